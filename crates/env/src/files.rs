@@ -45,7 +45,8 @@ pub trait File {
     fn sync(&self) -> Local<'static, Result<(), FileError>>;
     /// Takes space for a range, growing the file if need be, so that writes there can't find the drive full.
     fn reserve(&self, offset: u64, length: u64) -> Local<'static, Result<(), FileError>>;
-    /// Gives a range's space back. It then reads as zeros; the size stays.
+    /// Gives a range's space back. It then reads as zeros; the size stays. A file system that has no holes, or no room
+    /// to note this one, answers [`FileError::Full`], and the space stays the caller's.
     fn punch(&self, offset: u64, length: u64) -> Local<'static, Result<(), FileError>>;
     fn truncate(&self, size: u64) -> Local<'static, Result<(), FileError>>;
 }

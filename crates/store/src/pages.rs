@@ -296,7 +296,9 @@ impl Pages {
     pub async fn drop_before(&self, start: u64) -> Result<(), Full> {
         let first = start / self.pages_per_file;
         self.remove_files(|number| number < first).await?;
-        self.punch(Run::between(first * self.pages_per_file, start)).await
+        // If they can't be given back now, they go with their file.
+        self.punch(Run::between(first * self.pages_per_file, start)).await.ok();
+        Ok(())
     }
 
     /// Gives back every page from `end` on.

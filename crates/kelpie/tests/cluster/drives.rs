@@ -8,7 +8,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::harness::{Cluster, Device, Image, Load, MIB, eventually, number, until};
+use crate::harness::{Cluster, Device, FailingCall, Image, Load, MIB, eventually, number, until};
 
 const VICTIM: usize = 1;
 const SIZE: usize = 96 * MIB;
@@ -284,4 +284,27 @@ fn a_drive_that_is_not_mounted_is_not_taken_for_an_empty_one() {
     await_objects(&rig.cluster, &rig.path);
     rig.cluster.assert_heals(&[("vm", &image)]);
     rig.cluster.await_three_copies_and_no_more();
+}
+
+/// As on NFS before 4.2, and on many FUSE file systems.
+#[test]
+fn a_file_system_without_holes_has_its_freed_space_used_again() {
+    const DISK: usize = 32 * MIB;
+    let mut cluster = Cluster::plan(3, &[]);
+    let punch = (libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE) as u32;
+    cluster.failing_call =
+        Some(FailingCall { call: libc::SYS_fallocate, argument: 1, value: punch, error: libc::EOPNOTSUPP });
+    let cluster = cluster.launch();
+    for _ in 0..3 {
+        cluster.fill("old", DISK);
+        cluster.run("disk delete old");
+        until("its space to be freed", || cluster.total("used_bytes"), |&used| used < MIB);
+        // An idle store then tries to give it back.
+        std::thread::sleep(Duration::from_secs(6));
+    }
+    let image = cluster.fill("vm", DISK);
+    // Staging and then write-back may each take a copy, and the file grows ahead of them.
+    let taken = cluster.data(VICTIM).join("store-data-0").metadata().unwrap().len() as usize;
+    assert!(taken < 4 * DISK, "{} MiB are taken, and nothing that was deleted is of use again", taken / MIB);
+    cluster.assert_holds(VICTIM, "vm", &image);
 }

@@ -18,7 +18,7 @@ use super::aligned::Aligned;
 use super::file_error;
 use super::syncs::Syncs;
 
-/// How much is zeroed at a time on a file system that can't allocate or punch.
+/// How much is zeroed at a time on a file system that can't allocate.
 const ZEROING_STEP: u64 = 1 << 20;
 /// The page cache keeps a file in aligned pieces of up to this size, and drops only those that are named whole.
 const FOLIO_SIZE_MAX: u64 = 2 << 20;
@@ -189,12 +189,11 @@ impl Stored {
     }
 
     pub fn punch(&self, offset: u64, length: u64) -> Result<(), FileError> {
-        let outcome =
-            match self.allocate(FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length) {
-                Err(Errno::OPNOTSUPP) => self.write_zeros(offset, self.size().min(offset + length)),
-                outcome => outcome.map_err(io::Error::from),
-            };
-        outcome.map_err(file_error)
+        match self.allocate(FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, length) {
+            // Zeros would read the same, but the caller would forget space that the file still takes.
+            Err(Errno::OPNOTSUPP) => Err(FileError::Full),
+            outcome => outcome.map_err(|errno| file_error(errno.into())),
+        }
     }
 
     pub fn truncate(&self, size: u64) -> Result<(), FileError> {
