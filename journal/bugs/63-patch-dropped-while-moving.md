@@ -26,3 +26,4 @@ None.
 
 A review dropped the copy at 80 moments of a move of three steps, in `so_is_what_is_left_of_a_move_that_was_interrupted`. What is left is always reported, with or without the fix.
 A merge that is interrupted by a stall, and lands after its drive's return, was still not reported: bug 121, now fixed.
+A later review read that fix again, and found that it covers every merge still in the store's queue when the drive returns.
