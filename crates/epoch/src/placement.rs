@@ -143,7 +143,8 @@ impl Table {
     }
 
     fn pick(&self, partition: Partition, count: usize, among: Among) -> Nodes {
-        let worth_a_try = self.candidates.len() as f64 > SHORTLIST;
+        // Fewer picks wouldn't show that no winner is absent, whose handicap can change even the first.
+        let worth_a_try = count >= COPIES && self.candidates.len() as f64 > SHORTLIST;
         let quick = worth_a_try.then(|| self.rank(partition, count, among, Field::Shortlist));
         let picked = match quick {
             Some((picked, true)) => picked,
@@ -320,32 +321,56 @@ mod tests {
     use super::*;
     use crate::Member;
 
+    /// Each node is its host, rack, weight and state.
+    fn table_of(nodes: impl Iterator<Item = (u32, u32, u32, State)>) -> Table {
+        let members = nodes.zip(0..).map(|((host, rack, weight, state), index)| Member {
+            id: NodeId(index),
+            life: Life(1),
+            keeper_incarnation: Default::default(),
+            name: format!("n{index}"),
+            address: "unused:1".into(),
+            host: host.to_string(),
+            rack: rack.to_string(),
+            weight,
+            auto_weight: 1,
+            voter_incarnation: Default::default(),
+            state,
+            draining: false,
+            maintenance: false,
+            sickness: None,
+            damage_reports: 0,
+        });
+        Table::new(&Epoch { members: members.collect(), ..Epoch::default() })
+    }
+
+    fn matches_full_ranking(table: &Table, partition: Partition, count: usize, among: Among) -> bool {
+        let (everybody, _) = table.rank(partition, count, among, Field::Everybody);
+        table.pick(partition, count, among).iter().eq(everybody.iter().map(|it| &it.id))
+    }
+
+    /// The first winner's host is in several racks, and the third winner is often out, and far down the ranking.
+    #[test]
+    fn the_shortlist_changes_no_answer_of_fewer_nodes_than_there_are_copies() {
+        let one_host = (0..40).map(|node| (0, node % 4, 1, State::Up));
+        let table = table_of(one_host.chain((1..5).map(|host| (host, host % 4, 1, State::Out))));
+        for count in 1..COPIES {
+            assert!((0..100).all(|at| matches_full_ranking(&table, Partition(at), count, Among::All)));
+        }
+    }
+
     proptest! {
         #[test]
         fn the_shortlist_changes_no_answer(
             nodes in prop::collection::vec((0..60u32, 0..60u32, 0..60u32, 0..10u32), 0..120),
             (racks, weights, count, only_up) in (1..9u32, 1..9u32, 1..9usize, any::<bool>()),
         ) {
-            let members = nodes.into_iter().zip(0..).map(|((host, rack, weight, state), index)| Member {
-                id: NodeId(index),
-                life: Life(1),
-                keeper_incarnation: Default::default(),
-                name: format!("n{index}"),
-                address: "unused:1".into(),
-                host: host.to_string(),
-                rack: (rack % racks).to_string(),
-                weight: 1 + weight % weights,
-                auto_weight: 1,
-                voter_incarnation: Default::default(),
-                state: match state { 0 => State::Out, 1 | 2 => State::Down, _ => State::Up },
-                draining: false,
-                maintenance: false, sickness: None, damage_reports: 0,
-            });
-            let table = Table::new(&Epoch { members: members.collect(), ..Epoch::default() });
+            let table = table_of(nodes.into_iter().map(|(host, rack, weight, state)| {
+                let state = match state { 0 => State::Out, 1 | 2 => State::Down, _ => State::Up };
+                (host, rack % racks, 1 + weight % weights, state)
+            }));
             let among = if only_up { Among::Up } else { Among::All };
             for partition in (0..100).map(Partition) {
-                let (everybody, _) = table.rank(partition, count, among, Field::Everybody);
-                prop_assert!(table.pick(partition, count, among).iter().eq(everybody.iter().map(|it| &it.id)));
+                prop_assert!(matches_full_ranking(&table, partition, count, among));
             }
         }
     }
