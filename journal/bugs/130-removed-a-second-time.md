@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: If two of five voters are restored from old backups, of which one is a snapshot of the volume or is on a file system with no birth times, and two others have been off since then, and no newer host answers, `status` can advise removing a node that was removed long ago. Doing so needs no `--yes`, and disks then read as of the backups. Check first that `status` lists every host that has joined.
+Known issue: If two of five voters are restored from old backups, of which one is a snapshot of the volume or is on a file system with no birth times, and two others have been off since then, and no newer host answers, `status` can advise removing a node that was removed long ago. Doing so needs no `--yes`, and disks then read as of the backups. With three or four voters, two such snapshots are enough. Check first that `status` lists every host that has joined.
 
 ## How it showed
 
@@ -25,6 +25,7 @@ and n3 and n4 stay off. Others join, n2 dies and is removed, health is `ok`, and
 Two folders were rolled back, and a third was destroyed and made up for long before.
 
 The four have the same bits in both, and get the same command, so they do the same. C8 requires the first to go through without `--yes`, and the second is then stale. If one of the two goes back by copying files, the first history copies it at T, and has two losses.
+Three or four voters fare the same when two are rolled back by snapshots and the rest are removed. One that is left alone is [bug 282](282-last-voter-removes-the-others.md).
 The only difference is what the operator knows: that `status` lists a node which was removed, and lacks some that joined. The advice asks for that check, which is a warning and no fix.
 
 ## What was tried

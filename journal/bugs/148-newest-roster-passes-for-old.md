@@ -16,7 +16,7 @@ The epoch then recorded its return. So the newest roster named a node from befor
 - A writer makes no move by an epoch that is older than its roster's (`Shared::place`).
 - A roster that is known to be old doesn't fit, so its log is adopted and health waits. A writer that finds the set right notes the present epoch in it. That covers a log which never had the node, and so has an early epoch.
 
-By reading, a power cut in the moments between such a move and its mending could still stop that log. That is among [the leads](../leads.md).
+Tests later broke both parts, which have been replaced: the first in [bug 285](285-returning-gateway-misdates-a-log.md), and the second in [bug 280](280-deposed-writer-dates-old-roster.md).
 
 ## Cost
 
@@ -29,4 +29,4 @@ A move waits until its writer has fetched the epoch.
 ## Attack
 
 A review read the fix, and ran nothing. A weak takeover refuses a roster that is known to be old, so no new writer can date one again. A set that is right has no node that is `out`, so a new date always makes its roster fit.
-A forced epoch's number leaps, so a move waits only until the epoch is fetched. An evacuation can still date a roster by an older epoch, which the second part then mends. Two narrow suspicions are among [the leads](../leads.md).
+A forced epoch's number leaps, so a move waits only until the epoch is fetched. An evacuation can still date a roster by an older epoch, which the second part then mends. Its two suspicions became bugs 280 and 285.

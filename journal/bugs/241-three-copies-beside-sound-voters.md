@@ -27,4 +27,4 @@ After three of a log's keepers have started on copies, even fresh ones, it waits
 
 ## Attack
 
-A review read the change, which only adds witnesses, and the poll's early end, which needs a verdict that has counted them. It found nothing, and ran nothing new.
+A review read the change, which only adds witnesses, and the poll's early end, which needs a verdict that has counted them. It found nothing, and ran nothing new. A later test of the removal that `status` advises found [bug 281](281-removal-beside-restored-keepers.md).

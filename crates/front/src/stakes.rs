@@ -40,6 +40,9 @@ pub struct Stakes {
     /// The only voter, if it is among the nodes and doesn't answer. The epoch that is forced without it outranks any
     /// that it had made, so if this node is behind, every disk would go back to what this node has.
     pub sole_voter: Option<String>,
+    /// The one voter that would be left, if it has been rebooted. Nobody else can vouch that it wasn't restored
+    /// from a snapshot of its volume, and then every disk would go back to that time.
+    pub last_voter: Option<String>,
     /// The other nodes that don't answer. Bringing them back may shorten the lists.
     pub silent: Vec<String>,
     /// Those of the nodes that still answer.
@@ -53,6 +56,7 @@ impl Stakes {
             || !self.catalog_shards.is_empty()
             || !self.restored.is_empty()
             || self.sole_voter.is_some()
+            || self.last_voter.is_some()
     }
 
     pub fn is_harmless(&self) -> bool {

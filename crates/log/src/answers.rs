@@ -364,6 +364,18 @@ mod tests {
     }
 
     #[test]
+    fn a_move_that_has_only_begun_does_not_make_the_first_set_any_newer() {
+        let mut epoch = epoch_of(5);
+        epoch.losses.note_return(NodeId(0), 7);
+        for (dates, verdict) in [((6, 7), TooFew), ((7, 6), TooFew), ((7, 7), Weak)] {
+            let mut answers = fence(&[Unproven; 5], epoch.clone());
+            let roster = answers.roster.as_mut().unwrap();
+            (roster.next, (roster.epoch, roster.next_epoch)) = (Some(roster.seats.clone()), dates);
+            assert_eq!(answers.verdict(), verdict, "{dates:?}");
+        }
+    }
+
+    #[test]
     fn no_weak_takeover_goes_on_from_a_roster_with_a_node_that_has_been_made_up_for() {
         let epoch = Epoch { replaced: [NodeId(3)].into(), ..epoch_of(3) };
         let answers = fence(&[Unproven, Unproven, Unproven, Silent], epoch);

@@ -54,8 +54,11 @@ pub(crate) struct Roster {
     pub next: Option<Vec<Seat>>,
     /// The first set has no room for the tail, so the second commits by itself. It can't be exchanged for another.
     pub is_evacuating: bool,
-    /// The epoch in which its newest set was chosen.
+    /// The epoch in which `seats` were chosen. Only the end of a move changes it, since a quorum has then shown that
+    /// the writer hadn't been replaced by that time. One that had been would make an old roster pass for a new one.
     pub epoch: u64,
+    /// The epoch in which `next` was chosen.
+    pub next_epoch: u64,
     /// A weak takeover relabelled its seats and hasn't committed START yet. One of them may have been
     /// rolled back and still lack records, so the next takeover must be weak as well.
     pub provisional: bool,
@@ -94,6 +97,7 @@ impl Roster {
             next: None,
             is_evacuating: false,
             epoch: 0,
+            next_epoch: 0,
             provisional: false,
             follows: None,
             salvages: Vec::new(),
@@ -142,7 +146,9 @@ impl Roster {
 
     /// Whether the epoch shows that the log has had a later roster, whether or not any node still has that.
     pub fn is_known_to_be_old(&self, view: &View) -> bool {
-        self.all_seats().any(|seat| view.has_done_without(seat.node, self.epoch))
+        let is_old =
+            |(set, chosen): (&[Seat], u64)| set.iter().any(|it| view.has_done_without(it.node, chosen));
+        self.sets().zip([self.epoch, self.next_epoch]).any(is_old)
     }
 
     /// The nodes that a weak takeover must hear from, if the seats that `is_lost` picks are lost.

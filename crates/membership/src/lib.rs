@@ -129,6 +129,14 @@ impl Membership {
         self.0.is_on_copy()
     }
 
+    /// Whether the epoch doesn't list the node's present incarnation as a voter, as after a reboot.
+    pub fn is_unproven_voter(&self) -> bool {
+        let ledger = self.0.ledger();
+        ledger
+            .member(self.0.identity.node)
+            .is_none_or(|me| me.voter_incarnation != self.0.saver.incarnation())
+    }
+
     /// An empty epoch 0 until [`join`](Self::join) has ended. The numbers only grow.
     pub fn views(&self) -> Views {
         self.0.views.subscribe()

@@ -20,7 +20,7 @@ mod sibling;
 mod slow_calls;
 mod traffic;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -31,7 +31,7 @@ use detours::Detours;
 pub use envelope::{Call, Handling, Kind};
 use kelpie_env::{Address, Lane, Network, Rt};
 use kelpie_epoch::{View, Views};
-use kelpie_types::NodeId;
+use kelpie_types::{Map, NodeId};
 use promptness::Promptness;
 use reply_memory::ReplyMemory;
 use resending::LongCalls;
@@ -62,6 +62,8 @@ struct Inner {
     network: Rc<dyn Network>,
     views: Views,
     membership: Box<dyn Membership>,
+    /// The members whose last message told of a newer epoch than this node then had, each with that number.
+    ahead: RefCell<Map<NodeId, u64>>,
     admission: Admission,
     /// Of the calls that it passes on for others.
     relay_admission: Admission,
@@ -94,6 +96,7 @@ impl Peers {
             network,
             views,
             membership: Box::new(membership),
+            ahead: RefCell::default(),
             admission: Admission::default(),
             relay_admission: Admission::default(),
             detours: Detours::new(),
@@ -126,6 +129,12 @@ impl Peers {
         let mut views = self.0.views.clone();
         views.mark_unchanged();
         views
+    }
+
+    /// Whether `node` is up, and has told of an epoch that this node is yet to get.
+    pub fn is_behind(&self, node: NodeId) -> bool {
+        let view = self.view();
+        view.is_up(node) && self.0.ahead.borrow().get(&node).is_some_and(|&number| number > view.number)
     }
 
     /// A permit to ask every node for something that those `asked` so far didn't have.

@@ -83,6 +83,11 @@ impl Peers {
     /// Has the membership fetch the epoch that `from` has, if it is newer.
     pub(crate) fn notice_epoch(&self, number: u64, from: NodeId) {
         let view = self.view();
+        if number > view.number && view.member(from).is_some() {
+            self.0.ahead.borrow_mut().insert(from, number);
+        } else {
+            self.0.ahead.borrow_mut().remove(&from);
+        }
         if number > view.number {
             // A relay has heard of the epoch too, and can be asked for it.
             let from = if let Way::Relay(via) = self.way_to(from) { via } else { from };

@@ -29,6 +29,11 @@ pub fn describe(stakes: &Stakes) -> Vec<String> {
              what this node has. Check that `kelpie status` lists every node that has joined:",
             stakes.sole_voter.as_slice(),
         ),
+        list(
+            "Only this voter would be left, and it has been rebooted. If its volume was rolled back, every disk may go \
+             back to that time. Check that it wasn't, and that `kelpie status` lists every node that has joined:",
+            stakes.last_voter.as_slice(),
+        ),
         list("These disks could not be looked over in time, and may lose data too:", &stakes.unexamined),
         list("These disks are attached or reserved there, and their VMs lose them:", &stakes.in_use),
     ]

@@ -51,6 +51,8 @@ impl KnownRoster {
 pub struct KeptLog {
     pub log: LogId,
     pub tenure: Tenure,
+    /// It evidently started on a copy of its folder, and hasn't been seated since. The copy may be of any age.
+    pub is_on_copy: bool,
     /// How far its checkpoint goes, if it has one.
     pub checkpoint: Option<Position>,
     pub roster: Option<KnownRoster>,
@@ -63,6 +65,8 @@ impl Keeper {
         let describe = |(kept, seat): (&super::Kept, Seat)| KeptLog {
             log: kept.log,
             tenure: seat.into(),
+            is_on_copy: self.started_on_copy
+                && kept.duty.roster.as_ref().is_none_or(|it| it.provisional || !it.seats.contains(&seat)),
             checkpoint: kept.mark.map(|mark| mark.through),
             roster: kept.duty.roster.clone().map(KnownRoster),
         };

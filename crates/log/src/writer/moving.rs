@@ -78,7 +78,7 @@ impl Shared {
     async fn place(self: &Rc<Self>) -> Result<Outcome, Deposed> {
         if !self.state.borrow().roster.is_evacuating {
             // An older epoch could bring back a node that the log has left, and the roster would pass for an old one.
-            if self.logs.peers().view().number < self.state.borrow().roster.epoch {
+            if self.state.borrow().roster.all_seats().any(|seat| self.logs.peers().is_behind(seat.node)) {
                 return Ok(Outcome::Stuck);
             }
             let recruits = self.recruit().await;
@@ -168,13 +168,9 @@ impl Shared {
         if works && std::mem::replace(&mut state.roster.follows, *follows) != *follows {
             self.restamp(state);
         }
-        let is_in_place = state.roster.next.is_none() && *seats == state.roster.seats;
-        // A writer that hadn't heard of a node's absence has seated it. This epoch chooses the same set.
+        // A writer that hadn't heard of a node's absence has seated it. A move to the same set dates that anew.
         let is_misdated = state.roster.is_known_to_be_old(&view) && state.roster.epoch < view.number;
-        if works && is_in_place && is_misdated {
-            state.roster.epoch = view.number;
-            self.restamp(state);
-        }
+        let is_in_place = state.roster.next.is_none() && *seats == state.roster.seats && !is_misdated;
         if !works || is_in_place {
             // A node that was invited in vain retires only for a later roster than it was invited under.
             let seated = state.roster.nodes();
@@ -185,7 +181,7 @@ impl Shared {
         }
         // The old set has every commit, so an unfinished move may change its destination.
         if state.roster.next.as_ref() != Some(seats) {
-            (state.roster.next, state.roster.epoch) = (Some(seats.clone()), view.number);
+            (state.roster.next, state.roster.next_epoch) = (Some(seats.clone()), view.number);
             self.restamp(state);
             state.members.seat_all(&state.roster, &view);
             state.follow_roster();
@@ -258,6 +254,7 @@ impl Shared {
         let last = {
             let state = &mut *self.state.borrow_mut();
             (state.roster.seats, state.roster.next, state.roster.is_evacuating) = (seats, None, false);
+            state.roster.epoch = state.roster.next_epoch;
             self.restamp(state);
             state.roster.clone()
         };

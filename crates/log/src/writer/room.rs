@@ -80,7 +80,7 @@ impl Shared {
             return false;
         }
         tracing::warn!(log = %self.log, "evacuating a log whose keepers have no room for its records");
-        (state.roster.next, state.roster.epoch) = (Some(seats), view.number);
+        (state.roster.next, state.roster.next_epoch) = (Some(seats), view.number);
         (state.roster.is_evacuating, state.placed) = (true, false);
         self.restamp(state);
         state.members.seat_all(&state.roster, &view);

@@ -58,6 +58,8 @@ struct Node {
     has_forgotten: bool,
     /// It was out when health was last ok.
     was_out: bool,
+    /// Its configuration is dated after every such absence so far.
+    is_redated: bool,
     /// The writer has its answer to the configuration that it last sent.
     has_acknowledged: bool,
 }
@@ -93,6 +95,10 @@ enum Action {
         to: Stored,
     },
     EmptyOverTheYears {
+        node: usize,
+    },
+    /// The writer of the node's configuration, which may have been replaced long ago, dates that anew.
+    Redate {
         node: usize,
     },
     /// Health is ok without the node, so this counts as no loss.
@@ -178,6 +184,7 @@ impl Model for Pointers {
             actions.extend([Store { node }, DropPointer { node }, EmptyOverTheYears { node }]);
             actions.extend((0..=state.standing).step_by(2).map(|to| Point { node, to }));
             if self.scenario.has_absentees {
+                actions.push(Redate { node });
                 actions.extend(self.pasts(state, node).map(|to| RollBackWhileOut { node, to }));
             }
             if state.losses < self.scenario.losses {

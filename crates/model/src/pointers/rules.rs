@@ -10,6 +10,8 @@ pub enum Rule {
     LostSeatHearsAll,
     /// So does one that finds a seat from before its node was out through a report of ok.
     AbsenteeHearsAll,
+    /// A writer dates its configuration anew on any keeper that obeys it, and not only once a quorum has.
+    DateNeedsQuorum,
     /// A node that knows nothing of the log is taken for a keeper that merely has no news.
     UnknownIsLost,
     /// A home drops its pointer like any other node.

@@ -63,6 +63,14 @@ const THREE_RETURN: Scenario = Scenario {
     has_absentees: true,
     ..THREE_OUT
 };
+/// One keeper sleeps through a move, beside the old writer, and another comes back on an old folder.
+const SLEEPER: Scenario = Scenario {
+    name: "pointers_sleeper",
+    losses: 1,
+    route: &[0b00111, 0b11001],
+    homes: &[0b00111, 0b11001, 0b00111],
+    ..THREE_RETURN
+};
 const FOUR_OUT: Scenario = Scenario {
     name: "pointers_four_out",
     route: &[0b001111, 0b110011],
@@ -98,6 +106,7 @@ pub const QUICK: &[Scenario] = &[
     FIVE_RETURN,
     THREE_OUT,
     THREE_RETURN,
+    SLEEPER,
     FOUR_OUT,
     FIVE_OUT,
     GROWN_OUT,
@@ -125,6 +134,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::LostSeatHearsAll, GROWN_OUT),
     (Rule::LostSeatHearsAll, HOMES_OUT),
     (Rule::AbsenteeHearsAll, THREE_RETURN),
+    (Rule::DateNeedsQuorum, SLEEPER),
     (Rule::UnknownIsLost, NEW_HOMES),
     (Rule::HomesKeepPointers, TOUR),
     (Rule::DropAfterHomesKnow, TOUR),

@@ -74,6 +74,19 @@ impl Pointers {
         Some(())
     }
 
+    fn redate(&self, state: &mut State, index: usize) -> Option<()> {
+        let version = state.nodes[index].stored.configuration?;
+        let obeying = state.those(|_, node| {
+            node.stored.configuration == Some(version) && node.stored.seat.is_some() && !node.has_forgotten
+        });
+        let has_quorum = self.sets(version).all(|(_, set)| self.has_quorum(set, obeying));
+        require(obeying >> index & 1 == 1 && (has_quorum || !self.keeps(Rule::DateNeedsQuorum)))?;
+        // A date matters only to a configuration that names an absentee.
+        require(self.keepers(version) & state.those(|_, node| node.was_out) != 0)?;
+        state.nodes[index].is_redated = true;
+        Some(())
+    }
+
     fn is_healthy(&self, state: &State) -> bool {
         let has_pointers = self.homes(state) & !state.knowing(state.standing) == 0;
         state.sent == state.standing && (has_pointers || !self.keeps(Rule::HealthNeedsPointers))
@@ -95,6 +108,7 @@ impl Pointers {
                 (stored.configuration, stored.seat) = (Some(to), None);
             }
             Action::DropPointer { node } => self.drop_pointer(state, node)?,
+            Action::Redate { node } => self.redate(state, node)?,
             Action::NextEpoch => {
                 state.epoch += 1;
                 require(usize::from(state.epoch) < self.scenario.homes.len())?;
@@ -109,6 +123,7 @@ impl Pointers {
             }
             Action::RollBackWhileOut { node, to } => {
                 require(self.is_healthy_without(state, node))?;
+                state.nodes.iter_mut().for_each(|node| node.is_redated = false);
                 state.nodes[node] =
                     Node { stored: to, has_forgotten: true, was_out: true, ..Node::default() };
             }

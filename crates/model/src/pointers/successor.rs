@@ -22,7 +22,9 @@ impl Pointers {
 
         let homes = if self.keeps(Rule::WeakTakeoverHearsHomes) { self.homes(state) } else { 0 };
         let has_lost_a_seat = self.sets(version).any(|(index, set)| set & !seated(index) != 0);
-        let has_an_absentee = self.keepers(version) & state.those(|_, node| node.was_out) != 0;
+        let is_redated =
+            state.nodes.iter().any(|it| it.is_redated && it.stored.configuration == Some(version));
+        let has_an_absentee = !is_redated && self.keepers(version) & state.those(|_, node| node.was_out) != 0;
         let hears_all = self.scenario.may_hear_all
             && (has_lost_a_seat && self.keeps(Rule::LostSeatHearsAll)
                 || has_an_absentee && self.keeps(Rule::AbsenteeHearsAll));

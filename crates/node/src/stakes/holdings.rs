@@ -41,6 +41,8 @@ pub(super) struct Holdings {
     /// In some way that the epoch's losses don't show.
     pub may_have_lost_copies: bool,
     pub is_on_copy: bool,
+    /// The epoch doesn't list it in its present incarnation, as after a reboot.
+    pub is_unproven_voter: bool,
 }
 
 impl Holdings {
@@ -100,6 +102,7 @@ impl Node {
                 || holder.damaged + holder.seen_damaged > 0
                 || self.is_unreported(ruined_copies),
             is_on_copy: self.membership.is_on_copy(),
+            is_unproven_voter: self.membership.is_unproven_voter(),
         }
     }
 

@@ -53,6 +53,7 @@ impl Remainder {
 
     /// A record is committed on three keepers, so it can be lost only with three of one set. A keeper that
     /// knows that it was damaged or rolled back is among them, though it still has something of the log.
+    /// So is one on a copy of its folder, which may also have forgotten that the log has left this set.
     fn may_lack_records(&self, view: &View) -> bool {
         self.roster.as_ref().is_none_or(|roster| !roster.survives_on(&self.tenures, view))
     }
@@ -93,6 +94,16 @@ impl Answers<'_> {
         (is_forced && self.view.cluster.is_established()).then_some(voter)
     }
 
+    /// The one voter of several that would be left, if it has been rebooted since the epoch listed it. It may have been
+    /// rolled back, and nobody else would remember for it.
+    fn unproven_last_voter(&self) -> Option<NodeId> {
+        let (leaving, left): (Vec<_>, Vec<_>) =
+            self.view.voters.iter().copied().partition(|voter| self.leaving.contains(voter));
+        let [last] = left[..] else { return None };
+        let is_unproven = self.holdings.get(&last).is_some_and(|it| it.is_unproven_voter);
+        (!leaving.is_empty() && is_unproven).then_some(last)
+    }
+
     /// Everything was on three hosts when the epoch's losses were last emptied, so it takes three to lose any.
     fn may_lose_data(&self) -> bool {
         let is_empty = |node| self.holdings.get(node).is_some_and(Holdings::is_empty);
@@ -114,7 +125,7 @@ impl Answers<'_> {
             for kept in &holdings.logs {
                 let remainder = logs.entry(kept.log).or_default();
                 remainder.keepers.insert(node, kept.checkpoint);
-                remainder.tenures.insert(kept.tenure);
+                remainder.tenures.extend((!kept.is_on_copy).then_some(kept.tenure));
                 kept.roster.iter().for_each(|roster| remainder.hear_of(roster));
             }
             for (shard, records) in &holdings.catalog_records {
@@ -165,6 +176,7 @@ impl Node {
         stakes.restored = answers.voters_that_may_hide_an_epoch().iter().map(|it| it.name.clone()).collect();
         stakes.restored.sort();
         stakes.sole_voter = answers.silent_sole_voter().map(|voter| view.name_of(voter));
+        stakes.last_voter = answers.unproven_last_voter().map(|voter| view.name_of(voter));
         if answers.may_lose_data() {
             let is_at_risk = |log| logs.get(&log).is_none_or(|left| left.may_lack_records(view));
             let is_in_doubt =

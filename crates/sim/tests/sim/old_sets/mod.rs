@@ -1,5 +1,8 @@
 //! A takeover finds a log's newest roster, or waits: rollbacks must not bring back a set of keepers that was left.
 
+mod dates;
+mod waits;
+
 use kelpie_fake::{Drive, DriveImage};
 use kelpie_front::{CacheMode, ClusterCommand, Control, Health, NodeState, Refusal};
 use kelpie_sim::{Cluster, Layout};
@@ -292,9 +295,7 @@ fn three_keepers_on_copies_hear_every_member_even_once_an_epoch_lists_them() {
         for (&index, backup) in restored.iter().zip(&backups) {
             restore_by(Drive::restore_files, &cluster, index, backup);
         }
-        expect_wait(&cluster, &paused, restored[0]).await;
-        paused.iter().for_each(|&index| cluster.machine(index).process().unwrap().resume());
-        expect_both_writes(&cluster).await;
+        expect_wait_until_resumed(&cluster, &paused, restored[0]).await;
     });
 }
 

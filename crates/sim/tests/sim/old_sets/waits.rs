@@ -1,0 +1,37 @@
+//! What it costs to find the newest roster: after a power cut, one host that stays down can stop a disk.
+
+use super::*;
+
+/// The power fails, and `trouble` says which one host stays down, given a disk's keepers.
+fn lose_a_host_in_a_power_cut(trouble: impl Fn(&Cluster, &[usize]) -> usize, complaint: &str) {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let keepers = begin(&cluster).await;
+        cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+        let down = trouble(&cluster, &keepers);
+        cluster.nodes().filter(|&index| index != down).for_each(|index| cluster.start(index));
+        cluster.sleep(RECOVERY).await;
+        let Ok(guest) = cluster.server(keepers[1]).open("disk").await else {
+            expect_wait(&cluster, &[down], keepers[1]).await;
+            panic!("{complaint}");
+        };
+        assert_eq!(read_number(&guest, 0).await, 1, "wrong answer");
+    });
+}
+
+// Known issue: bug 284.
+#[test]
+#[should_panic(expected = "a disk waits for one keeper of five")]
+fn a_disk_is_served_after_a_power_cut_with_one_keeper_down() {
+    lose_a_host_in_a_power_cut(|_, keepers| keepers[0], "a disk waits for one keeper of five");
+}
+
+// Known issue: bug 284.
+#[test]
+#[should_panic(expected = "a disk waits for a host that never kept it")]
+fn a_disk_is_served_after_a_power_cut_with_one_keeper_emptied_and_a_bystander_down() {
+    let trouble = |cluster: &Cluster, keepers: &[usize]| {
+        cluster.destroy(keepers[0]);
+        cluster.nodes().find(|index| !keepers.contains(index)).unwrap()
+    };
+    lose_a_host_in_a_power_cut(trouble, "a disk waits for a host that never kept it");
+}

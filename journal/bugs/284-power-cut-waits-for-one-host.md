@@ -1,0 +1,44 @@
+# Bug 284: after a power cut, one host that stays down stops disks until it is removed
+
+Status: open.
+
+Known issue: after a power cut, or whenever fewer than three of a disk's keepers are running that haven't rebooted, the disk waits for every one of its keepers and homes, however large the cluster. If one of its keepers has also lost its folder, it waits for every host, even one that is `out`. Bring the hosts back, or run the `kelpie member remove` that `status` names. No data is lost.
+
+## How it showed
+
+`docs/promises.md` had these waits among its limits. But [S7](../../docs/promise-list.md) says that five hosts or more serve every disk with any two down, so they are a bug. They concern only a [weak takeover](../../docs/log.md#takeover), that is, a log of which fewer than three keepers answer in the incarnations that were seated.
+
+| It waits for | That breaks S7 when | Since |
+|---|---|---|
+| every keeper and home | one of those is down | before `6fbfada` |
+| every member, if a keeper is lost or three are on copies | any host is down, though it never kept the log | bugs 1 and 241 |
+| any three voters | never by itself. Three of five are up, and a cluster has fewer voters only for want of hosts that aren't `out` | bug 127 |
+
+A keeper that reboots or is emptied is seated anew within seconds, if its log has a quorum. So outside a power cut it takes three keepers that reboot, are lost or fall silent in that time.
+
+## Cause
+
+Right data comes first, and both can't be kept. In each pair of histories below, the nodes that answer have the same bytes and hear the same messages, so they do the same. S7 requires them to serve in the first, and the answer is stale in the second, which has two losses at most.
+
+**Keepers.** A log is on n0 to n4. In the first history the power fails at time T, and n2 stays down. In the second, the volumes of n0 and n1 are snapshotted at T, and a write is saved on n0, n1 and n2 alone. Then the power fails, the two volumes go back, and n2 is late.
+A home stands to the move of a log as n2 does to that write, since it may have the only pointer that is left.
+
+**Other members.** A log is on n0, n1 and n2, and x is a further node on n2's host. In the first history the power fails at T, n2 comes back empty, and x stays down. In the second, n0 and n1 are snapshotted at T. n2 goes down, the log moves on to n0, n1 and x, and a write is saved.
+Then the power fails, n0 and n1 go back, and x is late. n2 was emptied while it had no part in the log, and health was `ok` after that. Only x has the write, and nothing in the keepers' answers names it. Placement can't say which member is x, since it passes over whoever was down, `out` or draining at the time.
+[The model](../../crates/model/src/pointers) finds such a history for sets of three, four and five without `LostSeatHearsAll`.
+
+That proves that some member besides the keepers and homes must be heard, and not that each must be in every cluster: other nodes may have an epoch that rules some out.
+
+## What was tried
+
+Only by reasoning. A takeover could pass over a member that is `out`, if health has been `ok` since, because every log had left it by then. But the taker's epoch may be as old as the rollbacks, and that member may have returned since, and be the only one that answers for the newest roster.
+That would widen what is left of [bug 127](127-keeper-restored-long-ago.md), and wouldn't help with a host that is merely down, so it wasn't built.
+
+## Cost
+
+The wait itself.
+
+## Tests
+
+In `old_sets::waits`, `a_disk_is_served_after_a_power_cut_with_one_keeper_down` and `a_disk_is_served_after_a_power_cut_with_one_keeper_emptied_and_a_bystander_down` are expected to fail. Both first check the advice.
+`one_removal_ends_the_wait_for_a_keeper_and_for_a_node_that_is_out` follows it. The controls are `a_node_that_is_out_is_not_waited_for_if_no_keeper_is_lost` and `after_a_power_cut_a_disk_needs_its_keepers_and_any_three_voters`.
