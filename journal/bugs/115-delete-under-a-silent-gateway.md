@@ -29,4 +29,4 @@ A dead gateway looks the same. So its bare-name disks can't be deleted or rolled
 ## Attack
 
 A review got round the refusal by giving the gateway's address away, which is [bug 203](203-gateway-without-its-address-taken-for-gone.md), and checked that a removal or a replacement ends it.
-The seeds always accepted the refusal for a disk that had no last client, and now do so only during a fault, or if the node named isn't running. By reading, the delete of a stopped disk asks no gateway, since the log that would name one can't be replayed.
+The seeds always accepted the refusal for a disk that had no last client, and now do so only during a fault, or if the node named isn't running. The delete of a stopped disk asked no gateway, which is [bug 283](283-stopped-disk-deleted-under-a-client.md).

@@ -114,11 +114,15 @@ impl Disk {
         };
         // The holds can't be read. But a clone is in the catalog before it gets one, and none is given now.
         let clones = self.gateway.clones_of(self.id).await?;
+        let objection = self.object_to_blind_delete().await;
         // Whether it is refused or not, this ends every ticket so far, at no cost to a log that can't be trimmed.
         if seen != seen_now(stopped) {
             return Some(Err(Reply::Forgotten));
         }
         stopped.nonce.set(self.gateway.rt().random());
+        if let Some(objection) = objection {
+            return Some(Err(Reply::Refused(objection)));
+        }
         if !clones.is_empty() {
             let names: Vec<_> =
                 clones.iter().take(CLONES_NAMED_MAX).map(|clone| clone.name.as_str()).collect();

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kelpie_front::Refusal;
 use kelpie_inode::{Action, ReservationChange};
 use kelpie_peers::{Call, Kind};
@@ -18,11 +19,12 @@ const SAVE_TIMEOUT: Duration = Duration::from_secs(3);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(4);
 const SILENCE: Duration = Duration::from_secs(1);
 
-/// Asks a node whether it has a client on its part of a reservation.
+/// Asks a node whether it has a client on a disk.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct HasClient {
-    disk: DiskId,
-    part: Position,
+    pub disk: DiskId,
+    /// Its part of a reservation, if only that is of interest.
+    pub part: Option<Position>,
 }
 
 impl Call for HasClient {
@@ -33,7 +35,8 @@ impl Call for HasClient {
 impl Gateway {
     pub(crate) async fn has_client(self: Rc<Self>, _: NodeId, request: HasClient) -> bool {
         let disk = self.disk(request.disk);
-        let has_left = || disk.connection(|pass| pass.part == request.part).is_none().then_some(());
+        let Some(part) = request.part else { return disk.has_client() };
+        let has_left = || disk.connection(|pass| pass.part == part).is_none().then_some(());
         if self.rt().timeout(DEPARTURE_WAIT, disk.changed.until(has_left)).await.is_err() {
             return true;
         }
@@ -58,11 +61,35 @@ impl Disk {
         let Some(id) = peers.view().named(&node).map(|member| member.id) else {
             return Some(Refusal::NodeSilent { node });
         };
-        match peers.call_by_any_way(id, HasClient { disk: self.id, part }, ANSWER_TIMEOUT, SILENCE).await {
+        let question = HasClient { disk: self.id, part: Some(part) };
+        match peers.call_by_any_way(id, question, ANSWER_TIMEOUT, SILENCE).await {
             Ok(false) => None,
             Ok(true) => Some(Refusal::InUse { node }),
             Err(_) => Some(Refusal::NodeSilent { node }),
         }
+    }
+
+    /// Why a disk may not be deleted whose log can't say where it is attached. That may be at any member.
+    pub(in crate::disk) async fn object_to_blind_delete(&self) -> Option<Refusal> {
+        let (peers, view) = (&self.gateway.peers, self.gateway.peers.view());
+        let question = HasClient { disk: self.id, part: None };
+        let calls =
+            view.members.iter().map(|it| peers.call_unless_dead(it.id, question.clone(), 2 * SILENCE));
+        let mut silent = Vec::new();
+        for (member, reply) in view.members.iter().zip(join_all(calls).await) {
+            match reply {
+                Ok(false) => {}
+                Ok(true) => return Some(Refusal::InUse { node: member.name.clone() }),
+                Err(_) => silent.push(member.name.as_str()),
+            }
+        }
+        silent.sort_unstable();
+        let why = format!(
+            "the disk is stopped, and may still have a client at a node that doesn't answer; bring it back or, if it \
+             is gone for good, run `kelpie member remove {}`",
+            silent.join(" ")
+        );
+        (!silent.is_empty()).then_some(Refusal::Unsafe { why })
     }
 
     /// Follows the append of a change at once, so that no write of an ended attachment comes after it.

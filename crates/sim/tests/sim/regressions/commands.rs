@@ -178,6 +178,45 @@ mod stopped {
         write_slots(&guest, 1, 1).await;
     }
 
+    /// The client's gateway can replay the log, and is paused while a node that can't takes that.
+    #[test]
+    fn a_stopped_disk_is_not_deleted_under_a_client_whose_gateway_is_paused() {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            write_slots(&guest, 1, 1).await;
+            let gateway = cluster.server(0).process;
+            gateway.pause();
+            sabotage::set(&[Rule::MisreadDiskLogs]);
+            cluster.sleep(secs(30)).await;
+            let outcome = cluster.server(1).execute("disk", DELETE).await;
+            sabotage::set(&[]);
+            gateway.resume();
+            expect_slots(&guest, 1, 1).await;
+            let names_the_node = |why: &str| why.contains("`kelpie member remove n0`");
+            assert!(
+                matches!(&outcome, Err(Error::Refused(Refusal::Unsafe { why })) if names_the_node(why)),
+                "{outcome:?}"
+            );
+        });
+    }
+
+    #[test]
+    fn a_stopped_disk_is_deleted_once_a_dead_node_has_been_removed() {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            sabotage::set(&[Rule::GarbleDiskRecords]);
+            write_slots(&guest, 1, 1).await;
+            sabotage::set(&[]);
+            cluster.destroy(0);
+            cluster.sleep(secs(30)).await;
+            let outcome = cluster.server(1).execute("disk", DELETE).await;
+            assert!(matches!(outcome, Err(Error::Refused(Refusal::Unsafe { .. }))), "{outcome:?}");
+            let remove = kelpie_front::ClusterCommand::Remove { nodes: vec!["n0".into()], yes: true };
+            administer(&cluster, remove).await;
+            execute(&cluster, "disk", DELETE).await;
+        });
+    }
+
     #[test]
     fn a_first_attempt_does_nothing_once_its_repeat_has_been_refused_by_a_stopped_disk() {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
