@@ -5,18 +5,12 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 ## Lost or wrong data
 
 - The note of who has used a VM's socket is overwritten in place, and a torn one is taken for none (bug 298). One of more than a page, which takes some twenty clients, might still be torn by a kill between its pages, or on a full filesystem that copies on write.
-- A writer that was paused while its log moved away may wake once the same set is right again, and date its old roster anew before it learns that it is deposed (bug 148). Keepers that missed the move would store that, and with two more rollbacks it would get round bug 127's rule.
-- A voter of three that was restored from a snapshot of its volume may be able to remove the other two without `--yes`. And removing the two paused keepers of bug 241's case may pass as harmless.
 - `kelpie down`, and a node that was removed, still give cached writes up after a time, and say so (bug 141). One that was removed and has `--rejoin` starts again without trying to save them.
 - A salvage may write off a staged write that was moved into its object, if the only holder left has bad reads at that moment. An answer without the block counts, whatever the reason (bug 325).
-- The delete of a stopped disk asks no gateway whether it has a client (bug 115).
 
 ## Stops and needless errors
 
 - An evacuation whose destinations fill may stall as in bug 220. And `rebuild_dirty_map` marks staged blocks that were fetched as absent again, so reads may wait for a checkpoint that has no room (bug 47).
-- After a second forced epoch that missed the first, a roster may have a higher number than the cluster's epoch. Its log then wouldn't move until the numbers had caught up (bug 148).
-- A node that returns from being out may draw a log that it never kept onto itself, by its old epoch. A power cut before the roster is dated again would then need `accept-loss` (bug 148).
-- A needed voter whose drive hangs between a round's probe and its next step says for ever that it is saving. From the code, the step is then repeated without end, and no operator's order gets a round of its own until that node is stopped.
 - A discard that had only queued for 25 s behind its own disk's others failed with "too few nodes answered", though all were up ([the hostile run](hostile.md#a-longer-run)).
 - Writes that wait for memory aren't let in strictly in order (bug 139).
 - A node that starts itself again closes its sockets on its own thread, so a lingering descriptor could hold it until the watchdog ends it. And one that is closing a FUSE file that came over vhost-user may not be able to exit until that file's server does (bug 108).
@@ -28,7 +22,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - A swarm seed once had an attach time out in a calm cluster, on a build between two of the fixes. It wasn't traced, and seeds have shifted since. Later a migration's destination took over 6 s to connect, in a calm cluster that lost and held up 1% of its messages. The cause wasn't found.
 - In one seed with `--chores`, a drained node still couldn't be removed after four minutes, and one keeper seat was still waiting. It wasn't traced.
 - In one of about 650 seeds with `--fill`, `status` still said that writes through a node were held up two minutes after there was room. `Disk::lacks_space` also looks at a session that has ended. It wasn't traced.
-- When a dead host of three is replaced under its name, at a new address, the first `confirm-voter` exits 3 with "too few nodes answer", and a repeat works. It wasn't traced.
 
 ## The checks
 

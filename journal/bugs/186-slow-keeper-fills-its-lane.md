@@ -16,6 +16,9 @@ Fences, briefs, installs and votes keep their places in the control lane until t
 
 The questions that [bug 48](48-slow-keeper.md) added were moved to the probe lane, and a node that answers those is no longer given up for unanswered pings. That wasn't enough. Calls that wait for a drive need a lane, or a share of one, of their own.
 
+A limit at the caller was built, which gave the log's synced calls half of each lane. The test failed as before. By reading, votes then fill the rest: each `status` sends a slow voter four copies of a probe, and they keep their places after the caller has given up.
+It wasn't kept. The limit must be at the node that answers, and a copy that is turned away there mustn't end the wait for an earlier one.
+
 ## Cost
 
 None.

@@ -200,11 +200,19 @@ impl Round {
             let is_on_its_way = |voter: &Voter| saving.borrow().contains(&voter.member.id);
             let expected = self.voters.iter().map(|it| if is_on_its_way(it) { it.probed } else { it.vote });
             is_repeat = matches!(outcome, Err(RoundError::NoQuorum(_)))
-                && is_quorum(&expected.collect::<Vec<_>>(), self.is_confirmed());
+                && is_quorum(&expected.collect::<Vec<_>>(), self.is_confirmed())
+                && !self.is_in_the_way();
             if !is_repeat {
                 return outcome;
             }
         }
+    }
+
+    /// Whether an operator has since given up a voter that this round waits for, whose drive may never answer.
+    fn is_in_the_way(&self) -> bool {
+        let agenda = self.node.agenda.borrow();
+        let given_up = agenda.next_order(&self.ledger).map_or(&[][..], |(_, order)| order.given_up());
+        self.voters.iter().any(|voter| voter.vote == Vote::Silent && given_up.contains(&voter.member.id))
     }
 
     /// Ends at the first quorum. The timeout only ever ends a round without one.

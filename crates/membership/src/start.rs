@@ -341,7 +341,10 @@ impl Node {
                 );
             }
             // Voters that wait may need to know of two newcomers at once, and they soon forget a wish.
-            let count = if turn < ledger.voters.len() { 1 } else { ledger.voters.len() };
+            // They may wait for the very member whose name this one wants, and only its wish tells them that that is gone.
+            let single_turns =
+                if ledger.named(&self.config.name).is_some() { 1 } else { ledger.voters.len() };
+            let count = if turn < single_turns { 1 } else { ledger.voters.len() };
             let announce = |turn| self.wish(Wish::Announce(self.entry(State::Up)), turn);
             let refusals = join_all((turn..turn + count).map(announce)).await;
             // A voter refuses an announcement only if the name's holder answers it.

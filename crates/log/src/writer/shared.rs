@@ -120,7 +120,9 @@ impl Shared {
             if let Ok(outcome) = self.rt().timeout(wait, step.as_mut()).await {
                 return Some(outcome);
             }
-            let allowance = CALLS_PER_STEP * self.logs.allowance(&self.state.borrow().roster.nodes());
+            // A newcomer is waited for before any roster names it.
+            let (seated, invited) = (self.state.borrow().roster.nodes(), self.state.borrow().invited.clone());
+            let allowance = CALLS_PER_STEP * self.logs.allowance(&seated).max(self.logs.allowance(&invited));
             wait = (limit + allowance).saturating_sub(self.rt().now() - began).min(PATIENCE);
         }
         None

@@ -156,6 +156,72 @@ fn a_survivor_that_may_be_behind_gives_up_the_sole_voter_only_with_yes() {
     });
 }
 
+/// Three hosts become twelve. The first then goes back to a snapshot of its volume from before that, and hears nobody.
+#[test]
+fn a_survivor_that_may_be_behind_gives_up_both_other_voters_only_with_yes() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        let backup = cluster.machine(0).drive().copy();
+        (3..12).for_each(|host| cluster.start(cluster.add(host)));
+        cluster.sleep(secs(60)).await;
+        write_slots(&open(&cluster, "disk").await, 2, 2).await;
+        cluster.sleep(secs(30)).await;
+
+        cluster.machine(0).power_cut();
+        cluster.machine(0).drive().restore(&backup);
+        cluster.machine(0).set_isolated(true);
+        cluster.start(0);
+        cluster.sleep(secs(20)).await;
+        let remove = ClusterCommand::Remove { nodes: advised_removal(&cluster, 0).await, yes: false };
+        assert_eq!(cluster.server(0).administer(remove).await, Some(Err(Refusal::Unconfirmed.into())));
+
+        cluster.machine(0).set_isolated(false);
+        cluster.sleep(secs(10)).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 2, 2).await;
+    });
+}
+
+#[test]
+fn the_last_of_three_hosts_needs_yes_to_remove_the_others_only_if_it_was_rebooted() {
+    for is_rebooted in [false, true] {
+        Cluster::simulate(1, Layout::of(3), async |cluster| {
+            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+            cluster.sleep(2 * QUIET).await;
+            (1..3).for_each(|node| cluster.destroy(node));
+            if is_rebooted {
+                cluster.machine(0).power_cut();
+            }
+            cluster.start(0);
+            cluster.sleep(secs(20)).await;
+            let nodes = advised_removal(&cluster, 0).await;
+            administer(&cluster, ClusterCommand::Remove { nodes, yes: is_rebooted }).await;
+            (3..5).for_each(|host| cluster.start(cluster.add(host)));
+            cluster.sleep(secs(10)).await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_slots(&open(&cluster, "disk").await, 2, 1).await;
+            expect_three_copies(&cluster, "disk").await;
+        });
+    }
+}
+
+#[test]
+fn one_confirmation_admits_a_host_that_replaces_a_dead_one_at_another_address() {
+    for seed in 0..12 {
+        Cluster::simulate(seed, Layout::of(3), async |cluster| {
+            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+            cluster.machine(2).set_isolated(true);
+            cluster.destroy(2);
+            cluster.sleep(secs(10)).await;
+            cluster.start(cluster.add_named("n2".into(), 3));
+            cluster.confirm_voters().await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_slots(&open(&cluster, "disk").await, 2, 1).await;
+        });
+    }
+}
+
 // Known issue: bug 135.
 #[test]
 #[should_panic(expected = "three hosts wait for an operator after a power cut")]

@@ -148,9 +148,7 @@ fn rebuild_sets_onto_a_slow_newcomer(latency: Duration) {
     }
 }
 
-// Known issue: bug 185.
 #[test]
-#[should_panic(expected = "takeovers beside a slow newcomer never end")]
 fn sets_that_have_lost_two_seats_are_rebuilt_onto_a_slow_newcomer() {
     [1100, 1900].into_iter().map(Duration::from_millis).for_each(rebuild_sets_onto_a_slow_newcomer);
 }
@@ -199,6 +197,29 @@ fn a_host_joins_three_of_which_one_has_a_slow_drive() {
             assert_eq!(status.nodes.len(), 4, "syncs of {sync_seconds} s: {:?}", status.problems);
         });
     }
+}
+
+/// After a power cut every voter is needed. One of them is drained, and its drive hangs once it has answered a probe.
+#[test]
+fn a_voter_whose_drive_hangs_in_the_middle_of_a_round_can_be_removed() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        write_block(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 0, 1).await;
+        administer(&cluster, ClusterCommand::Drain { node: "n4".into(), on: true }).await;
+        cluster.sleep(RECOVERY).await;
+        let voters = cluster.server(0).status().await.unwrap().voters;
+        assert!(voters.contains(&"n4".into()), "{voters:?}");
+        cluster.halt_agreement(true);
+        cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+        cluster.nodes().for_each(|index| cluster.start(index));
+        cluster.sleep(secs(20)).await;
+        cluster.machine(4).drive().freeze();
+        cluster.halt_agreement(false);
+        cluster.sleep(secs(60)).await;
+        let remove = ClusterCommand::Remove { nodes: vec!["n4".into()], yes: false };
+        assert_eq!(cluster.server(0).administer(remove).await, Some(Ok(())));
+        cluster.sleep(secs(10)).await;
+        assert_eq!(read_number(&cluster.server(0).open("disk").await.unwrap(), 0).await, 1);
+    });
 }
 
 /// Its logs can move only with the slow keeper's help, since they have no others but the one that is leaving.
