@@ -30,8 +30,8 @@ before any seed did, that this could reorder overlapping writes, and fail a VM f
 ## Lost writes: on record before they can happen
 
 The log must know that a dead gateway may have had cached writes. The first version wrote `Flushed` only after a quiet second, or when the client left. Its own test failed: a node was
-killed just after a checkpoint, with nothing unsaved, and the VM got errors. So a guest's flush writes it too. But the next write must then wait for the keepers, so that is limited to two a second,
-in bursts of sixteen. Those figures are a judgement, and we haven't measured what they cost.
+killed just after a checkpoint, with nothing unsaved, and the VM got errors. So a guest's flush writes it too. But the next write must then wait for the keepers, so that was limited to two a second,
+in bursts of sixteen. The limit was [bug 307](bugs/307-flushed-guest-gets-errors.md), and is gone.
 
 *Thought about only:* marking the whole life of a connection. It costs nothing, but every crash of a node would then stop every `writeback` VM on it, even the idle ones.
 

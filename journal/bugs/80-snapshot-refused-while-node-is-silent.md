@@ -1,6 +1,6 @@
 # Bug 80: a snapshot or migration is refused while a reserved `writeback` disk's node is silent
 
-Status: open.
+Status: partly fixed.
 
 Known issue: if a reserved `writeback` disk's node stops answering within a second or so of an unflushed write, `snapshot create` and `disk migrate` are refused until the node is back, or until `--force` has ended its part.
 
@@ -10,20 +10,36 @@ The node of a VM that was writing was killed. `snapshot create` was refused afte
 
 ## Cause
 
-The node may have answered writes that exist only in its memory, and a dead node can't be told from one that is cut off. A snapshot without them breaks P3. Making that true afterwards, by dropping them when the node returns, breaks P4.
-A migration would let the destination end the attachment, with the same effect. Right data comes before service, so the command is refused.
+The commands are refused while the log says that the node may have answered writes that only it has. The log also said so of a guest that had flushed everything, if that guest flushed more than twice a second, as a database does.
 
-## What was tried
+## Fix
 
-Nothing new was built. [snapshots.md](../snapshots.md) has an earlier attempt, and why it was undone. While answered writes can be in one node's memory alone, the argument above leaves no way out.
+Every flush is put on record (`gateway/disk/reserved/unflushed.rs`). So a guest whose last flush covers all its writes is never the reason for a refusal. That also fixes [bug 307](307-flushed-guest-gets-errors.md).
 
-One fix is left to try, and it has become cheaper. Since [bug 33](33-replaced-gateway-answers-writes.md) a cached write waits for a round trip to its keepers anyway. If it waited instead until three of them had the record in memory, a takeover would find every
-answered write unless keepers had restarted too, and only then would the refusal be needed. That changes what a keeper acknowledges and what a takeover may conclude, so it needs the model first.
+## What is left, and why
+
+Say that A has answered a write W that no other node has, and falls silent. It may be dead, or only cut off, and nothing tells which (D20). A snapshot that succeeds now lacks W.
+
+- If A returns and saves W, the snapshot lacks a write that was answered before its command began, and the disk was never in that state since. That breaks D7.
+- If A returns and drops W, its guest either goes on over a lost write, which breaks R6, or gets only errors because of an unforced command, which breaks R7.
+- If the snapshot's contents are left open until A is back, it can't be read or cloned meanwhile, which breaks R2 as the refusal does.
+
+So for as long as a write can be answered that only one node has, R2 can't be kept beside those three, and right data comes first. A migration's destination would have to serve a disk without W, with the same choices.
+
+The proof doesn't cover two things, and neither was built.
+
+- **The usual case**, in which W has reached the keepers within milliseconds, and nobody can show that no later write was answered. A cached write could wait for its confirming round after its record is appended, and that round could tell the
+  keepers its position. A takeover that heard a quorum of keepers which hadn't restarted, and recovered that position, would know that nothing is missing. That is a new rule for keepers, moves and takeovers, and needs the model first.
+- **Not caching at all** keeps every promise, and is what `writethrough` does. Since [bug 33](33-replaced-gateway-answers-writes.md), `writeback` saves only the time of a sync.
+
+[snapshots.md](../snapshots.md) has an earlier attempt, and why it was undone.
 
 ## Cost
 
-None.
+The first write after each flush waits for the keepers' drives. Before, that was so at most twice a second. So a `writeback` guest that flushes after every write now waits for two syncs, where `writethrough` waits for one. That wasn't measured.
 
 ## Tests
 
-`a_busy_writeback_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent` is expected to fail. Its control, `an_idle_writeback_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent`, passes.
+`a_writeback_vm_that_keeps_flushing_can_be_snapshotted_and_migrated_while_its_node_is_silent` failed without the fix.
+
+`a_busy_writeback_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent` is expected to fail, and has an idle control. The original case has unflushed writes, so it is among what is left.

@@ -25,8 +25,6 @@ pub(super) struct Attachment {
     pub last_cached_write: Cell<Instant>,
     /// The log may still say that it has such writes.
     pub awaits_flushed: Cell<bool>,
-    /// Limits how often a flush is put on record.
-    pub flushes_paid_until: Cell<Instant>,
     /// What the log kept of it, once a later attachment of the same VM has found that out.
     pub survivors: Cell<Option<Survivors>>,
     serial: Cell<u64>,
@@ -55,7 +53,6 @@ impl Attachment {
             holds: Cell::new(0),
             last_cached_write: Cell::default(),
             awaits_flushed: Cell::new(false),
-            flushes_paid_until: Cell::default(),
             survivors: Cell::new(None),
             serial: Cell::new(0),
             meter: Meter::new(rt),

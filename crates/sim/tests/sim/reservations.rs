@@ -309,11 +309,17 @@ fn no_unforced_command_costs_a_vm_that_is_cut_off_its_cached_writes() {
     });
 }
 
-/// The VM's node dies for good `idleness` after its last write.
-fn snapshot_and_migrate_without_its_node(idleness: Duration) {
+/// The VM writes once, or before each of its `flushes`. Its node dies for good `idleness` later.
+fn snapshot_and_migrate_without_its_node(flushes: usize, idleness: Duration) {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         let (_, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
-        write_slots(&guest, 2, 2).await;
+        for _ in 0..flushes {
+            write_slots(&guest, 2, 2).await;
+            guest.flush().await.unwrap();
+        }
+        if flushes == 0 {
+            write_slots(&guest, 2, 2).await;
+        }
         cluster.sleep(idleness).await;
         cluster.machine(0).kill();
         let command = DiskCommand::CreateSnapshot { snapshot: "s".into() };
@@ -330,14 +336,21 @@ fn snapshot_and_migrate_without_its_node(idleness: Duration) {
 
 #[test]
 fn an_idle_writeback_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent() {
-    snapshot_and_migrate_without_its_node(secs(2));
+    snapshot_and_migrate_without_its_node(0, secs(2));
+}
+
+#[test]
+fn a_writeback_vm_that_keeps_flushing_can_be_snapshotted_and_migrated_while_its_node_is_silent() {
+    for flushes in [1, 40] {
+        snapshot_and_migrate_without_its_node(flushes, Duration::ZERO);
+    }
 }
 
 // Known issue: bug 80.
 #[test]
 #[should_panic(expected = "refused for the sake of a silent node's cached writes")]
 fn a_busy_writeback_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent() {
-    snapshot_and_migrate_without_its_node(secs(1) / 10);
+    snapshot_and_migrate_without_its_node(0, secs(1) / 10);
 }
 
 #[test]
@@ -563,6 +576,21 @@ fn a_crash_is_only_a_pause_for_a_writeback_vm_that_has_flushed_or_been_idle() {
             guest = cluster.server(0).open(&export).await.unwrap();
             expect_slots(&guest, 4, number).await;
         }
+    });
+}
+
+#[test]
+fn a_crash_is_only_a_pause_for_a_writeback_vm_however_often_it_has_flushed() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+        for number in 1..=40 {
+            write_slots(&guest, 4, number).await;
+            guest.flush().await.unwrap();
+        }
+        restart(&cluster, 0).await;
+        let guest = cluster.server(0).open(&export).await.unwrap();
+        assert_eq!(guest.flush().await, Ok(()), "a VM with nothing unflushed was told of a loss");
+        expect_slots(&guest, 4, 40).await;
     });
 }
 

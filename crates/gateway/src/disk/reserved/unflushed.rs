@@ -15,10 +15,6 @@ use crate::disk::{Client, Disk};
 
 /// `Flushed` is appended this long after the last cached write.
 const QUIET: Duration = Duration::from_secs(1);
-/// A guest's flush appends it too, but the next write must then wait for the keepers. So that happens
-/// once in this time on average, and in bursts of at most this many.
-const FLUSH_INTERVAL: Duration = Duration::from_millis(500);
-const FLUSH_BURST: u32 = 16;
 
 impl Session {
     fn is_marked_unflushed(&self) -> bool {
@@ -47,14 +43,11 @@ impl Client {
         since <= session.writer.committed()
     }
 
-    /// Appends `Flushed` for a guest's flush, unless the guest flushes too often for that.
+    /// Appends `Flushed` for a guest's flush. Its next write must then wait for the keepers' drives. But without
+    /// that record, a guest that has nothing unsaved would be refused snapshots, and get errors after a crash.
     pub(in crate::disk) fn note_flush(&self, session: &Session) -> Option<Position> {
-        let (now, paid_until) = (session.rt.now(), &self.attachment.flushes_paid_until);
-        let is_affordable = paid_until.get() < now + FLUSH_INTERVAL * FLUSH_BURST;
-        (session.is_marked_unflushed() && is_affordable && !self.attachment.fenced.get()).then(|| {
-            paid_until.set(paid_until.get().max(now) + FLUSH_INTERVAL);
-            session.append_command(Op::Flushed)
-        })
+        (session.is_marked_unflushed() && !self.attachment.fenced.get())
+            .then(|| session.append_command(Op::Flushed))
     }
 
     /// Commits `Flushed` when the time comes. It is a client itself, so the gateway fights for the log
