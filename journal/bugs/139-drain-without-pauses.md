@@ -22,4 +22,5 @@ Objects of up to 512 KiB move between a node's drives half as fast, and full one
 ## Tests
 
 That test, unchanged. Over seeds 0 to 23 the longest wait was 0.57 to 1.14 s without the pause, and 0.39 to 0.73 s with a trial of it.
-Writes that wait for memory are still not let in strictly in order of arrival.
+Writes that wait for memory are not let in strictly in order of arrival, which nothing promises. None starves: those that wait are woken oldest first, and only one that comes in that same moment can pass them.
+`no_write_starves_while_many_wait_for_memory` holds each to two turns of the others. No code was changed for it.

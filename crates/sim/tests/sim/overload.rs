@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_env::race;
-use kelpie_front::CacheMode;
+use kelpie_front::{CacheMode, Control};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -109,4 +109,28 @@ fn a_node_that_is_short_of_cpu_is_named_for_as_long_as_it_is() {
         cluster.sleep(secs(3)).await;
         assert_eq!(cluster.server(0).status().await.unwrap().warnings, [""; 0]);
     });
+}
+
+/// Memory is given back a checkpoint at a time, and a write that has just come can take some before those that wait.
+#[test]
+fn no_write_starves_while_many_wait_for_memory() {
+    const WRITERS: u64 = 64;
+    for seed in 0..4 {
+        Cluster::simulate(seed, Layout { cache_size: 1 << 20, ..Layout::of(3) }, async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            cluster.nodes().for_each(|node| cluster.machine(node).drive().set_bandwidth(4 << 20));
+            let answered = Cell::new(0);
+            let writer = async |index: u64| {
+                while answered.get() < 30 * WRITERS {
+                    let before = answered.get();
+                    guest.write(index * (8 * BLOCK) as u64, block(index).repeat(6)).await.unwrap();
+                    let meanwhile = answered.replace(answered.get() + 1) - before;
+                    assert!(meanwhile <= 2 * WRITERS, "{meanwhile} writes were answered while one waited");
+                }
+            };
+            join_all((0..WRITERS).map(writer)).await;
+            let metrics = cluster.server(0).call(async |node| node.metrics().await).await.unwrap();
+            assert!(metrics.throttled_writes > 10 * WRITERS, "too few writes waited for memory");
+        });
+    }
 }
