@@ -33,7 +33,7 @@ Five minutes, with a debug build, on 32 cores that had a load average of about 8
 | The attacked node's peak; the others' | 178; 92 to 99 MiB |
 | Its threads; descriptors, at the most that were seen | 31; 795 |
 
-In another run the attacker's own discards, 200 TiB at once, waited 25 s and failed. That is [allowed](../docs/bounds.md#overload), and the test now allows it, but no sooner. But the node's log blamed "too few nodes", though all were up.
+In another run the attacker's own discards, 200 TiB at once, waited 25 s and failed. That is [allowed](../docs/bounds.md#overload), and the test now allows it, but no sooner. But the node's log blamed "too few nodes", though all were up ([bug 305](bugs/305-timeout-blames-nodes.md)).
 
 ## By hand
 

@@ -29,7 +29,7 @@ pub enum IoError {
     WritesLost,
     #[error("the cluster has no space left")]
     NoSpace,
-    #[error("too few nodes answered for 25 seconds")]
+    #[error("the disk did not serve it in time, because too few nodes answer or because of overload")]
     TimedOut,
     #[error("the node is shutting down")]
     ShuttingDown,
