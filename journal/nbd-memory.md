@@ -14,8 +14,8 @@ send a header and stall would own the lot.
   [take a second share](queued-requests.md), by the same rule, and four at a time may
   [overdraw](nbd-backlog.md) by one write.
 
-The price: a read with a simple reply (or DF) that exceeds the allowance is streamed, with nothing else running on its
-connection. If a later piece of a simple reply fails, the protocol leaves no choice but to [hang up](bugs/142-long-read-hangs-up.md).
+The price: a read with a simple reply (or DF) that exceeds the allowance is sent in pieces, with nothing else running on its
+connection. A simple reply is spooled first. If there is no room for that, and a later piece fails, the protocol leaves no choice but to [hang up](bugs/142-long-read-hangs-up.md).
 
 **Cost.** `examples/null.rs` under fio, one 2 s run each, on a shared 32-core VM with a load average near 20, so only
 the scale means anything. Server CPU for each request, kernel included:

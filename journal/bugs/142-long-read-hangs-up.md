@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if an NBD client doesn't use structured replies, and a long read fails after its first piece, the gateway closes the connection instead of answering with an error. No wrong data is returned.
+Known issue: if an NBD client doesn't use structured replies, its node has no room to spool (under 2 GiB free in `--data`), and a long read fails after its first piece, the gateway closes the connection instead of answering with an error. No wrong data is returned.
 
 ## How it showed
 
@@ -16,23 +16,26 @@ A read that exceeds its connection's memory allowance is streamed. Its header, w
 
 With DF, the chunk of data no longer claims to be the last. If a piece fails, the chunk is padded with zeros and an error follows, as the protocol says (`nbd/outbox.rs`).
 
+A simple reply has its error in front of its data, so such a read is now done in full before a byte is sent. All but its first piece waits in a file without a name, with a checksum for each block (`nbd/long_read.rs`).
+These files share the spool's bound. The whole read has one time limit, where each piece had its own.
+
 ## What is left, and why
 
-A simple reply has its error in front of its data, so the whole read must be held before a byte is sent, and then until the client has taken it. That is 32 MiB for each of 4,096 connections, in a node that has 64 MiB for them all. If reads
-waited their turn for it, two clients that take no replies would stall the others for ever. Reading twice doesn't help, since the second time may fail. So memory alone can't keep this promise, the bound on memory and the limit of 30 s.
-
-The spool could hold such reads while its drive has room, at the price of writing each one there, with or without a fault. That was only thought about. QEMU uses structured replies.
+If the spool has no room, or its drive fails or takes half a second, the read is streamed as before. The whole of it would have to be held until the client has taken it. That is 32 MiB for each of 4,096 connections, in a node that has
+64 MiB for them all. If reads waited their turn for that, two clients that take no replies would stall the others for ever. Reading twice doesn't help, since the second time may fail. Refusing the read would give an error with no fault, every time.
+So with nowhere to put it, the bound on memory, the limit of 30 s and this promise can't all be kept.
 
 ## Cost
 
-A long read with DF ends with one more chunk, of 20 bytes.
+A long read with DF ends with one more chunk, of 20 bytes. A simple reply that exceeds its connection's allowance, which is 8 MiB at most, is written to `--data` and read back, unsynced, with or without a fault. That wasn't measured. QEMU uses structured replies.
 
 ## Tests
 
-`a_connection_outlives_a_long_unfragmented_read_that_fails_midway` failed without the fix.
+`a_connection_outlives_a_long_unfragmented_read_that_fails_midway` failed without its fix. `a_connection_with_simple_replies_outlives_a_long_read_that_fails_midway` was expected to fail, and passes now that its server has a spool, as a node does.
+`a_long_simple_reply_has_every_byte_whether_or_not_it_can_be_spooled`, `stalled_clients_spool_a_bounded_amount_and_starve_nobody` and `bytes_that_the_drive_has_damaged_are_not_given_back` check the file. No test has its drive hang.
 
-`a_connection_with_simple_replies_outlives_a_long_read_that_fails_midway` is expected to fail. `a_long_read_that_fails_never_looks_complete` relies on the hang-up, and must change with a fix.
+`a_connection_outlives_a_long_read_that_fails_midway_on_a_drive_too_full_to_spool` is expected to fail.
 
 ## Attack
 
-A review read the padding for a second chunk of it, for a reply that comes in between, and for memory that is not counted, and found nothing. The test client counts only chunks of data now, which is what DF limits. Spooling a simple reply still has not been tried.
+A review read the padding for a second chunk of it, for a reply that comes in between, and for memory that is not counted, and found nothing. The test client counts only chunks of data now, which is what DF limits.

@@ -1,8 +1,8 @@
 # Bug 245: a new NBD request can fail because an old one has just timed out
 
-Status: open.
+Status: partly fixed.
 
-Known issue: If an NBD request times out, as a read of a lost block does, and nothing else has succeeded on its connection for 25 s, then for up to 3.5 s other requests can fail, although they are new and the disk would have served them.
+Known issue: If an NBD request times out, nothing else has succeeded on its connection for 25 s, and the client has sent 16 requests or a flush since it last had all its answers, then for up to 3.5 s other requests can fail, although they are new and a slow disk would have served them.
 
 ## How it showed
 
@@ -11,15 +11,17 @@ Also, when an outage of 27 s ended and the disk took 100 ms over each write, a c
 
 ## Cause
 
-The fix of bug 76 takes one timeout, and 25 s without a success, for an outage. It tries each kind of request for half a second, and then fails all that QEMU may have held back, giving each batch 30 to 50 ms.
-So a disk that is slower than that, or has only lost a block, seems out of service. Before that fix such requests succeeded.
+The fix of bug 76 took one timeout, and 25 s without a success, as a reason to fail all that QEMU might have held back, giving each batch 30 to 50 ms. It did so even when QEMU could have held nothing back.
 
-## What was tried
+## Fix
 
-The same review made the random schedules use structured replies too. They failed, since batches were ended by a clock of their own, and so a request might get no time at all. The time now runs from the request's start (`nbd/backlog.rs`).
+Requests are counted as they come (`nbd/window.rs`). A connection drains only if some may be out of its sight: the client has sent 16, or a flush, since it last had all its answers, or its queue has outgrown memory.
+Otherwise each request has its own 25 s. QEMU holds a flush back behind another, however few requests it has.
 
-The rest was only thought about. A request that QEMU sends at 25 s may be 25 s old, and the node has 5 s for all such batches, so it can't wait long for any. The limit of 30 s comes first, which is why the fix of bug 76 stays.
-That excuses only a client that may have held something back. One that has sent fewer than 16 requests since it was last quiet could be spared, except that QEMU also holds a flush back behind another.
+## What is left, and why
+
+Once QEMU's window has been full, a request that it sends at 25 s may be 25 s old, with hundreds more behind it. Or it may be new, and the last. The node gets the same bytes from both until it answers.
+If it gave each batch the second that a slow disk needs, the sixth would be late. The limit of 30 s comes first.
 
 ## Cost
 
@@ -27,4 +29,6 @@ None.
 
 ## Tests
 
-`a_write_that_takes_a_second_survives_the_timeout_of_an_unreadable_block` is expected to fail, and has a control. `schedules::the_same_holds_with_structured_replies` failed before the change above.
+`a_write_that_takes_a_second_survives_the_timeout_of_an_unreadable_block` is the original case, and failed without the fix. `the_flush_that_qemu_holds_back_behind_another_fails_on_time` holds the other side.
+
+`a_write_that_takes_a_second_survives_timeouts_that_filled_qemus_window` is expected to fail, and has a control.

@@ -2,29 +2,35 @@
 
 Status: partly fixed.
 
-Known issue: If an NBD client keeps more queued than the node can spool, and the disk takes over a second for each request, then its requests can go on failing for some 10 s after an outage has ended.
+Known issue: If an NBD client keeps more queued than the node can spool, its link takes over a second to bring that, and the disk takes over a second for each request, then its requests can go on failing for some 10 s after an outage has ended.
 
 ## How it showed
 
 A review had a client keep its queue full, with no spool. The disk was out for 27 s, and then took 1.1 s over each write. A minute later, when the run ended, writes were still being refused.
+At 2 s a write, the same happened with no outage at all, once in about 30 s.
 
 ## Cause
 
-While a connection drains a queue that it can't see, it leaves one request running, and fails that after a second in case it is overdue. So no request could succeed. And a client that replaces each request that fails is never quiet, which is the only other end of a drain.
+While a connection drains a queue that it can't see, it leaves one request running, and fails that after a second in case it is overdue. So no request could succeed. And a client that replaces each request that is answered never shows its queue's end.
+The time between a slow disk's successes also counts as an outage of such a queue.
 
 ## Fix
 
-Once the queue has been due for 10 s, what is left of it is late whatever is done. The request that is left running then has all its time, and a success makes the connection forget the queue's age (`nbd/backlog.rs`).
+- For the first 1.5 s of such a drain, the errors are held back. The client sends nothing in their place, so the queue's end shows, and the drain ends after 3 s like any other (`nbd/backlog.rs`).
+- If the end doesn't show, the request that is left running has all its time once the queue has been due for 10 s.
+- While a slow disk serves such a queue, replies are held back until its end has been served, or 25 s are up (`nbd/unseen.rs`). A [challenge](../nbd-backlog.md) then sends only its own two bytes of them.
 
-## What is left
+## What is left, and why
 
-Those 10 s. They let a slow link bring the rest of an old queue, and the node can't tell that from new requests ([bug 78](78-deep-queue-is-late.md)). From the code, a disk that takes over 1.5 s meets the same for 10 s in every 35, with no outage at all; that wasn't run.
-Holding the refusals back until the client is quiet would show the queue's end. That was only thought about.
+The errors are due by 30 s, so they can't be held for long. If the link hasn't brought the queue's end by then, what follows may be the rest of an old queue, each request of which is overdue, or new requests.
+They are the same bytes at the same times, and the limit of 30 s comes first. On a fast link, what is left is the 3 s of [bug 245](245-young-request-fails-with-an-old-one.md).
 
 ## Cost
 
-On a link that takes over 10 s to bring such a queue, one request at a time may wait up to 25 s longer for its error.
+A queue that has outgrown the spool gets most of its errors up to a second later. On a disk that takes 1 to 3 s for each request, its answers can come up to 20 s later, though within 25 s of when the node stopped reading.
 
 ## Tests
 
-`errors_do_not_go_on_for_ever_if_the_disk_is_slow_after_an_outage` failed without the fix. `errors_end_with_an_outage_if_the_disk_is_slow` is expected to fail, and has a control.
+`errors_end_with_an_outage_if_the_disk_is_slow` was expected to fail, and passes. `errors_do_not_go_on_for_ever_if_the_disk_is_slow_after_an_outage` accepts errors until 30 s, where it accepted 40, and failed without the last part of the fix.
+
+`errors_end_with_an_outage_if_the_disk_and_the_link_are_both_slow` is expected to fail.

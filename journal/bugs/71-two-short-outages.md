@@ -14,6 +14,8 @@ Once a connection's queue overflowed its memory, `nbd/backlog.rs` gave it one de
 
 There is now [one rule for a request's time](../request-time.md). A queue that is in memory or the spool has no deadline of its own. Each request goes by its own time, unless nothing at all has succeeded for 25 s.
 
+A client that may be QEMU with its window full is an exception, since it may have held its requests back: [bug 306](306-qemus-outages-add-up.md).
+
 ## Cost
 
 None.

@@ -14,7 +14,7 @@ QEMU sends 16 requests and keeps the rest, where no spool can see them. Each new
 
 Once a request has timed out and none has succeeded for 25 s, the connection [drains](../request-time.md#what-the-node-cant-see) whatever its client has held back (`nbd/backlog.rs`). Before, only a queue that had overflowed its memory was drained.
 
-What QEMU holds back while an outage lifts and returns is [bug 78](78-deep-queue-is-late.md).
+What QEMU holds back while an outage lifts and returns was part of [bug 78](78-deep-queue-is-late.md).
 
 ## Cost
 

@@ -1,46 +1,42 @@
 # Bug 78: a deep NBD queue waits over 30 s
 
-Status: open.
+Status: partly fixed.
 
-Known issue: An NBD request can be answered more than 30 s after it was queued, if the node couldn't see it for part of that time: it was beyond the spool on a slow link, or in a very deep queue that kept moving, or QEMU held it back behind some 600 others, or while an outage lifted and returned.
+Known issue: An NBD request can be answered more than 30 s after it was queued, if the node couldn't see it for part of that time: its link took 30 s to bring it, or over 10 s with no room to spool; or it was in a queue that kept moving, beyond the spool or inside QEMU; or QEMU held it back behind some 10,000 others.
 
 ## How it showed
 
 128 writes of 1 MiB, on a link that takes 10 s to bring them and with no spool, waited up to 37 s in an outage. The test of that accepted 40. With no fault, over half of 4 million queued requests were unanswered after 45 s.
+Reviews added QEMU's own queue: 4,096 writes waited 110 s, and what it held back through a lift got a fresh 25 s.
 
 ## Cause
 
-The node stops reading when its memory is full, and starts to refuse the queue only after 25 s. The rest then has to cross the link. And while a queue flows, the node doesn't look down it.
+The node stopped reading when its memory was full, and started to refuse the queue only after 25 s. While a queue flowed, it didn't look down it. And it gave each of QEMU's batches 40 ms, and forgot their age at any success.
 
-## What was tried
+## Fix
 
-[The new rule](../request-time.md) answers all that a client has held back in one outage, and begins to refuse a queue about a second sooner. The slow link's last write now waits 34 s.
+- **A slow link.** If a queue outgrows the spool on a link that has been bringing under 128 MiB a second, the node starts to throw it away after 17 s of outage, and holds the errors until 25 s (`nbd/backlog.rs`).
+- **A queue that keeps moving** is read ahead and timed once the connection has been full for a second, unless it is of long writes (`nbd/read_ahead.rs`).
+- **A lift.** What QEMU sends is timed from when its window filled (`nbd/window.rs`). The limit of 30 s used to give way here, against the order of the promises.
+- **QEMU's batches.** After one has had its moment, up to 256 requests are refused at once.
 
-QEMU's own queue is drained for 3 s, at a batch of 16 in 40 to 60 ms. So what a guest has queued beyond some 600 requests may get another 25 s.
+## What is left, and why
 
-## Why the rest can't be kept
+A reply needs its request's cookie, which comes only after all the bytes in front of it. And QEMU sends a request only when another has been answered. So if a link takes over 30 s to bring a queue, or a client queues more than any server can
+refuse in the time, no server is on time. That holds however soon it starts.
 
-A reply needs its request's cookie, which comes only after all the bytes in front of it.
-
-- **A slow link.** If it takes over 30 s to bring a queue, no server is on time. If it takes T, a server that can't store the queue has to start throwing it away by 30 s less T. It doesn't know T, so it would have to start at once,
-  and every short stall would fail writes. Even that leaves the first case.
-- **A queue that keeps moving.** Any server gets through only so many requests in 30 s, even by refusing them, and a client can queue one more. Short of that, the node could spool every queue that flows, to learn its age, and fail what is
-  25 s old. That would write all the data of a deep queue twice, in order to give errors on a healthy cluster. It wasn't built.
-- **A lift.** Say that QEMU's 16 requests are served at 20 s, it sends 16 more, and the outage returns. If the guest made those at the start, they are due by 30 s. If it has just made them, they mustn't fail before 45 s
-  ([bug 71](71-two-short-outages.md)). The node gets the same bytes at the same times. This is the one place where the limit of 30 s gives way, since otherwise any two stalls could break any busy guest.
+Short of that there is a choice, since the node doesn't know how much is out of its sight. To be in time for the longest queue that it could still refuse, it would have to start at once, whenever its spool or QEMU's window is full,
+and even on a healthy cluster. Nearly every such error would be for a request that was young and would have been served. So it starts at 17 s on a slow link, and at 25 s of outage otherwise, and counts at most 2 s of service towards that.
+That is a judgement and not a proof: for these queues, the limit of 30 s still gives way.
 
 ## Cost
 
-None.
+Two new kinds of early error: [bug 306](306-qemus-outages-add-up.md), and the slow link of [bug 77](77-outages-add-up.md). A queue with over 25 s of work gets errors on a healthy cluster, where it got late answers.
+A connection that stays full of reads or short requests has what follows them copied once more, and spooled if that is over 8 MiB. Each request's header is decoded twice. Neither was measured.
 
 ## Tests
 
-`a_queue_too_deep_to_spool_that_takes_long_to_transmit_fails_on_time` and `a_queue_of_40_seconds_of_work_is_answered_on_time` are expected to fail, and each has a control. They are in `crates/nbd/tests/nbd/deadlines.rs`, on a paused clock.
+These were expected failures, and pass: `a_queue_too_deep_to_spool_that_takes_long_to_transmit_fails_on_time`, `a_queue_of_40_seconds_of_work_is_answered_on_time`, `what_qemu_holds_back_through_a_late_lift_fails_on_time` and
+`four_thousand_writes_that_qemu_holds_back_fail_on_time`. The first takes the place of the test that accepted 40 s, and later 35. It has the same load, and accepts only 25 to 30 s.
 
-`a_queue_too_deep_to_spool_is_refused_as_fast_as_its_link_brings_it` no longer accepts 40 s. Each write is answered within 30 s, or as soon as the link has brought it, and the link never stands idle after 25 s.
-
-The original case, with 4 million requests, still shows the bug.
-
-## Attack
-
-A review added two expected failures with controls: `four_thousand_writes_that_qemu_holds_back_fail_on_time`, whose last write waits about 110 s, and `what_qemu_holds_back_through_a_late_lift_fails_on_time`. The first has no proof that it can't be kept: shorter batches would get through more, at the price of more of bug [245](245-young-request-fails-with-an-old-one.md).
+`a_queue_that_takes_40_seconds_to_transmit_fails_on_time` is expected to fail.

@@ -2,7 +2,8 @@
 //!
 //! [`Outage`] times a request from when it came. But a client may keep requests to itself until others are answered,
 //! as QEMU does beyond 16, or have sent more than [`crate::read_ahead`] has room for. Nothing says how old those are.
-//! The rule lets any request fail once its disk is out of service, so the connection then *drains* them:
+//! The rule lets any request fail once its disk is out of service. So if there may be such requests, the connection
+//! then *drains* them, as it does once they may have waited through 25 s of separate outages:
 //!
 //! 1. For a moment it serves as usual. It does so for reads and for writes apart, since an unreadable block is no
 //!    reason to fail writes, nor a full cluster to fail reads.
@@ -18,36 +19,37 @@
 
 use std::time::Duration;
 
-use kelpie_front::{IoError, PATIENCE};
+use kelpie_front::{IoError, OutagePolicy, PATIENCE, Volume};
 use kelpie_nbd_wire::transmission::Command;
 use kelpie_turns::{Came, Outage};
 use tokio::time::Instant;
 
 use crate::read_ahead::STUCK_AFTER;
+use crate::unseen::Unseen;
+use crate::window::{Arrivals, Counts, Window};
 
 /// The first step of a drain.
 const TRIAL_TIME: Duration = Duration::from_millis(500);
 /// A client that sends nothing for this long after an answer has nothing queued.
-const QUIET_MIN: Duration = Duration::from_millis(300);
+pub const QUIET_MIN: Duration = Duration::from_millis(300);
 /// In an unseen queue, the request that is left running may be overdue itself, so another takes its place this often.
 const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
 /// The same, for each of QEMU's batches. A draining connection looks at the time every 20 ms.
 const BATCH_TIME_MAX: Duration = Duration::from_millis(30);
+/// After such a batch, this many requests are refused with none left running, if they come within this time.
+const UNPROBED_MAX: usize = 256;
+const UNPROBED_TIME_MAX: Duration = Duration::from_millis(100);
+/// For this much of its drain, an unseen queue's client gets no replies, so that it can't replace what is refused.
+const REFUSALS_HOLD_MAX: Duration = Duration::from_millis(1500);
+/// An unseen queue on a slow link is read and thrown away this much sooner, and its errors wait.
+const SLOW_LINK_LEAD: Duration = Duration::from_secs(8);
 /// A client that replaces each request that fails is never quiet.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(3);
-/// A request that is still queued after this much service is overdue whatever the faults, so they are forgotten.
-const UNSEEN_SERVICE_MAX: Duration = PATIENCE;
-/// An unseen queue that has been due for this long is late whatever is done, and its client may have replaced it all.
-const UNSEEN_OVERDUE_MAX: Duration = Duration::from_secs(10);
-/// Replies are held back for no longer than this, and only while successes follow each other within `HOLD_GAP_MAX`.
-const HOLD_TIME_MAX: Duration = Duration::from_secs(5);
-const HOLD_GAP_MAX: Duration = Duration::from_millis(600);
 
 const _: () = assert!(
     STUCK_AFTER.as_millis() + PATIENCE.as_millis() + DRAIN_TIME_MAX.as_millis() + TRIAL_TIME.as_millis()
         < 30_000
 );
-const _: () = assert!(QUIET_MIN.as_millis() < HOLD_GAP_MAX.as_millis());
 
 /// The connection at the end of a turn.
 pub struct Situation {
@@ -63,6 +65,8 @@ pub struct Situation {
     pub is_monopolised: bool,
     /// The request that is being read, or has no room to start.
     pub next: Option<Command>,
+    pub is_trying_disk: bool,
+    pub arrivals: Arrivals,
 }
 
 /// What a draining connection refuses, and how.
@@ -82,6 +86,7 @@ pub struct Backlog {
     trials: Trials,
     drain: Option<Drain>,
     unseen: Option<Unseen>,
+    window: Window,
     /// The latest timeout that has had its drain.
     last_timeout: Option<Instant>,
 }
@@ -96,25 +101,14 @@ struct Drain {
     suspects: Came,
     is_refusing: bool,
     last_activity: Instant,
-}
-
-/// A queue that has outgrown the spool, until the connection has seen its end.
-///
-/// All of it may have been sent when the connection stopped reading. The limit of 30 s comes before service
-/// without errors, so it is timed from then, less the time for which it was served.
-struct Unseen {
-    since: Instant,
-    /// The time between successes that came close together.
-    in_service: Duration,
-    last_run: Option<Run>,
-    idle_since: Option<Instant>,
-}
-
-/// Successes that came close together.
-#[derive(Clone, Copy)]
-struct Run {
-    first: Instant,
-    last: Instant,
+    /// When a request was last running, and when one began to after none had for a while.
+    last_tried: Instant,
+    tried_again: Option<Instant>,
+    /// It has begun ahead of its time, for the sake of a slow link.
+    is_early: bool,
+    holds_refusals: bool,
+    /// When a request that was left running in QEMU's batch last failed, and how many have come since.
+    probed: Option<(Instant, usize)>,
 }
 
 impl Backlog {
@@ -123,25 +117,31 @@ impl Backlog {
     }
 
     /// The connection is stuck, and has no room to read further ahead.
-    pub fn note_out_of_sight(&mut self) {
-        self.unseen.get_or_insert_with(|| Unseen {
-            since: Instant::now(),
-            in_service: Duration::ZERO,
-            last_run: None,
-            idle_since: None,
-        });
+    pub fn note_out_of_sight(&mut self, is_link_slow: bool) {
+        self.unseen.get_or_insert_with(|| Unseen::begin(is_link_slow));
     }
 
-    pub fn note_success(&mut self) {
+    pub fn note_success(&mut self, queued_since: Option<Instant>) {
         (self.drain, self.trials) = (None, Trials::default());
-        self.unseen.iter_mut().for_each(Unseen::note_success);
+        self.unseen.iter_mut().for_each(|unseen| unseen.note_success(queued_since));
+        self.window.note_success();
+    }
+
+    /// For the end of each turn.
+    pub fn note_counts(&mut self, counts: Counts, volume: &impl Volume) {
+        self.window.note_counts(counts, self.unseen.is_some(), || {
+            self.may_be_qemu && volume.outage() == OutagePolicy::Fail
+        });
     }
 
     /// A request or a piece of one has been read, or has failed.
     pub fn note_activity(&mut self, command: Command) {
         self.trials.0[Trials::index(command)].get_or_insert_with(Instant::now);
-        self.drain.iter_mut().for_each(|drain| drain.last_activity = Instant::now());
-        self.unseen.iter_mut().for_each(|unseen| unseen.idle_since = None);
+        if let Some(drain) = &mut self.drain {
+            drain.last_activity = Instant::now();
+            drain.probed.iter_mut().for_each(|(_, count)| *count += 1);
+        }
+        self.unseen.iter_mut().for_each(Unseen::note_activity);
     }
 
     /// Whether time alone can change it.
@@ -157,24 +157,38 @@ impl Backlog {
         self.is_draining() && !self.may_be_qemu
     }
 
+    /// Whether a batch may be refused whole. Giving each its moment would get through too few of them.
+    pub fn has_just_probed(&self) -> bool {
+        let probed = self.drain.as_ref().and_then(|drain| drain.probed);
+        // Each request is noted when it is read, and again when it fails.
+        probed.is_some_and(|(at, count)| count < 2 * UNPROBED_MAX && at.elapsed() < UNPROBED_TIME_MAX)
+    }
+
+    /// As [`Unseen::holds_replies`], for a queue that is being refused.
+    pub fn holds_refusals(&self) -> bool {
+        self.drain.as_ref().is_some_and(|drain| drain.holds_refusals)
+    }
+
     /// For the next request. `queued_since` is unset if it is yet to come.
     pub fn refusal(&self, queued_since: Option<Instant>) -> Option<Refusal> {
         let drain = self.drain.as_ref().filter(|drain| drain.is_refusing && self.trials.are_over())?;
+        // The disk may have come back while nothing was trying it.
+        let is_being_tried_again = drain.tried_again.is_some_and(|at| at.elapsed() < BATCH_TIME_MAX);
+        if drain.last_tried.elapsed() >= QUIET_MIN || is_being_tried_again {
+            return None;
+        }
         queued_since
             .is_none_or(|since| drain.suspects.includes(since))
             .then_some(Refusal { error: drain.error, trials: self.trials })
     }
 
-    /// A client that replaces each request that is answered would keep the end of an unseen queue from ever
-    /// showing, and its new requests would be taken for old ones. So once that queue moves, replies wait a little.
     pub fn holds_replies(&self) -> bool {
-        let Some(Unseen { since, last_run: Some(run), .. }) = &self.unseen else { return false };
-        since.elapsed() < PATIENCE && run.first.elapsed() < HOLD_TIME_MAX && run.last.elapsed() < HOLD_GAP_MAX
+        self.unseen.as_ref().is_some_and(Unseen::holds_replies)
     }
 
     /// For the end of each turn.
     pub fn update(&mut self, outage: &Outage<IoError>, situation: &Situation) {
-        if !self.exists() && outage.timeouts().is_none() {
+        if !self.exists() && outage.timeouts().is_none() && !self.window.is_due(outage) {
             return;
         }
         let now = Instant::now();
@@ -182,6 +196,9 @@ impl Backlog {
         self.begin_drain_if_due(now, outage, situation);
         let Some(drain) = &mut self.drain else { return };
 
+        if situation.is_trying_disk && now - std::mem::replace(&mut drain.last_tried, now) >= QUIET_MIN {
+            drain.tried_again = Some(now);
+        }
         let was_refusing = drain.is_refusing;
         drain.is_refusing = (was_refusing || now - drain.began >= TRIAL_TIME) && self.trials.are_over();
         if !drain.is_refusing {
@@ -195,12 +212,29 @@ impl Backlog {
         if is_trial_over || situation.is_midway || has_more_to_refuse {
             drain.last_activity = now;
         }
-        let is_quiet = now - drain.last_activity >= QUIET_MIN;
-        // No request can be answered before it has come, and a link may be slow to bring an unseen queue.
-        let is_over = is_quiet || (self.unseen.is_none() && now - drain.began >= DRAIN_TIME_MAX);
         // The request that is left running mustn't be in the way of one that can't be refused.
         let needs_room =
             situation.is_monopolised || situation.next.is_some_and(|it| !self.trials.has_begun(it));
+        if drain.is_early {
+            drain.holds_refusals = true;
+            if outage.timeouts().is_none() && now - drain.began < SLOW_LINK_LEAD {
+                if needs_room {
+                    outage.expire(drain.suspects, drain.error);
+                }
+                return;
+            }
+            (drain.is_early, drain.began) = (false, now);
+        }
+        // A client that has had no replies has sent nothing new. So when it is quiet, the end of its queue has come.
+        self.unseen.take_if(|_| drain.holds_refusals && now - drain.last_activity >= QUIET_MIN);
+        let holds_refusals = self.unseen.is_some() && now - drain.began < REFUSALS_HOLD_MAX;
+        if std::mem::replace(&mut drain.holds_refusals, holds_refusals) && !holds_refusals {
+            // It may have held more back, until it had them.
+            drain.last_activity = now;
+        }
+        let is_quiet = now - drain.last_activity >= QUIET_MIN;
+        // No request can be answered before it has come, and a link may be slow to bring an unseen queue.
+        let is_over = is_quiet || (self.unseen.is_none() && now - drain.began >= DRAIN_TIME_MAX);
         let is_probe_over = match self.may_be_qemu && now - drain.began < DRAIN_TIME_MAX {
             true => now - drain.probe_began >= BATCH_TIME_MAX,
             // In the end it has all its time, or a disk that is back but slow would never be noticed.
@@ -212,17 +246,28 @@ impl Backlog {
         if is_trial_over || is_probe_over || needs_room || is_over {
             outage.expire(drain.suspects, drain.error);
             drain.probe_began = now;
+            if self.may_be_qemu && situation.is_trying_disk && !needs_room {
+                drain.probed = Some((now, 0));
+            }
         }
         if is_over {
             (self.drain, self.unseen) = (None, None);
+            self.window.note_drained();
         }
     }
 
     fn begin_drain_if_due(&mut self, now: Instant, outage: &Outage<IoError>, situation: &Situation) {
         let timeouts = outage.out_of_service();
         let new_timeouts = timeouts.filter(|it| self.last_timeout.replace(it.last) != Some(it.last));
-        let is_unseen_due = self.unseen.as_ref().is_some_and(|unseen| unseen.is_due(outage));
-        if self.drain.is_some() || (new_timeouts.is_none() && !is_unseen_due) {
+        // Otherwise every request has been seen, and has a time limit of its own.
+        let may_hide_requests = self.unseen.is_some()
+            || situation.has_overflowed
+            || self.window.may_have_filled(situation.arrivals);
+        let is_due = (new_timeouts.is_some() && may_hide_requests)
+            || self.unseen.as_ref().is_some_and(|unseen| unseen.is_due(outage, Duration::ZERO))
+            || self.window.is_due(outage);
+        let needs_lead = |unseen: &Unseen| unseen.is_link_slow && unseen.is_due(outage, SLOW_LINK_LEAD);
+        if self.drain.is_some() || !(is_due || self.unseen.as_ref().is_some_and(needs_lead)) {
             return;
         }
         let suspects = match timeouts {
@@ -242,6 +287,11 @@ impl Backlog {
             suspects,
             is_refusing: false,
             last_activity: now,
+            last_tried: now,
+            tried_again: None,
+            is_early: !is_due,
+            holds_refusals: false,
+            probed: None,
         });
     }
 }
@@ -263,36 +313,5 @@ impl Trials {
 
     fn are_over(self) -> bool {
         self.0.iter().flatten().all(|began| began.elapsed() >= TRIAL_TIME)
-    }
-}
-
-impl Unseen {
-    fn note_success(&mut self) {
-        let now = Instant::now();
-        let run = self.last_run.filter(|run| now - run.last < STUCK_AFTER);
-        self.in_service += run.map_or(Duration::ZERO, |run| now - run.last);
-        self.last_run = Some(Run { first: run.map_or(now, |run| run.first), last: now });
-    }
-
-    fn has_ended(&mut self, now: Instant, is_idle: bool, outage: &Outage<IoError>) -> bool {
-        self.idle_since = is_idle.then(|| self.idle_since.unwrap_or(now));
-        self.idle_since.is_some_and(|since| now - since >= QUIET_MIN)
-            || self.in_service >= UNSEEN_SERVICE_MAX
-            || (self.is_long_overdue(outage) && outage.standstill() < STUCK_AFTER)
-    }
-
-    fn is_due(&self, outage: &Outage<IoError>) -> bool {
-        outage.waited(self.since) >= PATIENCE
-            && self.out_for(outage) >= PATIENCE
-            && outage.standstill() >= STUCK_AFTER
-    }
-
-    fn is_long_overdue(&self, outage: &Outage<IoError>) -> bool {
-        self.out_for(outage) >= PATIENCE + UNSEEN_OVERDUE_MAX
-    }
-
-    fn out_for(&self, outage: &Outage<IoError>) -> Duration {
-        // The disk had been stuck for a second before.
-        (outage.waited(self.since) + STUCK_AFTER).saturating_sub(self.in_service)
     }
 }

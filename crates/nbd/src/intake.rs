@@ -19,7 +19,7 @@ use crate::request::{Agreement, Failure, is_oversized};
 
 const PIECE_SIZE_MAX: usize = 1 << 20;
 /// Pieces under way on one connection.
-const RUNNING_MAX: usize = 256;
+pub const RUNNING_MAX: usize = 256;
 /// Refusals that a draining connection may have beside those, whatever its allowance.
 const DRAINING_MAX: usize = 64;
 

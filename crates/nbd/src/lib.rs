@@ -3,7 +3,8 @@
 //! A connection is one task. `handshake` settles its export, and `transmission` then moves requests
 //! from `intake` through `gate` and `piece` to `outbox`, within the memory that `budget` allows. For a
 //! connection that runs out of it, `read_ahead` times the queue with the help of `spool`, and `backlog` refuses
-//! what is out of sight in an outage. `overtaking` says what the gate holds back.
+//! what is out of sight in an outage, or what `window` says that the client may have kept to itself. `long_read` holds a
+//! simple reply that outgrows memory. `overtaking` says what the gate holds back.
 
 mod backlog;
 mod gate;
@@ -11,6 +12,7 @@ mod handshake;
 mod inbox;
 mod intake;
 mod listener;
+mod long_read;
 mod lookups;
 mod option;
 mod outbox;
@@ -25,6 +27,8 @@ mod socket;
 mod spool;
 mod tls;
 mod transmission;
+mod unseen;
+mod window;
 
 pub use listener::{Audience, BindError, Endpoint, EndpointError, Listener};
 pub use server::{Departure, Options, Server};

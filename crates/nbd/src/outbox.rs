@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io::IoSlice;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use kelpie_front::IoError;
@@ -63,17 +63,36 @@ pub struct Outbox {
     /// How many parts, from the front, keep no memory alive but their own.
     detached: usize,
     bytes_sent: u64,
+    /// How many requests have had their last reply queued.
+    answers: u64,
     /// How much of the next reply's magic number has gone ahead of it.
     early_bytes: usize,
+    /// How many bytes the gate's challenges still need to be sent. Any will do.
+    challenge_bytes: usize,
+    /// The last write has to be repeated, and under TLS with no fewer bytes.
+    is_blocked: bool,
 }
 
 impl Outbox {
     pub fn new(agreement: Agreement) -> Self {
-        Self { agreement, parts: VecDeque::new(), detached: 0, bytes_sent: 0, early_bytes: 0 }
+        Self {
+            agreement,
+            parts: VecDeque::new(),
+            detached: 0,
+            bytes_sent: 0,
+            answers: 0,
+            early_bytes: 0,
+            challenge_bytes: 0,
+            is_blocked: false,
+        }
     }
 
     pub fn bytes_sent(&self) -> u64 {
         self.bytes_sent
+    }
+
+    pub fn answers(&self) -> u64 {
+        self.answers
     }
 
     pub fn push(
@@ -134,6 +153,7 @@ impl Outbox {
         };
         self.parts.push_back(Part::Data(vec![byte].into()));
         self.early_bytes += 1;
+        self.challenge_bytes += 1;
         true
     }
 
@@ -182,6 +202,7 @@ impl Outbox {
     }
 
     fn push_simple(&mut self, request: &Request, errno: u32) {
+        self.answers += 1;
         self.push_head(&[&SimpleReply { errno, cookie: request.cookie }.encode()]);
     }
 
@@ -193,6 +214,7 @@ impl Outbox {
         fields: &[u8],
         data_length: usize,
     ) {
+        self.answers += u64::from(last);
         self.push_head(&[
             &CHUNK_MAGIC.to_be_bytes(),
             &u16::from(last).to_be_bytes(),
@@ -212,6 +234,38 @@ impl Outbox {
         self.parts.push_back(Part::Head { bytes, start: start + std::mem::take(&mut self.early_bytes) });
     }
 
+    /// Whether a challenge can go out while replies are held.
+    pub fn can_challenge_alone(&self) -> bool {
+        !self.is_blocked && !self.is_out_of_early_bytes()
+    }
+
+    /// Sends only as many bytes as challenges need, from the front. Ready once those are sent.
+    pub fn poll_challenge(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncWrite + Unpin),
+        account: &mut Account,
+    ) -> Poll<Result<(), Hangup>> {
+        while self.challenge_bytes > 0 {
+            self.advance(0, account);
+            let byte = &self.parts.front().expect("each challenge has queued a byte").unsent()[..1];
+            let written = Pin::new(&mut *stream).poll_write(cx, byte)?;
+            self.is_blocked = written.is_pending();
+            self.note_sent(ready!(written), account)?;
+        }
+        Pin::new(stream).poll_flush(cx).map_err(Hangup::from)
+    }
+
+    fn note_sent(&mut self, count: usize, account: &mut Account) -> Result<(), Hangup> {
+        if count == 0 {
+            return Err(Hangup::Left);
+        }
+        self.advance(count, account);
+        self.bytes_sent += count as u64;
+        self.challenge_bytes = self.challenge_bytes.saturating_sub(count);
+        Ok(())
+    }
+
     /// Ready once everything is sent.
     pub fn poll_send(
         &mut self,
@@ -229,16 +283,14 @@ impl Outbox {
             let mut slices = Vec::with_capacity(self.parts.len().min(SLICES_MAX));
             let unsent = self.parts.iter().map(Part::unsent).filter(|bytes| !bytes.is_empty());
             slices.extend(unsent.take(SLICES_MAX).map(IoSlice::new));
-            let Poll::Ready(count) = Pin::new(&mut *stream).poll_write_vectored(cx, &slices)? else {
+            let written = Pin::new(&mut *stream).poll_write_vectored(cx, &slices)?;
+            self.is_blocked = written.is_pending();
+            let Poll::Ready(count) = written else {
                 self.detach();
                 return Poll::Pending;
             };
-            if count == 0 {
-                return Poll::Ready(Err(Hangup::Left));
-            }
-            self.advance(count, account);
+            self.note_sent(count, account)?;
             sent += count;
-            self.bytes_sent += count as u64;
         }
         self.parts.shrink_to(IDLE_PARTS_MAX);
         Pin::new(stream).poll_flush(cx).map_err(Hangup::from)

@@ -1,15 +1,17 @@
 //! A piece is the unit of work and of memory: a whole request, or a stretch of a long read or write.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{BufMut, Bytes};
-use kelpie_front::{Extent, IoError, OutagePolicy, Volume};
+use kelpie_front::{BLOCK_SIZE, Extent, IoError, OutagePolicy, Volume};
 use kelpie_nbd_wire::transmission::flag::{FUA, ONE_EXTENT};
 use kelpie_nbd_wire::transmission::{Command, Request};
 use kelpie_turns::Outage;
 use tokio::time::Instant;
 
+use crate::long_read::{ReadSpools, SpooledRead};
 use crate::request::Failure;
 
 /// Stands for a piece's bookkeeping, here and in the volume.
@@ -47,6 +49,10 @@ pub struct Workshop<V> {
     pub outage: Outage<IoError>,
     /// Pieces that have been let through, but have yet to take their first step and so their place in the volume.
     pub unbegun: Cell<usize>,
+    /// Set if its replies are simple.
+    pub read_spools: Option<ReadSpools>,
+    /// The later pieces of the long read whose reply has begun. They run alone, one after another.
+    pub spooled: RefCell<Option<SpooledRead>>,
 }
 
 impl Piece {
@@ -68,36 +74,78 @@ impl Piece {
 
     /// `input` is a write's payload, or the reason to refuse the request.
     pub async fn run(self, workshop: &Workshop<impl Volume>, input: Result<Bytes, Failure>) -> Finished {
-        let Workshop { volume, outage, unbegun } = workshop;
+        let Workshop { volume, outage, unbegun, .. } = workshop;
         unbegun.update(|count| count - 1);
+        if let Some(spooled) = workshop.spooled.take()
+            && input.is_ok()
+            && let Some(data) = Box::pin(spooled.read(self.offset, self.length)).await
+        {
+            workshop.spooled.replace(Some(spooled).filter(|_| !self.rest().is_empty()));
+            return Finished { piece: self, result: Ok(vec![data]) };
+        }
         let overdue = |cause| {
             volume.note_overdue(cause);
             Err(cause.into())
         };
-        let queued_since = self.queued_since.filter(|_| volume.outage() == OutagePolicy::Fail);
+        // The volume would time each stretch of a spooled read afresh.
+        let queued_since = self.queued_since.or_else(|| self.spools(workshop).map(|_| Instant::now()));
+        let queued_since = queued_since.filter(|_| volume.outage() == OutagePolicy::Fail);
         let result = match (self.failure(), &input, queued_since) {
             // Its request has failed already, and is only waiting to be answered.
             (Some(failure), ..) => Err(failure),
             (None, &Err(Failure::Volume(cause)), _) if cause.is_timeout() => overdue(cause),
             (None, _, None) => tokio::select! {
                 biased;
-                result = self.attempt(volume, outage, input) => result,
+                result = self.attempt(workshop, input) => result,
                 cause = outage.until_all_expire() => overdue(cause),
             },
-            (None, _, Some(since)) => Box::pin(outage.limit(since, self.attempt(volume, outage, input)))
-                .await
-                .unwrap_or_else(overdue),
+            (None, _, Some(since)) => {
+                Box::pin(outage.limit(since, self.attempt(workshop, input))).await.unwrap_or_else(overdue)
+            }
         };
         Finished { piece: self, result }
     }
 
+    /// The bytes that its request has beyond it.
+    fn rest(&self) -> Range<u64> {
+        self.offset + self.length as u64..self.request.offset + u64::from(self.request.length)
+    }
+
+    /// Where the rest of its request is to be held, if it is the first piece of a long read with a simple reply.
+    fn spools<'a, V>(&self, workshop: &'a Workshop<V>) -> Option<&'a ReadSpools> {
+        let is_first_of_several = self.verdict.is_some() && self.offset == self.request.offset;
+        workshop.read_spools.as_ref().filter(|_| self.request.command == Command::Read && is_first_of_several)
+    }
+
+    /// Its own bytes are read last, so that it never holds more than it has paid for.
+    async fn read_whole(
+        &self,
+        workshop: &Workshop<impl Volume>,
+        spools: &ReadSpools,
+    ) -> Result<Vec<Bytes>, Failure> {
+        let (rest, step) = (self.rest(), self.length.next_multiple_of(BLOCK_SIZE as usize));
+        let mut spooled = spools.begin(&rest);
+        for offset in rest.clone().step_by(step) {
+            let Some(so_far) = spooled else { break };
+            let parts = workshop.volume.read(offset, step.min((rest.end - offset) as usize)).await?;
+            workshop.outage.note_success();
+            spooled = so_far.append(parts).await;
+        }
+        let own = self.execute(&workshop.volume, Ok(Bytes::new())).await?;
+        workshop.spooled.replace(spooled);
+        Ok(own)
+    }
+
     async fn attempt(
         &self,
-        volume: &impl Volume,
-        outage: &Outage<IoError>,
+        workshop: &Workshop<impl Volume>,
         input: Result<Bytes, Failure>,
     ) -> Result<Vec<Bytes>, Failure> {
-        let result = self.execute(volume, input).await;
+        let Workshop { volume, outage, .. } = workshop;
+        let result = match self.spools(workshop).filter(|_| input.is_ok()) {
+            Some(spools) => Box::pin(self.read_whole(workshop, spools)).await,
+            None => self.execute(volume, input).await,
+        };
         match result {
             Ok(_) => outage.note_success(),
             Err(Failure::Volume(error)) if error.is_timeout() => outage.note_timeout(error),

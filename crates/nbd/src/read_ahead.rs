@@ -1,7 +1,7 @@
 //! Finding out when requests came, on a connection that has no room to start them.
 //!
 //! A request's time limit runs from its arrival, which a socket doesn't record. So once a connection has been
-//! stuck or slow for a second, what its client sends is moved into memory as it comes, with the time. That takes
+//! stuck, slow or crowded for a second, what its client sends is moved into memory as it comes, with the time. That takes
 //! an allowance of its own, and then the [`Spool`]. [`crate::backlog`] answers for whatever is beyond both.
 //!
 //! Reading ahead also finds a client that has vanished, whose queue is then dropped.
@@ -20,8 +20,10 @@ use tokio::io::{AsyncRead, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::Hangup;
-use crate::pace::Pace;
+use crate::intake::RUNNING_MAX;
+use crate::pace::{Flow, Pace, Spell};
 use crate::spool::Spool;
+use crate::window::{Arrivals, Counter};
 
 pub const STUCK_AFTER: Duration = Duration::from_secs(1);
 pub const CHUNK_SIZE_MAX: usize = 32 << 10;
@@ -35,10 +37,14 @@ pub struct ReadAhead<'a, S> {
     /// What follows the chunks.
     spool: Spool,
     last_bytes: LastBytes,
+    counter: Counter,
     queued_since: Option<Instant>,
     /// Runs while the connection is full, from its last progress.
     stuck: Option<Pin<Box<Sleep>>>,
     pace: Option<Pace>,
+    /// Of being full of requests that take little room while they queue.
+    crowded: Option<Spell>,
+    flow: Flow,
 }
 
 struct Chunk {
@@ -72,15 +78,26 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
             chunks: VecDeque::new(),
             spool,
             last_bytes: LastBytes::default(),
+            counter: Counter::default(),
             queued_since: None,
             stuck: None,
             pace: None,
+            crowded: None,
+            flow: Flow::default(),
         }
     }
 
     /// By when all that has been read from this had arrived, if the last of it had to queue.
     pub fn queued_since(&self) -> Option<Instant> {
         self.queued_since
+    }
+
+    pub fn arrivals(&self) -> Arrivals {
+        self.counter.arrivals
+    }
+
+    pub fn is_link_slow(&self) -> bool {
+        self.flow.is_slow()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -113,28 +130,29 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
         cx: &mut Context<'_>,
         volume: &impl Volume,
         running: usize,
+        next: Option<Command>,
     ) -> Result<bool, Hangup> {
         let now = Instant::now();
         let is_stuck =
             self.stuck.get_or_insert_with(|| Box::pin(sleep(STUCK_AFTER))).as_mut().poll(cx).is_ready();
         let is_crawling = self.pace.get_or_insert_with(|| Pace::begin(now)).is_crawling(now, running);
         let has_time_limit = || volume.outage() == OutagePolicy::Fail;
-        if is_stuck || (is_crawling && has_time_limit() && !volume.is_throttled()) {
-            return Ok(self.read_chunk(cx, now, has_time_limit())? && is_stuck);
+        // However fast they flow, there may be minutes of them. So much of long writes wouldn't fit in the spool.
+        let are_short = running >= RUNNING_MAX;
+        let is_crowded = (are_short || next != Some(Command::Write))
+            && Spell::extend(&mut self.crowded, now, STUCK_AFTER) >= STUCK_AFTER;
+        if is_stuck || ((is_crawling || is_crowded) && has_time_limit() && !volume.is_throttled()) {
+            let may_spool = has_time_limit() && (is_stuck || is_crawling || are_short);
+            return Ok(self.read_chunk(cx, now, may_spool)? && is_stuck);
         }
         Ok(false)
     }
 
     /// Says whether the client may have gone unnoticed. Requests that have no time limit aren't worth spooling.
-    fn read_chunk(
-        &mut self,
-        cx: &mut Context<'_>,
-        now: Instant,
-        has_time_limit: bool,
-    ) -> Result<bool, Hangup> {
+    fn read_chunk(&mut self, cx: &mut Context<'_>, now: Instant, may_spool: bool) -> Result<bool, Hangup> {
         self.queued_since.get_or_insert(now);
         let has_overflowed = self.has_overflowed();
-        if has_overflowed && !(has_time_limit && self.spool.poll_room(cx) == Poll::Ready(true)) {
+        if has_overflowed && !(may_spool && self.spool.poll_room(cx) == Poll::Ready(true)) {
             return Ok(true);
         }
         let mut space = vec![0; CHUNK_SIZE_MAX - CHUNK_OVERHEAD];
@@ -142,6 +160,8 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
         match Pin::new(&mut *self.stream).poll_read(cx, &mut buffer) {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
                 self.last_bytes.extend(buffer.filled());
+                self.counter.extend(buffer.filled());
+                self.flow.note_bytes(now, buffer.filled().len());
                 if has_overflowed {
                     self.spool.push(buffer.filled(), now);
                 } else {
@@ -188,6 +208,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for ReadAhead<'_, S> {
         let earlier = buffer.filled().len();
         ready!(Pin::new(&mut *this.stream).poll_read(cx, buffer))?;
         this.last_bytes.extend(&buffer.filled()[earlier..]);
+        this.counter.extend(&buffer.filled()[earlier..]);
         this.queued_since = None;
         Poll::Ready(Ok(()))
     }

@@ -18,6 +18,7 @@ use tracing::{debug, info, warn};
 
 use crate::handshake::{Encryption, Handshake, Outcome, Scope, SoleExport};
 use crate::inbox::{Inbox, Spare};
+use crate::long_read::ReadSpools;
 use crate::lookups::Lookups;
 use crate::overtaking::Roads;
 use crate::silence::until_silent;
@@ -38,7 +39,7 @@ pub struct Options {
     pub tls: Option<Tls>,
     /// Bytes for requests and replies. When they run out, each connection still gets 64 KiB.
     pub memory: usize,
-    /// Where requests that memory has no room for are kept in an outage, and how many bytes of them in all.
+    /// Where requests that memory has no room for are kept in an outage, and long simple replies, and how many bytes of them in all.
     pub spool_directory: Option<SpoolDirectory>,
     pub spool_size: usize,
     pub connections_max: usize,
@@ -80,6 +81,7 @@ pub struct Server<E> {
     options: Options,
     budget: Rc<Budget>,
     spool_budget: Rc<Budget>,
+    read_spools: ReadSpools,
     spare: Spare,
     listings: Semaphore,
     lookups: Lookups,
@@ -109,10 +111,12 @@ impl<E> Drop for Seat<'_, E> {
 
 impl<E: Exports> Server<E> {
     pub fn new(exports: Rc<E>, options: Options) -> Rc<Self> {
+        let spool_budget = Budget::new(options.spool_size);
         Rc::new(Self {
             exports,
             budget: Budget::new(options.memory),
-            spool_budget: Budget::new(options.spool_size),
+            read_spools: ReadSpools::new(options.spool_directory.clone(), spool_budget.clone()),
+            spool_budget,
             options,
             spare: Spare::default(),
             listings: Semaphore::new(LISTINGS_MAX),
@@ -293,7 +297,12 @@ impl<E: Exports> Server<E> {
             let lane = self.roads.join(export, can_be_overtaken, socket, volume.other_clients());
             let spool =
                 Spool::new(self.options.spool_directory.clone(), Account::new(self.spool_budget.clone()));
-            let memory = (Inbox::new(self.spare.clone()), Account::new(self.budget.clone()), spool);
+            let memory = (
+                Inbox::new(self.spare.clone()),
+                Account::new(self.budget.clone()),
+                spool,
+                self.read_spools.clone(),
+            );
             tokio::select! {
                 biased;
                 end = transmit(&mut stream, volume, agreement, memory, lane, dismissal, self.options.polling) => end?,

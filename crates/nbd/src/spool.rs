@@ -40,6 +40,17 @@ impl SpoolDirectory {
     pub fn new(path: &Path) -> Self {
         Self { path: path.into(), free_space_min: 2 << 30 }
     }
+
+    /// Blocks. It makes the file if there is none yet, and gives it back.
+    pub(crate) fn write(&self, file: Option<Arc<File>>, offset: u64, bytes: &[u8]) -> io::Result<Arc<File>> {
+        let file = file.map_or_else(|| tempfile::tempfile_in(&self.path).map(Arc::new), Ok)?;
+        let drive = rustix::fs::fstatvfs(&*file)?;
+        if drive.f_bavail.saturating_mul(drive.f_frsize) < self.free_space_min {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        file.write_all_at(bytes, offset)?;
+        Ok(file)
+    }
 }
 
 pub struct Spool {
@@ -184,12 +195,7 @@ fn write_page(
     bytes: &[u8],
     arrived: Instant,
 ) -> io::Result<(Arc<File>, WrittenPage)> {
-    let file = file.map_or_else(|| tempfile::tempfile_in(&directory.path).map(Arc::new), Ok)?;
-    let drive = rustix::fs::fstatvfs(&*file)?;
-    if drive.f_bavail.saturating_mul(drive.f_frsize) < directory.free_space_min {
-        return Err(io::ErrorKind::StorageFull.into());
-    }
-    file.write_all_at(bytes, offset)?;
+    let file = directory.write(file, offset, bytes)?;
     Ok((file, WrittenPage { arrived, offset, length: bytes.len(), checksum: crc32c(bytes) }))
 }
 

@@ -18,12 +18,14 @@ use crate::backlog::{Backlog, Situation};
 use crate::gate::Gate;
 use crate::inbox::Inbox;
 use crate::intake::{Intake, Load, Next};
+use crate::long_read::ReadSpools;
 use crate::outbox::Outbox;
 use crate::overtaking::Lane;
 use crate::piece::{Finished, Piece, Workshop};
 use crate::read_ahead::ReadAhead;
 use crate::request::{Agreement, Failure};
 use crate::spool::Spool;
+use crate::window::Counts;
 
 /// How long a closing connection waits for a client that isn't taking its replies.
 const LINGER: Duration = Duration::from_secs(5);
@@ -43,12 +45,18 @@ pub async fn transmit(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     volume: impl Volume,
     agreement: Agreement,
-    (inbox, account, spool): (Inbox, Account, Spool),
+    (inbox, account, spool, read_spools): (Inbox, Account, Spool, ReadSpools),
     lane: Lane<'_>,
     dismissal: Dismissal,
     polling: Polling,
 ) -> Result<(), Hangup> {
-    let workshop = Workshop { volume, outage: Outage::new(PATIENCE, IoError::TimedOut), unbegun: 0.into() };
+    let workshop = Workshop {
+        volume,
+        outage: Outage::new(PATIENCE, IoError::TimedOut),
+        unbegun: 0.into(),
+        read_spools: (!agreement.structured).then_some(read_spools),
+        spooled: None.into(),
+    };
     let mut connection = Connection {
         input: ReadAhead::new(stream, account.sibling(), spool),
         backlog: Backlog::new(agreement.structured),
@@ -61,6 +69,7 @@ pub async fn transmit(
         intake: Intake::new(inbox, agreement),
         running: FuturesUnordered::new(),
         outbox: Outbox::new(agreement),
+        answers: 0,
         account,
         lane,
         dismissal,
@@ -90,6 +99,8 @@ struct Connection<'a, S, V, F> {
     /// It first polls its futures in the order given, so requests start in the order received.
     running: FuturesUnordered<F>,
     outbox: Outbox,
+    /// Those of the outbox's answers that aren't being held back.
+    answers: u64,
     account: Account,
     lane: Lane<'a>,
     dismissal: Dismissal,
@@ -119,15 +130,18 @@ where
         self.finish_pieces(cx)?;
         let some_finished = self.running.len() < was_running;
         self.input.note_finished(was_running - self.running.len());
-        self.time_backlog(cx, stopped_at.is_pending() && !has_yielded)?;
+        let is_starved = stopped_at.is_pending() && !has_yielded;
+        self.time_backlog(cx, is_starved)?;
         if self.gate.is_holding() {
             self.gate.keep_waiting(cx, &self.lane, &mut self.outbox);
         }
         // Other lanes give way to it, and so must a newcomer that has none.
         self.workshop.volume.hold_other_clients(self.lane.is_at_last_challenge());
         let all_sent = self.send_replies(cx)?;
+        let counts =
+            Counts { arrivals: self.input.arrivals(), answers: self.answers, has_read_all: is_starved };
+        self.backlog.note_counts(counts, &self.workshop.volume);
 
-        self.lane.note_written(self.outbox.bytes_sent(), all_sent);
         self.keep_vigil(cx, some_finished, all_sent);
         let volume = &self.workshop.volume;
         match stopped_at {
@@ -135,11 +149,12 @@ where
             // There is room again, and nothing else would wake the task to use it.
             Poll::Ready(Next::Full) if some_finished || self.account.held() != was_held => yield_turn(cx),
             Poll::Ready(Next::Full)
-                if !self.running.is_empty() && self.input.watch(cx, volume, self.running.len())? =>
+                if !self.running.is_empty()
+                    && self.input.watch(cx, volume, self.running.len(), self.intake.next_command())? =>
             {
                 self.lane.note_stuck();
                 if self.input.is_full() && volume.outage() == OutagePolicy::Fail {
-                    self.backlog.note_out_of_sight();
+                    self.backlog.note_out_of_sight(self.input.is_link_slow());
                 }
             }
             _ => {}
@@ -157,6 +172,8 @@ where
             has_overflowed: self.input.has_overflowed(),
             is_monopolised: self.intake.is_monopolised(),
             next: self.intake.next_command(),
+            is_trying_disk: !self.running.is_empty(),
+            arrivals: self.input.arrivals(),
         };
         self.backlog.update(outage, &situation);
         if !self.running.is_empty() || self.backlog.exists() {
@@ -180,17 +197,24 @@ where
 
     /// Says whether all have been sent.
     fn send_replies(&mut self, cx: &mut Context<'_>) -> Result<bool, Hangup> {
-        // The gate's challenge can't pass the replies.
-        let is_holding = self.backlog.holds_replies() && !self.gate.is_holding() && !self.intake.is_closed();
-        let all_sent = if is_holding {
+        let may_hold =
+            (!self.gate.is_holding() || self.outbox.can_challenge_alone()) && !self.intake.is_closed();
+        let holds_refusals = self.backlog.holds_refusals() && self.account.held() <= self.account.allowance();
+        let is_holding = may_hold && (self.backlog.holds_replies() || holds_refusals);
+        let is_flushed = if is_holding {
             self.outbox.detach();
-            false
+            self.gate.is_holding()
+                && self.outbox.poll_challenge(cx, self.input.stream, &mut self.account)?.is_ready()
         } else {
+            self.answers = self.outbox.answers();
             self.outbox.poll_send(cx, self.input.stream, &mut self.account)?.is_ready()
         };
+        self.lane.note_written(self.outbox.bytes_sent(), is_flushed);
+        let all_sent = is_flushed && !is_holding;
         self.workshop.outage.note_awaits_client(!all_sent && !is_holding);
         // Refusals take no room, so it is for unsent replies to bound them.
-        let is_refusing = all_sent && self.backlog.refusal(self.input.queued_since()).is_some();
+        let is_bounded = all_sent || (is_holding && holds_refusals);
+        let is_refusing = is_bounded && self.backlog.refusal(self.input.queued_since()).is_some();
         if !std::mem::replace(&mut self.is_refusing, is_refusing) && is_refusing {
             yield_turn(cx);
         }
@@ -218,7 +242,9 @@ where
                 self.running.push(run(piece, self.workshop, input));
             })?;
             // Otherwise nothing would show that the disk is back.
-            let may_refuse = self.is_refusing && is_trying_disk && !self.gate.is_holding();
+            let may_refuse = self.is_refusing
+                && (is_trying_disk || self.backlog.has_just_probed())
+                && !self.gate.is_holding();
             let load = Load {
                 running: self.running.len(),
                 is_wanted: self.gate.wants_more(&self.lane),
@@ -278,7 +304,7 @@ where
                 }
                 Ok(_) => {
                     self.input.note_progress();
-                    self.backlog.note_success();
+                    self.backlog.note_success(finished.piece.queued_since);
                 }
                 _ => {}
             }

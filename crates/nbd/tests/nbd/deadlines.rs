@@ -214,13 +214,39 @@ fn young_writes_behind_old_ones_survive_two_outages_on_a_drive_too_full_to_spool
     write_around_a_brief_lift(spooling_down_to(u64::MAX));
 }
 
-/// Its control, with a spool, is `a_queue_that_takes_long_to_transmit_fails_on_time`.
+/// A link takes 10 s over a queue that the node can't spool, and the disk is out for this many.
+fn ride_out_an_outage_on_a_slow_link(seconds: u64) {
+    run(Options::default(), async |rig| {
+        rig.disk.hold(0..SIZE);
+        let recovery = async {
+            sleep(Duration::from_secs(seconds)).await;
+            rig.disk.hold(0..0);
+        };
+        let failed = failures(&tokio::join!(flood_over_a_slow_link(&rig, 10), recovery).0);
+        assert!(failed.is_empty(), "writes were thrown away for a slow link's sake: {failed:?}");
+    });
+}
+
+#[test]
+fn a_queue_too_deep_to_spool_survives_an_outage_of_17_seconds_on_a_slow_link() {
+    ride_out_an_outage_on_a_slow_link(17);
+}
+
+// Known issue: bug 77.
+#[test]
+#[should_panic(expected = "writes were thrown away for a slow link's sake")]
+fn a_queue_too_deep_to_spool_survives_an_outage_of_22_seconds_on_a_slow_link() {
+    ride_out_an_outage_on_a_slow_link(22);
+}
+
+/// Its control is `a_queue_that_takes_long_to_transmit_fails_on_time`.
 // Known issue: bug 78.
 #[test]
 #[should_panic(expected = "a queue behind a slow link waited 30 s or more")]
-fn a_queue_too_deep_to_spool_that_takes_long_to_transmit_fails_on_time() {
-    run(Options::default(), async |rig| {
-        let waits = failures(&flood_over_a_slow_link(rig).await.0);
+fn a_queue_that_takes_40_seconds_to_transmit_fails_on_time() {
+    run(spooling(), async |rig| {
+        rig.disk.begin_outage();
+        let waits = failures(&flood_over_a_slow_link(&rig, 40).await);
         assert!(waits.len() == 128 && waits.iter().all(|&waited| waited >= 25), "{waits:?}");
         assert!(
             waits.iter().all(|&waited| waited < 30),
@@ -246,9 +272,7 @@ fn a_queue_of_20_seconds_of_work_is_answered_on_time() {
     read_without_faults(200 * 256);
 }
 
-// Known issue: bug 78.
 #[test]
-#[should_panic(expected = "a queue that kept moving waited")]
 fn a_queue_of_40_seconds_of_work_is_answered_on_time() {
     read_without_faults(400 * 256);
 }

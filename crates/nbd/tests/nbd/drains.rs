@@ -15,6 +15,11 @@ use crate::{MIB, SIZE, run};
 /// A client keeps 16 writes queued, which is more than the node can see. The disk is out for 27 s, and then takes
 /// `latency` over each. Gives when the last one failed.
 fn last_error_after_an_outage(latency: Duration, structured: bool) -> Duration {
+    last_error_on_a_link(Duration::from_millis(10), latency, structured)
+}
+
+/// The same, on a link that takes `transit` over each write.
+fn last_error_on_a_link(transit: Duration, latency: Duration, structured: bool) -> Duration {
     let last_error = Cell::new(Duration::ZERO);
     run(Options { memory: 4 << 20, ..Options::default() }, async |rig| {
         let mut client = rig.open("disk", structured).await;
@@ -27,7 +32,7 @@ fn last_error_after_an_outage(latency: Duration, structured: bool) -> Duration {
             loop {
                 room.acquire().await.unwrap().forget();
                 output.write_all(&request).await.unwrap();
-                sleep(Duration::from_millis(10)).await;
+                sleep(transit).await;
             }
         };
         let receiving = async {
@@ -65,46 +70,73 @@ fn errors_end_with_an_outage_if_the_disk_is_quick() {
 fn errors_do_not_go_on_for_ever_if_the_disk_is_slow_after_an_outage() {
     for (millis, structured) in [(1100, false), (1100, true), (2000, false)] {
         let last_error = last_error_after_an_outage(Duration::from_millis(millis), structured);
-        assert!((25..40).contains(&last_error.as_secs()), "{last_error:?} at a latency of {millis} ms");
+        assert!((25..30).contains(&last_error.as_secs()), "{last_error:?} at a latency of {millis} ms");
     }
 }
 
-// Known issue: bug 246.
 #[test]
-#[should_panic(expected = "a slow disk was taken to be out of service")]
 fn errors_end_with_an_outage_if_the_disk_is_slow() {
     let last_error = last_error_after_an_outage(Duration::from_millis(1100), false);
     assert!(last_error.as_secs() < 30, "a slow disk was taken to be out of service until {last_error:?}");
 }
 
-/// A guest reads an unreadable block, and writes elsewhere just before that fails.
-fn write_beside_an_unreadable_block(latency: Duration) {
+// Known issue: bug 246.
+#[test]
+#[should_panic(expected = "a slow disk was taken to be out of service")]
+fn errors_end_with_an_outage_if_the_disk_and_the_link_are_both_slow() {
+    let last_error = last_error_on_a_link(Duration::from_millis(200), Duration::from_millis(1100), false);
+    assert!(last_error.as_secs() < 30, "a slow disk was taken to be out of service until {last_error:?}");
+}
+
+/// A guest reads an unreadable block so many times at once, and writes elsewhere just before that fails.
+fn write_beside_an_unreadable_block(reads: usize, latency: Duration) {
     run(spooling(), async |rig| {
         let mut client = rig.open("disk", true).await;
         rig.disk.behave_like_a_gateway(latency);
         rig.disk.hold(0..MIB);
         let began = Instant::now();
-        client.send(&request(READ, 0, 0, 4096)).await;
+        client.send(&request(READ, 0, 0, 4096).repeat(reads)).await;
         sleep_until(began + Duration::from_millis(24_900)).await;
         client.send(&write(MIB, 4096)).await;
-        let replies = [client.reply(0).await, client.reply(0).await];
-        assert!(
-            replies.iter().all(|it| it.cookie == 0 || it.errno == 0),
-            "a young write failed with an old read"
-        );
+        for _ in 0..=reads {
+            let reply = client.reply(0).await;
+            assert!(reply.cookie == 0 || reply.errno == 0, "a young write failed with an old read");
+        }
     });
 }
 
 #[test]
 fn a_quick_write_survives_the_timeout_of_an_unreadable_block() {
-    write_beside_an_unreadable_block(Duration::from_millis(50));
+    for reads in [1, 15] {
+        write_beside_an_unreadable_block(reads, Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn a_write_that_takes_a_second_survives_the_timeout_of_an_unreadable_block() {
+    for reads in [1, 14] {
+        write_beside_an_unreadable_block(reads, Duration::from_secs(1));
+    }
 }
 
 // Known issue: bug 245.
 #[test]
 #[should_panic(expected = "a young write failed with an old read")]
-fn a_write_that_takes_a_second_survives_the_timeout_of_an_unreadable_block() {
-    write_beside_an_unreadable_block(Duration::from_secs(1));
+fn a_write_that_takes_a_second_survives_timeouts_that_filled_qemus_window() {
+    write_beside_an_unreadable_block(15, Duration::from_secs(1));
+}
+
+#[test]
+fn the_flush_that_qemu_holds_back_behind_another_fails_on_time() {
+    run(spooling(), async |rig| {
+        let mut client = rig.open("disk", true).await;
+        rig.disk.begin_outage();
+        let began = Instant::now();
+        for _ in 0..2 {
+            assert_eq!(client.ask(FLUSH, 0, 0, 0).await.errno, EIO);
+        }
+        assert!((25..30).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+    });
 }
 
 /// QEMU has this many batches queued when an outage begins.
@@ -128,15 +160,13 @@ fn a_thousand_writes_that_qemu_holds_back_fail_on_time() {
     fail_batches(64);
 }
 
-// Known issue: bug 78.
 #[test]
-#[should_panic(expected = "the end of QEMU's queue waited")]
 fn four_thousand_writes_that_qemu_holds_back_fail_on_time() {
     fail_batches(256);
 }
 
-/// QEMU has two batches queued when an outage begins. That lifts after `lift`, for as long as one batch takes.
-fn hold_a_batch_back_until(lift: Duration) {
+/// QEMU has a batch and `more` queued when an outage begins. That lifts after `lift`, for as long as one batch takes.
+fn hold_back_until(lift: Duration, more: usize) {
     run(spooling(), async |rig| {
         let mut client = rig.open("disk", true).await;
         rig.disk.behave_like_a_gateway(Duration::from_millis(10));
@@ -148,9 +178,13 @@ fn hold_a_batch_back_until(lift: Duration) {
         for _ in 0..16 {
             assert_eq!(client.reply(0).await.errno, 0);
         }
-        client.send(&write(MIB, 4096).repeat(16)).await;
-        for _ in 0..16 {
-            assert_eq!(client.reply(0).await.errno, EIO);
+        for sent in (0..more).step_by(16) {
+            let batch = (more - sent).min(16);
+            client.send(&write(MIB, 4096).repeat(batch)).await;
+            for _ in 0..batch {
+                assert_eq!(client.reply(0).await.errno, EIO);
+                assert!(began.elapsed().as_secs() >= 25, "a write failed after {:?}", began.elapsed());
+            }
         }
         assert!(began.elapsed().as_secs() < 30, "a lift restarted the time of QEMU's queue");
     });
@@ -158,12 +192,73 @@ fn hold_a_batch_back_until(lift: Duration) {
 
 #[test]
 fn what_qemu_holds_back_through_an_early_lift_fails_on_time() {
-    hold_a_batch_back_until(Duration::from_secs(2));
+    hold_back_until(Duration::from_secs(2), 16);
 }
 
-// Known issue: bug 78.
 #[test]
-#[should_panic(expected = "a lift restarted the time of QEMU's queue")]
 fn what_qemu_holds_back_through_a_late_lift_fails_on_time() {
-    hold_a_batch_back_until(Duration::from_secs(20));
+    for (millis, more) in [(20_000, 16), (20_000, 3), (10_000, 1000), (24_900, 48)] {
+        hold_back_until(Duration::from_millis(millis), more);
+    }
+}
+
+/// A guest keeps `depth` writes with QEMU, each of which takes `latency`. Outages of 15 s begin at these seconds.
+fn keep_qemu_busy(depth: usize, latency: Duration, outages: &[u64]) {
+    run(spooling(), async |rig| {
+        let mut client = rig.open("disk", true).await;
+        rig.disk.behave_like_a_gateway(latency);
+        let began = Instant::now();
+        let service = async {
+            for &start in outages {
+                sleep_until(began + Duration::from_secs(start)).await;
+                rig.disk.hold(0..SIZE);
+                sleep(Duration::from_secs(15)).await;
+                rig.disk.hold(0..0);
+            }
+            sleep_until(began + Duration::from_secs(100)).await;
+        };
+        let writing = async {
+            client.send(&write(0, 512).repeat(depth)).await;
+            loop {
+                assert_eq!(client.reply(0).await.errno, 0, "a write failed that QEMU had not held back");
+                client.send(&write(0, 512)).await;
+            }
+        };
+        tokio::select! { biased; () = service => {}, () = writing => {} }
+    });
+}
+
+#[test]
+fn a_guest_that_keeps_qemus_window_full_gets_no_error_from_a_slow_disk_or_separate_outages() {
+    keep_qemu_busy(16, Duration::from_millis(2900), &[]);
+    keep_qemu_busy(16, Duration::from_millis(100), &[4, 25, 46, 67]);
+}
+
+#[test]
+fn a_client_whose_depth_is_not_qemus_window_rides_out_two_outages_with_a_short_lift_between() {
+    for depth in [15, 17] {
+        keep_qemu_busy(depth, Duration::from_millis(100), &[0, 16]);
+    }
+}
+
+// Known issue: bug 306.
+#[test]
+#[should_panic(expected = "a write failed that QEMU had not held back")]
+fn a_guest_that_keeps_qemus_window_full_rides_out_two_outages_with_a_short_lift_between() {
+    keep_qemu_busy(16, Duration::from_millis(100), &[0, 16]);
+}
+
+#[test]
+fn a_request_that_only_queued_for_too_long_blames_no_node() {
+    run(spooling(), async |rig| {
+        let mut client = rig.open("disk", true).await;
+        rig.disk.behave_like_a_gateway(Duration::from_secs(2));
+        client.send(&request(TRIM, 0, 0, 4096).repeat(256 * 15)).await;
+        let mut reply = client.reply(0).await;
+        while reply.errno == 0 {
+            reply = client.reply(0).await;
+        }
+        let text = String::from_utf8(reply.data).unwrap();
+        assert!(text.contains("overload"), "a disk that was only busy said that {text}");
+    });
 }

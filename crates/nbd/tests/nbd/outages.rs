@@ -288,42 +288,36 @@ fn a_queue_too_deep_to_spool_fails_on_time_though_the_outage_lifts_for_seconds()
     }
 }
 
-/// Sends 128 MiB in ten seconds, if the server takes them. Returns the error of each reply and the whole seconds since
-/// all were queued, and when the link began to carry each request.
-pub async fn flood_over_a_slow_link(rig: Rig) -> (Vec<(u32, u64)>, Vec<u64>) {
+/// Sends 128 MiB in about that many seconds, if the server takes them. Returns the error of each reply, and the whole
+/// seconds since all were queued.
+pub async fn flood_over_a_slow_link(rig: &Rig, seconds: u64) -> Vec<(u32, u64)> {
     let mut client = rig.open("disk", false).await;
-    rig.disk.begin_outage();
     let (began, (mut input, mut output)) = (Instant::now(), tokio::io::split(&mut client.stream));
     let sending = async {
-        let (mut carried, request) = (Vec::new(), write(0, MIB));
-        for (index, part) in request.repeat(128).chunks(128 << 10).enumerate() {
-            if index * (128 << 10) + part.len() > carried.len() * request.len() {
-                carried.push(began.elapsed().as_secs());
-            }
+        for part in write(0, MIB).repeat(128).chunks(128 << 10) {
             output.write_all(part).await.unwrap();
-            sleep(Duration::from_millis(10)).await;
+            sleep(Duration::from_millis(seconds)).await;
         }
-        carried
     };
-    tokio::join!(receive(&mut input, 128, began), sending)
+    tokio::join!(receive(&mut input, 128, began), sending).0
 }
 
 #[test]
 fn a_queue_that_takes_long_to_transmit_fails_on_time() {
-    run(spooling(), async |rig| assert_fail_on_time(&flood_over_a_slow_link(rig).await.0));
+    run(spooling(), async |rig| {
+        rig.disk.begin_outage();
+        assert_fail_on_time(&flood_over_a_slow_link(&rig, 10).await);
+    });
 }
 
-/// Those that the link brings too late to be answered in 30 s are bug 78.
 #[test]
-fn a_queue_too_deep_to_spool_is_refused_as_fast_as_its_link_brings_it() {
-    run(Options::default(), async |rig| {
-        let (replies, carried) = flood_over_a_slow_link(rig).await;
-        assert!(replies.iter().all(|&(errno, waited)| errno == EIO && waited >= 25), "{replies:?}");
-        let is_on_time = |(&(_, waited), &carried): (_, &u64)| waited < 30 || waited <= carried + 1;
-        assert!(replies.iter().zip(&carried).all(is_on_time), "{replies:?} after {carried:?}");
-        // The link needs 9 s for what memory doesn't hold.
-        assert!(carried.last() <= Some(&(25 + 9)), "the link stood idle: {carried:?}");
-    });
+fn a_queue_too_deep_to_spool_that_takes_long_to_transmit_fails_on_time() {
+    for seconds in [1, 3, 5, 10] {
+        run(Options::default(), async |rig| {
+            rig.disk.begin_outage();
+            assert_fail_on_time(&flood_over_a_slow_link(&rig, seconds).await);
+        });
+    }
 }
 
 #[test]

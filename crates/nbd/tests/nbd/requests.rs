@@ -1,5 +1,7 @@
 //! Requests, their errors, and the ways a connection ends.
 
+use std::time::Duration;
+
 use kelpie_front::IoError;
 use kelpie_nbd::Options;
 use kelpie_ramdisk::Call;
@@ -7,6 +9,7 @@ use proptest::prelude::*;
 use tokio::io::AsyncWriteExt;
 
 use crate::client::*;
+use crate::outages::{spooling, spooling_down_to};
 use crate::{MIB, SIZE, pattern, run, settle};
 
 const FUA: u16 = 1;
@@ -103,8 +106,8 @@ fn a_long_read_that_fails_never_looks_complete() {
 }
 
 /// A long read meets an error after its first pieces. It must be refused, and the connection must live.
-fn fail_a_long_read_midway(structured: bool, flags: u16) {
-    run(Options::default(), async |rig| {
+fn fail_a_long_read_midway(options: Options, structured: bool, flags: u16) {
+    run(options, async |rig| {
         rig.disk.fail(4 * MIB..5 * MIB, IoError::TimedOut);
         let mut client = rig.open("disk", structured).await;
         client.send(&request(READ, flags, 0, 16 * MIB)).await;
@@ -122,19 +125,81 @@ fn fail_a_long_read_midway(structured: bool, flags: u16) {
 
 #[test]
 fn a_connection_with_structured_replies_outlives_a_long_read_that_fails_midway() {
-    fail_a_long_read_midway(true, 0);
+    fail_a_long_read_midway(Options::default(), true, 0);
 }
 
 #[test]
 fn a_connection_outlives_a_long_unfragmented_read_that_fails_midway() {
-    fail_a_long_read_midway(true, DF);
+    fail_a_long_read_midway(Options::default(), true, DF);
+}
+
+#[test]
+fn a_connection_with_simple_replies_outlives_a_long_read_that_fails_midway() {
+    fail_a_long_read_midway(spooling(), false, 0);
 }
 
 // Known issue: bug 142.
 #[test]
 #[should_panic(expected = "the gateway hung up on a read that failed midway")]
-fn a_connection_with_simple_replies_outlives_a_long_read_that_fails_midway() {
-    fail_a_long_read_midway(false, 0);
+fn a_connection_outlives_a_long_read_that_fails_midway_on_a_drive_too_full_to_spool() {
+    fail_a_long_read_midway(spooling_down_to(u64::MAX), false, 0);
+}
+
+#[test]
+fn a_long_simple_reply_has_every_byte_whether_or_not_it_can_be_spooled() {
+    let data = pattern(33 * MIB);
+    for options in [spooling(), Options { memory: 0, ..spooling() }, spooling_down_to(u64::MAX)] {
+        run(options, async |rig| {
+            let mut client = rig.open("disk", false).await;
+            rig.disk.store(0, &data);
+            for (offset, length) in [(0, 32 * MIB), (513, 9 * MIB + 7), (4095, 32 * MIB), (MIB, 4096)] {
+                let reply = client.ask(READ, 0, offset, length).await;
+                assert!(reply.data == data[offset as usize..][..length as usize], "{length} at {offset}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_spooled_reply_outlasts_an_outage_that_begins_while_its_client_dawdles() {
+    run(spooling(), async |rig| {
+        let (mut client, data) = (rig.open("disk", false).await, pattern(16 * MIB));
+        rig.disk.store(0, &data);
+        client.send(&request(READ, 0, 0, 16 * MIB)).await;
+        settle().await;
+        rig.disk.begin_outage();
+        tokio::time::sleep(Duration::from_secs(100)).await;
+        assert!(client.reply(16 * MIB).await.data == data);
+    });
+}
+
+#[test]
+fn a_long_simple_read_of_a_slow_disk_is_answered_on_time() {
+    run(spooling(), async |rig| {
+        let mut client = rig.open("disk", false).await;
+        rig.disk.behave_like_a_gateway(Duration::from_secs(2));
+        let began = tokio::time::Instant::now();
+        let errno = client.ask(READ, 0, 0, 32 * MIB).await.errno;
+        assert!(errno == EIO && (25..30).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+        assert_eq!(client.ask(FLUSH, 0, 0, 0).await.errno, 0);
+    });
+}
+
+#[test]
+fn stalled_clients_spool_a_bounded_amount_and_starve_nobody() {
+    run(Options { spool_size: 256 << 20, ..spooling() }, async |rig| {
+        let mut stalled = Vec::new();
+        for _ in 0..40 {
+            let mut client = rig.open("disk", false).await;
+            client.send(&request(READ, 0, 0, 16 * MIB).repeat(100)).await;
+            stalled.push(client);
+        }
+        settle().await;
+        let length = |call| if let Call::Read { length, .. } = call { length } else { 0 };
+        let read: u64 = rig.disk.calls().into_iter().map(length).sum();
+        assert!(read <= (256 + 64) * MIB, "{read}");
+        assert_eq!(rig.open("disk", false).await.ask(READ, 0, 0, 32 * MIB).await.errno, 0);
+    });
 }
 
 #[test]

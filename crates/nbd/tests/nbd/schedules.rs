@@ -30,6 +30,7 @@ const NOTICE_MAX: Duration = Duration::from_millis(400);
 const SERVICE_MAX: Duration = Duration::from_secs(3);
 /// The stretch of the disk that each of a guest's jobs has to itself.
 const SLOT: u64 = MIB;
+const QEMU_WINDOW: usize = 16;
 const MEMORY: usize = 4 << 20;
 /// What a connection can see of its queue without a spool.
 const SIGHT: u64 = 3 * MEMORY as u64 / 16;
@@ -176,7 +177,7 @@ fn covered(span: Range<Duration>, by: &[Range<Duration>]) -> Duration {
     by.iter().map(|other| other.end.min(span.end).saturating_sub(other.start.max(span.start))).sum()
 }
 
-fn judge(History { outages, dawdles, answers }: &History, is_all_in_sight: bool) {
+fn judge(History { outages, dawdles, answers }: &History, is_all_in_sight: bool, is_like_qemu: bool) {
     let wait =
         |span: Range<Duration>| span.end.saturating_sub(span.start).saturating_sub(covered(span, dawdles));
     // A lift that is too brief to be noticed, and serves nothing, doesn't end an outage.
@@ -186,6 +187,9 @@ fn judge(History { outages, dawdles, answers }: &History, is_all_in_sight: bool)
     };
     let spells: Vec<_> =
         outages.chunk_by(is_unnoticed).map(|run| run[0].start..run[run.len() - 1].end).collect();
+    let filled_window = |outage: &Range<Duration>| {
+        answers.iter().filter(|it| it.sent < outage.end && it.answered > outage.start).count() >= QEMU_WINDOW
+    };
     for answer @ &Answer { errno, made, sent, answered } in answers {
         let has_waited =
             answered - made >= ERROR_AFTER && covered(made..answered, outages) >= ERROR_AFTER - SERVICE_MAX;
@@ -197,15 +201,31 @@ fn judge(History { outages, dawdles, answers }: &History, is_all_in_sight: bool)
         let outages_add_up = !is_all_in_sight
             && met_outage
             && covered(Duration::ZERO..answered, outages) >= ERROR_AFTER - SERVICE_MAX;
+        // So it does for what QEMU may have held back since an earlier outage (bug 306).
+        let may_be_held_back = || {
+            let mut earlier = outages.iter().rev().skip_while(|it| it.start > answered);
+            let latest = earlier.next();
+            let first = earlier.take_while(|it| filled_window(it)).last().or(latest);
+            first.is_some_and(|it| covered(it.start..answered, outages) >= ERROR_AFTER - SERVICE_MAX)
+        };
         assert!(
-            errno == 0 || has_waited || was_out || outages_add_up,
+            errno == 0
+                || has_waited
+                || was_out
+                || outages_add_up
+                || (is_like_qemu && met_outage && may_be_held_back()),
             "an early error: {answer:?} in {outages:?}"
         );
 
-        // The node doesn't look down a queue while it flows (bug 78).
+        // Beyond the node's sight, a queue isn't timed while it flows, but for the first 2 s (bug 78).
         let flowing = (answered - sent - covered(sent..answered, outages)).min(SERVICE_MAX);
-        assert!(wait(sent..answered) <= WAIT_MAX + flowing, "a late answer: {answer:?} in {outages:?}");
-        // What a client holds back through a lift can't be told from what it has only just been asked for (bug 78).
+        let untimed =
+            if is_all_in_sight { Duration::ZERO } else { flowing.saturating_sub(Duration::from_secs(2)) };
+        assert!(wait(sent..answered) <= WAIT_MAX + untimed, "a late answer: {answer:?} in {outages:?}");
+        if is_like_qemu && dawdles.is_empty() {
+            assert!(answered - made <= WAIT_MAX, "QEMU's queue is late: {answer:?} in {outages:?}");
+        }
+        // Other clients' requests begin when they are sent, but even those aren't to wait twice in one outage.
         let in_one_outage =
             outages.iter().map(|outage| wait(made.max(outage.start)..answered.min(outage.end)));
         assert!(
@@ -221,7 +241,11 @@ fn check(schedule: &Schedule, structured: bool) {
     let is_all_in_sight =
         schedule.has_spool || written * schedule.jobs.len().min(schedule.window) as u64 <= SIGHT;
     run(Options { memory: MEMORY, ..options }, async |rig| {
-        judge(&play(&rig, schedule, structured).await, is_all_in_sight)
+        judge(
+            &play(&rig, schedule, structured).await,
+            is_all_in_sight,
+            structured && schedule.window == QEMU_WINDOW,
+        )
     });
 }
 
