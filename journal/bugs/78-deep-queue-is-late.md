@@ -40,3 +40,5 @@ These were expected failures, and pass: `a_queue_too_deep_to_spool_that_takes_lo
 `four_thousand_writes_that_qemu_holds_back_fail_on_time`. The first takes the place of the test that accepted 40 s, and later 35. It has the same load, and accepts only 25 to 30 s.
 
 `a_queue_that_takes_40_seconds_to_transmit_fails_on_time` is expected to fail.
+
+The original case, with 4 million requests, still shows the bug on a machine with a load of over 100. In 45 s, 3.87 million were answered, 2.6 million of them with errors; before, under half were.
