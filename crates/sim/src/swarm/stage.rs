@@ -85,6 +85,8 @@ pub struct Stage {
     ticks: Cell<Tick>,
     /// Since when the cluster has been healthy and left alone.
     pub calm_since: Cell<Tick>,
+    /// When the cluster was healthy again after drives were last filled. Zero if none ever was.
+    pub full_until: Cell<Tick>,
     /// How often each node has been paused.
     pauses: RefCell<BTreeMap<usize, u64>>,
     pub snapshots: RefCell<Vec<Weak<Snapshot>>>,
@@ -106,6 +108,7 @@ impl Stage {
             work: RefCell::default(),
             ticks: Cell::new(0),
             calm_since: Cell::new(NEVER),
+            full_until: Cell::new(0),
             pauses: RefCell::default(),
             snapshots: RefCell::default(),
             clients: RefCell::default(),

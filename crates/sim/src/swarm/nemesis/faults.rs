@@ -6,6 +6,7 @@ use kelpie_fake::{Conditions, Drive, Filter};
 use kelpie_front::ClusterCommand;
 
 use super::Nemesis;
+use crate::judge::NEVER;
 use crate::swarm::RECOVERY;
 use crate::swarm::timing::churn;
 
@@ -261,6 +262,7 @@ impl Nemesis {
     }
 
     fn fill_drives(&mut self) {
+        self.stage.full_until.set(NEVER);
         for index in self.some_nodes(&[0.0, 0.5, 1.0]) {
             self.note_ailing(index);
             let drive = self.any_drive(index);

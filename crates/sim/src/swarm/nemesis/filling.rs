@@ -82,6 +82,7 @@ impl Nemesis {
         }
 
         stage.calm_since.set(NEVER);
+        stage.full_until.set(NEVER);
         stage.count_fault();
         self.disturbed.note(&cluster, Fault::FullDrives, 0);
         let mut drives: Vec<Drive> = Vec::new();

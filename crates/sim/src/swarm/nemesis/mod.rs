@@ -240,6 +240,9 @@ impl Nemesis {
     fn begin_calm(&self) {
         self.cluster.world.set_conditions(self.stage.plan.weather.clone());
         self.stage.calm_since.set(self.stage.tick());
+        if self.stage.full_until.get() == NEVER {
+            self.stage.full_until.set(self.stage.calm_since.get());
+        }
     }
 
     fn any_node(&self) -> usize {

@@ -306,7 +306,7 @@ impl Tenant {
         } else {
             host.hang_up()
         }
-        let is_running = stage.cluster.try_server(host.index).is_some();
+        let (is_running, began) = (stage.cluster.try_server(host.index).is_some(), stage.tick());
         match self
             .commands
             .reserve(ReservationCommand::Detach { node: self.node_name(host.index), force })
@@ -326,7 +326,8 @@ impl Tenant {
                     refusal,
                     Refusal::InUse { .. } | Refusal::NodeSilent { .. } | Refusal::Superseded
                 ) || (matches!(refusal, Refusal::NoRoomForCachedWrites { .. })
-                    && self.disk().cache == CacheMode::Writeback);
+                    && self.disk().cache == CacheMode::Writeback
+                    && stage.full_until.get() > began);
                 let has_cause = !is_running || !stage.is_calm_since(vm.reserved_at);
                 assert!(is_in_the_way && has_cause && !force, "needless error: detaching gave {refusal:?}");
             }
