@@ -1,8 +1,8 @@
 # Bug 230: on full drives, a read waits for a write that finds no room, and can fail with it
 
-Status: open.
+Status: partly fixed.
 
-Known issue: While drives are full, a read of a block that a waiting write covers waits with that write, for up to 25 s, and fails with ENOSPC if both were sent together. Other blocks are read at once. Nothing is lost.
+Known issue: While drives are full, a read of a block waits for a write to it from another connection, for up to 25 s, and then succeeds. So does a migration's destination, for as long as the source's write waits. A connection's own writes hold up none of its reads. Nothing is lost.
 
 ## How it showed
 
@@ -13,12 +13,27 @@ A probe aimed at it filled four drives, and wrote one block until a write had wa
 
 ## Cause
 
-It wasn't traced. Reads seem to wait for unanswered writes that overlap them, even those that are [withheld](46-full-writeback-disk.md) for lack of room.
+A read waits for every unanswered write to its blocks, since that write's client may have died unnoticed. The older block would then show that the write never happened, and it could still land (D12).
+A write that lacks room waits in `gateway/order.rs`, or is [withheld](46-full-writeback-disk.md), and reads waited in both places. One that came with the write ran out of time with it.
 
-## What was tried
+## Fix
 
-Nothing.
+A client that sends a read hasn't given up its own connection's writes. So while a disk lacks space, a read passes those that are still to be answered, in the queue and among the withheld.
+Withheld writes that were never answered are no longer in the dirty map, so it has what such a read shows. A VM has one connection to its disk.
+
+A read that waits for another connection's write has 2 s more while the disk lacks space. That write came first, so it has been refused by then.
+
+## What is left
+
+The gateway can't tell whether another connection's client is alive. To let the read by, it would have to fail the write even if room came a moment later, and an error does a guest more harm than a wait.
+NBD could instead ask for new evidence of the client before such a write lands, as `overtaking.rs` does before one starts. That wasn't built.
+
+## Cost
+
+A read that can't be made on a disk that lacks space fails after 27 s, and not 25.
 
 ## Tests
 
-`a_block_can_be_read_while_a_write_to_it_waits_for_room` is expected to fail. Its control, which reads another block, passes.
+In `full_vms`, `a_block_can_be_read_while_a_write_to_it_waits_for_room` was an expected failure. `a_read_passes_a_withheld_write_of_its_own_connection_which_is_saved_once_there_is_room` and
+`a_read_does_not_fail_with_a_write_that_another_connection_sent_at_the_same_time` are new. `a_write_that_waits_for_room_never_lands_after_another_connection_has_read_the_older_block` guards the reason for the wait.
+`a_block_can_be_read_while_another_connections_write_to_it_waits_for_room` is expected to fail.

@@ -4,6 +4,7 @@
 //! position in the log. So a partial block is completed by one write at a time, and writes that overlap
 //! take effect in the order that they came. A read waits for those writes too, but holds nobody up. If it
 //! passed one whose client had gone, it would show that write not to have happened, which then would.
+//! That can't be so of a write from the read's own connection, which it passes if drives are full.
 //!
 //! A request takes its place before it is throttled, since those waits don't always end in order.
 
@@ -19,10 +20,24 @@ use kelpie_env::{Signal, Wait};
 pub(crate) struct Order {
     queue: RefCell<VecDeque<Queued>>,
     arrivals: Cell<u64>,
+    clients: Cell<u64>,
+}
+
+/// Tells one connection's writes from another's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ClientId(u64);
+
+/// A read's place among the writes. It holds nobody up.
+pub(crate) struct Place<'a> {
+    order: &'a Order,
+    number: u64,
+    blocks: Range<u64>,
 }
 
 struct Queued {
     number: u64,
+    /// None for the gateway's own writes.
+    client: Option<ClientId>,
     blocks: Range<u64>,
     /// Made once a request waits for this write. A signal for the whole queue would wake them all each time.
     left: Option<Rc<Signal>>,
@@ -40,35 +55,54 @@ pub(crate) fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
 }
 
 impl Order {
-    pub fn join(&self, blocks: Range<u64>) -> Turn<'_> {
+    pub fn new_client(&self) -> ClientId {
+        ClientId(self.clients.replace(self.clients.get() + 1))
+    }
+
+    pub fn join(&self, client: Option<ClientId>, blocks: Range<u64>) -> Turn<'_> {
         let number = self.arrivals.replace(self.arrivals.get() + 1);
-        self.queue.borrow_mut().push_back(Queued { number, blocks: blocks.clone(), left: None });
+        self.queue.borrow_mut().push_back(Queued { number, client, blocks: blocks.clone(), left: None });
         Turn { order: self, number, blocks }
     }
 
-    /// Waits until every write to `blocks` that has come by this call has its position, or has been given up.
-    pub fn earlier_writes(&self, blocks: Range<u64>) -> impl Future<Output = ()> {
-        self.until_clear(self.arrivals.get(), blocks)
+    /// Behind every write to `blocks` that has come by this call.
+    pub fn place(&self, blocks: Range<u64>) -> Place<'_> {
+        Place { order: self, number: self.arrivals.get(), blocks }
     }
 
-    async fn until_clear(&self, before: u64, blocks: Range<u64>) {
-        while let Some(left) = self.last_in_the_way(before, &blocks) {
+    async fn until_clear(&self, before: u64, blocks: &Range<u64>, passing: Option<ClientId>) {
+        while let Some(left) = self.last_in_the_way(before, blocks, passing) {
             Wait::Overlap.during(left.notified()).await;
         }
     }
 
     /// Gives the signal of the newest earlier write to any of `blocks`, which is likely to leave last.
-    fn last_in_the_way(&self, before: u64, blocks: &Range<u64>) -> Option<Rc<Signal>> {
+    fn last_in_the_way(
+        &self,
+        before: u64,
+        blocks: &Range<u64>,
+        passing: Option<ClientId>,
+    ) -> Option<Rc<Signal>> {
         let mut queue = self.queue.borrow_mut();
         let earlier = queue.partition_point(|queued| queued.number < before);
-        let last = queue.range_mut(..earlier).rfind(|queued| overlap(&queued.blocks, blocks))?;
+        let is_passed = |queued: &Queued| passing.is_some() && queued.client == passing;
+        let last = queue
+            .range_mut(..earlier)
+            .rfind(|queued| overlap(&queued.blocks, blocks) && !is_passed(queued))?;
         (!broken(Rule::IgnoreOverlap)).then(|| last.left.get_or_insert_default().clone())
+    }
+}
+
+impl Place<'_> {
+    /// Waits until every earlier write has its position or has been given up, except those of the client `passing`.
+    pub async fn reached(&self, passing: Option<ClientId>) {
+        self.order.until_clear(self.number, &self.blocks, passing).await;
     }
 }
 
 impl Turn<'_> {
     pub async fn reached(&self) {
-        self.order.until_clear(self.number, self.blocks.clone()).await;
+        self.order.until_clear(self.number, &self.blocks, None).await;
     }
 }
 

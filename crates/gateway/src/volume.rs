@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::ops::{Range, RangeInclusive};
 use std::pin::{Pin, pin};
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -16,10 +17,14 @@ use kelpie_inode::Snapshot;
 use kelpie_types::{BLOCK_SIZE, DiskId};
 
 use crate::Gateway;
-use crate::disk::{Client, Data};
+use crate::disk::{Asker, Client, Data};
 use crate::image::{BLOCK, blocks_of, extents};
 use crate::meter::Demand;
 use crate::snapshot::OpenSnapshot;
+
+/// On full drives, a read may be behind another connection's write that came a moment before it. That one is refused
+/// in time for the read to be made within this much more.
+const READ_GRACE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Direct {
     gateway: Rc<Gateway>,
@@ -56,12 +61,13 @@ impl Direct {
     }
 
     /// Runs one request within the disk's limits and the time limit, and counts it.
-    /// The caller pins it, because this function would keep two more copies of its large state.
+    /// It has `grace` longer if the disk lacks space. The caller pins it, because this function would keep two more copies of its large state.
     async fn serve<T>(
         &self,
         demand: Demand,
+        grace: Option<Duration>,
         count: impl FnOnce(&mut Traffic) -> &mut Histogram,
-        request: Pin<&mut impl Future<Output = Result<T, IoError>>>,
+        mut request: Pin<&mut impl Future<Output = Result<T, IoError>>>,
     ) -> Result<T, IoError> {
         if self.gateway.stopping.get() {
             return Err(IoError::ShuttingDown);
@@ -71,9 +77,14 @@ impl Direct {
         if let Some(client) = client {
             client.throttle(demand).await;
         }
-        let result = self.in_time(request).await.unwrap_or_else(|| {
-            Err(if client.is_some_and(Client::lacks_space) { IoError::NoSpace } else { IoError::TimedOut })
-        });
+        let result = match (self.in_time(request.as_mut()).await, grace) {
+            (Some(result), _) => result,
+            _ if !client.is_some_and(Client::lacks_space) => Err(IoError::TimedOut),
+            (None, Some(grace)) => {
+                Box::pin(rt.timeout(grace, request)).await.unwrap_or(Err(IoError::NoSpace))
+            }
+            (None, None) => Err(IoError::NoSpace),
+        };
         let traffic = &mut *self.gateway.traffic.borrow_mut();
         count(traffic).record((rt.now() - began).as_micros() as u64);
         result
@@ -98,22 +109,39 @@ impl Direct {
         self.gateway.traffic.borrow_mut().bytes_written += size;
         let client = self.client()?;
         let demand = Demand { bytes: size, blocks: blocks_of(&bytes), is_write: true };
-        let turn = client.order().join(blocks_of(&bytes));
+        let turn = client.take_turn(blocks_of(&bytes));
         let write = pin!(client.write(turn, bytes, data, fua, serials));
-        self.serve(demand, |traffic| &mut traffic.writes, write).await
+        self.serve(demand, None, |traffic| &mut traffic.writes, write).await
     }
 
-    /// Takes a read's place among the disk's writes at once, and waits for it when awaited.
-    fn earlier_writes(&self, blocks: Range<u64>) -> OptionFuture<impl Future<Output = ()>> {
-        self.client().ok().map(|client| client.order().earlier_writes(blocks)).into()
+    pub async fn read_for(&self, asker: Asker, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
+        let bytes = self.range(offset, length as u64, REQUEST_SIZE_MAX as u64)?;
+        self.gateway.traffic.borrow_mut().bytes_read += length as u64;
+        let blocks = blocks_of(&bytes);
+        let demand = Demand { bytes: length as u64, blocks: blocks.clone(), is_write: false };
+        let read = pin!(self.read_blocks(blocks.clone(), asker));
+        let mut parts = self.serve(demand, Some(READ_GRACE), |traffic| &mut traffic.reads, read).await?;
+        if let Some(last) = parts.last_mut() {
+            last.truncate(BLOCK_SIZE - (blocks.end * BLOCK - bytes.end) as usize);
+            drop(parts[0].split_to((offset % BLOCK) as usize));
+        }
+        Ok(parts)
     }
 
-    fn read_blocks(&self, blocks: Range<u64>) -> impl Future<Output = Result<Vec<Bytes>, IoError>> {
-        let earlier_writes = self.earlier_writes(blocks.clone());
+    fn earlier_writes(&self, blocks: Range<u64>, asker: Asker) -> OptionFuture<impl Future<Output = ()>> {
+        self.client().ok().map(|client| client.earlier_writes(blocks, asker)).into()
+    }
+
+    fn read_blocks(
+        &self,
+        blocks: Range<u64>,
+        asker: Asker,
+    ) -> impl Future<Output = Result<Vec<Bytes>, IoError>> {
+        let earlier_writes = self.earlier_writes(blocks.clone(), asker);
         async move {
             earlier_writes.await;
             match &self.target {
-                Target::Live(client) => client.read(blocks).await,
+                Target::Live(client) => client.read(blocks, asker).await,
                 Target::Snapshot(snapshot) => {
                     Wait::Holders.during(Box::pin(snapshot.read(&self.gateway, blocks))).await
                 }
@@ -142,18 +170,8 @@ impl Volume for Direct {
         self.outage
     }
 
-    async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
-        let bytes = self.range(offset, length as u64, REQUEST_SIZE_MAX as u64)?;
-        self.gateway.traffic.borrow_mut().bytes_read += length as u64;
-        let blocks = blocks_of(&bytes);
-        let demand = Demand { bytes: length as u64, blocks: blocks.clone(), is_write: false };
-        let mut parts =
-            self.serve(demand, |traffic| &mut traffic.reads, pin!(self.read_blocks(blocks.clone()))).await?;
-        if let Some(last) = parts.last_mut() {
-            last.truncate(BLOCK_SIZE - (blocks.end * BLOCK - bytes.end) as usize);
-            drop(parts[0].split_to((offset % BLOCK) as usize));
-        }
-        Ok(parts)
+    fn read(&self, offset: u64, length: usize) -> impl Future<Output = Result<Vec<Bytes>, IoError>> {
+        self.read_for(Asker::Connection, offset, length)
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
@@ -166,13 +184,13 @@ impl Volume for Direct {
 
     async fn flush(&self) -> Result<(), IoError> {
         let Ok(client) = self.client() else { return Ok(()) };
-        self.serve(Demand::default(), |traffic| &mut traffic.flushes, pin!(client.flush())).await
+        self.serve(Demand::default(), None, |traffic| &mut traffic.flushes, pin!(client.flush())).await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
         let bytes = self.range(offset, length, u64::MAX)?;
         let blocks = blocks_of(&bytes);
-        let earlier_writes = self.earlier_writes(blocks.clone());
+        let earlier_writes = self.earlier_writes(blocks.clone(), Asker::Connection);
         if let Ok(client) = self.client() {
             client.await_throttled_writes(&blocks).await;
         }

@@ -1,7 +1,7 @@
 //! One connection to a disk: how it gets on, and off. Its requests are in `read.rs` and `write.rs`.
 
-use std::cell::Cell;
-use std::ops::Range;
+use std::cell::{Cell, RefCell};
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use super::session::Session;
 use super::takeover::Setback;
 use super::{Disk, RETRY, RETRY_MAX};
 use crate::meter::{Demand, Ledger};
+use crate::order::ClientId;
 
 const LIMITS_LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -23,6 +24,9 @@ const LIMITS_LOOK_EVERY: Duration = Duration::from_secs(1);
 pub(crate) struct Client {
     pub(super) disk: Rc<Disk>,
     pub(super) attachment: Rc<Attachment>,
+    pub(super) id: ClientId,
+    /// The serials of its writes that are waiting for their records to commit.
+    pub(super) awaited: RefCell<Vec<RangeInclusive<u64>>>,
     pub cache: CacheMode,
     size: Cell<u64>,
     is_holding: Cell<bool>,
@@ -149,6 +153,8 @@ impl Client {
         // A bare name's client that reconnects looks like a newcomer, so it could never be told of a lost write.
         let cache = if meta.reservation.is_some() { meta.cache } else { CacheMode::Writethrough };
         Self {
+            id: disk.order.new_client(),
+            awaited: RefCell::default(),
             disk,
             attachment,
             cache,
@@ -162,6 +168,8 @@ impl Client {
     pub(super) fn share(&self) -> Self {
         self.attachment.clients.update(|clients| clients + 1);
         Self {
+            id: self.disk.order.new_client(),
+            awaited: RefCell::default(),
             disk: self.disk.clone(),
             attachment: self.attachment.clone(),
             cache: self.cache,

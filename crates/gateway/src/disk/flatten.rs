@@ -40,9 +40,9 @@ impl Disk {
             for blocks in page.layers().filter(|layer| layer.object.disk != self.id).flat_map(pieces) {
                 session.admit(&self.gateway, PIECE_BLOCKS * BLOCK).await?;
                 // In the guest's order, so that a newer write is read and not overwritten.
-                let turn = self.order.join(blocks.clone());
+                let turn = self.order.join(None, blocks.clone());
                 turn.reached().await;
-                let (parts, _) = session.read(&self.gateway, blocks.clone()).await?;
+                let (parts, _) = session.read(&self.gateway, blocks.clone(), None).await?;
                 let bytes = (blocks.end - blocks.start) * BLOCK;
                 if !session.claim_room(bytes, false) {
                     drop(turn);

@@ -50,6 +50,7 @@ use kelpie_env::Signal;
 use kelpie_front::{DiskLoad, DiskRef};
 use kelpie_log::TakeoverError;
 use kelpie_types::DiskId;
+pub(crate) use read::Asker;
 pub(crate) use reserved::Connection;
 use session::Session;
 pub use staging::StagingPolicy;

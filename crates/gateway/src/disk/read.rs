@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{maybe_done, poll_immediate};
-use kelpie_env::Wait;
+use kelpie_env::{Wait, race};
 use kelpie_front::IoError;
 use kelpie_holder::ReadError;
 use kelpie_inode::{Inode, Layer};
@@ -15,7 +15,6 @@ use kelpie_log::Deposed;
 use kelpie_types::{ObjectId, Position};
 
 use super::session::{Base, Session};
-use super::shortage::WITHHELD;
 use super::{Client, RETRY_MAX};
 use crate::Gateway;
 use crate::cache::Vintage;
@@ -25,14 +24,40 @@ use crate::image::{Gathered, Image, Mapped};
 const RETRY_MIN: Duration = Duration::from_millis(5);
 /// How much of the dirty map one request for extents copies. A client may have hundreds under way.
 const MAPPED_RUNS_MAX: usize = 1024;
+/// How often a read that is behind a write looks whether that lacks room.
+const SHORTAGE_POLL: Duration = Duration::from_millis(100);
+
+/// Whose read a client makes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Asker {
+    /// Its own connection's, which knows that its unanswered writes may yet happen.
+    Connection,
+    /// The other end of a migration's, which may take this connection for dead.
+    OtherNode,
+}
 
 impl Client {
-    pub async fn read(&self, blocks: Range<u64>) -> Result<Vec<Bytes>, IoError> {
+    /// Takes a read's place among the disk's writes at once, and waits for it when awaited.
+    pub fn earlier_writes(&self, blocks: Range<u64>, asker: Asker) -> impl Future<Output = ()> {
+        let place = self.disk.order.place(blocks);
+        async move {
+            let pass_own_writes = async || {
+                while asker != Asker::Connection || !self.lacks_space() {
+                    self.disk.gateway.rt().sleep(SHORTAGE_POLL).await;
+                }
+                place.reached(Some(self.id)).await;
+            };
+            race(place.reached(None), async { Box::pin(pass_own_writes()).await }).await;
+        }
+    }
+
+    pub async fn read(&self, blocks: Range<u64>, asker: Asker) -> Result<Vec<Bytes>, IoError> {
         let _counted = self.reads.begin_read().await;
+        let reader = (asker == Asker::Connection).then_some(self);
         loop {
             let session = self.session().await?;
             // The keepers are asked while the holders are. Holders take longer, so they are asked first.
-            let mut found = pin!(maybe_done(session.read(&self.disk.gateway, blocks.clone())));
+            let mut found = pin!(maybe_done(session.read(&self.disk.gateway, blocks.clone(), reader)));
             let _ = poll_immediate(found.as_mut()).await;
             let confirmed = session.writer.confirm();
             Wait::Holders.during(found.as_mut()).await;
@@ -58,7 +83,7 @@ impl Client {
     pub(super) async fn read_unconfirmed(&self, block: u64) -> Result<Vec<Bytes>, IoError> {
         loop {
             let session = self.session().await?;
-            if let Ok((parts, unsaved)) = session.read(&self.disk.gateway, block..block + 1).await
+            if let Ok((parts, unsaved)) = session.read(&self.disk.gateway, block..block + 1, None).await
                 && session.writer.commit(unsaved).await.is_ok()
             {
                 return Ok(parts);
@@ -69,7 +94,9 @@ impl Client {
     /// A block as the newest write has left it, even if that may not be shown yet.
     pub(super) async fn peek(&self, block: u64) -> Result<Vec<Bytes>, IoError> {
         loop {
-            if let Ok((parts, _)) = self.session().await?.read(&self.disk.gateway, block..block + 1).await {
+            if let Ok((parts, _)) =
+                self.session().await?.read(&self.disk.gateway, block..block + 1, None).await
+            {
                 return Ok(parts);
             }
         }
@@ -84,7 +111,7 @@ impl Client {
             let image = session.image();
             let dirty: Vec<_> = session.dirty.borrow().within(blocks.clone()).take(MAPPED_RUNS_MAX).collect();
             let unsaved = dirty.iter().map(Run::shown_after).max().unwrap_or_default();
-            if unsaved == WITHHELD {
+            if session.withholds_from_read(&blocks, Some(self)) {
                 let _ = session.shortage_changed().await;
                 continue;
             }
@@ -107,6 +134,7 @@ impl Session {
         &self,
         gateway: &Gateway,
         blocks: Range<u64>,
+        reader: Option<&Client>,
     ) -> Result<(Vec<Bytes>, Position), Deposed> {
         let mut pause = Duration::ZERO;
         loop {
@@ -123,7 +151,7 @@ impl Session {
                 unsaved = unsaved.max(run.shown_after());
                 gathered.fill(run.blocks, &run.bytes);
             }
-            if unsaved == WITHHELD {
+            if self.withholds_from_read(&blocks, reader) {
                 Box::pin(self.shortage_changed()).await?;
                 continue;
             }

@@ -7,6 +7,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,9 +21,10 @@ use super::attachment::Attachment;
 use super::session::{Answer, Session, weight};
 use super::{Client, Disk};
 use crate::dirty::Run;
+use crate::order::overlap;
 
-/// The position of a withheld write in the dirty map. It is never committed, and no checkpoint covers it.
-pub(super) const WITHHELD: Position = Position(u64::MAX);
+/// The position in the dirty map of a withheld write that was answered. It is never committed, and no checkpoint covers it.
+const WITHHELD: Position = Position(u64::MAX);
 /// Keepers with this much room take any message of ordinary records.
 const AMPLE: u64 = 1 << 20;
 const POLL: Duration = Duration::from_millis(500);
@@ -57,6 +59,22 @@ impl Session {
         self.shortage.owed.get() < self.shortage.withheld.borrow().len()
     }
 
+    /// Whether a read of `blocks` must wait for a withheld write. Its client may have left, and then the read would
+    /// show that it never happened, which it still may. But the `reader` knows which of its own are yet to be answered.
+    pub fn withholds_from_read(&self, blocks: &Range<u64>, reader: Option<&Client>) -> bool {
+        let is_own = |step: &Step| {
+            reader.is_some_and(|it| {
+                it.awaited.borrow().iter().any(|serials| serials.contains(&step.op.serial()))
+            })
+        };
+        let is_in_the_way = |(step, answer): &(Step, Answer)| {
+            *answer == Answer::OnCommit
+                && step.blocks().is_some_and(|it| overlap(&it, blocks))
+                && !is_own(step)
+        };
+        self.withholds_unanswered_writes() && self.shortage.withheld.borrow().iter().any(is_in_the_way)
+    }
+
     pub fn note_answered(&self, position: Position) {
         let (mut answered, committed) = (self.shortage.answered.borrow_mut(), self.writer.committed());
         while answered.pop_front_if(|oldest| *oldest <= committed).is_some() {}
@@ -79,9 +97,11 @@ impl Session {
     pub fn withhold(&self, step: Step, answer: Answer) {
         assert!(self.is_short_of_room(), "something must end the wait of a withheld write");
         self.share.take(weight(&step));
-        self.shortage.owed.update(|owed| owed + usize::from(answer == Answer::AtOnce));
         let run = self.run_of(&step, answer).expect("only writes are withheld");
-        self.dirty.borrow_mut().insert(Run { position: WITHHELD, absent: false, ..run });
+        if answer == Answer::AtOnce {
+            self.shortage.owed.update(|owed| owed + 1);
+            self.dirty.borrow_mut().insert(Run { position: WITHHELD, absent: false, ..run });
+        }
         self.shortage.withheld.borrow_mut().push((step, answer));
     }
 
@@ -89,7 +109,7 @@ impl Session {
         self.shortage.withheld.borrow().clone()
     }
 
-    /// Leaves them in the dirty map.
+    /// Leaves those that were answered in the dirty map.
     fn take_withheld_writes(&self) -> Vec<(Step, Answer)> {
         let withheld = self.shortage.withheld.take();
         self.shortage.owed.set(0);
@@ -111,7 +131,6 @@ impl Session {
         if self.withholds_unanswered_writes() {
             let answered =
                 self.take_withheld_writes().into_iter().filter(|(_, answer)| *answer == Answer::AtOnce);
-            self.rebuild_dirty_map();
             answered.for_each(|(step, answer)| self.withhold(step, answer));
         }
     }

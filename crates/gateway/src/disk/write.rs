@@ -15,7 +15,7 @@ use kelpie_types::{BLOCK_SIZE, Position};
 use super::session::{Answer, Session};
 use super::{Client, Disk};
 use crate::image::{BLOCK, blocks_of};
-use crate::order::{Order, Turn};
+use crate::order::Turn;
 
 /// Longer writes are split, so that no record holds up a connection for long.
 const RECORD_BYTES: usize = 256 << 10;
@@ -53,18 +53,23 @@ impl Writes {
 }
 
 /// Counts a write for as long as it waits for its records to commit.
-struct Awaited<'a>(&'a Client);
+struct Awaited<'a> {
+    client: &'a Client,
+    serials: RangeInclusive<u64>,
+}
 
 impl<'a> Awaited<'a> {
-    fn begin(client: &'a Client) -> Self {
+    fn begin(client: &'a Client, serials: RangeInclusive<u64>) -> Self {
         client.attachment.awaited_writes.update(|count| count + 1);
-        Self(client)
+        client.awaited.borrow_mut().push(serials.clone());
+        Self { client, serials }
     }
 }
 
 impl Drop for Awaited<'_> {
     fn drop(&mut self) {
-        let Client { disk, attachment, .. } = self.0;
+        let Client { disk, attachment, awaited, .. } = self.client;
+        awaited.borrow_mut().retain(|serials| *serials != self.serials);
         attachment.awaited_writes.update(|count| count - 1);
         if attachment.awaited_writes.get() == 0 && !attachment.fenced.get() {
             disk.live_session().inspect(|session| session.give_up_unanswered_writes());
@@ -92,11 +97,12 @@ impl Drop for Writing<'_> {
 }
 
 impl Client {
-    pub fn order(&self) -> &Order {
-        &self.disk.order
+    /// Takes a write's place among the disk's others.
+    pub fn take_turn(&self, blocks: Range<u64>) -> Turn<'_> {
+        self.disk.order.join(Some(self.id), blocks)
     }
 
-    /// `turn` is its place in [`Self::order`]. `serials` is set to those of its records, once it has any.
+    /// `serials` is set to those of its records, once it has any.
     pub async fn write(
         &self,
         turn: Turn<'_>,
@@ -179,12 +185,13 @@ impl Client {
             let op = Op::Zero { serial: serial(), block: whole.start, count: whole.end - whole.start };
             last = session.append(op, Bytes::new(), answer);
         }
-        serials.set(Some(first_serial..=self.attachment.last_serial()));
+        let appended = first_serial..=self.attachment.last_serial();
+        serials.set(Some(appended.clone()));
         drop(turn);
         match answer {
             Answer::AtOnce => Ok(()),
             Answer::OnCommit => {
-                let _awaited = Awaited::begin(self);
+                let _awaited = Awaited::begin(self, appended);
                 self.save(session, last).await
             }
         }

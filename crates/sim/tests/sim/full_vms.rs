@@ -1,6 +1,8 @@
 //! A VM whose writes the keepers have no room for. They must hold up nothing else, and never be lost unasked.
 
+use std::pin::Pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use kelpie_front::{
     CacheMode, Control, DiskCommand, Error, IoError, OutagePolicy, Refusal, ReservationCommand,
@@ -221,9 +223,7 @@ fn read_beside_a_refused_write(offset: u64) {
     });
 }
 
-// Known issue: bug 230.
 #[test]
-#[should_panic(expected = "a read waited for a write that had no room")]
 fn a_block_can_be_read_while_a_write_to_it_waits_for_room() {
     read_beside_a_refused_write(0);
 }
@@ -231,4 +231,96 @@ fn a_block_can_be_read_while_a_write_to_it_waits_for_room() {
 #[test]
 fn a_block_can_be_read_while_a_write_to_another_waits_for_room() {
     read_beside_a_refused_write(PIECE);
+}
+
+/// A bare name whose first blocks are saved, with two connections at n0, on drives that are full from now on.
+async fn connect_twice(cluster: &Cluster) -> [Guest; 2] {
+    let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+    guest.write(0, block(1).repeat(PIECE as usize / BLOCK)).await.unwrap();
+    cluster.sleep(QUIET).await;
+    for drive in cluster.nodes().map(|node| cluster.machine(node).drive()) {
+        drive.set_capacity(drive.used_space());
+    }
+    [guest, cluster.server(0).open("disk").await.unwrap()]
+}
+
+/// Overwrites the first piece until the keepers refuse a write that is in the log, and which is then withheld.
+/// Gives that write, and the number of the one before.
+async fn until_withheld<'a>(
+    cluster: &Cluster,
+    guest: &'a Guest,
+) -> (Pin<Box<impl Future<Output = Result<(), IoError>> + use<'a>>>, u64) {
+    for number in 2..1024 {
+        let mut write = Box::pin(guest.write(0, block(number).repeat(PIECE as usize / BLOCK)));
+        match cluster.rt().timeout(secs(3), write.as_mut()).await {
+            Ok(outcome) => outcome.unwrap(),
+            Err(_) => return (write, number - 1),
+        }
+    }
+    panic!("the drives never filled");
+}
+
+#[test]
+fn a_read_passes_a_withheld_write_of_its_own_connection_which_is_saved_once_there_is_room() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let [guest, _] = connect_twice(&cluster).await;
+        let (write, saved) = until_withheld(&cluster, &guest).await;
+        assert_eq!(cluster.rt().timeout(secs(1), read_number(&guest, 0)).await, Ok(saved));
+        assert!(cluster.rt().timeout(secs(1), guest.extents(0, PIECE)).await.is_ok_and(|it| it.is_ok()));
+        make_room(&cluster);
+        write.await.unwrap();
+        assert_eq!(read_number(&guest, 0).await, saved + 1);
+    });
+}
+
+/// The writer's client may have died unnoticed, and then the reader has seen how its write ended.
+#[test]
+fn a_write_that_waits_for_room_never_lands_after_another_connection_has_read_the_older_block() {
+    for is_withheld in [true, false] {
+        Cluster::simulate(1, layout(), async |cluster| {
+            let [writer, reader] = connect_twice(&cluster).await;
+            let (mut write, _) = until_withheld(&cluster, &writer).await;
+            if !is_withheld {
+                assert_eq!(write.as_mut().await, Err(IoError::NoSpace));
+            }
+            let waiting =
+                async { if is_withheld { write.await } else { writer.write(0, block(0).repeat(64)).await } };
+            let read = async {
+                cluster.sleep(secs(1)).await;
+                read_number(&reader, 0).await
+            };
+            let room = async {
+                cluster.sleep(secs(5)).await;
+                make_room(&cluster);
+            };
+            let (written, seen, ()) = futures::join!(waiting, read, room);
+            assert_eq!((written, read_number(&reader, 0).await), (Ok(()), seen));
+        });
+    }
+}
+
+/// Sends a write that finds no room, and a read of its first block on another connection. Gives how long that took.
+fn read_behind_a_strangers_write() -> Duration {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let [writer, reader] = connect_twice(&cluster).await;
+        let (write, saved) = until_withheld(&cluster, &writer).await;
+        assert_eq!(write.await, Err(IoError::NoSpace));
+        let began = cluster.rt().now();
+        let read = async { (reader.read(0, BLOCK).await, cluster.rt().now() - began) };
+        let (written, (read, took)) = futures::join!(write_piece(&writer, 0), read);
+        assert_eq!((written, read.map(|bytes| bytes == block(saved))), (Err(IoError::NoSpace), Ok(true)));
+        took
+    })
+}
+
+#[test]
+fn a_read_does_not_fail_with_a_write_that_another_connection_sent_at_the_same_time() {
+    assert!(read_behind_a_strangers_write() < secs(30));
+}
+
+// Known issue: bug 230.
+#[test]
+#[should_panic(expected = "a read waited for another connection's write")]
+fn a_block_can_be_read_while_another_connections_write_to_it_waits_for_room() {
+    assert!(read_behind_a_strangers_write() < secs(5), "a read waited for another connection's write");
 }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::Pass;
 use super::router::Router;
 use crate::Gateway;
+use crate::disk::Asker;
 
 const FORWARDED_READ_MAX: u64 = 1 << 20;
 /// A writer that answers nothing for this long may be dead, so the keepers are asked again.
@@ -154,7 +155,7 @@ impl Gateway {
         let read = async {
             match length {
                 0 => local.flush().await.map(|()| Vec::new()),
-                _ => local.read(offset, length as usize).await,
+                _ => local.read_for(Asker::OtherNode, offset, length as usize).await,
             }
         };
         // The read keeps the attachment, which mustn't outlive this node's own client.
