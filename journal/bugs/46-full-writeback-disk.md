@@ -31,7 +31,7 @@ In `full_vms`: `a_writeback_disk_that_fills_the_cluster_can_be_deleted`, `cached
 `a_flush_does_not_succeed_over_cached_writes_that_were_lost_while_they_waited_for_room` and `a_write_that_waits_for_room_without_end_holds_up_no_command`.
 
 The first was an expected failure that wanted a detach without `--force` to succeed. That would lose answered writes while their gateway lives, so it now checks the refusal, and follows its advice.
-`answered_writes_are_not_given_up_for_a_delete_that_never_happens` relied on the delete hanging, and now requires its refusal.
+`answered_writes_are_not_given_up_for_a_delete_that_never_happens` relied on the delete hanging. Its sender now gives up within the second before the records are abandoned, and `answered_writes_are_not_given_up_for_a_delete_that_is_refused` has a later one.
 
 The original case, on five real processes with a reserved `writeback` disk, now gets ENOSPC, and can then be shown, opened, read, detached and deleted. That one run left no cached write unsaved, so it needed no `--force`.
 

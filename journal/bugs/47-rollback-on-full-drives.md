@@ -23,6 +23,8 @@ A rollback goes through the tail once, on the node's thread.
 
 `a_disk_that_is_rolled_back_while_the_drives_are_full_can_be_read` is the original case, and was an expected failure. `rollbacks_to_snapshots_that_found_no_room_show_each_as_it_was` goes back and forth between four snapshots, through two gateways.
 
+The new map lacks the bytes of inherited staged writes, but every try at a checkpoint fetches those again before it needs room. `inherited_staged_writes_can_be_read_after_a_rollback_while_the_drives_are_full` shows that.
+
 ## Attack
 
 A review read the rebuilt map against checkpoints under way, early freeing, inherited staged writes and the clean cache. `full_schedules::rollbacks` has a clone go through random writes, staged writes, trims, snapshots, their deletion, rollbacks, resizes and flattening,

@@ -73,6 +73,15 @@ impl Drives {
         self.read_best(object, async |store| store.missed(object, pins).await).await
     }
 
+    pub async fn unwritten(
+        &self,
+        object: ObjectId,
+        version: Position,
+        blocks: &BlockMask,
+    ) -> Result<(Position, BlockMask), ReadError> {
+        self.read_best(object, async |store| store.unwritten(object, version, blocks).await).await
+    }
+
     pub async fn export(
         &self,
         object: ObjectId,

@@ -161,6 +161,7 @@ impl Holder {
         self.serve_once_screened(Self::verify);
         self.serve_once_screened(Self::outrun);
         self.serve_once_screened(Self::missed);
+        self.serve_once_screened(Self::unwritten);
         self.serve_once_screened(Self::compare);
         self.serve_once_screened(Self::consider_offer);
         self.serve_once_screened(Self::fetch);

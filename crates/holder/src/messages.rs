@@ -231,6 +231,12 @@ pub(crate) struct Missed {
 }
 call!(Missed -> Option<Vec<BlockMask>>, Lane::Repair);
 
+/// Asks a patch which of these blocks weren't written in the stretch that it covers up to the version, and where that
+/// stretch begins. There is no answer without a copy that is undamaged.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Unwritten(pub Wanted);
+call!(Unwritten -> Option<(Position, BlockMask)>, Lane::for_holder(0));
+
 /// Digests of partitions.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Compare(pub Vec<(Partition, u64)>);

@@ -11,7 +11,7 @@ use kelpie_types::{BlockMask, COPIES, DiskId, NodeId, ObjectId, Position, Slot};
 
 use crate::messages::{
     Doubt, FindDamage, Free, Garbage, Inspect, Inspected, ListSlot, Merge, Missed, NotStored, Outrun,
-    ProbeStore, Read, Stage,
+    ProbeStore, Read, Stage, Unwritten,
 };
 use crate::recovery::Cause;
 use crate::{Holder, STAGING_NODES};
@@ -143,6 +143,14 @@ impl Holder {
     pub(crate) async fn missed(self: Rc<Self>, _: NodeId, request: Missed) -> Option<Vec<BlockMask>> {
         self.store.look_up(request.object).held().filter(|copy| !copy.damaged)?;
         self.store.missed(request.object, &request.pins).await.ok()
+    }
+
+    pub(crate) async fn unwritten(
+        self: Rc<Self>,
+        _: NodeId,
+        Unwritten(wanted): Unwritten,
+    ) -> Option<(Position, BlockMask)> {
+        self.store.unwritten(wanted.object, wanted.version, &wanted.blocks).await.ok()
     }
 
     pub(crate) async fn inspect(self: Rc<Self>, _: NodeId, inspect: Inspect) -> Inspected {

@@ -41,6 +41,7 @@ pub enum Kind {
     Resend = 38,
     Inspect = 39,
     Stage = 40,
+    Unwritten = 41,
     ProbeStore = 44,
     Outrun = 45,
     Missed = 46,

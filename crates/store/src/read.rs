@@ -110,6 +110,24 @@ impl Store {
         Ok(all)
     }
 
+    /// The earliest position after which this copy has missed nothing up to `version`, and those of `blocks` that
+    /// weren't written in between. Both are of one instant, or the second would prove nothing.
+    pub async fn unwritten(
+        &self,
+        object: ObjectId,
+        version: Position,
+        blocks: &BlockMask,
+    ) -> Result<(Position, BlockMask), ReadError> {
+        let (info, map) = self.copy(object, &map::whole).await?;
+        if info.damaged {
+            return Err(ReadError::Damaged);
+        }
+        let (since, mut unwritten) = (info.coverage.unbroken_since(version), BlockMask::default());
+        let unknown = blocks.iter().filter(|&index| !rules::knows(map.versions(index), since, version));
+        unknown.for_each(|index| unwritten.insert(index..index + 1));
+        Ok((since, unwritten))
+    }
+
     /// The blocks from `from` on, in order of index and position, but for those that `except` accounts for.
     /// It gives at least one, and otherwise stays within `bytes_max`.
     pub async fn export(

@@ -1,14 +1,15 @@
 //! Reading by version: from the object's holders, and at worst by a search.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kelpie_epoch::State;
+use kelpie_epoch::{Nodes, State};
 use kelpie_types::{BlockData, BlockMask, Coverage, NodeId, ObjectId, Position};
 
-use super::reader::Sources;
+use super::reader::{READ_TIMEOUT, Sources};
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
-use crate::messages::{Fetch, Inspect, Wanted};
+use crate::messages::{Fetch, Inspect, Unwritten, Wanted};
 
 const SEARCH_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -63,11 +64,8 @@ impl Objects {
         wanted: Wanted,
         copies: &mut Vec<(NodeId, Coverage)>,
     ) -> Result<Vec<BlockData>, ReadError> {
-        // A copy serves the blocks that were written since it last missed anything.
         let since = |coverage: &Coverage| coverage.unbroken_since(wanted.version);
-        copies.sort_by_key(|(_, coverage)| since(coverage));
-        let current = copies.iter().filter(|(_, coverage)| coverage.contains(wanted.version));
-        let current = Sources::InOrder(current.map(|&(node, _)| node).collect());
+        let current = Sources::InOrder(covering(copies, wanted.version));
         let outcome = self.reader.read(wanted.clone(), current).await;
         // A copy that claims all that is wanted, and hasn't served it, is damaged or on a drive that hangs.
         // Its claim mustn't keep the others from being joined.
@@ -76,7 +74,47 @@ impl Objects {
         if outcome != Err(ReadError::Unavailable) || !joining_helps {
             return outcome;
         }
-        self.join_and_read(wanted, copies.clone()).await
+        match self.join_and_read(wanted.clone(), copies.clone()).await {
+            Err(ReadError::Unavailable) => self.read_piece_by_piece(wanted, copies.clone()).await,
+            outcome => outcome,
+        }
+    }
+
+    /// Needs no room, as joining does. A block that wasn't written in a patch's stretch is as it was when that began.
+    async fn read_piece_by_piece(
+        &self,
+        mut wanted: Wanted,
+        mut copies: Vec<(NodeId, Coverage)>,
+    ) -> Result<Vec<BlockData>, ReadError> {
+        let mut found = BTreeMap::new();
+        while !wanted.blocks.is_empty() {
+            let sources = covering(&mut copies, wanted.version);
+            let (since, unwritten) = self.find_unwritten(&wanted, &sources).await?;
+            let mut written = wanted.clone();
+            written.blocks.subtract(&unwritten);
+            if !written.blocks.is_empty() {
+                let data = self.reader.read(written.clone(), Sources::InOrder(sources)).await?;
+                found.extend(written.blocks.iter().zip(data));
+            }
+            wanted.blocks.intersect(&unwritten);
+            wanted.version = since;
+        }
+        Ok(found.into_values().collect())
+    }
+
+    /// The first answer that leads to an earlier version.
+    async fn find_unwritten(
+        &self,
+        wanted: &Wanted,
+        sources: &[NodeId],
+    ) -> Result<(Position, BlockMask), ReadError> {
+        for &source in sources {
+            let reply = self.peers.call(source, Unwritten(wanted.clone()), READ_TIMEOUT).await;
+            if let Some(answer) = reply.ok().flatten().filter(|&(since, _)| since < wanted.version) {
+                return Ok(answer);
+            }
+        }
+        Err(ReadError::Unavailable)
     }
 
     /// Has the node with the oldest part of the object, which is likely the largest, fetch the other parts.
@@ -108,6 +146,13 @@ impl Objects {
         let answered = answers.len();
         (answers.into_iter().flatten().collect(), answered)
     }
+}
+
+/// The nodes whose copies cover `version`. A copy serves the blocks that were written since it last missed anything,
+/// so this sorts them by that.
+fn covering(copies: &mut [(NodeId, Coverage)], version: Position) -> Nodes {
+    copies.sort_by_key(|(_, coverage)| coverage.unbroken_since(version));
+    copies.iter().filter(|(_, coverage)| coverage.contains(version)).map(|&(node, _)| node).collect()
 }
 
 fn joined(copies: &[(NodeId, Coverage)]) -> Coverage {

@@ -21,7 +21,7 @@ use super::ranking::{HEDGE_MAX, Probation, Ranking};
 use crate::messages::{Read, SHARED_BLOCKS_MAX, Wanted};
 
 /// How long the last holder to be asked is waited for before looking elsewhere.
-const READ_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// A longer read has a message to itself, so that no short one waits for it.
 const SHORT_READ_BLOCKS: usize = 7;
 /// Checking this many blocks takes under 100 µs.

@@ -153,6 +153,17 @@ impl Store<'_> {
         (!behind && !gone && copy.block(position)?.content == Content::Data).then_some(position)
     }
 
+    /// Where the stretch of a patch that reaches `version` begins, if the copy says that it has no write to `index`.
+    pub fn unwritten_since(&self, copy: &Replica, index: u8, version: u8) -> Option<u8> {
+        let since = (1..=version).rfind(|&position| copy.coverage >> position & 1 == 0)?;
+        let sees_replacers = self.keeps(Rule::UnwrittenChecksLaterFloors);
+        let shows_write = |position: u8| {
+            let is_looked_at = position >= since && (position <= version || sees_replacers);
+            is_looked_at && copy.block(position).is_some_and(|block| block.floor < version)
+        };
+        (!self.history.writes_to(index).any(shows_write)).then_some(since)
+    }
+
     /// Judges the blocks in (`after`, `until`] by the checkpoint at `as_of`.
     pub fn retain(&self, copy: &Replica, as_of: u8, after: u8, until: u8) -> Replica {
         let pins = || self.history.at(as_of).pins_for(after, until);

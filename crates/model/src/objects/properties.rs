@@ -27,9 +27,12 @@ impl Objects {
         (1..=state.committed).filter_map(|at| store.history.at(at).disk).all(|pin| {
             pin.blocks().all(|(index, right)| {
                 let holders = &state.holders[..self.scenario.holders];
-                holders
-                    .iter()
-                    .all(|holder| store.read(&holder.copy, index, pin.version).is_none_or(|at| at == right))
+                holders.iter().all(|holder| {
+                    // The reader takes such a block from an older piece, at the version where the patch begins.
+                    let unwritten_since = store.unwritten_since(&holder.copy, index, pin.version);
+                    store.read(&holder.copy, index, pin.version).is_none_or(|at| at == right)
+                        && unwritten_since.is_none_or(|since| right <= since)
+                })
             })
         })
     }

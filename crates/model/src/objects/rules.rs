@@ -16,6 +16,8 @@ pub enum Rule {
     PatchReadChecksGaps,
     /// A read pays no attention to later blocks.
     LaterFloorMeansGone,
+    /// A patch calls a block unwritten up to a version, although a later one may have replaced such a write.
+    UnwrittenChecksLaterFloors,
     /// A checkpoint waits for two holders.
     WriteBackOnThree,
     /// A holder's answer still counts once the gateway has an epoch that shows its loss.

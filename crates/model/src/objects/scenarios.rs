@@ -259,6 +259,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::PatchServesReads, ONE_COPY),
     (Rule::PatchReadChecksGaps, ONE_COPY),
     (Rule::LaterFloorMeansGone, ONE_COPY),
+    (Rule::UnwrittenChecksLaterFloors, ONE_COPY),
     (Rule::WriteBackOnThree, WRITE_BACK),
     (Rule::AnswersEndWithLoss, LOSS_DURING_WRITE_BACK),
     (Rule::RetainSparesNewerBlocks, ONE_COPY),

@@ -1,7 +1,7 @@
 //! Drives that are full.
 
 use kelpie_env::Bounds;
-use kelpie_front::{CacheMode, DiskCommand, Error, IoError, Refusal};
+use kelpie_front::{CacheMode, Control, DiskCommand, Error, IoError, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -30,12 +30,16 @@ fn writes_that_full_keepers_refused_do_not_hold_up_a_move_or_a_delete() {
     });
 }
 
-#[test]
-fn answered_writes_are_not_given_up_for_a_delete_that_never_happens() {
+/// A delete comes while answered writes have no room. If it `is_abandoned`, they are still in the log ahead of it,
+/// and its sender gives up while the gateway is at work on it.
+fn expect_answered_writes_to_outlast_a_delete(is_abandoned: bool) {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
         execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
         let export = reserve_at(&cluster, "disk", 0).await;
         let (hog, rt) = (cluster.server(0).open(&export).await.unwrap(), cluster.rt());
+        // Taken now, or it would be the ticket that waits.
+        let ticket = cluster.server(1).call(async |node| node.ticket("disk").await).await.unwrap().unwrap();
+        let flush_wait = if is_abandoned { secs(1) / 4 } else { secs(1) };
         let drives: Vec<_> = (0..3).map(|index| cluster.machine(index).drive()).collect();
         drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
         let mut written = 0;
@@ -45,20 +49,37 @@ fn answered_writes_are_not_given_up_for_a_delete_that_never_happens() {
             hog.write(written << 18, block(written + 1).repeat(64)).await.unwrap();
             written += 1;
             assert!(written < 256, "the drives never filled");
-            if rt.timeout(secs(1), hog.flush()).await.is_err() {
+            if rt.timeout(flush_wait, hog.flush()).await.is_err() {
                 break;
             }
         }
         drop(hog);
         let (server, delete) = (cluster.server(0), DiskCommand::Delete { with_snapshots: false });
-        let outcome = cluster.server(1).execute("disk", delete).await;
-        assert!(matches!(outcome, Err(Error::Refused(Refusal::Reserved { .. }))), "{outcome:?}");
+        // By way of another node, so that the gateway carries on with it when its sender has given up.
+        let sender = cluster.server(1);
+        if is_abandoned {
+            let deletion = sender.call(async move |node| node.execute("disk", delete, ticket).await);
+            assert!(rt.timeout(secs(1) / 2, deletion).await.is_err(), "the delete didn't wait");
+        } else {
+            let outcome = sender.execute("disk", delete).await;
+            assert!(matches!(outcome, Err(Error::Refused(Refusal::Reserved { .. }))), "{outcome:?}");
+        }
         cluster.sleep(secs(10)).await;
         drives.iter().for_each(|drive| drive.mend());
         cluster.sleep(secs(10)).await;
         let guest = server.open(&export).await.unwrap();
         assert_eq!(read_number(&guest, (written - 1) << 18).await, written);
     });
+}
+
+#[test]
+fn answered_writes_are_not_given_up_for_a_delete_that_never_happens() {
+    expect_answered_writes_to_outlast_a_delete(true);
+}
+
+#[test]
+fn answered_writes_are_not_given_up_for_a_delete_that_is_refused() {
+    expect_answered_writes_to_outlast_a_delete(false);
 }
 
 /// The guest's last 8 MiB are in the log, and the stores have no room for them. Reads what the snapshot has.
@@ -141,6 +162,30 @@ fn rollbacks_to_snapshots_that_found_no_room_show_each_as_it_was() {
         drives.iter().for_each(|drive| drive.mend());
         cluster.until_healthy(RECOVERY).await;
         expect(2, [6, 3, 1]).await;
+    });
+}
+
+/// A rollback makes the dirty map anew, which forgets the bytes of staged writes that another gateway made.
+#[test]
+fn inherited_staged_writes_can_be_read_after_a_rollback_while_the_drives_are_full() {
+    Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        guest.write(0, block(1).repeat(256)).await.unwrap();
+        let drives = cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap());
+        drives.for_each(|drive| drive.set_capacity(drive.used_space()));
+        for nth in 0..512 {
+            guest.write(SLOT + nth * 4 * BLOCK as u64, block(9).repeat(4)).await.unwrap();
+        }
+        snapshot(&cluster, "disk", "staged").await;
+        write_block(&guest, 0, 2).await;
+        drop(guest);
+        let heir = cluster.server(1);
+        assert_eq!(read_number(&heir.open("disk").await.unwrap(), BLOCK as u64).await, 1);
+        heir.execute("disk", DiskCommand::Rollback { snapshot: "staged".into() }).await.unwrap();
+        let guest = heir.open("disk").await.unwrap();
+        let read = cluster.rt().timeout(secs(3), guest.read(0, 256 * BLOCK)).await;
+        assert!(read.is_ok_and(|read| read == Ok(block(1).repeat(256))));
+        assert_eq!(guest.read(SLOT, BLOCK).await, Ok(block(9)));
     });
 }
 
@@ -228,7 +273,7 @@ fn reads_an_object_in_two_pieces(is_full: bool) -> bool {
     Cluster::simulate(1, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(12) }, async |cluster| {
         let (_, homes) = {
             let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
-            guest.write(0, block(1).repeat(512)).await.unwrap();
+            guest.write(0, block(1).repeat(514)).await.unwrap();
             cluster.sleep(QUIET).await;
             locate(&cluster, "disk").await
         };
@@ -249,16 +294,20 @@ fn reads_an_object_in_two_pieces(is_full: bool) -> bool {
         homes.iter().for_each(|&node| cluster.start(node));
         cluster.sleep(QUIET).await;
         let guest = cluster.server(others[1]).open("disk").await.unwrap();
-        let is_read = guest.read(0, BLOCK).await.is_ok_and(|bytes| bytes == block(1));
+        // One older block, and then a stretch of both pieces, with older blocks that the newer has overwritten.
+        let both = [block(1).repeat(4), block(2).repeat(4)].concat();
+        let reads = async {
+            guest.read(0, BLOCK).await.is_ok_and(|bytes| bytes == block(1))
+                && guest.read(SLOT / 2 - 4 * BLOCK as u64, both.len()).await.is_ok_and(|bytes| bytes == both)
+        };
+        let is_read = cluster.rt().timeout(secs(2), reads).await == Ok(true);
         cluster.nodes().for_each(|node| drive(node).mend());
         assert_eq!((read_number(&guest, 0).await, read_number(&guest, SLOT / 2).await), (1, 2));
         is_read
     })
 }
 
-// Known issue: bug 167.
 #[test]
-#[should_panic(expected = "a read waits for room to join an object")]
 fn an_object_that_is_in_two_pieces_can_be_read_while_the_drives_are_full() {
     assert!(reads_an_object_in_two_pieces(true), "a read waits for room to join an object");
 }
