@@ -22,3 +22,8 @@ One more descriptor for each connection. A QEMU that is frozen with a tether unr
 ## Tests
 
 `a_migrations_destination_gets_no_further_while_it_leaves_a_tether_unread` failed without the fix. It tries both a new socket for notices and a new connection.
+
+## Attack
+
+A review read for other ways to leave tethers unread. The wait comes only when a socket is replaced or the connection ends, and until then the only limit was the socket's buffer, which the client can enlarge.
+That was run, and is [bug 261](261-enlarged-buffers-hold-more-descriptors.md). By reading, the one other descriptor sent on that socket goes only once, as the node stops.

@@ -29,6 +29,8 @@ use crate::status::Status;
 use crate::tether;
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// Of those that may bring a descriptor. It is about what fits in a socket's usual buffer.
+const UNREAD_ANSWERS_MAX: u64 = 256;
 
 thread_local! {
     /// Every socket is served on the node's thread.
@@ -167,9 +169,15 @@ struct Notices {
     has_carried_tether: bool,
 }
 
+impl Notices {
+    fn wait_until_read(&self) {
+        self.socket.iter().filter(|_| self.has_carried_tether).for_each(wait_until_read);
+    }
+}
+
 impl Drop for Notices {
     fn drop(&mut self) {
-        self.socket.iter().filter(|_| self.has_carried_tether).for_each(wait_until_read);
+        self.wait_until_read();
     }
 }
 
@@ -198,8 +206,16 @@ impl Relay {
             handshake::assume(&decoded, self.clone())?
         };
         let mut status = Status::default();
-        let mut is_tethered = false;
+        let (mut is_tethered, mut questions) = (false, 0u64);
         loop {
+            // The client can enlarge both sockets' buffers, having the node's ends, so those are no limit.
+            if [FrontendReq::GET_CONFIG, FrontendReq::GET_INFLIGHT_FD].map(u32::from).contains(&code) {
+                questions += 1;
+                if questions.is_multiple_of(UNREAD_ANSWERS_MAX) {
+                    wait_until_read(peeked);
+                    notices.wait_until_read();
+                }
+            }
             if Status::is_about(code) {
                 status.handle(peeked, || Ok(self.ask(Command::MayRun)? == 1))?;
             } else if code == u32::from(FrontendReq::GET_CONFIG) && self.needs_tether()? {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use kelpie_front::OutagePolicy;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::net::sockopt::set_socket_linger;
+use rustix::net::sockopt::{set_socket_linger, set_socket_send_buffer_size};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -200,6 +200,38 @@ fn a_migrations_destination_gets_no_further_while_it_leaves_a_tether_unread() {
             assert!(next.await);
         });
     }
+}
+
+#[test]
+fn a_migrations_destination_cannot_make_room_for_more_tethers_by_enlarging_a_socket() {
+    const ROUNDS: usize = 400;
+    run(async |node, _| {
+        let (socket, disk) = reserved::listen(&node, OutagePolicy::Fail);
+        disk.await_guest();
+        let (mut qemu, (unread, theirs)) =
+            (UnixStream::connect(&socket).unwrap(), UnixStream::pair().unwrap());
+        set_socket_send_buffer_size(&theirs, 4 << 20).unwrap();
+        offer_notices(&qemu, theirs);
+        let features = VhostUserProtocolFeatures::INFLIGHT_SHMFD | VhostUserProtocolFeatures::STATUS;
+        qemu.write_all(&message(FrontendReq::SET_PROTOCOL_FEATURES, &features.bits().to_ne_bytes())).unwrap();
+        let shape = [0, 0, 1 | u64::from(RING_SIZE) << 16].map(u64::to_ne_bytes);
+        let config = message(FrontendReq::GET_CONFIG, &[0; 12]);
+        let questions = [config, message(FrontendReq::GET_INFLIGHT_FD, shape.as_flattened())].concat();
+        let mut talk = spawn_blocking(move || {
+            (0..ROUNDS).try_for_each(|_| {
+                qemu.write_all(&questions).and_then(|()| qemu.read_exact(&mut [0; 24 + 36]))
+            })
+        });
+        let tethers = || rustix::io::ioctl_fionread(&unread).unwrap() / 12;
+        until(|| tethers() > 100).await;
+        let has_stopped = timeout(Duration::from_millis(500), &mut talk).await.is_err();
+        assert!(has_stopped && tethers() <= 128, "{} tethers have piled up", tethers());
+
+        let mut reader = unread.try_clone().unwrap();
+        let read = spawn_blocking(move || reader.read_exact(&mut [0; 12 * ROUNDS]));
+        talk.await.unwrap().unwrap();
+        read.await.unwrap().unwrap();
+    });
 }
 
 #[test]
