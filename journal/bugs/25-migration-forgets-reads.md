@@ -57,7 +57,7 @@ It also read the log's handling with several devices, a cancelled migration and 
 A second review found that many rings got no random number ([bug 206](206-ring-without-its-random-number.md)), and that a guest which was held for ever couldn't always be resumed at its source ([bug 207](207-guest-lost-at-both-ends.md)).
 
 A third review attacked the tether. It showed that tethers could pile up unread ([bug 250](250-unread-tethers-pile-up.md)). It read that a wrong report of a stranded guest outlasted that guest's reconnection, with the advice to kill it.
-Any start of the device at that node now withdraws the report (`a_guest_that_is_served_at_its_destination_is_no_longer_reported_as_stranded_there`, a unit test; no real guest was made to show it).
+Any start of the device at that node now withdraws the report (`a_guest_that_is_served_at_its_destination_is_no_longer_reported_as_stranded_there`, a unit test that fails without that; no real guest was made to show it).
 It read when a tether is tied and cut, and found no way to give one to a guest that has been let in. Its two suspicions became [bug 297](297-held-guest-writes-another-disk.md) and [bug 299](299-blocked-qemu-unreported.md).
 Of the two tests of a crash of the destination's node, one now checks the report, its advice and every file, and the other is an expected failure of bug 111, which is the tether's real cost.
 

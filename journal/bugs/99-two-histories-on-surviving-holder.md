@@ -44,3 +44,6 @@ With a full host the salvage waits, and loses nothing, but the disk can't be rea
 
 The two changed tests assert what they did, and the second one's old steps are now a test again too, with the same results. A block that reads as before a lost write is what the runbook has always said of a disk that
 `accept-loss` lists: it may lose its latest writes, saved ones too. The test now also reads it before any new write, to show that the answer doesn't change.
+
+The first of those two tests has its old timing back, with nothing between the saved write and the lost one. An earlier write now takes the object past the snapshot, so that the block is lost as it was then, and all the old assertions hold.
+The version that waits is `..._just_after_a_checkpoint_...`. The one whose block can be read also checks that nothing is ever counted as lost.

@@ -252,8 +252,16 @@ async fn write_apart(cluster: &Cluster, guest: &Guest, from: usize, cut_off: &[u
     guest.write(offset, block(2)).await.unwrap();
 }
 
+/// What the last checkpoint that survives has, beyond the snapshot.
+#[derive(Clone, Copy, PartialEq)]
+enum Checkpointed {
+    Nothing,
+    AnEarlierWrite,
+    TheSavedWrite,
+}
+
 /// Block 1 is saved, and then block 0 by a record that is lost. A snapshot keeps the older inode alive.
-async fn lose_a_write_that_was_written_back(cluster: &Cluster, checkpoint_between: bool) {
+async fn lose_a_write_that_was_written_back(cluster: &Cluster, checkpointed: Checkpointed) {
     let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
     guest.write(0, block(1)).await.unwrap();
     let mut keepers = draw_log(cluster, "disk", &guest, 2 * BLOCK as u64).await;
@@ -261,10 +269,13 @@ async fn lose_a_write_that_was_written_back(cluster: &Cluster, checkpoint_betwee
     let (_, holders) = locate(cluster, "disk").await;
     keepers.sort_by_key(|&keeper| (keeper != 0, holders.contains(&keeper)));
     let (doomed, unaware) = keepers.split_at(3);
+    if checkpointed == Checkpointed::AnEarlierWrite {
+        write_block(&guest, 3 * BLOCK as u64, 2).await;
+    }
     cluster.sleep(QUIET).await;
     write_apart(cluster, &guest, doomed[0], &doomed[1..], BLOCK as u64).await;
     cluster.world.heal();
-    if checkpoint_between {
+    if checkpointed == Checkpointed::TheSavedWrite {
         cluster.sleep(QUIET).await;
     }
     write_apart(cluster, &guest, doomed[0], unaware, 0).await;
@@ -274,10 +285,9 @@ async fn lose_a_write_that_was_written_back(cluster: &Cluster, checkpoint_betwee
     lose(cluster, doomed).await;
 }
 
-#[test]
-fn a_block_that_a_lost_write_replaced_is_an_error_and_counts_as_lost() {
+fn expect_an_error_that_counts_as_lost(checkpointed: Checkpointed) {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
-        lose_a_write_that_was_written_back(&cluster, true).await;
+        lose_a_write_that_was_written_back(&cluster, checkpointed).await;
         // In the same object, this would make the lost write look like part of the disk.
         write_and_settle(&cluster, BLOCK as u64, 3).await;
         assert!(open(&cluster, "disk").await.read(0, BLOCK).await.is_err());
@@ -291,17 +301,40 @@ fn a_block_that_a_lost_write_replaced_is_an_error_and_counts_as_lost() {
     });
 }
 
+/// The saved write is still in the tail, as it is when nothing waits between it and the lost one.
+#[test]
+fn a_block_that_a_lost_write_replaced_is_an_error_and_counts_as_lost() {
+    expect_an_error_that_counts_as_lost(Checkpointed::AnEarlierWrite);
+}
+
+#[test]
+fn a_block_that_a_lost_write_replaced_just_after_a_checkpoint_is_an_error_and_counts_as_lost() {
+    expect_an_error_that_counts_as_lost(Checkpointed::TheSavedWrite);
+}
+
 /// The salvage leaves the object at the snapshot's version, where no later write replaces anything.
 #[test]
 fn a_block_that_a_snapshot_kept_from_a_lost_write_reads_as_before_it() {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
-        lose_a_write_that_was_written_back(&cluster, false).await;
+        lose_a_write_that_was_written_back(&cluster, Checkpointed::Nothing).await;
         expect_slots(&open(&cluster, "disk").await, 1, 1).await;
         assert_eq!(read_number(&open(&cluster, "disk").await, BLOCK as u64).await, 2);
         write_and_settle(&cluster, BLOCK as u64, 3).await;
-        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 1, 1).await;
+        // Every block can be read, so none may count as lost.
+        for _ in 0..240 {
+            let problems = cluster.any_server().await.status().await.unwrap().problems;
+            assert!(problems.iter().all(|it| !it.contains("lost or out of reach in:")), "{problems:?}");
+            cluster.sleep(secs(1) / 2).await;
+        }
+        cluster.until_healthy(secs(1)).await;
+        assert_eq!(check(&cluster).await.lost, 0);
         expect_three_copies(&cluster, "disk").await;
         expect_slots(&open(&cluster, "disk").await, 1, 1).await;
+
+        write_and_settle(&cluster, 0, 4).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 1, 4).await;
         expect_slots(&open(&cluster, "disk@old").await, 1, 1).await;
     });
 }
