@@ -1,8 +1,6 @@
 # Bug 204: a removal is said to take last copies that the disk no longer needs
 
-Status: open.
-
-Known issue: After a power cut, `member remove` and `accept-loss` may name a disk among the last copies although its latest writes have replaced all that those hosts had. Nothing is lost.
+Status: fixed.
 
 ## How it showed
 
@@ -10,12 +8,21 @@ In a review of [bug 143](143-false-last-copies-after-a-power-cut.md)'s fix. Thre
 
 ## Cause
 
-The examination asks for all that the newest checkpoint names, and doesn't replay the records after it. By reading, the same goes for what `free_early` has freed on full drives, which needs no lost copy at all.
+The examination asked for all that the newest checkpoint names, and didn't look at the records after it.
 
-## What was tried
+## Fix
 
-Nothing. It would have to fold the log's tail, and go by blocks where it goes by objects. A mistake there would silence a true warning, and this one errs on the safe side.
+If something is short, it now reads the log's tail. An object isn't needed if no snapshot names it, and the tail writes or trims every block that the live disk has in it (`node/stakes/holdings.rs`).
+
+A mistake here would silence a true warning, so only records that the next takeover is sure to keep count (`Logs::lasting_records`): so few of the keepers that stay lack one that every quorum has it and none can rule it out,
+and the process that wrote it has ended, and so can't abandon it. Nothing counts after the tail's first command, or while a node that isn't leaving is silent. In those cases the disk is still listed, on the safe side.
+
+## Cost
+
+Protocol: two more fields in `Examine`, and one in `Holdings`. Speed: the tail of a disk that would be listed is fetched.
 
 ## Tests
 
-`stakes::the_last_copies_of_blocks_that_the_log_has_replaced_are_not_at_stake` is expected to fail.
+`stakes::the_last_copies_of_blocks_that_the_log_has_replaced_are_not_at_stake` failed without the fix. The true alarms are `a_block_beside_those_that_the_log_has_replaced_is_at_stake` and `a_block_that_the_log_has_replaced_is_at_stake_if_a_snapshot_has_it`.
+
+Bug 143's random write-backs were run for 584 more seeds. All 195 losses had their warning, and 3 warnings were false, where about one run in thirty had had one. Those three weren't traced.

@@ -10,15 +10,17 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use kelpie_env::race;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::{Nodes, Sickness};
-use kelpie_types::{LogId, NodeId, Position};
+use kelpie_types::{Life, LogId, NodeId, Position};
 
 use crate::answers::{Answers, Obstacle, Trust, Verdict};
-use crate::messages::{Dismiss, Held, ListRecords, ReadMark, Recall, is_storable_mark, is_storable_record};
+use crate::messages::{
+    Dismiss, Held, ListRecords, ListedRecords, ReadMark, Recall, is_storable_mark, is_storable_record,
+};
 use crate::record::{Generation, Mark, Payload, Record, RecordKind};
 use crate::roster::{Roster, Seat, Stamp};
 use crate::salvage::Salvage;
 use crate::writer::{Inheritance, Writer};
-use crate::{Logs, PATIENCE};
+use crate::{KnownRoster, Logs, PATIENCE};
 
 /// For one log. It leaves room for others, so that a short tail doesn't wait for a long one.
 const RECALLS_AT_ONCE: usize = 16;
@@ -110,12 +112,7 @@ impl Logs {
         mark: Mark,
         keepers: &[NodeId],
     ) -> Option<(Position, Bytes)> {
-        let list = async |&node| {
-            let reply =
-                self.peers().call_while_alive(node, ListRecords(log), RECALL_PATIENCE, PATIENCE).await;
-            reply.map(|listed| (node, listed))
-        };
-        let lists: BTreeMap<_, _> = try_join_all(keepers.iter().map(list)).await.ok()?.into_iter().collect();
+        let lists = self.list_records(log, keepers).await?;
         let prefix = prefix(lists.iter().map(|(&node, listed)| (node, &listed.records[..])), &mark);
         let is_checkpoint = |it: &Wanted| lists[&it.sources[0]].checkpoints.contains(&it.held.position);
         let Some(newest) = prefix.into_iter().rfind(is_checkpoint) else {
@@ -124,6 +121,36 @@ impl Logs {
         let record = self.fetch_chunk(log, &[newest], &[]).await.ok()?.pop()?;
         let RecordKind::Checkpoint { through, .. } = record.kind else { return None };
         Some((through, record.payload.body))
+    }
+
+    /// The records after `mark` that the next takeover is sure to keep, committed or not, if the `absent` nodes never
+    /// return. A process that is still `running` may abandon what it has written, so those don't count.
+    pub async fn lasting_records(
+        &self,
+        log: LogId,
+        mark: &Mark,
+        roster: &KnownRoster,
+        absent: &[NodeId],
+        running: &[Life],
+    ) -> Option<Vec<(Position, Payload)>> {
+        let keepers: Vec<_> = roster.sets().flatten().filter(|node| !absent.contains(node)).collect();
+        let lists = self.list_records(log, &keepers).await?;
+        let mut prefix = prefix(lists.iter().map(|(&node, listed)| (node, &listed.records[..])), mark);
+        let lasts = |it: &&Wanted| {
+            !running.contains(&it.held.accepted.life) && roster.is_sure_to_keep(&it.sources, absent)
+        };
+        prefix.truncate(prefix.iter().take_while(lasts).count());
+        let records = self.fetch_records(log, &prefix, &[]).await.ok()?.into_iter();
+        Some(records.filter(|it| it.kind == RecordKind::Data).map(|it| (it.position, it.payload)).collect())
+    }
+
+    async fn list_records(&self, log: LogId, keepers: &[NodeId]) -> Option<BTreeMap<NodeId, ListedRecords>> {
+        let list = async |&node| {
+            let reply =
+                self.peers().call_while_alive(node, ListRecords(log), RECALL_PATIENCE, PATIENCE).await;
+            reply.map(|listed| (node, listed))
+        };
+        Some(try_join_all(keepers.iter().map(list)).await.ok()?.into_iter().collect())
     }
 
     async fn attempt(

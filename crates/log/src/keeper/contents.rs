@@ -40,6 +40,16 @@ impl KnownRoster {
         self.0.sets().map(|set| set.iter().map(|seat| seat.node).collect())
     }
 
+    /// Whether any takeover without the `absent` nodes hears of a record that these have, and can't rule it out.
+    pub(crate) fn is_sure_to_keep(&self, sources: &[NodeId], absent: &[NodeId]) -> bool {
+        self.0.sets().all(|set| {
+            let lacks_it = |node: &NodeId| !sources.contains(node) && !absent.contains(node);
+            let (lacking, quorum) =
+                (set.iter().filter(|seat| lacks_it(&seat.node)).count(), crate::roster::quorum_size(set));
+            lacking < quorum && set.len() - lacking >= quorum
+        })
+    }
+
     /// Whether a takeover would count on every commit's having a copy, with only these keepers left.
     pub fn survives_on(&self, left: &BTreeSet<Tenure>, view: &View) -> bool {
         self.0.survives(|seat| !left.contains(&seat.into())) && !self.0.is_known_to_be_old(view)

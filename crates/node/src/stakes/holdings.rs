@@ -1,15 +1,17 @@
 //! One node's answers to somebody who is working out what is at stake.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_front::DiskRef;
+use kelpie_gateway::Gateway;
 use kelpie_holder::{Needs, StagedWrite};
-use kelpie_inode::{Census, Checkpoint, Op, Region, Unreadable};
-use kelpie_log::{KeptLog, KnownRoster};
+use kelpie_inode::{Census, Checkpoint, Inode, Op, Region, Step, Unreadable, slot_runs};
+use kelpie_log::{KeptLog, KnownRoster, Mark};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{DiskId, LogId, NodeId, ObjectId, Slot, codec};
+use kelpie_types::{BlockMask, DiskId, Life, LogId, NodeId, ObjectId, Position, Slot, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -43,6 +45,7 @@ pub(super) struct Holdings {
     pub is_on_copy: bool,
     /// The epoch doesn't list it in its present incarnation, as after a reboot.
     pub is_unproven_voter: bool,
+    pub life: Life,
 }
 
 impl Holdings {
@@ -59,6 +62,9 @@ pub(super) struct Examine {
     pub keepers: Vec<NodeId>,
     pub staged: Vec<StagedWrite>,
     pub absent: Vec<NodeId>,
+    pub roster: Option<KnownRoster>,
+    /// Every process that could still write the log. `None` if a node that isn't leaving is silent.
+    pub running: Option<Vec<Life>>,
 }
 
 impl Call for Examine {
@@ -103,6 +109,7 @@ impl Node {
                 || self.is_unreported(ruined_copies),
             is_on_copy: self.membership.is_on_copy(),
             is_unproven_voter: self.membership.is_unproven_voter(),
+            life,
         }
     }
 
@@ -135,24 +142,81 @@ impl Node {
     async fn look_for_copies(&self, request: &Examine) -> Option<Vec<ObjectId>> {
         let disk = request.disk;
         let mark = self.logs.read_mark_from(self.peers.me(), disk.into()).await?;
-        let (through, state) = self.logs.newest_checkpoint(disk.into(), mark, &request.keepers).await?;
+        let (through, state) =
+            self.logs.newest_checkpoint(disk.into(), mark.clone(), &request.keepers).await?;
         let meta = match codec::decode::<Checkpoint>(&state).ok()?.load(&*self.gateway).await {
             Ok(meta) => meta,
             Err(Unreadable(list)) => return Some(vec![list]),
         };
         let census = Census { meta: &meta, as_of: through, pages: &*self.gateway };
-        let named = match census.named(&Region::ALL).await {
+        let mut named = match census.named(&Region::ALL).await {
             Ok(named) => named,
             Err(Unreadable(page)) => return Some(vec![page]),
         };
         let is_unspent =
             |write: &StagedWrite| write.position > through && write.object.birth >= meta.staging_horizon;
-        let staged = request.staged.iter().copied().filter(is_unspent).collect();
-        Some(
-            self.gateway
-                .objects()
-                .lost_without(Needs { disk, through, named, staged }, &request.absent)
-                .await,
-        )
+        let staged: Vec<_> = request.staged.iter().copied().filter(is_unspent).collect();
+        let lost_among = async |named| {
+            let needs = Needs { disk, through, named, staged: staged.clone() };
+            self.gateway.objects().lost_without(needs, &request.absent).await
+        };
+        let lost = lost_among(named.clone()).await;
+        if lost.is_empty() {
+            return Some(lost);
+        }
+        let steps = self.lasting_steps(request, &mark, through).await.unwrap_or_default();
+        let slots = named.keys().map(|object| object.slot).filter(|slot| !slot.is_inode()).collect();
+        let (replaced, count) = (replaced_by(&steps, &slots), named.len());
+        for object in Vec::from_iter(named.keys().copied()) {
+            if let Some(blocks) = replaced.get(&object.slot)
+                && needs_only(&census, object, blocks).await == Ok(true)
+            {
+                named.remove(&object);
+            }
+        }
+        Some(if named.len() < count { lost_among(named).await } else { lost })
     }
+
+    /// The records after the checkpoint that the next writer is sure to have, up to the first command. That might be a
+    /// snapshot, which would need what later records replace.
+    async fn lasting_steps(&self, request: &Examine, mark: &Mark, through: Position) -> Option<Vec<Step>> {
+        let Examine { disk, absent, roster, running, .. } = request;
+        let records = self
+            .logs
+            .lasting_records((*disk).into(), mark, roster.as_ref()?, absent, running.as_ref()?)
+            .await?;
+        let steps = records.into_iter().filter(|&(position, _)| position > through).map_while(
+            |(position, payload)| {
+                Some(Step { position, op: codec::decode(&payload.head).ok()?, body: payload.body })
+            },
+        );
+        Some(steps.take_while(|step| step.op.action().is_none()).collect())
+    }
+}
+
+/// The blocks of some slots that `steps` write or trim.
+fn replaced_by(steps: &[Step], slots: &BTreeSet<Slot>) -> BTreeMap<Slot, BlockMask> {
+    let mut replaced = BTreeMap::<Slot, BlockMask>::new();
+    for blocks in steps.iter().filter_map(Step::blocks).filter(|blocks| !blocks.is_empty()) {
+        // A trim can span terabytes, so this goes by the slots that have something.
+        for &slot in slots.range(Slot::of_block(blocks.start)..=Slot::of_block(blocks.end - 1)) {
+            let rest = blocks.start.max(slot.block(0))..blocks.end;
+            slot_runs(rest)
+                .take(1)
+                .for_each(|(_, indices)| replaced.entry(slot).or_default().insert(indices));
+        }
+    }
+    replaced
+}
+
+/// Whether no snapshot needs the object, and the live disk needs no more of it than these blocks.
+async fn needs_only(
+    census: &Census<'_, Gateway>,
+    object: ObjectId,
+    blocks: &BlockMask,
+) -> Result<bool, Unreadable> {
+    let live = census.pins_on(object, [census.meta.inode.clone()].into_iter()).await?;
+    let snapshots = census.meta.snapshots.iter().map(|snapshot| Inode::stored(snapshot.root));
+    Ok(live.iter().all(|pin| blocks.includes(&pin.blocks))
+        && census.pins_on(object, snapshots).await?.is_empty())
 }

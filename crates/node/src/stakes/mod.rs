@@ -19,7 +19,7 @@ use kelpie_epoch::{Member, State, View};
 use kelpie_front::{DiskRef, Stakes};
 use kelpie_holder::StagedWrite;
 use kelpie_log::{KnownRoster, Tenure};
-use kelpie_types::{COPIES, DiskId, LogId, NodeId, Position};
+use kelpie_types::{COPIES, DiskId, Life, LogId, NodeId, Position};
 
 use crate::Node;
 
@@ -190,7 +190,9 @@ impl Node {
             stakes.latest_writes =
                 disks.iter().copied().filter(|&disk| is_at_risk(disk.into())).map(refer).collect();
             let absent: Vec<_> = absent().map(|member| member.id).collect();
-            for (disk, verdict) in self.examine_all(&disks, &logs, &absent).await {
+            let are_all_heard = absent.iter().all(|node| leaving.contains(node));
+            let running = are_all_heard.then(|| answers.holdings.values().map(|it| it.life).collect());
+            for (disk, verdict) in self.examine_all(&disks, &logs, &absent, &running).await {
                 match verdict {
                     Verdict::Safe => {}
                     Verdict::LosesData => stakes.last_copies.push(refer(disk)),
@@ -245,6 +247,7 @@ impl Node {
         disks: &BTreeSet<DiskId>,
         logs: &BTreeMap<LogId, Remainder>,
         absent: &[NodeId],
+        running: &Option<Vec<Life>>,
     ) -> Vec<(DiskId, Verdict)> {
         let (mut by_keeper, mut verdicts) = (BTreeMap::<NodeId, Vec<DiskId>>::new(), Vec::new());
         for &disk in disks {
@@ -260,9 +263,10 @@ impl Node {
             if left.is_zero() {
                 return (disk, Verdict::Unknown);
             }
-            let Remainder { keepers, staged, .. } = &logs[&disk.into()];
+            let Remainder { keepers, staged, roster, .. } = &logs[&disk.into()];
             let (keepers, staged) = (keepers.keys().copied().collect(), staged.iter().copied().collect());
-            let request = Examine { disk, keepers, staged, absent: absent.to_vec() };
+            let (absent, roster, running) = (absent.to_vec(), roster.clone(), running.clone());
+            let request = Examine { disk, keepers, staged, absent, roster, running };
             (
                 disk,
                 self.peers.call_while_alive(keeper, request, left, SILENCE).await.unwrap_or(Verdict::Unknown),

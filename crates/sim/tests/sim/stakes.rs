@@ -545,11 +545,16 @@ fn no_loss_goes_without_a_warning_wherever_a_power_cut_stopped_a_mixed_write_bac
     assert!(outcomes.contains(&(true, false)) && outcomes.contains(&(false, true)), "{outcomes:?}");
 }
 
-/// Every holder of a slot leaves, and the log has a later write to its only block.
-fn is_alarmed_although_overwritten() -> bool {
+/// Every holder of a slot leaves, and the log has a later write to its first block. `before` precedes the checkpoint.
+/// Gives whether the disk is listed, and then what the first two blocks of `export` are.
+fn overwrite_and_lose_holders(
+    export: &str,
+    before: impl AsyncFnOnce(&Cluster, &kelpie_sim::Guest),
+) -> (bool, [Option<Vec<u8>>; 2]) {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
         write_block(&guest, 0, 1).await;
+        before(&cluster, &guest).await;
         cluster.sleep(2 * QUIET).await;
         let (_, homes) = locate(&cluster, "disk").await;
         write_block(&guest, 0, 2).await;
@@ -558,14 +563,28 @@ fn is_alarmed_although_overwritten() -> bool {
         cluster.sleep(secs(10)).await;
         let is_alarmed = has(&stakes(&cluster, &homes).await.last_copies, "disk");
         administer(&cluster, ClusterCommand::AcceptLoss { lost: names(&cluster, &homes) }).await;
-        assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 2);
-        is_alarmed
+        let guest = open(&cluster, export).await;
+        (is_alarmed, [guest.read(0, BLOCK).await.ok(), guest.read(BLOCK as u64, BLOCK).await.ok()])
     })
 }
 
-// Known issue: bug 204.
 #[test]
-#[should_panic(expected = "blocks that the log has replaced were taken for needed")]
 fn the_last_copies_of_blocks_that_the_log_has_replaced_are_not_at_stake() {
-    assert!(!is_alarmed_although_overwritten(), "blocks that the log has replaced were taken for needed");
+    let (is_alarmed, blocks) = overwrite_and_lose_holders("disk", async |_, _| {});
+    assert!(blocks == [Some(block(2)), Some(block(0))], "wrong answer");
+    assert!(!is_alarmed, "blocks that the log has replaced were taken for needed");
+}
+
+#[test]
+fn a_block_beside_those_that_the_log_has_replaced_is_at_stake() {
+    let outcome =
+        overwrite_and_lose_holders("disk", async |_, guest| write_block(guest, BLOCK as u64, 1).await);
+    assert!(outcome == (true, [Some(block(2)), None]));
+}
+
+#[test]
+fn a_block_that_the_log_has_replaced_is_at_stake_if_a_snapshot_has_it() {
+    let outcome =
+        overwrite_and_lose_holders("disk@old", async |cluster, _| snapshot(cluster, "disk", "old").await);
+    assert!(outcome.0 && outcome.1[0].is_none());
 }
