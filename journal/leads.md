@@ -7,6 +7,8 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - The note of who has used a VM's socket is overwritten in place, and a torn one is taken for none (bug 298). One of more than a page, which takes some twenty clients, might still be torn by a kill between its pages, or on a full filesystem that copies on write.
 - `kelpie down`, and a node that was removed, still give cached writes up after a time, and say so (bug 141). One that was removed and has `--rejoin` starts again without trying to save them.
 - A salvage may write off a staged write that was moved into its object, if the only holder left has bad reads at that moment. An answer without the block counts, whatever the reason (bug 325).
+- A clone whose snapshot a salvage lost may need blocks from the lost records. A node that rejoins drops those if any other node has a copy of the object, even one that has just rejoined without them (bug 201).
+- A block that takes one rejoining host's copy and another's patch to vouch for may stay an error, depending on their order (bug 200).
 
 ## Stops and needless errors
 
@@ -20,6 +22,8 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - A swarm seed once had an attach time out in a calm cluster, on a build between two of the fixes. It wasn't traced, and seeds have shifted since. Later a migration's destination took over 6 s to connect, in a calm cluster that lost and held up 1% of its messages. The cause wasn't found.
 - In one seed with `--chores`, a drained node still couldn't be removed after four minutes, and one keeper seat was still waiting. It wasn't traced.
 - In one of about 650 seeds with `--fill`, `status` still said that writes through a node were held up two minutes after there was room. `Disk::lacks_space` also looks at a session that has ended. It wasn't traced.
+- On full drives, a removal may be said to take the last copies of what `free_early` has freed, since the records of a writer that still runs don't count (bug 204).
+- After an interrupted `accept-loss`, `confirm-voter` may first finish a decision that seats another voter. It then ends with an unknown outcome, and `status` asks for it again. That was seen in 2 of 440 random schedules.
 
 ## The checks
 

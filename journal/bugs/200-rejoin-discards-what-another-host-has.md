@@ -1,8 +1,6 @@
 # Bug 200: a host that rejoins writes off a block that the next one has intact
 
-Status: open.
-
-Known issue: After `accept-loss`, a block that a lost write overwrote on some of the hosts which were given up stays an error if one of those rejoins before a host that has it intact, or together with it.
+Status: fixed.
 
 ## How it showed
 
@@ -13,14 +11,33 @@ If the two rejoined first, the block was an error for good, although the third b
 
 The first to rejoin filled the hole, with a *discarded* block for the write that it no longer had. That counts as neither a hole nor damage, so the third dropped its copy. Nor could its block have been merged, since *discarded* beats *data*.
 
-## What was tried
+## Fix
 
-The block that stands in was made *damaged*, so that a later rejoin mended it. That passed this bug's test, but an older write could mend it too, and was then read ([bug 251](251-rejoin-brings-back-an-overwritten-block.md)). So it was undone.
+The stand-in stays *discarded*, so no merge can get past it: making it *damaged* was tried first, and let an older write in ([bug 251](251-rejoin-brings-back-an-overwritten-block.md)).
 
-A fix must take a block only from a host whose copy covers the hole from that block to its end. So the stand-in would have to record that end, and the block be stored under a position that isn't its own, or the hole would have to stay open for one block.
-Both were only thought about.
+Instead a node that rejoins tells the others what its copy **serves**: for each block, the versions from its position *p* to some *u* at which a read would get it. That ends with the copy's coverage, the next block's floor or the salvage's mark, whichever is first.
+A discarded block or a lost record's block that reaches into that stretch gives the stretch up, and *p* is listed as damaged (`store/shadows.rs`). It is then mended from the node that rejoins, which keeps its copy until that is seen to have happened.
+
+Nodes that rejoin together take turns at each object, and look again after they have lifted anything, once no fetch of it is under way. Each audits its copies first, so that it doesn't bring back garbage.
+
+### What a read may return
+
+A read at version *v* of such a block gives an error, or the last write to it at or before *v*, and nothing else:
+
+- The only new way for bytes to get in is `Store::export_as_of`, which gives for a position what the sender's own copy serves at that version, by the rule of every read. It is asked only for positions up to the mark, where there is one history.
+- Lifting takes from a shadow only (*p*, *u*], in which the sender covers every position and has no write to the block. The rest stays shadowed: what comes after *u* by the shadow, and what comes before *p* by the damaged block, which takes the shadow's floor.
+  In bug 251's case the sender's coverage ends before the 5, so the disk's version is after *u*, and the read still fails.
+- Lifting adds no coverage, and drops no entry that has bytes. So nothing that could be read is replaced.
+
+The block comes back if some one host could have served that read. If it takes one host's block and another's patch to show that nothing followed it, it can still depend on their order.
+
+## Cost
+
+Protocol: a new call, `LiftShadows`. A node that rejoins answers fetches for the copies that it has kept. Speed: one more call for each copy and holder, and an audit of each salvaged disk.
+Availability: a rejoin also waits while another node fetches or screens the same object, and for room for the blocks that it brings back.
 
 ## Tests
 
-In `salvage::rejoining`, `a_block_that_only_one_of_the_hosts_that_rejoin_has_intact_returns_in_whatever_order_they_come` is expected to fail, and `..._returns_if_that_one_comes_first` is its control.
-`health_returns_when_a_block_that_no_rejoin_brought_back_is_overwritten` checks the way out. [Bug 201](201-rejoin-keeps-a-lost-records-block.md) is the same with no surviving copy.
+In `salvage::rejoining`, `a_block_that_only_one_of_the_hosts_that_rejoin_has_intact_returns_in_whatever_order_they_come` failed without the fix, and `..._returns_if_that_one_comes_first` is its control.
+The store's `a_copy_whose_shadows_are_lifted_loses_no_block_and_serves_no_wrong_one` compares every read of 600 random pairs of copies with their history.
+[Bug 201](201-rejoin-keeps-a-lost-records-block.md) is the same with no surviving copy.

@@ -1,8 +1,6 @@
 # Bug 201: which blocks a rejoin brings back depends on the order of the hosts
 
-Status: open.
-
-Known issue: After `accept-loss`, a block that only the hosts which were given up had may stay an error when they rejoin, if a lost write overwrote it on some of them and not on others.
+Status: fixed.
 
 ## How it showed
 
@@ -13,11 +11,17 @@ In a review of [bug 145](145-rejoin-drops-a-copy-before-it-is-used.md)'s fix. It
 The first host to rejoin finds no other copy, and keeps its own as it is, with the lost record's block. That has replaced the one that the disk names, which reads as *gone*.
 The host that has that block then sees a whole, undamaged copy, and drops its own. A merge couldn't take it anyway, since the later block replaces it.
 
-## What was tried
+## Fix
 
-The fix that was tried for bug 200, which the test was run with, didn't reach it: nothing is fetched from the first host, so nothing is cut.
-That host would have to cut its own copy, and a store can only add to a copy or free parts of it. It takes a new, atomic operation that also takes coverage away, and that wasn't attempted.
+That of bug 200, which also says what a read may return. The first host still keeps its copy as it is, since a clone of a lost snapshot may need the lost record's block. The host that has the older block intact has that block's floor raised, and puts its own beneath.
+
+Hosts that rejoined together each kept their own, and recovery then merged the lost record's block over the intact one. Now a copy that has been screened and kept counts for the others, even while its node is still rejoining.
+
+## Cost
+
+As for bug 200. When hosts rejoin together, such an object has one copy instead of theirs until recovery has made more, as it always had when they came in turn.
 
 ## Tests
 
-In `salvage::rejoining`, `a_block_of_an_object_with_no_other_copy_returns_if_the_host_that_has_it_intact_rejoins_last` is expected to fail. `..._rejoins_first` is the control.
+In `salvage::rejoining`, `a_block_of_an_object_with_no_other_copy_returns_if_the_host_that_has_it_intact_rejoins_last` and `..._returns_if_all_its_hosts_rejoin_together` failed without the fix. `..._rejoins_first` is the control.
+`an_overwritten_block_of_an_object_with_no_other_copy_does_not_come_back` is bug 251's case here.

@@ -1,8 +1,6 @@
 # Bug 231: a large write stays lost after the hosts that have it rejoin
 
-Status: open.
-
-Known issue: If `accept-loss` gives up all three hosts that have a recent large write, its blocks stay unreadable even after those hosts `--rejoin` with their folders whole. They give errors, and never wrong data, until they are overwritten.
+Status: fixed.
 
 ## How it showed
 
@@ -13,12 +11,27 @@ The original case of [bug 64](64-recovery-never-ends-after-rejoin.md) shows it t
 
 ## Cause
 
-By bug 64's account, the staged write is written back as damaged while its hosts are away, and the staged object that comes back isn't used to mend it. That bug's fix left this as it was, and only described it in the runbook.
+The staged write is written back as damaged while its hosts are away, and the log is trimmed. Nothing then said where the staged object's blocks belonged, and the first audit after the rejoin freed it as below the horizon.
 
-## What was tried
+## Fix
 
-Nothing.
+The checkpoint that writes such blocks back lists the write: its staged object, and the object and position that it was meant for (`Meta::lost_writes`). No audit frees a staged object that is listed.
+Instead its holder sends the blocks to the copies that have exactly that index and position as damaged, and drops it once three need none (`holder/lost_writes.rs`). The list is emptied by the first checkpoint after a survey has found every disk sound.
+
+### What a read may return
+
+An error, or what the log says. The bytes come from the staged object that the committed record points to, whose birth no other write can have had, and go under that record's position. That is what write-back would have done.
+They replace only the damaged block of that same position, so a later write stays.
+
+One case stays an error: the log was salvaged, and the hosts that were given up had already moved the blocks into the old object. The surviving pointer may never have been committed, and has no checksum,
+so nothing can show that the blocks at its position are its own ([bug 99](99-two-histories-on-surviving-holder.md)). `accept-loss` lists such a disk as one that may lose its latest writes.
+
+## Cost
+
+Format: a checkpoint has the list, at some 40 bytes for each write that was lost from one tail. A staged object whose blocks were overwritten meanwhile may stay until the disk's next checkpoint.
 
 ## Tests
 
-`a_staged_write_is_read_again_once_its_hosts_have_rejoined` is expected to fail.
+In `salvage::rejoining`, `a_staged_write_is_read_again_once_its_hosts_have_rejoined` and `a_staged_write_in_a_salvaged_tail_is_read_again_once_one_of_its_hosts_has_rejoined` failed without the fix. The second overwrites one of the blocks first.
+
+Bug 64's test needs a disk that stays damaged, so one block of its write now rots on all three hosts while they are away. It asserts what it did.

@@ -24,3 +24,10 @@ Bug 200 is open again, and now also takes the block if its host rejoins together
 ## Tests
 
 `salvage::rejoining::a_host_that_rejoins_with_an_overwritten_block_does_not_bring_that_back` read the 1 without the fix, and also with only bug 200's fix undone. It tries three orders of the hosts.
+
+## Attack
+
+A review read `Part::cut` for other ways in which a copy that returns could replace something. It sent blocks from outside the holes too, and a lost deletion of a snapshot then destroyed that snapshot on the survivors. That was run, and is [bug 260](260-rejoin-frees-a-snapshot.md).
+It ran this bug's case with no surviving copy, in three orders, and random schedules of losses and rejoins (`salvage::random_schedules`). None gave an older block.
+
+Bug 200 has since been fixed in another way, with this bug's test unchanged.

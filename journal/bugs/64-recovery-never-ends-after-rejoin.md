@@ -13,7 +13,7 @@ The write had been written back as damaged on every copy. The rejoin made some o
 ## Fix
 
 A damaged copy whose home has it damaged too is no longer counted as left to copy (`Holder::supply`). It is still offered, it is never dropped, and health still counts the damage.
-The staged object that comes back doesn't mend the blocks, and the runbook says so.
+That the staged object which came back didn't mend the blocks was [bug 231](231-staged-write-stays-lost.md).
 
 ## Cost
 

@@ -5,7 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::DriveState;
-use kelpie_store::{CopyDamage, CopyInfo, Export, OnDamage, ReadError, Store, Usage, Verified, VerifyCursor};
+use kelpie_store::{
+    CopyDamage, CopyInfo, Evidence, Export, OnDamage, ReadError, Store, Usage, Verified, VerifyCursor,
+};
 use kelpie_types::{Block, BlockData, BlockMask, Coverage, ObjectId, Partition, Pin, Position};
 use serde::{Deserialize, Serialize};
 
@@ -111,9 +113,24 @@ impl Drives {
         &self,
         object: ObjectId,
         wanted: &BTreeSet<(u16, Position)>,
-        through: Position,
     ) -> Result<bool, ReadError> {
-        self.read_best(object, async |store| store.has_any_intact(object, wanted, through).await).await
+        self.read_best(object, async |store| store.has_any_intact(object, wanted).await).await
+    }
+
+    pub async fn evidence(&self, object: ObjectId, intact_through: Position) -> Result<Evidence, ReadError> {
+        self.read_best(object, async |store| store.evidence(object, intact_through).await).await
+    }
+
+    pub async fn lift_shadows(&self, object: ObjectId, evidence: Evidence) -> Result<bool, ReadError> {
+        self.read_best(object, async |store| store.lift_shadows(object, evidence).await).await
+    }
+
+    pub async fn export_as_of(
+        &self,
+        object: ObjectId,
+        wanted: &[(u16, Position)],
+    ) -> Result<Vec<Block>, ReadError> {
+        self.read_best(object, async |store| store.export_as_of(object, wanted).await).await
     }
 
     pub async fn export_blocks(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kelpie_catalog::Fate;
 use kelpie_holder::Garbage;
-use kelpie_inode::{Census, Checkpoint, Proof, Suspect};
+use kelpie_inode::{Census, Checkpoint, LostWrite, Proof, Suspect};
 use kelpie_types::{DiskId, ObjectId, codec};
 
 use crate::Gateway;
@@ -28,7 +28,13 @@ impl Gateway {
             let census = Census { meta: &meta, as_of: mark.through(), pages: self };
             let suspects: Vec<_> = objects.iter().copied().map(Suspect::whole).collect();
             let (proofs, judged) = census.judge(&suspects, self.rt().bounds().pins).await.ok()?;
-            Some((proofs.into_iter().map(garbage).collect(), judged))
+            let found = meta.lost_writes.iter().filter(|write| objects[..judged].contains(&write.staged));
+            let found = found.map(|&LostWrite { staged, object, position, .. }| Garbage::Unpromoted {
+                staged,
+                object,
+                position,
+            });
+            Some((proofs.into_iter().map(garbage).chain(found).collect(), judged))
         };
         if let Ok(Some(judged)) = self.rt().deadline(deadline, by_checkpoint).await {
             return Some(judged);

@@ -6,6 +6,7 @@
 mod client;
 mod collect;
 mod damage;
+mod lost_writes;
 mod messages;
 mod recovery;
 mod rejoining;
@@ -144,6 +145,9 @@ impl Holder {
         peers.serve(&holder, Self::answer_screening);
         peers.serve(&holder, Self::export);
         peers.serve(&holder, Self::resend);
+        peers.serve(&holder, Self::fetch);
+        peers.serve(&holder, Self::find_damage);
+        peers.serve(&holder, Self::lift_shadows);
         holder.serve_copies();
         holder
     }
@@ -156,7 +160,6 @@ impl Holder {
         self.serve_once_screened(Self::free);
         self.serve_once_screened(Self::take_doubts);
         self.serve_once_screened(Self::inspect);
-        self.serve_once_screened(Self::find_damage);
         self.serve_once_screened(Self::list_slot);
         self.serve_once_screened(Self::verify);
         self.serve_once_screened(Self::outrun);
@@ -164,7 +167,6 @@ impl Holder {
         self.serve_once_screened(Self::unwritten);
         self.serve_once_screened(Self::compare);
         self.serve_once_screened(Self::consider_offer);
-        self.serve_once_screened(Self::fetch);
     }
 
     fn serve_once_screened<C: Call, F: Future<Output = C::Reply> + 'static>(

@@ -7,7 +7,7 @@ use kelpie_drives::Presence;
 use kelpie_env::Lane;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_store::{CopyDamage, CopyInfo, ReadError, Space};
+use kelpie_store::{CopyDamage, CopyInfo, Evidence, ReadError, Space};
 use kelpie_types::{
     Block, BlockData, BlockMask, Change, Coverage, DiskId, NodeId, ObjectId, Partition, Pin, Position, Slot,
 };
@@ -108,6 +108,8 @@ pub enum Garbage {
     /// A committed checkpoint needs none of the object's writes in (`after`, `as_of`] but those that these pins
     /// see. If there are none, and the object was born after `after`, it is dead.
     Blocks { object: ObjectId, after: Position, as_of: Position, pins: Vec<Pin> },
+    /// A staged object that a committed checkpoint had to do without. It is dead once its blocks are in `object`.
+    Unpromoted { staged: ObjectId, object: ObjectId, position: Position },
     /// The catalog has a tombstone for the disk.
     Disk(DiskId),
 }
@@ -332,3 +334,22 @@ call!(Resend -> Vec<Block>, Lane::Repair);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Screen(pub ObjectId);
 call!(Screen -> Presence, Lane::Repair);
+
+pub(crate) const EVIDENCE_PER_MESSAGE: usize = 4096;
+
+/// From a node that rejoins. The answer says whether the copy shadowed any block that the sender's serves.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LiftShadows(pub ObjectId, pub Evidence);
+
+impl Call for LiftShadows {
+    const KIND: Kind = Kind::LiftShadows;
+    type Reply = Option<bool>;
+
+    fn lane(&self) -> Lane {
+        Lane::Repair
+    }
+
+    fn is_well_formed(&self) -> bool {
+        self.1.blocks.len() <= EVIDENCE_PER_MESSAGE && self.1.is_well_formed()
+    }
+}

@@ -10,8 +10,10 @@
 //! | no copy | It keeps its own, which has nothing to disagree with. |
 //! | all that it has from before the lost records | It drops its own. |
 //! | less than that, or damaged blocks | They fetch that part from it, and then it drops its own. |
+//! | a lost record's block over one that it has intact | They make room for that one, and then it is as above. |
 //!
 //! That they have all of it is shown only by reading their copies back. Until then it keeps its own, and waits.
+//! Nodes that rejoin together take turns at each object, so that it goes as if one had come after the other.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,11 +25,11 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kelpie_drives::Presence;
 use kelpie_env::{FileError, Folder, small_file};
-use kelpie_store::{CopyDamage, CopyInfo, Export};
+use kelpie_store::{CopyDamage, CopyInfo, Evidence, Export};
 use kelpie_types::{Block, Content, Coverage, NodeId, ObjectId, Position};
 
 use crate::damage::{joint_coverage, joint_damage};
-use crate::messages::{Fetch, FindDamage, Screen};
+use crate::messages::{EVIDENCE_PER_MESSAGE, Fetch, FindDamage, LiftShadows, Screen};
 use crate::{Auditor, Holder};
 
 /// In the data directory for as long as its copies are yet to be screened.
@@ -51,6 +53,10 @@ pub async fn is_rejoining(folder: &dyn Folder) -> Result<bool, FileError> {
 pub(crate) struct Rejoining {
     folder: Rc<dyn Folder>,
     pub is_under_way: Cell<bool>,
+    /// The copies that it is screening just now.
+    in_hand: RefCell<BTreeSet<ObjectId>>,
+    /// Those that it has screened and kept, and that another node which rejoins may add to.
+    kept: RefCell<BTreeSet<ObjectId>>,
     /// The copies that other nodes are fetching a part of.
     parts: RefCell<BTreeMap<ObjectId, Part>>,
     /// For each copy that it can't drop yet, the nodes that are in the way. It may be among them itself.
@@ -71,9 +77,15 @@ impl Rejoining {
         Self {
             folder,
             is_under_way: is_under_way.into(),
+            in_hand: RefCell::default(),
+            kept: RefCell::default(),
             parts: RefCell::default(),
             awaited: RefCell::default(),
         }
+    }
+
+    pub fn answers_for(&self, object: ObjectId) -> bool {
+        !self.is_under_way.get() || self.kept.borrow().contains(&object)
     }
 
     pub fn part_of(&self, object: ObjectId) -> Option<Part> {
@@ -82,23 +94,28 @@ impl Rejoining {
 }
 
 impl Part {
-    pub fn has(&self, block: &Block) -> bool {
-        block.position <= self.intact_through
+    pub fn has(&self, position: Position) -> bool {
+        position <= self.intact_through
     }
 
-    /// Turns a chunk of the whole copy into one of the part.
+    /// Turns a chunk of the whole copy into one of the part. No block of that reaches beyond its hole: a lost record
+    /// may have deleted a snapshot, and so have freed or replaced blocks here that the others still need.
     pub fn cut(&self, export: &mut Export) {
         for block in std::mem::take(&mut export.blocks) {
-            if self.has(&block) {
-                export.blocks.push(block);
-                continue;
-            }
-            // It may have replaced a write in a hole, and then an older one mustn't show instead. That write's
-            // position is unknown, so this replaces the whole hole: another node that rejoins may bring an older one.
             for &(from, to) in self.holes.spans() {
                 let floor = block.floor.max(from);
-                let gone = Block { position: to, floor, content: Content::Discarded, ..block };
-                export.blocks.extend((floor < to).then_some(gone));
+                // It may have replaced a write in an earlier hole, and then an older one mustn't show instead. That
+                // write's position is unknown, so a discarded block stands in for all the rest of the hole.
+                let (position, content) = match block.position <= to {
+                    true => (block.position, block.content.clone()),
+                    false => (to, Content::Discarded),
+                };
+                export.blocks.extend((floor < position).then_some(Block {
+                    position,
+                    floor,
+                    content,
+                    ..block
+                }));
             }
         }
         export.coverage =
@@ -112,7 +129,7 @@ impl Holder {
         let rt = self.peers.rt();
         while self.peers.view().losses_accepted > 0 && !self.screen_all(auditor).await {
             self.rejoining.awaited.borrow_mut().retain(|&object, _| self.store.info(object).is_some());
-            rt.sleep(RETRY).await;
+            rt.sleep(rt.jitter(RETRY)).await;
         }
         self.rejoining.awaited.take();
         while self.store.has_unsaved_removals() {
@@ -123,6 +140,7 @@ impl Holder {
             tracing::warn!(%error, "this node's copies will be screened again at its next start");
         }
         self.rejoining.is_under_way.set(false);
+        self.rejoining.kept.take();
     }
 
     /// Says whether it could judge every copy. One on a drive that isn't serving would come back unseen.
@@ -144,33 +162,61 @@ impl Holder {
 
     async fn screen_disk(&self, auditor: &dyn Auditor, objects: &[ObjectId]) -> Option<()> {
         let lost: Vec<Range<Position>> = auditor.lost_positions(objects[0].disk).await?;
-        for &object in objects {
-            // Objects that were born after a salvage have nothing from before it.
-            if let Some(after) =
-                lost.iter().filter(|lost| object.birth < lost.end).map(|lost| lost.start).min()
-            {
-                self.screen(object, Position(after.0.saturating_sub(1))).await?;
-            }
+        // Objects that were born after a salvage have nothing from before it.
+        let intact_through = |object: ObjectId| {
+            let after = lost.iter().filter(|lost| object.birth < lost.end).map(|lost| lost.start).min()?;
+            Some(Position(after.0.saturating_sub(1)))
+        };
+        let is_due =
+            |&object: &ObjectId| intact_through(object).is_some() && !self.rejoining.answers_for(object);
+        let due: Vec<_> = objects.iter().copied().filter(is_due).collect();
+        // Or the others would be given back all that they have rightly discarded since.
+        auditor.audit(due.clone()).await;
+        for object in due {
+            self.rejoining.in_hand.borrow_mut().insert(object);
+            let outcome = self.screen(object, intact_through(object).expect("it is due")).await;
+            self.rejoining.in_hand.borrow_mut().remove(&object);
+            outcome?;
         }
         Some(())
     }
 
     async fn screen(&self, object: ObjectId, intact_through: Position) -> Option<()> {
-        let (mine, theirs) = (self.store.info(object)?, self.copies_elsewhere(object).await?);
-        if !theirs.is_empty() {
+        // A recovery that was under way when shadows were lifted may have copied them, so it then looks again.
+        for is_last_try in [false, true] {
+            let mine = match self.store.look_up(object) {
+                Presence::Held(mine) => mine,
+                Presence::Absent => break,
+                Presence::Unknown => return None,
+            };
+            let theirs = self.copies_elsewhere(object).await?;
+            if theirs.is_empty() {
+                // Nothing can be added to an inode page, or to what only lost records wrote.
+                if object.birth <= intact_through && !object.slot.is_inode() {
+                    self.rejoining.kept.borrow_mut().insert(object);
+                }
+                break;
+            }
             let intact = mine.coverage.without(&Coverage::span(intact_through, Position(u64::MAX)));
             let holes = theirs.iter().fold(intact.clone(), |holes, (_, copy)| holes.without(&copy.coverage));
             let nodes: Vec<_> = theirs.iter().map(|&(node, _)| node).collect();
-            self.rejoining.parts.borrow_mut().insert(object, Part { intact_through, holes: holes.clone() });
-            let outcome = self.hand_over(object, &nodes, &intact, &holes).await;
+            let part = Part { intact_through, holes };
+            self.rejoining.parts.borrow_mut().insert(object, part.clone());
+            let outcome = self.hand_over(object, &nodes, &intact, &part).await;
             self.rejoining.parts.borrow_mut().remove(&object);
-            if let Err(awaited) = outcome {
-                if self.rejoining.awaited.borrow_mut().insert(object, awaited).is_none() {
-                    tracing::warn!(%object, "the rejoin waits until other nodes are shown to need nothing of this copy");
+            match outcome {
+                Ok(()) => {
+                    self.store.remove(object);
+                    break;
                 }
-                return None;
+                Err(awaited) if is_last_try => {
+                    if self.rejoining.awaited.borrow_mut().insert(object, awaited).is_none() {
+                        tracing::warn!(%object, "the rejoin waits until other nodes are shown to need nothing of this copy");
+                    }
+                    return None;
+                }
+                Err(_) => {}
             }
-            self.store.remove(object);
         }
         self.rejoining.awaited.borrow_mut().remove(&object);
         Some(())
@@ -183,11 +229,13 @@ impl Holder {
         object: ObjectId,
         nodes: &[NodeId],
         intact: &Coverage,
-        holes: &Coverage,
+        part: &Part,
     ) -> Result<(), Vec<NodeId>> {
-        if !holes.spans().is_empty() {
-            self.offer_part(object, nodes, holes).await;
+        let me = self.peers.me();
+        if !part.holes.spans().is_empty() {
+            self.offer_part(object, nodes, &part.holes).await;
         }
+        let shadowed = self.offer_evidence(object, nodes, part).await;
         let mut copies = self.read_back(object, nodes).await;
         let damaged = copies.iter().filter(|(_, copy)| !copy.blocks.is_empty());
         let damaged: Vec<_> = damaged.map(|(&node, _)| node).collect();
@@ -196,17 +244,43 @@ impl Holder {
             copies = self.read_back(object, nodes).await;
         }
         let copies = Vec::from_iter(copies.values());
-        let me = self.peers.me();
         if !joint_coverage(&copies).includes(intact) {
             // What they lack can't be fetched from a map that can't be read.
             let is_unreadable = self.store.known_damage(object).await.is_err();
             return Err(nodes.iter().copied().chain(is_unreadable.then_some(me)).collect());
         }
-        match self.can_supply_any(object, joint_damage(&copies)).await {
-            Some(false) => Ok(()),
-            Some(true) => Err(nodes.to_vec()),
-            None => Err(vec![me]),
+        match (self.can_supply_any(object, part, joint_damage(&copies)).await, shadowed) {
+            (Some(false), Some(shadowed)) if shadowed.is_empty() => Ok(()),
+            (Some(false), Some(shadowed)) => Err(shadowed),
+            (Some(true), _) => Err(nodes.to_vec()),
+            (None, _) | (_, None) => Err(vec![me]),
         }
+    }
+
+    /// Has `nodes` lift their shadows from the blocks that this copy serves. Gives those that didn't say that they
+    /// had none, or `None` if its own map can't be read.
+    async fn offer_evidence(&self, object: ObjectId, nodes: &[NodeId], part: &Part) -> Option<Vec<NodeId>> {
+        let Evidence { blocks, intact_through } =
+            self.store.evidence(object, part.intact_through).await.ok()?;
+        let if_shadowed = async |&node| {
+            let mut is_clear = true;
+            for blocks in blocks.chunks(EVIDENCE_PER_MESSAGE) {
+                let call = LiftShadows(object, Evidence { blocks: blocks.to_vec(), intact_through });
+                is_clear &=
+                    self.peers.call_while_alive(node, call, PATIENCE, SILENCE).await == Ok(Some(false));
+            }
+            (!is_clear).then_some(node)
+        };
+        Some(join_all(nodes.iter().map(if_shadowed)).await.into_iter().flatten().collect())
+    }
+
+    pub(crate) async fn lift_shadows(
+        self: Rc<Self>,
+        _: NodeId,
+        LiftShadows(object, evidence): LiftShadows,
+    ) -> Option<bool> {
+        self.rejoining.answers_for(object).then_some(())?;
+        self.store.lift_shadows(object, evidence).await.ok()
     }
 
     /// Has `nodes` fetch `holes` from this node or, if there are none, their damaged blocks.
@@ -229,9 +303,14 @@ impl Holder {
     }
 
     /// Whether it has a good copy of any of these blocks. Waiting for one that it lacks too would never end.
-    async fn can_supply_any(&self, object: ObjectId, wanted: BTreeSet<(u16, Position)>) -> Option<bool> {
-        let part = self.rejoining.part_of(object).expect("it is being handed over");
-        self.store.has_any_intact(object, &wanted, part.intact_through).await.ok()
+    async fn can_supply_any(
+        &self,
+        object: ObjectId,
+        part: &Part,
+        mut wanted: BTreeSet<(u16, Position)>,
+    ) -> Option<bool> {
+        wanted.retain(|&(_, position)| part.has(position));
+        self.store.has_any_intact(object, &wanted).await.ok()
     }
 
     /// `None` unless every member knows. The only copy may be on a former home, even one that is out.
@@ -250,8 +329,15 @@ impl Holder {
         Some(copies)
     }
 
-    /// Nodes that rejoin together must neither wait for each other, nor drop their copies for each other's.
+    /// A copy that is yet to be screened doesn't count, or nodes that rejoin together would wait for each other, or
+    /// drop their copies for each other's.
     pub(crate) async fn answer_screening(self: Rc<Self>, _: NodeId, Screen(object): Screen) -> Presence {
-        if self.rejoining.is_under_way.get() { Presence::Absent } else { self.store.look_up(object) }
+        if self.rejoining.in_hand.borrow().contains(&object) || self.intake.is_fetching(object) {
+            Presence::Unknown
+        } else if self.rejoining.answers_for(object) {
+            self.store.look_up(object)
+        } else {
+            Presence::Absent
+        }
     }
 }

@@ -115,6 +115,9 @@ impl Holder {
                 // The only failure is that there is no copy.
                 let _ = self.store.retain(object, after, as_of, &pins).await;
             }
+            Garbage::Unpromoted { staged, object, position } => {
+                self.promote_late(staged, object, position).await
+            }
             Garbage::Disk(disk) => self.remove_disk(disk).await,
         }
     }
@@ -159,6 +162,7 @@ impl Holder {
     }
 
     pub(crate) async fn find_damage(self: Rc<Self>, _: NodeId, request: FindDamage) -> Option<CopyDamage> {
+        self.rejoining.answers_for(request.0).then_some(())?;
         self.store.find_damage(request.0).await.ok()
     }
 

@@ -104,6 +104,7 @@ impl<P: Pages> Census<'_, P> {
         for object in suspects.iter().map(|it| it.object).filter(|&it| is_own(&it) && !is_held(it)) {
             let is_dead = if object.is_staged() {
                 object.birth < self.meta.staging_horizon
+                    && !self.meta.lost_writes.iter().any(|it| it.staged == object)
             } else if object.birth > span.until {
                 false
             } else if object.slot.is_inode() {

@@ -33,7 +33,7 @@ pub use fold::{Folded, fold, fold_past_leap};
 pub use inode::{Allocation, Inode};
 use kelpie_types::ObjectId;
 pub use layer::{Layer, Layers};
-pub use meta::{Attached, Meta, Snapshot, Verdict};
+pub use meta::{Attached, LostWrite, Meta, Snapshot, Verdict};
 pub use op::{Action, Op, Step};
 pub use page::{BLOCKS_PER_PAGE, Page, SLOTS_PER_PAGE, blocks_of_page, page_of, slot_runs};
 pub use reservation::{Application, LastWrite, Part, Reservation, ReservationChange, Server};

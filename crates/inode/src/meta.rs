@@ -52,6 +52,8 @@ pub struct Meta {
     pub unlisted: Option<Position>,
     /// No later record points to a staged object born before this. The writer sets it at each checkpoint.
     pub staging_horizon: Position,
+    /// Whatever the horizon, their staged objects aren't dead. The writer sets them at each checkpoint.
+    pub lost_writes: Vec<LostWrite>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +70,17 @@ pub struct Snapshot {
     pub holds: BTreeSet<DiskId>,
     /// Deleted, and living on for its holds.
     pub hidden: bool,
+}
+
+/// A staged write that was written back as damaged, because its hosts had been given up. They may yet rejoin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostWrite {
+    pub staged: ObjectId,
+    /// Where its blocks belong.
+    pub object: ObjectId,
+    pub position: Position,
+    /// The epoch in which it was given up.
+    pub epoch: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +129,7 @@ impl Meta {
             written: false,
             unlisted: None,
             staging_horizon: Position::ZERO,
+            lost_writes: Vec::new(),
         }
     }
 

@@ -115,6 +115,7 @@ async fn leaks_in(
     let (store, mut leaks) = (holder.store(), Vec::new());
     for garbage in all_garbage {
         match &garbage {
+            Garbage::Unpromoted { .. } => {}
             Garbage::Disk(_) => leaks.extend(objects.iter().filter(|&&object| store.info(object).is_some())),
             Garbage::Blocks { object, after, pins, .. } if pins.is_empty() && *after < object.birth => {
                 leaks.extend(store.info(*object).map(|_| object))

@@ -49,6 +49,7 @@ pub enum Kind {
     ListSlot = 48,
     Screen = 49,
     Verify = 43,
+    LiftShadows = 42,
 
     Catalog = 50,
     Disk = 51,

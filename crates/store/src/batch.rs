@@ -252,6 +252,7 @@ impl<'a> Batch<'a> {
         let difference = match &amend.amendment {
             Amendment::Retain(retain) => retain.apply(&map, old.coverage.version(), &mut self.breath).await,
             Amendment::Judge(read) => rules::judge(&map, read),
+            Amendment::LiftShadows(evidence) => evidence.lift_shadows(&map),
         };
         let freed = difference.count_emptied();
         if let Some(plan) = Plan::new(Some(old.clone()), old, &map, difference) {

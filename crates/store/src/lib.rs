@@ -39,6 +39,7 @@ mod read;
 mod record;
 mod root;
 mod rules;
+mod shadows;
 mod shared;
 mod space;
 mod spare;
@@ -57,6 +58,7 @@ use serde::{Deserialize, Serialize};
 
 pub use head::{exists_in, peek_cluster};
 pub use options::Options;
+pub use shadows::{Evidence, Served};
 pub use store::{Store, Transfer};
 pub use verify::{CopyDamage, OnDamage, Verified, VerifyCursor};
 

@@ -25,7 +25,7 @@ pub struct Difference {
 }
 
 impl Difference {
-    fn add(&mut self, before: &[Entry], after: &[Entry]) {
+    pub fn add(&mut self, before: &[Entry], after: &[Entry]) {
         self.outdated.extend(before.iter().filter(|&old| entry::find(after, old.key()) != Some(old)));
         self.edits.extend(after.iter().filter(|&new| entry::find(before, new.key()) != Some(new)));
     }

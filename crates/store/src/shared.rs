@@ -107,6 +107,7 @@ pub enum Amendment {
     Retain(Retain),
     /// Entries with the kind that a read has just shown them to have.
     Judge(Vec<Entry>),
+    LiftShadows(crate::Evidence),
 }
 
 impl Shared {

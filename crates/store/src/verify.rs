@@ -13,7 +13,7 @@ use crate::entry::{Entry, Kind};
 use crate::fetch::Prefetched;
 use crate::load::Loader;
 use crate::pages::{MIB, Via};
-use crate::rules::standing_for;
+use crate::shadows::entry_as_of;
 use crate::{CopyInfo, ReadError, Store, map};
 
 const BLOCKS_PER_STEP: usize = MIB as usize;
@@ -71,22 +71,20 @@ impl Store {
         Ok(damage)
     }
 
-    /// Whether it has the bytes of any of these blocks, or of one that replaced it no later than `through`.
+    /// Whether [`export_as_of`](Self::export_as_of) can give any of these blocks.
     ///
     /// A copy may be dropped on a no, and a failed read proves nothing. So it fails if the drive can't be believed.
     pub async fn has_any_intact(
         &self,
         object: ObjectId,
         wanted: &BTreeSet<(u16, Position)>,
-        through: Position,
     ) -> Result<bool, ReadError> {
         if wanted.is_empty() {
             return Ok(false);
         }
-        let (_, map) = self.copy(object, &map::whole).await?;
-        let possible = wanted.iter().filter(|(index, _)| crate::root::ALL.contains(index));
-        let found = possible.filter_map(|&(index, position)| standing_for(map.versions(index), position));
-        let mut entries: Vec<_> = found.filter(|it| it.kind.has_page() && it.position <= through).collect();
+        let (info, map) = self.copy(object, &map::whole).await?;
+        let mut entries: Vec<_> =
+            wanted.iter().filter_map(|&key| entry_as_of(&map, &info.coverage, key)).collect();
         drop(map);
         let (data, witness) = (&self.shared.data, &self.shared.log.witness);
         for entry in &entries {

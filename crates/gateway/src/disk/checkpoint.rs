@@ -13,6 +13,7 @@ use kelpie_inode::{Action, Folded, Op, Step, Suspect, Unreadable, fold, fold_pas
 use kelpie_log::Deposed;
 use kelpie_types::{BLOCK_SIZE, Change, Content, Position};
 
+use super::inherit::note_lost_writes;
 use super::session::{Base, Session, weight};
 use super::sweep::free_early;
 use super::trickle::Trickle;
@@ -165,6 +166,7 @@ impl Session {
         } else {
             self.staging_horizon(through)
         };
+        note_lost_writes(&mut meta, &gateway.peers.view(), &steps, &data).await;
         let spent = self.stager.take_spent(meta.staging_horizon);
         suspects.extend(spent.iter().map(|spent| Suspect::whole(spent.object)));
         let (has_chores, state) = (meta.has_chores(), meta.to_checkpoint());

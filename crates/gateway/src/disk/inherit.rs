@@ -1,10 +1,13 @@
 //! Staged writes that an earlier writer made. The log has only their pointers, so the bytes must be fetched.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
 use futures::{StreamExt, stream};
 use kelpie_env::YieldBudget;
+use kelpie_epoch::View;
+use kelpie_inode::{LostWrite, Meta, Op, Step};
 use kelpie_log::Deposed;
 use kelpie_types::{Block, Change, Content, Map, ObjectId, Position};
 
@@ -38,6 +41,29 @@ impl Session {
     pub(super) async fn until_present(&self, blocks: Range<u64>) -> Result<(), Deposed> {
         let is_present = || self.dirty.borrow().within(blocks.clone()).all(|run| !run.absent);
         self.while_writer(self.checkpointed.until(|| is_present().then_some(()))).await
+    }
+}
+
+/// Lists the staged writes among `steps` that `changes` have damaged blocks for. Earlier ones are forgotten once a
+/// later epoch has no losses, since a survey has then found that no inode needs a damaged block.
+pub(super) async fn note_lost_writes(meta: &mut Meta, view: &View, steps: &[Step], changes: &[Rc<Change>]) {
+    let is_all_sound = view.losses.is_empty() && !view.losses.dismissed;
+    meta.lost_writes.retain(|write| view.number <= write.epoch || !is_all_sound);
+    let Some(last) = steps.last().filter(|_| view.losses_accepted > 0) else { return };
+    let (leap, mut budget) = (meta.salvaged.as_ref().map_or(0, |it| it.leap), YieldBudget::default());
+    for change in changes {
+        let damaged = change.blocks.iter().filter(|block| block.content == Content::Damaged);
+        for position in damaged.map(|block| block.position).collect::<BTreeSet<_>>() {
+            // A salvage stores its tail as if that had come after the leap.
+            let logged_at = if position > last.position { Position(position.0 - leap) } else { position };
+            if let Ok(nth) = steps.binary_search_by_key(&logged_at, |step| step.position)
+                && let Op::Staged { birth, .. } = steps[nth].op
+            {
+                let (object, staged) = (change.object, ObjectId { birth, ..change.object });
+                meta.lost_writes.push(LostWrite { staged, object, position, epoch: view.number });
+            }
+        }
+        budget.spend(1 + change.blocks.len() / 16).await;
     }
 }
 

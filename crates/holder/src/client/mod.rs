@@ -86,7 +86,9 @@ impl Objects {
         let mut by_node: BTreeMap<NodeId, Vec<&Garbage>> = BTreeMap::new();
         for garbage in &garbage {
             let nodes = match garbage {
-                Garbage::Blocks { object, .. } => view.holders(object.partition()).into_vec(),
+                Garbage::Blocks { object, .. } | Garbage::Unpromoted { staged: object, .. } => {
+                    view.holders(object.partition()).into_vec()
+                }
                 Garbage::Disk(_) => {
                     view.members.iter().filter(|m| m.state == State::Up).map(|m| m.id).collect()
                 }

@@ -88,6 +88,10 @@ impl Intake {
         self.bytes_copied.get()
     }
 
+    pub fn is_fetching(&self, object: ObjectId) -> bool {
+        self.busy.borrow().contains(&object)
+    }
+
     /// The partitions with a fetch under way, or waiting for its turn.
     pub(super) fn busy_partitions(&self) -> Set<Partition> {
         self.busy.borrow().iter().map(ObjectId::partition).collect()
@@ -199,6 +203,7 @@ impl Holder {
     /// Dropping this ends a fetch that is still waiting. One that has begun goes on, because a copy gains
     /// nothing until its last chunk: were it slower than its caller is patient, it would never arrive.
     pub(crate) async fn fetch(self: Rc<Self>, _: NodeId, fetch: Fetch) -> Option<u64> {
+        self.rejoining.answers_for(fetch.object).then_some(())?;
         let (mut reply, answer) = oneshot::channel();
         self.peers.rt().clone().spawn(async move {
             let abandoned = async {

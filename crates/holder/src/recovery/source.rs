@@ -42,7 +42,7 @@ impl Holder {
             return self.store.export(export.object, &export.except, export.from, bytes_max).await;
         }
         let part = self.rejoining.part_of(export.object).ok_or(ReadError::Unknown)?;
-        // Nothing is left out: the target may have other writes at the positions of this copy's later ones.
+        // Nothing is left out yet: a block at a position that the target covers may have replaced one in a hole.
         let mut chunk =
             self.store.export(export.object, &Coverage::default(), export.from, bytes_max).await?;
         part.cut(&mut chunk);
@@ -51,12 +51,13 @@ impl Holder {
 
     pub(crate) async fn resend(self: Rc<Self>, _: NodeId, resend: Resend) -> Vec<Block> {
         let wanted = &resend.blocks[..resend.blocks.len().min(RESEND_BLOCKS)];
+        if self.rejoining.is_under_way.get() {
+            let Some(part) = self.rejoining.part_of(resend.object) else { return Vec::new() };
+            let wanted: Vec<_> = wanted.iter().copied().filter(|&(_, position)| part.has(position)).collect();
+            return self.store.export_as_of(resend.object, &wanted).await.unwrap_or_default();
+        }
         let mut blocks = self.store.export_blocks(resend.object, wanted).await.unwrap_or_default();
         blocks.retain(|block| block.content != Content::Damaged);
-        if self.rejoining.is_under_way.get() {
-            let part = self.rejoining.part_of(resend.object);
-            blocks.retain(|block| part.as_ref().is_some_and(|part| part.has(block)));
-        }
         blocks
     }
 }

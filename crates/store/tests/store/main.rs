@@ -11,6 +11,7 @@ mod page_cache;
 mod promotion;
 mod rig;
 mod semantics;
+mod shadows;
 mod space;
 mod staging;
 mod syncs;

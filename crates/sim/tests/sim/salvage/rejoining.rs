@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kelpie_front::{CacheMode, ClusterCommand, Control};
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Layout};
 
@@ -245,8 +245,8 @@ fn a_snapshot_taken_after_a_salvage_reads_alike_on_a_holder_that_survived_with_t
 }
 
 /// Three hosts had all the copies of a staged write, and of some slots of another disk. They are given up, and
-/// rejoin. `then` is told the write's slot and a host that stayed.
-fn lose_a_staged_write_and_rejoin(then: impl AsyncFnOnce(&Cluster, u64, usize)) {
+/// rejoin. `then` is told the write's slot and a host that stayed. If it `rots` on all three, it can't come back.
+fn lose_a_staged_write_and_rejoin(rots: bool, then: impl AsyncFnOnce(&Cluster, u64, usize)) {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(1, Layout { staging, ..Layout::of(7) }, async |cluster| {
         write_slots(&create(&cluster, "whole", CacheMode::Writethrough, 0).await, 100, 1).await;
@@ -268,26 +268,28 @@ fn lose_a_staged_write_and_rejoin(then: impl AsyncFnOnce(&Cluster, u64, usize)) 
         let loss = async || cluster.server(rest[0]).status().await.unwrap().problems.remove(0);
         assert!(loss().await.contains("in: disk, whole;"), "{}", loss().await);
 
+        lost.iter().filter(|_| rots).for_each(|&node| rot_block(&cluster, node, 2));
         rejoin(&cluster, &lost).await;
         cluster.sleep(RECOVERY).await;
         then(&cluster, slot, rest[0]).await;
     });
 }
 
-// Known issue: bug 231.
 #[test]
-#[should_panic(expected = "a write that came back with its hosts stays lost")]
 fn a_staged_write_is_read_again_once_its_hosts_have_rejoined() {
-    lose_a_staged_write_and_rejoin(async |cluster, slot, _| {
-        let read = open(cluster, "disk").await.read(slot * SLOT, BLOCK).await;
+    lose_a_staged_write_and_rejoin(false, async |cluster, slot, _| {
+        let read = open(cluster, "disk").await.read(slot * SLOT, 32 * BLOCK).await;
         let read = read.expect("a write that came back with its hosts stays lost");
-        assert!(read == block(2), "wrong answer");
+        assert!(read == block(2).repeat(32), "wrong answer");
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(cluster, "disk").await;
+        expect_slots(&open(cluster, "whole").await, 100, 1).await;
     });
 }
 
 #[test]
 fn disks_that_a_rejoin_makes_whole_are_no_longer_named_beside_one_that_stays_damaged() {
-    lose_a_staged_write_and_rejoin(async |cluster, slot, survivor| {
+    lose_a_staged_write_and_rejoin(true, async |cluster, slot, survivor| {
         let loss = cluster.server(survivor).status().await.unwrap().problems.remove(0);
         assert!(loss.contains("in: disk;"), "{loss}");
         assert_eq!(cluster.server(survivor).status().await.unwrap().recovery.objects_left, 0);
@@ -403,9 +405,7 @@ fn a_block_that_only_one_of_the_hosts_that_rejoin_has_intact_returns_if_that_one
     assert_eq!(blocks_after_rejoins(&[&[BEHIND], &[2, 3]], true), [1, 1, 2, 0].map(Some));
 }
 
-// Known issue: bug 200.
 #[test]
-#[should_panic(expected = "it was written off before its host came")]
 fn a_block_that_only_one_of_the_hosts_that_rejoin_has_intact_returns_in_whatever_order_they_come() {
     let orders: [&[&[usize]]; 3] = [&[&[BEHIND], &[2, 3]], &[&[2, 3], &[BEHIND]], &[&[2, 3, BEHIND]]];
     for groups in orders {
@@ -435,12 +435,93 @@ fn a_block_of_an_object_with_no_other_copy_returns_if_the_host_that_has_it_intac
     assert_eq!(blocks_after_rejoins(&[&[BEHIND], &[2, 3]], false), [1, 1, 2, 0].map(Some));
 }
 
-// Known issue: bug 201.
 #[test]
-#[should_panic(expected = "a lost record's block has replaced the last good copy")]
 fn a_block_of_an_object_with_no_other_copy_returns_if_the_host_that_has_it_intact_rejoins_last() {
     let found = blocks_after_rejoins(&[&[2, 3], &[BEHIND]], false);
     assert_eq!(found[1..], [1, 2, 0].map(Some));
     assert!(found[0].is_some(), "a lost record's block has replaced the last good copy");
     assert_eq!(found[0], Some(1));
+}
+
+#[test]
+fn a_block_of_an_object_with_no_other_copy_returns_if_all_its_hosts_rejoin_together() {
+    assert_eq!(blocks_after_rejoins(&[&[2, 3, BEHIND]], false), [1, 1, 2, 0].map(Some));
+}
+
+#[test]
+fn an_overwritten_block_of_an_object_with_no_other_copy_does_not_come_back() {
+    let orders: [&[&[usize]]; 3] = [&[&[BEHIND], &[2, 3]], &[&[2, 3], &[BEHIND]], &[&[2, 3, BEHIND]]];
+    for groups in orders {
+        let found = blocks_after_rejoins_with(groups, false, Some(5));
+        assert_eq!(found, [None, Some(1), Some(2), Some(0)], "wrong answer: {groups:?}");
+    }
+}
+
+/// The lost records delete a snapshot, and so free its blocks on the three. The salvaged disk still has it.
+#[test]
+fn hosts_that_rejoin_free_no_block_of_a_snapshot_whose_deletion_was_lost() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (spared, lost) = ([0, 1], [2, 3, 4]);
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, lost[0]).await;
+        write_slots(&guest, SLOTS, 1).await;
+        snapshot(&cluster, "disk", "old").await;
+        write_slots(&guest, SLOTS, 2).await;
+        // So the old objects end before the last checkpoint does, and the three seem to have a hole to fill.
+        write_block(&guest, SLOTS * SLOT, 2).await;
+        cluster.sleep(4 * QUIET).await;
+        spared.iter().for_each(|&index| cluster.machine(index).kill());
+        for slot in 0..SLOTS {
+            write_block(&guest, slot * SLOT + BLOCK as u64, 3).await;
+        }
+        cluster.sleep(secs(10)).await;
+        execute(&cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "old".into() }).await;
+        cluster.sleep(RECOVERY).await;
+        lost.iter().for_each(|&index| cluster.machine(index).power_cut());
+        spared.iter().for_each(|&index| cluster.start(index));
+        cluster.start(cluster.add(cluster.size()));
+        cluster.sleep(secs(10)).await;
+        assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &lost)).await, Some(Ok(())));
+        cluster.sleep(secs(30)).await;
+
+        let offsets: Vec<_> = (0..SLOTS).map(|slot| slot * SLOT).collect();
+        let before = image(&cluster, 0, "disk@old", &offsets).await;
+        assert!(before.contains(&Some(1)));
+        rejoin(&cluster, &lost).await;
+        assert_eq!(image(&cluster, 1, "disk@old", &offsets).await, before, "blocks were destroyed");
+        assert_eq!(image(&cluster, 1, "disk", &offsets).await, [Some(2); SLOTS as usize]);
+    });
+}
+
+/// The record that points to a staged write survives, in a log that has to be salvaged.
+#[test]
+fn a_staged_write_in_a_salvaged_tail_is_read_again_once_one_of_its_hosts_has_rejoined() {
+    let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
+    Cluster::simulate(1, Layout { staging, ..Layout::of(5) }, async |cluster| {
+        let (spared, lost) = ([0, 1], [2, 3, 4]);
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, spared[0]).await;
+        let mut slot = 0;
+        while holders_of(&cluster, slot).await.iter().any(|it| spared.contains(it)) {
+            slot += 1;
+        }
+        // A record goes to the three keepers that answer soonest.
+        lost.iter().for_each(|&node| cluster.machine(node).set_extra_latency(secs(1) / 4000));
+        write_slots(&guest, SLOTS, 1).await;
+        cluster.sleep(4 * QUIET).await;
+        guest.write(slot * SLOT, block(2).repeat(32)).await.unwrap();
+        cluster.nodes().for_each(|index| cluster.machine(index).kill());
+        spared.iter().for_each(|&index| cluster.start(index));
+        cluster.start(cluster.add(cluster.size()));
+        cluster.sleep(secs(10)).await;
+        assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &lost)).await, Some(Ok(())));
+        cluster.sleep(secs(30)).await;
+        let offsets: Vec<_> = (0..3).map(|index| slot * SLOT + index * BLOCK as u64).collect();
+        write_block(&cluster.server(0).open("disk").await.unwrap(), offsets[1], 3).await;
+        cluster.sleep(RECOVERY).await;
+        assert_eq!(image(&cluster, 0, "disk", &offsets).await, [None, Some(3), None]);
+
+        rejoin(&cluster, &lost[..1]).await;
+        assert_eq!(image(&cluster, 1, "disk", &offsets).await, [2, 3, 2].map(Some));
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
 }
