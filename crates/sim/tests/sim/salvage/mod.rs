@@ -4,6 +4,7 @@ mod full;
 mod given_up;
 mod holds;
 mod last_copy;
+mod random_schedules;
 mod rejoining;
 mod tail;
 mod unfinished;
