@@ -147,18 +147,38 @@ impl Recorder {
 
     /// Health has just been ok, so every saved block must have three good copies.
     ///
-    /// Disks may be deleted under the check, which fails it, so only its counts of copies matter.
+    /// The guests go on, and a holder that is late for one of their writes is behind until health is next ok.
+    /// So an object is accused if it still lacks a copy then.
     pub fn count_copies(&self) {
+        let suspects = self.short_of_copies();
+        if suspects.is_empty() || !self.await_health(|| ()) {
+            return;
+        }
+        self.tally("checks under load that were repeated");
+        for (_, finding) in self.short_of_copies().into_iter().filter(|(it, _)| suspects.contains_key(it)) {
+            self.journal.incident(IncidentKind::CheckFailed, format!("health was ok, but {finding}"));
+        }
+    }
+
+    /// What `check` says of each such object. It also fails for a disk that is deleted under it, which doesn't count.
+    fn short_of_copies(&self) -> BTreeMap<String, String> {
         let timeout = Duration::from_secs(self.load.settle);
         let Outcome { stdout, .. } = self.kelpie.run(&self.kelpie.members()[0], "check", timeout);
         let report: serde_json::Value = serde_json::from_str(&stdout).unwrap_or_default();
-        match (report["degraded"].as_u64(), report["lost"].as_u64()) {
-            (Some(0), Some(0)) => self.tally("checks under load"),
-            (Some(_), Some(_)) => {
-                self.journal.incident(IncidentKind::CheckFailed, format!("health was ok, but: {report}"));
-            }
-            _ => self.tally("checks under load, with no report"),
+        let Some((degraded, lost)) = report["degraded"].as_u64().zip(report["lost"].as_u64()) else {
+            self.tally("checks under load, with no report");
+            return BTreeMap::new();
+        };
+        self.tally("checks under load");
+        // Such as "vm: object d10d/s2@6 has 2 good copies: n1 is behind".
+        let findings = report["findings"].as_array().into_iter().flatten().filter_map(|it| it.as_str());
+        let short = findings.filter(|finding| finding.contains(" good cop"));
+        let objects: BTreeMap<_, _> =
+            short.filter_map(|it| Some((it.split_once(" has ")?.0.to_owned(), it.to_owned()))).collect();
+        if lost > 0 || (degraded > 0 && objects.is_empty()) {
+            self.journal.incident(IncidentKind::CheckFailed, format!("health was ok, but: {report}"));
         }
+        objects
     }
 
     /// Those that keep their disks busy.
