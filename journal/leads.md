@@ -12,7 +12,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 ## Stops and needless errors
 
-- An evacuation whose destinations fill may stall as in bug 220. And `rebuild_dirty_map` marks staged blocks that were fetched as absent again, so reads may wait for a checkpoint that has no room (bug 47).
+- An evacuation whose destinations fill may stall as in bug 220. One schedule that filled three of them, each after 1 MiB of the tail, did not.
 - A node that starts itself again closes its sockets on its own thread, so a lingering descriptor could hold it until the watchdog ends it. And one that is closing a FUSE file that came over vhost-user may not be able to exit until that file's server does (bug 108).
 - Reading `/proc/PID/stat` waits for a lock that a process holds while it starts another program. On older kernels, or with a FUSE file to close, a VM may be able to hold that, and so its node's thread (bug 176).
 - QEMU may be able to slow its node with an eventfd that very many epolls watch, or by having it mark all of a 4 TiB guest's log again and again. On a host with swap, it may be able to page out what the node is about to touch (bug 178).
@@ -21,7 +21,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - While a cluster waits for a voter after a power cut, retries take a fifth of a core on each node.
 - A swarm seed once had an attach time out in a calm cluster, on a build between two of the fixes. It wasn't traced, and seeds have shifted since. Later a migration's destination took over 6 s to connect, in a calm cluster that lost and held up 1% of its messages. The cause wasn't found.
 - In one seed with `--chores`, a drained node still couldn't be removed after four minutes, and one keeper seat was still waiting. It wasn't traced.
-- In one of about 650 seeds with `--fill`, `status` still said that writes through a node were held up two minutes after there was room. `Disk::lacks_space` also looks at a session that has ended. It wasn't traced.
 - On full drives, a removal may be said to take the last copies of what `free_early` has freed, since the records of a writer that still runs don't count (bug 204).
 - After an interrupted `accept-loss`, `confirm-voter` may first finish a decision that seats another voter. It then ends with an unknown outcome, and `status` asks for it again. That was seen in 2 of 440 random schedules.
 

@@ -18,7 +18,12 @@ A strong takeover doesn't relabel it, and the new set is made up to five with th
 
 ## What was tried
 
-Nothing was built. A takeover could change the destination if it could prove that no START had committed under the evacuation, or a roster could have a third set. Either is a new rule, for the model first.
+A takeover was made to call off an evacuation under which nobody had served. The roster named the generation that began it, and a takeover whose prefix had no record by that one or a newer made it an ordinary move again, which could be evacuated anew.
+The model's four evacuation scenarios were safe with that, once the records that an evacuation inherits counted as committed only with its START. The test below passed.
+
+It was taken out, because it stopped disks that open without it. One was seed 18 of `full_schedules::evacuations`, among six hosts, where only the taker restarts. In another the newcomer and the taker died just after the disk had opened. Neither was traced.
+Of 54 other schedules, one still stopped after a reboot. Calling off only an evacuation whose new set can no longer commit might do better.
+
 The disk stopped before bug 44's fix too, so that is kept.
 
 ## Tests

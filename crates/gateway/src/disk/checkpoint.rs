@@ -283,6 +283,8 @@ impl Session {
                 Ok(None) => {}
                 Err(unreadable) => tracing::debug!(disk = %base.meta.disk, "write-back waits: {unreadable}"),
             }
+            // A later writer may have freed what this session still names. Then this ends the session.
+            drop(self.writer.confirm());
             self.rt.sleep(RETRY).await;
         };
         // After a salvage, holders may have other objects that were born at these positions.

@@ -48,7 +48,7 @@ pub fn run_seed(seed: u64) -> Summary {
     run(seed, Plan::draw(seed))
 }
 
-/// The same seed, ending with drives that fill and stay full. A few in a thousand fail, as by bug 167.
+/// The same seed, ending with drives that fill and stay full.
 ///
 /// # Panics
 /// As [`run_seed`] does.
