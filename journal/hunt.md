@@ -1,8 +1,8 @@
 # A fresh reading of the data path
 
 A review, by somebody who had written none of it, of `gateway`, `holder`, `store`, `drives`, `catalog`, `wal`, `inode` and most of `node`, as they were at 9bc4f76.
-It looked for what each rule assumes. It found bugs [325](bugs/325-promoted-write-on-a-draining-node.md) to [329](bugs/329-no-holes-no-reuse.md), and no way to lose a saved write or read a wrong one within two losses.
-Two of the five came from one assumption: that a copy is among the first nodes that are up. A draining node never is.
+It looked for what each rule assumes. It found bugs [325](bugs/325-promoted-write-on-a-draining-node.md) to [330](bugs/330-salvage-trusts-bad-reads.md), and no way to lose a saved write or read a wrong one within two losses.
+Two of the six came from one assumption: that a copy is among the first nodes that are up. A draining node never is.
 
 ## Read, and found sound
 

@@ -16,9 +16,18 @@ enum Loss {
     AndTheLog,
 }
 
+/// What befalls the holder that is left.
+#[derive(Clone, Copy, PartialEq)]
+enum Trouble {
+    None,
+    Drain,
+    /// For as long as `accept-loss` runs.
+    BadReads,
+}
+
 /// A staged write is written back, but no checkpoint says so yet. Then its writer and another holder are destroyed.
 /// Says whether it can be read from the third, unless this seed's placement doesn't allow for the `loss`.
-fn is_readable(seed: u64, loss: Loss, is_draining: bool) -> Option<bool> {
+fn is_readable(seed: u64, loss: Loss, trouble: Trouble) -> Option<bool> {
     Cluster::simulate(seed, Layout::of(9), async |cluster| {
         execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
         let (keepers, mut holders) = locate(&cluster, "disk").await;
@@ -45,7 +54,7 @@ fn is_readable(seed: u64, loss: Loss, is_draining: bool) -> Option<bool> {
         // The first slot is written back, and another keeps the checkpoint waiting.
         cluster.machine(slow).drive().freeze();
         cluster.sleep(secs(3)).await;
-        if is_draining {
+        if trouble == Trouble::Drain {
             let command = ClusterCommand::Drain { node: cluster.member(last).name.clone(), on: true };
             assert_eq!(cluster.server(last).administer(command).await, Some(Ok(())));
         }
@@ -56,7 +65,11 @@ fn is_readable(seed: u64, loss: Loss, is_draining: bool) -> Option<bool> {
         if loss == Loss::AndTheLog {
             assert!(cluster.server(last).open("disk").await.is_err(), "the log needs no salvage");
             let lost = lost.iter().map(|&node| cluster.member(node).name.clone()).collect();
+            if trouble == Trouble::BadReads {
+                cluster.machine(last).drive().fail_reads(1.0);
+            }
             let outcome = cluster.server(last).administer(ClusterCommand::AcceptLoss { lost }).await;
+            cluster.machine(last).drive().mend_reads();
             assert_eq!(outcome, Some(Ok(())));
             administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
             cluster.sleep(RECOVERY).await;
@@ -67,8 +80,8 @@ fn is_readable(seed: u64, loss: Loss, is_draining: bool) -> Option<bool> {
     })
 }
 
-fn count_failures(loss: Loss, is_draining: bool) -> usize {
-    let outcomes: Vec<_> = (0..100).filter_map(|seed| is_readable(seed, loss, is_draining)).take(4).collect();
+fn count_failures(loss: Loss, trouble: Trouble) -> usize {
+    let outcomes: Vec<_> = (0..100).filter_map(|seed| is_readable(seed, loss, trouble)).take(4).collect();
     assert_eq!(outcomes.len(), 4);
     outcomes.into_iter().filter(|is_readable| !is_readable).count()
 }
@@ -76,7 +89,7 @@ fn count_failures(loss: Loss, is_draining: bool) -> usize {
 #[test]
 fn a_takeover_finds_a_promoted_write_on_a_draining_node() {
     assert_eq!(
-        count_failures(Loss::TwoHolders, true),
+        count_failures(Loss::TwoHolders, Trouble::Drain),
         0,
         "a read failed although a running node has the block"
     );
@@ -84,10 +97,22 @@ fn a_takeover_finds_a_promoted_write_on_a_draining_node() {
 
 #[test]
 fn a_salvage_does_not_write_off_a_promoted_write_on_a_draining_node() {
-    assert_eq!(count_failures(Loss::AndTheLog, true), 0, "a salvage lost a write that a running node has");
+    assert_eq!(
+        count_failures(Loss::AndTheLog, Trouble::Drain),
+        0,
+        "a salvage lost a write that a running node has"
+    );
+}
+
+// Known issue: bug 330.
+#[test]
+#[should_panic(expected = "a salvage lost a write because of a few bad reads")]
+fn a_salvage_does_not_write_off_a_promoted_write_after_bad_reads() {
+    let failures = count_failures(Loss::AndTheLog, Trouble::BadReads);
+    assert_eq!(failures, 0, "a salvage lost a write because of a few bad reads");
 }
 
 #[test]
-fn control_with_no_drain() {
-    assert_eq!([Loss::TwoHolders, Loss::AndTheLog].map(|loss| count_failures(loss, false)), [0, 0]);
+fn control_with_no_trouble() {
+    assert_eq!([Loss::TwoHolders, Loss::AndTheLog].map(|loss| count_failures(loss, Trouble::None)), [0, 0]);
 }
