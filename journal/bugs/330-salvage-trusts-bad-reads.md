@@ -1,8 +1,6 @@
 # Bug 330: `accept-loss` writes off a large write whose last holder has bad reads at that moment
 
-Status: open.
-
-Known issue: If a disk's gateway and most of its log's keepers are destroyed just as a large write is being written back, and the one host left with that write has failing reads while `accept-loss` runs, the write stays an error after the drive has recovered.
+Status: fixed.
 
 ## How it showed
 
@@ -12,15 +10,15 @@ In an attack on the fix for [bug 325](325-promoted-write-on-a-draining-node.md),
 
 A holder answers `Resend` without the blocks that it can't read, whatever the reason, and `load_staged` takes that for proof. The salvage then stores them as damaged in a new object, so the old object's are never read again.
 
-## What was tried
+## Fix
 
-No fix has been tried. Waiting for every copy that covers the block wouldn't do, since a block that has really rotted would then stop the disk's writes for good.
-Before writing a block off, `promoted` could ask each holder for `Store::has_any_intact`, which fails unless the drive can be believed, as a rejoin does ([bug 202](202-rejoin-trusts-its-own-bad-read.md)). That needs a new call.
+Before it writes a block off, the writer asks every node that may have it whether it is sure that it hasn't (`LacksBlocks`). A node is sure if all its drives serve and none has a copy, if its drive can be believed and the block is bad,
+as for a rejoin ([bug 202](202-rejoin-trusts-its-own-bad-read.md)), or if the copy's map is on bad sectors. Until then the block stays a pointer, and write-back tries again.
 
 ## Cost
 
-None.
+One new call. After `accept-loss`, such a disk's write-back waits for as long as one of those nodes has a drive that is stalled or can't be read.
 
 ## Tests
 
-`a_salvage_does_not_write_off_a_promoted_write_after_bad_reads` is expected to fail, and does in four seeds of four. Its control passes.
+`a_salvage_does_not_write_off_a_promoted_write_after_bad_reads` was the expected failure, in four seeds of four. `a_salvage_does_not_wait_for_a_promoted_block_that_has_rotted` checks that a real loss doesn't stop write-back.

@@ -145,6 +145,7 @@ impl Holder {
         peers.serve(&holder, Self::answer_screening);
         peers.serve(&holder, Self::export);
         peers.serve(&holder, Self::resend);
+        peers.serve(&holder, Self::lacks_blocks);
         peers.serve(&holder, Self::fetch);
         peers.serve(&holder, Self::find_damage);
         peers.serve(&holder, Self::lift_shadows);

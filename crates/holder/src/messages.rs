@@ -330,6 +330,15 @@ pub(crate) struct Resend {
 }
 call!(Resend -> Vec<Block>, Lane::Repair);
 
+/// Whether the node is sure that it has no good copy of any of these blocks. [`Resend`] also leaves out those that it
+/// can't read just now.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LacksBlocks {
+    pub object: ObjectId,
+    pub blocks: Vec<(u16, Position)>,
+}
+call!(LacksBlocks -> bool, Lane::Repair);
+
 /// Asks for a copy that a rejoining node's could disagree with.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Screen(pub ObjectId);

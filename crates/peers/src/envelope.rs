@@ -50,6 +50,7 @@ pub enum Kind {
     Screen = 49,
     Verify = 43,
     LiftShadows = 42,
+    LacksBlocks = 90,
 
     Catalog = 50,
     Disk = 51,

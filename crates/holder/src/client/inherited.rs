@@ -7,7 +7,7 @@ use kelpie_types::{Block, BlockData, BlockMask, Change, Content, NodeId, ObjectI
 
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
-use crate::messages::{Inspect, RESEND_BLOCKS, Resend};
+use crate::messages::{Inspect, LacksBlocks, RESEND_BLOCKS, Resend};
 
 impl Objects {
     /// Replaces the references in a change by the bytes, for a writer that inherited only the pointers.
@@ -40,8 +40,15 @@ impl Objects {
                 Err(_) => {
                     // In this order, so that blocks which are being moved into their object are seen.
                     let is_gone = self.is_gone_for_good(staged).await;
-                    let (found, is_all_there_is) = self.promoted(object, &wanted).await;
-                    let is_lost = is_gone && is_all_there_is;
+                    let (found, asked) = self.promoted(object, &wanted).await;
+                    let missing = wanted.iter().zip(&found).filter(|(_, content)| content.is_none());
+                    let missing: Vec<_> = missing.map(|(&block, _)| block).collect();
+                    let is_lost = match asked {
+                        Some(nodes) if is_gone && !missing.is_empty() => {
+                            self.all_lack(&nodes, object, &missing).await
+                        }
+                        _ => false,
+                    };
                     found.into_iter().map(|content| content.or(is_lost.then_some(Content::Damaged))).collect()
                 }
             };
@@ -75,22 +82,36 @@ impl Objects {
         self.peers.view().number == view.number
     }
 
-    /// An earlier writer's write-back may have moved the blocks into their object already. Also says whether those
-    /// that it hasn't found are sure to be on no node.
-    async fn promoted(&self, object: ObjectId, wanted: &[(u16, Position)]) -> (Vec<Option<Content>>, bool) {
+    /// An earlier writer's write-back may have moved the blocks into their object already. Also gives the only nodes
+    /// that may have those which it hasn't found, if every member has answered.
+    async fn promoted(
+        &self,
+        object: ObjectId,
+        wanted: &[(u16, Position)],
+    ) -> (Vec<Option<Content>>, Option<Vec<NodeId>>) {
         let (view, mut found) = (self.peers.view(), vec![None; wanted.len()]);
         let near = view.first_up(object.partition(), NEAR_NODES);
         let answered = self.ask_for_promoted(&near, object, wanted, &mut found).await;
         // A holder of that time may since be draining, or marked down though it runs.
         let far: Vec<_> = view.members.iter().map(|it| it.id).filter(|node| !near.contains(node)).collect();
         if far.is_empty() || found.iter().all(Option::is_some) {
-            return (found, answered == near.len());
+            return (found, (answered == near.len()).then(|| near.to_vec()));
         }
-        let Some(_leave) = self.peers.broadcast(answered, near.len()) else { return (found, false) };
+        let Some(_leave) = self.peers.broadcast(answered, near.len()) else { return (found, None) };
         let (copies, far_answered) = self.copies(object, &far).await;
         let holders: Vec<_> = copies.into_iter().map(|(node, _)| node).collect();
         let holders_answered = self.ask_for_promoted(&holders, object, wanted, &mut found).await;
-        (found, answered == near.len() && far_answered == far.len() && holders_answered == holders.len())
+        let have_all_answered =
+            answered == near.len() && far_answered == far.len() && holders_answered == holders.len();
+        (found, have_all_answered.then(|| near.iter().copied().chain(holders).collect()))
+    }
+
+    async fn all_lack(&self, nodes: &[NodeId], object: ObjectId, blocks: &[(u16, Position)]) -> bool {
+        let lacks = async |&node| {
+            let request = LacksBlocks { object, blocks: blocks.to_vec() };
+            matches!(self.peers.call_while_alive(node, request, PATIENCE, SILENCE).await, Ok(true))
+        };
+        !join_all(nodes.iter().map(lacks)).await.contains(&false)
     }
 
     /// Asks the nodes in turn until all the blocks are `found`. Says how many have answered.

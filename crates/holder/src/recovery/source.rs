@@ -3,12 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use kelpie_drives::Presence;
 use kelpie_store::ReadError;
 use kelpie_types::{BLOCK_SIZE, Block, Content, Coverage, NodeId};
 
 use super::pace::{Pace, RATE_MIN, data_bytes};
 use crate::Holder;
-use crate::messages::{Export, RESEND_BLOCKS, Resend};
+use crate::messages::{Export, LacksBlocks, RESEND_BLOCKS, Resend};
 
 impl Holder {
     pub(crate) async fn export(
@@ -59,5 +60,18 @@ impl Holder {
         let mut blocks = self.store.export_blocks(resend.object, wanted).await.unwrap_or_default();
         blocks.retain(|block| block.content != Content::Damaged);
         blocks
+    }
+
+    pub(crate) async fn lacks_blocks(self: Rc<Self>, _: NodeId, request: LacksBlocks) -> bool {
+        let LacksBlocks { object, blocks } = request;
+        match self.store.look_up(object) {
+            Presence::Absent => true,
+            Presence::Unknown => false,
+            Presence::Held(_) => match self.store.has_any_intact(object, &blocks.into_iter().collect()).await
+            {
+                Ok(has_any) => !has_any,
+                Err(_) => self.store.is_map_on_bad_sectors(object),
+            },
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! A staged write that a dead writer has moved into its object is found there, wherever that object's copy now is.
 
-use kelpie_front::{CacheMode, ClusterCommand, DiskCommand};
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -23,6 +23,8 @@ enum Trouble {
     Drain,
     /// For as long as `accept-loss` runs.
     BadReads,
+    /// One of the write's blocks rots there, for good.
+    Rot,
 }
 
 /// A staged write is written back, but no checkpoint says so yet. Then its writer and another holder are destroyed.
@@ -64,15 +66,23 @@ fn is_readable(seed: u64, loss: Loss, trouble: Trouble) -> Option<bool> {
 
         if loss == Loss::AndTheLog {
             assert!(cluster.server(last).open("disk").await.is_err(), "the log needs no salvage");
-            let lost = lost.iter().map(|&node| cluster.member(node).name.clone()).collect();
+            let destroyed = lost;
+            let lost = destroyed.iter().map(|&node| cluster.member(node).name.clone()).collect();
             if trouble == Trouble::BadReads {
                 cluster.machine(last).drive().fail_reads(1.0);
+            }
+            if trouble == Trouble::Rot {
+                rot_block(&cluster, last, 1);
             }
             let outcome = cluster.server(last).administer(ClusterCommand::AcceptLoss { lost }).await;
             cluster.machine(last).drive().mend_reads();
             assert_eq!(outcome, Some(Ok(())));
             administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
             cluster.sleep(RECOVERY).await;
+            for node in cluster.nodes().filter(|node| !destroyed.contains(node)) {
+                let dirty = cluster.server(node).call(async |node| node.metrics().await.dirty_bytes).await;
+                assert_eq!(dirty, Some(0), "write-back still waits for a block");
+            }
         }
         let outcome = cluster.server(last).open("disk").await.unwrap().read(0, WIDE * BLOCK).await;
         assert!(outcome.iter().all(|bytes| *bytes == block(1).repeat(WIDE)), "wrong answer");
@@ -104,12 +114,15 @@ fn a_salvage_does_not_write_off_a_promoted_write_on_a_draining_node() {
     );
 }
 
-// Known issue: bug 330.
 #[test]
-#[should_panic(expected = "a salvage lost a write because of a few bad reads")]
 fn a_salvage_does_not_write_off_a_promoted_write_after_bad_reads() {
     let failures = count_failures(Loss::AndTheLog, Trouble::BadReads);
     assert_eq!(failures, 0, "a salvage lost a write because of a few bad reads");
+}
+
+#[test]
+fn a_salvage_does_not_wait_for_a_promoted_block_that_has_rotted() {
+    assert_eq!(count_failures(Loss::AndTheLog, Trouble::Rot), 4);
 }
 
 #[test]
