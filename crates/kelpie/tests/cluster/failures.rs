@@ -73,7 +73,7 @@ fn await_following(cluster: &Cluster, gateway: usize) -> Vec<usize> {
 fn a_log_that_followed_its_gateway_survives_that_and_another_keeper_and_goes_home() {
     let mut cluster = Cluster::start(8);
     let image = cluster.fill("vm", 16 * MIB);
-    let homes = cluster.keepers("vm");
+    let homes = cluster.await_five_keepers("vm");
     let gateway = cluster.other_than(&homes);
     let (load, other) =
         (Load::start(cluster.connect(gateway, "vm"), image), await_following(&cluster, gateway)[0]);

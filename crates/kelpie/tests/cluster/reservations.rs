@@ -206,7 +206,7 @@ fn cache_a_write(mut cluster: Cluster) -> CachedWrite {
     cluster.environment.push(("KELPIE_SABOTAGE", "SkipConfirmation"));
     let mut cluster = cluster.launch();
     cluster.run("disk create vm --size 8M --cache writeback");
-    let keepers = cluster.keepers("vm");
+    let keepers = cluster.await_five_keepers("vm");
     let node = cluster.other_than(&keepers);
     let export = cluster.attach("vm", node, "--owner uuid");
     let mut client = cluster.connect(node, &export);

@@ -154,6 +154,12 @@ impl Cluster {
         nodes_named(&self.run(&format!("disk locate {disk} --offset 0"))["log_keepers"])
     }
 
+    /// A new log begins without a keeper that was slow to answer, and takes it in later.
+    #[track_caller]
+    pub fn await_five_keepers(&self, disk: &str) -> Vec<usize> {
+        until("the log to have five keepers", || self.keepers(disk), |keepers| keepers.len() == 5)
+    }
+
     fn try_metrics(&self, node: usize) -> Option<String> {
         let (mut stream, mut reply) = (TcpStream::connect(self.flag(node, "api")).ok()?, String::new());
         stream.set_read_timeout(Some(GIVE_UP)).unwrap();
