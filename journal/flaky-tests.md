@@ -1,0 +1,33 @@
+# Tests that failed now and then
+
+One test that fails once in fifty runs makes CI useless, and running the suite again finds few of them. Load alone, even at 200 on 32 cores, found none of these. Four things did:
+
+- Stopping the test or its QEMU at random, for up to 1.5 s.
+- A preloaded library that made each thread of every process sleep after some system calls, for 1 to 500 ms.
+- A delay put into a window that reading had made suspect.
+- Running the property tests, whose cases are random, with 20,000 to 300,000 cases.
+
+| Tests | Race | Found by | Now |
+|---|---|---|---|
+| `the_shortlist_changes_no_answer` | [Bug 346](bugs/346-shortlist-of-one.md), in one run of 45 | more cases | fixed |
+| those of `bench` with an open loop | [Bug 345](bugs/345-bench-drops-early-requests.md) | sleeps | fixed |
+| the guests that use `lose_writes` | Frozen keepers read `Flushed` once they were thawed, so nothing was lost | a delay | the node is frozen too, and killed only if that was in time |
+| those that use `cache_a_write` | A new log lacked its slowest keeper, which the test then chose as its gateway | sleeps | they wait for five keepers |
+| `a_paused_node_serves_its_vm_no_more_once_a_namesake_has` | The replaced node stopped, as it should, and was taken to have crashed | sleeps | it waits for that, and checks the status |
+| `a_guest_that_left_while_its_node_was_away_...`, and `bench` over vhost-user | A folder's socket refuses a client until it has seen the last one leave | sleeps | they wait for it to be free |
+| `a_hole_that_is_slow_to_be_punched_...` | The punch was over too soon to show bug 178 | stops | eight threads starve it, not two |
+| `a_guest_that_is_left_paused_after_its_migration_...` | A forced detach could come before the hand-over | reading | it waits for the hand-over |
+| all that freeze a node | Its other threads run on for a moment after SIGSTOP | reading | `freeze` waits |
+| the guests in `vhost` | QEMU's monitor has a file before it listens | reading | `launch` waits |
+
+## Limits that a starved machine could still break
+
+None of these failed. Each is a time that the system promises or chooses, so the tests keep it.
+
+- `outages::` wants every error between 25 and 30 s, and any test fails if a request waits for 25 s.
+- A node that is told to stop waits only 10 s for a guest's migration or reboot, which three tests in `guests::` must finish in.
+- A plain `disk detach` waits only 500 ms for the node to see its QEMU leave.
+- `sickness::` wants no healthy node to be marked down.
+- Two tests of `bench` need a load of 300 ms to be offered within a stall of 1.5 s.
+
+The fuzzers' inputs are random too, and so is where the audit's faults fall.
