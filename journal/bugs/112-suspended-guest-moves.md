@@ -61,3 +61,8 @@ The test of a suspended guest's migration hung in 6 of 12 runs on a busy machine
 The stuck guests were polling ACPI's wake bit. The test now has QEMU pause before the switchover, asserts what it did before, and passed 60 of 60 runs on a busier machine.
 
 The real-guest tests could freeze the keepers just after the node's own flush, and so lose nothing. `lose_writes` now kills the node only if its counters show a write answered since the last flush.
+
+A second review attacked the refusal in the simulator, whose test and the audit's both fail without their rules. A salvage got round it, by ending the reservation and forgetting its loss. It now keeps that (`a_vhost_guests_loss_outlasts_a_salvage`, which failed before).
+A migration, a rollback, a checkpoint and a restart of every node don't (`a_vhost_guests_loss_outlasts_a_migration_...`), and a disk whose writes were saved isn't refused (`a_forced_detach_of_a_vhost_guest_whose_writes_are_saved_leaves_its_disk_free`).
+By reading, a clone is another disk and knows of no loss, and nor does a disk whose salvage has lost the very record of its cached writes.
+It checked the pause before the switchover against QEMU 7.2.9's source: the main loop must go round, and so wake the machine, before it can take the command to continue.

@@ -41,7 +41,7 @@ pub struct Meta {
     pub reservation: Option<Reservation>,
     /// It outlasts a reservation, so that a saved VM can be restored on another host.
     pub device: DeviceState,
-    /// The last reservation was detached after its vhost-user guest may have lost writes. That guest may have been saved,
+    /// The last reservation ended after its vhost-user guest may have lost writes. That guest may have been saved,
     /// and would look like one that boots. So only a forced `attach` makes another.
     pub has_unconfirmed_loss: bool,
     pub recent: Recent,
@@ -403,6 +403,7 @@ impl Meta {
                 self.salvaged = Some(Salvaged { position, leap, may_lack_holds, holds });
                 self.frozen = position;
                 // A lost record may have ended it, and its VM mustn't carry on over lost writes.
+                self.has_unconfirmed_loss |= self.may_owe_device_writes();
                 self.set_reservation(None);
             }
             Action::RecoverHold { clone } => {

@@ -151,17 +151,15 @@ fn after_a_vhost_guest_has_lost_writes_only_a_forced_attach_reserves_its_disk() 
     }
 }
 
+async fn boot_device(cluster: &Cluster, export: String) {
+    let boot = DeviceChange::Start(DeviceRun { device: 1, number: 1 }, Origin::Boot);
+    cluster.server(0).call(async move |node| node.change_device(&export, boot).await).await.unwrap().unwrap();
+}
+
 async fn end_vm_and_attach(cluster: &Cluster, ending: Ending, is_vhost: bool) {
     let (export, guest) = start_vm(cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
     if is_vhost {
-        let (export, boot) =
-            (export.clone(), DeviceChange::Start(DeviceRun { device: 1, number: 1 }, Origin::Boot));
-        cluster
-            .server(0)
-            .call(async move |node| node.change_device(&export, boot).await)
-            .await
-            .unwrap()
-            .unwrap();
+        boot_device(cluster, export.clone()).await;
     }
     guest.write(SLOT, block(1)).await.unwrap();
     if ending == Ending::Clean {
@@ -206,6 +204,85 @@ async fn end_vm_and_attach(cluster: &Cluster, ending: Ending, is_vhost: bool) {
     drop(guest);
     through_n1(detach(1)).await.unwrap();
     attach_at_n1(false).await.expect("the loss has been confirmed");
+}
+
+#[test]
+fn a_forced_detach_of_a_vhost_guest_whose_writes_are_saved_leaves_its_disk_free() {
+    for (has_flushed, is_node_dead) in [(true, true), (true, false), (false, true), (false, false)] {
+        Cluster::simulate(1, Layout::of(7), async |cluster| {
+            let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+            boot_device(&cluster, export).await;
+            write_block(&guest, 0, 2).await;
+            if has_flushed {
+                guest.flush().await.unwrap();
+            }
+            cluster.sleep(secs(3)).await;
+            if is_node_dead {
+                cluster.machine(0).kill();
+            }
+            reserve(&cluster, "vm", detach(0)).await.unwrap();
+            let export = reserve(&cluster, "vm", attach(1, OutagePolicy::Wait, None)).await.unwrap();
+            assert_eq!(read_number(&cluster.server(1).open(&export).await.unwrap(), 0).await, 2);
+        });
+    }
+}
+
+/// A vhost-user guest at n0 has lost a write, and the log knows.
+async fn lose_a_devices_write(cluster: &Cluster) {
+    let (export, guest) = start_vm(cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+    boot_device(cluster, export.clone()).await;
+    snapshot(cluster, "vm", "before").await;
+    guest.write(SLOT, block(1)).await.unwrap();
+    isolate_after(cluster, 0, write_block(&guest, 0, 2)).await;
+    restart(cluster, 0).await;
+    assert_eq!(cluster.server(0).open(&export).await.unwrap().flush().await, Err(IoError::WritesLost));
+    cluster.sleep(4 * QUIET).await;
+}
+
+async fn expect_force_to_be_needed(cluster: &Cluster) {
+    let refusal = reserve(cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.err();
+    assert_eq!(refusal, Some(Refusal::UnconfirmedLoss.into()), "a saved guest could be deceived");
+    let guest = open_reserved(cluster, "vm", 0).await;
+    assert_eq!(read_number(&guest, 0).await, 1);
+    guest.flush().await.unwrap();
+}
+
+#[test]
+fn a_vhost_guests_loss_outlasts_a_migration_a_rollback_a_checkpoint_and_a_restart() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        lose_a_devices_write(&cluster).await;
+        let migrate = ReservationCommand::Migrate { to: "n1".into(), socket: None };
+        for command in [migrate, detach(0), detach(1)] {
+            reserve(&cluster, "vm", command).await.unwrap();
+        }
+        execute(&cluster, "vm", DiskCommand::Rollback { snapshot: "before".into() }).await;
+        cluster.sleep(4 * QUIET).await;
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.until_healthy(RECOVERY).await;
+        expect_force_to_be_needed(&cluster).await;
+    });
+}
+
+/// A salvage ends the reservation, if a detach hasn't.
+#[test]
+fn a_vhost_guests_loss_outlasts_a_salvage() {
+    for is_detached in [true, false] {
+        Cluster::simulate(1, Layout::of(12), async |cluster| {
+            lose_a_devices_write(&cluster).await;
+            if is_detached {
+                reserve(&cluster, "vm", detach(0)).await.unwrap();
+                cluster.sleep(4 * QUIET).await;
+            }
+            let (mut lost, holders) = locate(&cluster, "vm").await;
+            lost.retain(|&node| node != 0);
+            lost.sort_by_key(|node| holders.contains(node));
+            lost[..3].iter().for_each(|&node| cluster.destroy(node));
+            cluster.sleep(secs(10)).await;
+            let lost = lost[..3].iter().map(|&node| cluster.member(node).name.clone()).collect();
+            administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
+            expect_force_to_be_needed(&cluster).await;
+        });
+    }
 }
 
 pub fn cached_write_dies_with_its_gateway() {
