@@ -30,3 +30,8 @@ Such a stop takes a second or two more. It needs Linux 5.9.
 
 `a_node_with_a_hung_drive_can_be_stopped_and_started_again` fails without the fix. The original script now finds the node running again.
 `a_node_with_a_hung_drive_can_be_killed_and_started_again` is expected to fail. Like the other tests on real devices they need root, and run in `scripts/test devices`.
+
+## Attack
+
+A review ran the stop with io_uring, the usual engine (`a_node_whose_ring_waits_for_a_hung_drive_can_be_stopped_and_started_again`), and it holds. A thread that has given a ring a sync can't even begin to exit until that ends, but the drives' rings belong to the holder's thread, and the child watches the main one.
+Once the child had gone, the old process held no descriptor, and only two locks, both on the hung device. The review read every call that changes a file or a name, and found none that could outlast its lock. By reading, a node that halts itself, like one that panics, leaves no child.

@@ -193,9 +193,19 @@ fn a_device_that_hangs_is_repaired_and_used_again_when_it_answers() {
 #[test]
 #[ignore = "needs root, FUSE and loop devices: run `scripts/test devices`"]
 fn a_node_with_a_hung_drive_can_be_stopped_and_started_again() {
-    let mut cluster = Cluster::plan(3, &[]);
     // With this engine a thread is sure to be in the probe's sync once the drive has stalled.
-    cluster.environment.push(("KELPIE_IO_ENGINE", "threads"));
+    is_restarted_beside_a_hung_drive("threads");
+}
+
+#[test]
+#[ignore = "needs root, FUSE and loop devices: run `scripts/test devices`"]
+fn a_node_whose_ring_waits_for_a_hung_drive_can_be_stopped_and_started_again() {
+    is_restarted_beside_a_hung_drive("uring");
+}
+
+fn is_restarted_beside_a_hung_drive(engine: &'static str) {
+    let mut cluster = Cluster::plan(3, &[]);
+    cluster.environment.push(("KELPIE_IO_ENGINE", engine));
     let (mut rig, image) = Rig::launch(cluster);
     rig.device.hang();
     rig.await_drive(|drive| drive["state"] == "stalled");
