@@ -31,7 +31,7 @@ After a restart QEMU sends all memory again: 464 MiB in the original case, again
 
 Any restart of the destination's node, from its QEMU's start until the guest has been let in, now fails a reserved disk's migration, with every QEMU ([bug 111](111-restart-strands-a-migration.md)). The node's next process reports it as `stranded_at`.
 A clean stop, after its wait of 10 s, blocks that QEMU at once, so the guest mostly runs on at the source. After a crash the guest is paused from the end of the copying until the operator acts.
-A device that is stopped when its guest arrives, as a paused guest's is, is exposed in the same way until the source is detached. QEMU 7.2 then takes the hang-up for a restart ([bug 54](54-restart-during-a-reboot.md)).
+A device that is stopped when its guest arrives, as a paused guest's is, is exposed in the same way until the source is detached. QEMU 7.2 then takes the hang-up for a restart ([bug 360](360-paused-migration-misses-restarts.md)).
 A VM with a bare name ([bug 295](295-bare-name-blocks-migration.md)) or a snapshot ([bug 113](113-snapshot-blocks-migration.md)) over vhost-user can't be migrated or saved, and none can migrate to a QEMU before 7.2.
 The note beside a socket has a new field.
 
@@ -61,6 +61,9 @@ Any start of the device at that node now withdraws the report (`a_guest_that_is_
 It read when a tether is tied and cut, and found no way to give one to a guest that has been let in. Its two suspicions became [bug 297](297-held-guest-writes-another-disk.md) and [bug 299](299-blocked-qemu-unreported.md).
 Of the two tests of a crash of the destination's node, one now checks the report, its advice and every file, and the other is an expected failure of bug 111, which is the tether's real cost.
 
+A fourth review ran real guests whose device is stopped as they arrive. The hang-up that frees them had made two new bugs, [360](360-paused-migration-misses-restarts.md) and [361](361-freed-qemu-gets-errors.md), and a guest that suspends gets round the hand-over ([bug 362](362-suspended-guest-lacks-pages.md)).
+It took the new rules out, and the driver's tests failed, except that of a QEMU which can't be held: the driver took an answer with a tether for a refusal. That test now reads the socket itself, and fails without its rule.
+
 ## What was tried
 
 Every QEMU of a bare name was given a tether, since nothing tells a destination from one that is about to boot. A real guest then didn't run when it moved with both nodes away. But a guest that was left paused after its migration was lost
@@ -68,6 +71,8 @@ to one clean restart of its node: its QEMU blocked when it was resumed. Without 
 The same holds for a snapshot, whose log knows even less.
 
 ## What is left
+
+[Bug 362](362-suspended-guest-lacks-pages.md) has the same cause.
 
 A QEMU that restores a saved VM looks like one that boots, even with a reservation. A tether for every such QEMU would lose a restored VM that stays paused, just as above. A VM that was paused for its save lacks no pages, so this matters only for one that was saved as it ran.
 `a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_does_not_run` is expected to fail.

@@ -24,3 +24,7 @@ One more system call when a note grows.
 ## Tests
 
 `a_note_that_has_no_room_to_grow_is_left_whole` fails without the fix.
+
+## Attack
+
+A review saw that test fail without the fix. By reading, a crash between the two writes leaves the old note whole too.

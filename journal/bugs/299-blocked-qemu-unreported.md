@@ -21,3 +21,7 @@ None. A node that can't identify its clients, as in a container, still takes any
 ## Tests
 
 `a_blocked_qemu_is_reported_even_if_another_process_looks_at_its_socket` fails without the fix.
+
+## Attack
+
+A review read when a tether is noted and forgotten, and found nothing.

@@ -22,8 +22,13 @@ pub async fn serve<E: Exports>(
     retired: impl Future,
     stop: Stop,
 ) {
-    let target =
-        Target { name: export.into(), export: export.into(), outage: OutagePolicy::Fail, note_tether: None };
+    let target = Target {
+        name: export.into(),
+        export: export.into(),
+        outage: OutagePolicy::Fail,
+        note_tether: None,
+        freed_qemu: Rc::default(),
+    };
     let mut retired = pin!(retired);
     let mut current = pin!(Fuse::terminated());
     loop {

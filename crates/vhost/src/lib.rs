@@ -31,6 +31,7 @@ mod status;
 mod tether;
 mod unsaved;
 
+use std::cell::Cell;
 use std::fs::File;
 use std::rc::Rc;
 
@@ -56,6 +57,8 @@ pub struct Target {
     pub outage: OutagePolicy,
     /// Without it no QEMU gets a tether, since none that was left blocked could be reported. So none may migrate.
     pub note_tether: Option<Rc<NoteTether>>,
+    /// The process that was last hung up on to free it from its tether. All of a socket's connections share this.
+    pub freed_qemu: Rc<Cell<Option<i32>>>,
 }
 
 /// Notes, for the node's next process, whether this client has a tether, and so would never reconnect.

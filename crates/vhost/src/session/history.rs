@@ -34,6 +34,11 @@ pub(super) struct History {
 }
 
 impl History {
+    /// A QEMU that was freed from its tether had yet to start its device, and is as new as it was then.
+    pub fn new(was_freed: bool) -> Self {
+        Self { is_new_qemu: was_freed, ..Self::default() }
+    }
+
     /// QEMU asks for the size before it starts a ring only when it makes the device, and not when it reconnects.
     pub fn note_question_of_size(&mut self) {
         self.is_new_qemu |= !self.has_started_rings;

@@ -97,6 +97,12 @@ pub async fn run<E: Exports>(
 ) -> Result<bool, Hangup> {
     // Nothing is asked of the cluster yet: in an outage, a guest that reconnects must still get its errors.
     let features = config::features(is_snapshot(&target.export), target.note_tether.is_some());
+    // A process in another PID namespace is reported as zero.
+    let process = stream.peer_cred()?.pid().filter(|&pid| pid != 0);
+    let was_freed = process.is_some() && target.freed_qemu.get() == process;
+    if was_freed {
+        target.freed_qemu.set(None);
+    }
     let mut control = Control::start(stream, features)?;
     let mut chores = interval(CHORE_PERIOD);
     chores.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -109,7 +115,7 @@ pub async fn run<E: Exports>(
         memory: Rc::default(),
         records: None,
         mark: Mark::private()?,
-        history: History::default(),
+        history: History::new(was_freed),
         tether: None,
         rings: Vec::new(),
         stopped_rings: 0,
@@ -138,6 +144,9 @@ pub async fn run<E: Exports>(
         end = serving => (end, false),
         _ = stop => (Ok(()), true),
     };
+    if matches!(end, Err(Hangup::ArrivedStopped)) {
+        session.target.freed_qemu.set(process);
+    }
     if is_node_stopping && session.is_tethered() {
         control.leave_tethered();
         session.stall_migration();

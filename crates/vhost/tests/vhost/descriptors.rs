@@ -178,6 +178,38 @@ async fn leave_a_tether_unread(qemu: &UnixStream) -> UnixStream {
     ours
 }
 
+/// QEMU before 7.2 doesn't ask for the status, and so runs whatever arrives. The driver can't show this, since it takes
+/// an answer that carries a tether for none.
+#[test]
+fn a_qemu_that_cannot_be_held_is_refused_only_at_a_migrations_destination() {
+    for (is_destination, asks_for_status) in [(false, false), (true, true), (true, false)] {
+        run(async |node, _| {
+            let (socket, disk) = reserved::listen(&node, OutagePolicy::Fail);
+            if is_destination {
+                disk.await_guest();
+            }
+            let mut features = VhostUserProtocolFeatures::CONFIG;
+            features.set(VhostUserProtocolFeatures::STATUS, asks_for_status);
+            // Eight bytes from the start, with no flags, and room for them.
+            let range = [0u32, 8, 0, 0, 0].map(u32::to_ne_bytes);
+            let questions = [
+                message(FrontendReq::GET_FEATURES, &[]),
+                message(FrontendReq::SET_PROTOCOL_FEATURES, &features.bits().to_ne_bytes()),
+                message(FrontendReq::GET_CONFIG, range.as_flattened()),
+            ];
+            let mut qemu = UnixStream::connect(&socket).unwrap();
+            let talk =
+                move || qemu.write_all(&questions.concat()).and_then(|()| qemu.read_exact(&mut [0; 20 + 32]));
+            let is_answered = spawn_blocking(talk).await.unwrap().is_ok();
+            assert_eq!(
+                is_answered,
+                asks_for_status || !is_destination,
+                "it could run a guest that lacks pages"
+            );
+        });
+    }
+}
+
 #[test]
 fn a_migrations_destination_gets_no_further_while_it_leaves_a_tether_unread() {
     for reconnects in [false, true] {

@@ -34,6 +34,7 @@ impl Server {
             export: EXPORT.into(),
             outage,
             note_tether: Some(Rc::new(|_| Ok(()))),
+            freed_qemu: Rc::default(),
         };
         let stop = Rc::new(Notify::new());
         let stopping = stop.clone();

@@ -74,6 +74,7 @@ pub struct Socket {
     pub is_confirmed: Cell<bool>,
     accepting: RefCell<Option<AbortHandle>>,
     connections_made: Cell<u64>,
+    freed_qemu: Rc<Cell<Option<i32>>>,
 }
 
 impl Socket {
@@ -84,6 +85,7 @@ impl Socket {
             is_confirmed: Cell::new(false),
             accepting: RefCell::default(),
             connections_made: Cell::new(0),
+            freed_qemu: Rc::default(),
         })
     }
 
@@ -247,6 +249,7 @@ impl Socket {
                     export: export[..].into(),
                     outage: *outage,
                     note_tether: Some(Rc::new(note_tether)),
+                    freed_qemu: self.freed_qemu.clone(),
                 };
                 let mut stopping = servers.stopping.subscribe();
                 let stop = stopping.wait_for(|&is_stopping| is_stopping);

@@ -325,6 +325,69 @@ fn a_guest_that_is_left_paused_after_its_migration_outlives_a_crash_of_its_new_n
     arrives_paused(false);
 }
 
+/// Ends a migration whose guest has yet to start its device at n1. Returns once that QEMU is connected again.
+fn detach_source_of_stopped_device(cluster: &Cluster) {
+    cluster.run("disk detach vm --node n0 --force");
+    until("QEMU to be back", || cluster.run("disk show vm"), |disk| disk["silent_at"] == "n1");
+}
+
+/// A guest that is suspended, or is rebooting, looks the same.
+#[test]
+fn a_guest_that_migrates_without_its_driver_is_served_after_its_source_is_detached() {
+    let (cluster, _sockets) = start("writethrough");
+    let source = Vm::boot(&Vhost.attach(&cluster, 0, ""));
+    source.run("echo kept | dd of=/dev/vda conv=fsync && rmmod virtio_blk");
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    source.migrate_to(&destination);
+    drop(source);
+    detach_source_of_stopped_device(&cluster);
+    assert_eq!(destination.run("modprobe virtio_blk && head -n 1 /dev/vda"), "kept");
+    destination.run("echo more | dd of=/dev/vda conv=fsync");
+}
+
+// Known issue: bug 360.
+#[test]
+#[should_panic(expected = "a running guest has missed its node's clean restart")]
+fn a_guest_that_was_paused_for_its_migration_outlives_a_restart_after_it_has_been_resumed() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let source = busy_guest(&cluster, Vhost);
+    source.command("stop", json!({}));
+    let destination = Vm::await_migration(&format!("{} -S", Vhost.migrate(&cluster, 1)));
+    source.migrate_to(&destination);
+    drop(source);
+    detach_source_of_stopped_device(&cluster);
+    destination.command("cont", json!({}));
+    files::await_progress(&destination);
+
+    cluster.stop(1);
+    cluster.revive(&[1]);
+    let is_served =
+        files::progresses_unless(&destination, || cluster.run("disk show vm")["silent_at"] == "n1");
+    if !is_served {
+        destination.command("stop", json!({}));
+        destination.command("cont", json!({}));
+    }
+    files::finish(&cluster, destination);
+    assert!(is_served, "a running guest has missed its node's clean restart");
+}
+
+// Known issue: bug 362.
+#[test]
+#[should_panic(expected = "a guest that may lack pages is served")]
+fn a_guest_that_suspends_and_leaves_while_its_node_is_away_is_not_served() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let source = Vm::boot(&Vhost.attach(&cluster, 0, ""));
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    source.migrate_and_wake(&destination, || {
+        // It stays in the guest's cache for as long as the disk is open.
+        source.run("exec 3</dev/vda && dd if=/dev/vda of=/dev/null bs=1M count=8");
+        cluster.kill(&[0]);
+        source.suspend();
+    });
+    let outcome = destination.run("dd if=/dev/zero of=/dev/vda count=1 conv=fsync status=none; echo $?");
+    assert_ne!(outcome, "0", "a guest that may lack pages is served");
+}
+
 fn a_node_sees_a_migration_through_before_it_stops(node: usize) {
     let (mut cluster, _sockets) = start("writeback");
     let source = busy_guest(&cluster, Vhost);

@@ -265,6 +265,7 @@ fn a_busy_guest_migrates_between_gateways() {
         assert_only_on(from);
         vm.migrate_to(&destination);
         files::await_progress(&destination);
+        assert_eq!(cluster.run("disk show vm")["attached_to"], format!("n{to}"));
         cluster.run(&format!("disk detach vm --node n{from}"));
         files::await_progress(&destination);
         assert_only_on(to);

@@ -294,7 +294,7 @@ fn migrating_does_not_hide_a_loss_from_a_vhost_guest_that_is_suspended() {
     vm.run(ALL_FAIL);
     vm.suspend();
     let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
-    vm.migrate_and_wake(&destination);
+    vm.migrate_and_wake(&destination, || {});
     destination.run(ALL_FAIL);
     assert!(cluster.log(1).contains("kelpie disk attach --force"));
 

@@ -236,10 +236,11 @@ impl Vm {
     /// QEMU before 9.0 asks its main loop to wake the guest, and saves the CPU without waiting for that. If the saving
     /// comes first, the guest polls for its waking for ever. A pause between the two lets the main loop go first.
     #[track_caller]
-    pub fn migrate_and_wake(&self, destination: &Self) {
+    pub fn migrate_and_wake(&self, destination: &Self, meanwhile: impl FnOnce()) {
         let pause = json!({"capability": "pause-before-switchover", "state": true});
         self.command("migrate-set-capabilities", json!({"capabilities": [pause]}));
         self.begin_migration(destination);
+        meanwhile();
         self.hurry(Duration::from_secs(5));
         self.await_migration_status(&["pre-switchover"]);
         // The main loop accepts each command's connection, so it has gone round since the last.

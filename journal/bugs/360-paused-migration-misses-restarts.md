@@ -1,0 +1,28 @@
+# Bug 360: a vhost-user guest that was migrated while paused hangs at its node's next restart
+
+Status: open.
+
+Known issue: with QEMU 7.2, if a migration's source is detached while the vhost-user guest is still paused at the destination, that QEMU misses every later restart of its node. The guest's disk then hangs until the VM is paused and resumed, as `disk show` advises. Resume the guest before you detach the source.
+
+## How it showed
+
+In a review of [bug 25](25-migration-forgets-reads.md)'s fix, with a real guest. It was paused and migrated, its source was detached, and it was resumed and served. After one clean restart of its node its disk hung.
+`disk show` also has `silent_at` from 3 s after that detach until the guest is resumed, though no node has restarted.
+
+## Cause
+
+Every destination has a tether, and the node frees one whose device is still stopped by hanging up. QEMU 7.2 never notices a restart again after a hang-up that finds its device stopped, which is [bug 54](54-restart-during-a-reboot.md).
+A guest that was paused before its destination started used to get no tether, so for it this is new. It needs no fault.
+
+## What was tried
+
+Nothing was built. By QEMU 7.2's source, a notice that the config space has changed would make it ask again, and the answer could replace the tether. But it ignores that notice while the device is stopped.
+Leaving the tether would lose the VM to a crash of its node. Giving none was bug 25, which is worse: the guest could run with stale memory, while here it waits, is reported, and loses nothing.
+
+## Cost
+
+None.
+
+## Tests
+
+`a_guest_that_was_paused_for_its_migration_outlives_a_restart_after_it_has_been_resumed` is expected to fail, after it has followed the advice and checked every file.
