@@ -22,3 +22,10 @@ One new call. After `accept-loss`, such a disk's write-back waits for as long as
 ## Tests
 
 `a_salvage_does_not_write_off_a_promoted_write_after_bad_reads` was the expected failure, in four seeds of four. `a_salvage_does_not_wait_for_a_promoted_block_that_has_rotted` checks that a real loss doesn't stop write-back.
+
+## Attack
+
+A review ran the case with garbled reads and blank reads, which lose nothing, and with a bad sector, which isn't waited for. Rot in a write that is still staged is waited for without end: [bug 420](420-salvage-waits-for-a-rotten-staged-block.md).
+
+It read, and didn't run, two narrow gaps. A node beyond the first five whose drive stalls between `is_gone_for_good` and `promoted` shows no copy, and so isn't asked `LacksBlocks`.
+And a node answers that from its best copy, though a patch on another of its drives may have the block.

@@ -1,5 +1,6 @@
 //! A staged write that a dead writer has moved into its object is found there, wherever that object's copy now is.
 
+use kelpie_fake::Drive;
 use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand};
 use kelpie_sim::{Cluster, Layout};
 
@@ -17,14 +18,20 @@ enum Loss {
 }
 
 /// What befalls the holder that is left.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum Trouble {
     None,
     Drain,
     /// For as long as `accept-loss` runs.
-    BadReads,
+    BadReads(fn(&Drive)),
     /// One of the write's blocks rots there, for good.
     Rot,
+    /// The others are destroyed before any write-back, and a block may rot as above.
+    StillStaged {
+        rots: bool,
+    },
+    /// One of the write's blocks is on a bad sector there.
+    BadSector,
 }
 
 /// A staged write is written back, but no checkpoint says so yet. Then its writer and another holder are destroyed.
@@ -50,13 +57,15 @@ fn is_readable(seed: u64, loss: Loss, trouble: Trouble) -> Option<bool> {
         cluster.sleep(secs(10)).await;
         let guest = cluster.server(lost[0]).open("disk").await.unwrap();
         guest.write(0, block(1).repeat(WIDE)).await.unwrap();
-        for slot in 1..=OTHER_SLOTS {
-            write_block(&guest, slot * SLOT, 9).await;
+        if !matches!(trouble, Trouble::StillStaged { .. }) {
+            for slot in 1..=OTHER_SLOTS {
+                write_block(&guest, slot * SLOT, 9).await;
+            }
+            // The first slot is written back, and another keeps the checkpoint waiting.
+            cluster.machine(slow).drive().freeze();
+            cluster.sleep(secs(3)).await;
         }
-        // The first slot is written back, and another keeps the checkpoint waiting.
-        cluster.machine(slow).drive().freeze();
-        cluster.sleep(secs(3)).await;
-        if trouble == Trouble::Drain {
+        if matches!(trouble, Trouble::Drain) {
             let command = ClusterCommand::Drain { node: cluster.member(last).name.clone(), on: true };
             assert_eq!(cluster.server(last).administer(command).await, Some(Ok(())));
         }
@@ -68,14 +77,19 @@ fn is_readable(seed: u64, loss: Loss, trouble: Trouble) -> Option<bool> {
             assert!(cluster.server(last).open("disk").await.is_err(), "the log needs no salvage");
             let destroyed = lost;
             let lost = destroyed.iter().map(|&node| cluster.member(node).name.clone()).collect();
-            if trouble == Trouble::BadReads {
-                cluster.machine(last).drive().fail_reads(1.0);
-            }
-            if trouble == Trouble::Rot {
-                rot_block(&cluster, last, 1);
+            let drive = cluster.machine(last).drive();
+            match trouble {
+                Trouble::None | Trouble::Drain | Trouble::StillStaged { rots: false } => {}
+                Trouble::BadReads(spoil) => spoil(&drive),
+                Trouble::Rot | Trouble::StillStaged { rots: true } => rot_block(&cluster, last, 1),
+                Trouble::BadSector => {
+                    let file = drive.read_file("store-data-0").unwrap();
+                    let page = file.chunks(BLOCK).rposition(|page| page == block(1)).unwrap();
+                    drive.break_sector("store-data-0", (page * BLOCK) as u64);
+                }
             }
             let outcome = cluster.server(last).administer(ClusterCommand::AcceptLoss { lost }).await;
-            cluster.machine(last).drive().mend_reads();
+            drive.mend_reads();
             assert_eq!(outcome, Some(Ok(())));
             administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
             cluster.sleep(RECOVERY).await;
@@ -116,8 +130,32 @@ fn a_salvage_does_not_write_off_a_promoted_write_on_a_draining_node() {
 
 #[test]
 fn a_salvage_does_not_write_off_a_promoted_write_after_bad_reads() {
-    let failures = count_failures(Loss::AndTheLog, Trouble::BadReads);
+    let failures = count_failures(Loss::AndTheLog, Trouble::BadReads(|drive| drive.fail_reads(1.0)));
     assert_eq!(failures, 0, "a salvage lost a write because of a few bad reads");
+}
+
+#[test]
+fn a_salvage_does_not_write_off_a_promoted_write_after_garbled_or_blank_reads() {
+    let troubles =
+        [Trouble::BadReads(|drive| drive.garble_reads(1.0)), Trouble::BadReads(Drive::blank_reads)];
+    assert_eq!(troubles.map(|trouble| count_failures(Loss::AndTheLog, trouble)), [0, 0]);
+}
+
+#[test]
+fn a_salvage_does_not_wait_for_a_promoted_block_on_a_bad_sector() {
+    assert_eq!(count_failures(Loss::AndTheLog, Trouble::BadSector), 4);
+}
+
+// Known issue: bug 420.
+#[test]
+#[should_panic(expected = "write-back still waits for a block")]
+fn a_salvage_does_not_wait_for_a_staged_block_that_has_rotted() {
+    assert_eq!(count_failures(Loss::AndTheLog, Trouble::StillStaged { rots: true }), 4);
+}
+
+#[test]
+fn control_with_a_staged_write_that_is_intact() {
+    assert_eq!(count_failures(Loss::AndTheLog, Trouble::StillStaged { rots: false }), 0);
 }
 
 #[test]
