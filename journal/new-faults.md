@@ -40,7 +40,9 @@ The commits that added `--fill` and `--chores` (`e473265`, `1e0c6a3` and `59064b
 We also tried undoing one rule of a fix at a time in `9bc4f76`, for bugs 1, 3, 5, 7, 48 and 58. Each then passed 150 seeds with `--chores`. That says little, since the seeds were few, and most of those fixes have several rules.
 But it does show that only the fixes' own tests guard those rules well.
 
-### What the swarm has, at `9bc4f76`
+### What the swarm has
+
+For each core, `scripts/test` runs 168 seeds, then 8 with `--chores` and 8 with `--fill`. So CI has all of these.
 
 | Fault | |
 |---|---|
@@ -51,7 +53,7 @@ But it does show that only the fixes' own tests guard those rules well.
 | A drive that fills in a drain or repair | With `--fill`. Other seeds fill drives only until their episode ends. |
 | Syncs that fail or take seconds | With `--chores`. |
 | Slow recovery | With `--chores`: paused, or 128 KiB or 1 MiB a second. No rate is low enough for bug 58. |
-| Interrupted `accept-loss` | No. |
+| Interrupted `accept-loss` | Not in the swarm, whose judge allows for only two losses. The simulator's `salvage::random_schedules` has it, with a judge of its own. |
 
 **Three good copies at each `ok`** is checked only in part (`nemesis/copies.rs`). Every seed has every disk checked at its last `ok`. At an earlier one the check is left out if the next fault is a loss or a power cut,
 or if the seed has faults of single drives, so that those can strike in that very instant. A disk whose check fails to run is passed over, and once any bits have been flipped, one good copy is enough.

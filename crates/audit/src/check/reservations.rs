@@ -10,7 +10,7 @@ use crate::history::{
 
 /// How long after the last cached write its gateway records that all are saved.
 const QUIET: Micros = SECOND;
-/// A flush records that too, but need not if it comes sooner than this after another.
+/// A flush records that too. One that closely follows another may find the record made, and not wait for its commit.
 const FLUSH_INTERVAL: Micros = SECOND / 2;
 
 /// Whether the attach used a reservation, or may have met one.
