@@ -12,7 +12,7 @@ A flush was put on record at most twice a second, in bursts of 16. After the oth
 
 ## Fix
 
-Every flush is put on record (`gateway/disk/reserved/unflushed.rs`).
+Every flush is put on record (`gateway/disk/reserved/unflushed.rs`), and none is answered until that record is committed (`gateway/disk/write.rs`).
 
 ## Cost
 
@@ -21,3 +21,8 @@ That of bug 80: the first write after each flush waits for the keepers' drives.
 ## Tests
 
 `a_crash_is_only_a_pause_for_a_writeback_vm_however_often_it_has_flushed` failed without the fix.
+
+## Attack
+
+A review sent several flushes at once. The first appended the record, and the others were answered without waiting for it, so a crash just then still gave the guest only errors. By reading, a flush that outlived its session lost its record too.
+A flush now waits for the newest such record, and appends it again in a new session. `a_crash_is_only_a_pause_for_a_writeback_vm_that_flushed_on_two_queues_at_once` failed without that.

@@ -43,3 +43,9 @@ The first write after each flush waits for the keepers' drives. Before, that was
 `a_writeback_vm_that_keeps_flushing_can_be_snapshotted_and_migrated_while_its_node_is_silent` failed without the fix.
 
 `a_busy_writeback_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent` is expected to fail, and has an idle control. The original case has unflushed writes, so it is among what is left.
+
+## Attack
+
+A review cut the node off at random moments while three queues wrote, trimmed and flushed, and then crashed it or took a snapshot elsewhere (`no_answered_write_is_missed_among_flushes_on_other_queues`). In 400 seeds, 155 were refused, and
+245 succeeded with every answered write. Migrations, withheld writes and takeovers of half-sent records were only read: a mark follows the writes that it vouches for, and a takeover keeps a prefix.
+With the keepers' drives full, 30,000 trims and flushes left the disk fit to be detached and deleted. But the marks did use up the bound on commands, which is [bug 370](370-flushes-hold-up-commands.md).

@@ -71,12 +71,14 @@ pub(super) struct Session {
     pub share: Share,
     pub surcharges: RefCell<Surcharges>,
     cache: Rc<Cache>,
-    /// How many of the records in the tail are neither writes nor trims.
+    /// How many of the records in the tail [count as commands](counts_as_command).
     pub pending_commands: Cell<usize>,
     /// The newest record that is neither a write nor a trim.
     pub last_command: Cell<Position>,
     /// The newest write that was answered before it was saved.
     pub last_acknowledged: Cell<Position>,
+    /// The newest [`Op::Flushed`].
+    pub last_flushed: Cell<Position>,
 
     /// A checkpoint was committed, or inherited staged blocks have arrived.
     pub checkpointed: Signal,
@@ -99,6 +101,12 @@ pub(super) fn weight(step: &Step) -> u64 {
     RECORD_OVERHEAD + step.body.len() as u64
 }
 
+/// The marks around cached writes don't. There are at most two for each write or trim, so the bound on those holds them
+/// too, and a guest that keeps flushing would otherwise use up the room for its own restart.
+pub(super) fn counts_as_command(step: &Step) -> bool {
+    step.blocks().is_none() && !matches!(step.op, Op::Unflushed | Op::Flushed)
+}
+
 impl Session {
     pub async fn new(gateway: &Gateway, writer: Writer, Contents { base, steps }: Contents) -> Rc<Self> {
         let (rt, now) = (gateway.rt().clone(), gateway.rt().now());
@@ -119,6 +127,7 @@ impl Session {
             pending_commands: Cell::new(0),
             last_command: Cell::default(),
             last_acknowledged: Cell::default(),
+            last_flushed: Cell::default(),
             checkpointed: Signal::default(),
             commanded: Signal::default(),
             out_of_space: Cell::new(false),
@@ -233,7 +242,10 @@ impl Session {
                 self.dirty.borrow_mut().insert(run);
             }
             None => {
-                self.pending_commands.update(|count| count + 1);
+                self.pending_commands.update(|count| count + usize::from(counts_as_command(&step)));
+                if step.op == Op::Flushed {
+                    self.last_flushed.set(step.position);
+                }
                 self.last_command.set(step.position);
                 self.commanded.notify();
             }

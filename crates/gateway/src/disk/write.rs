@@ -272,9 +272,16 @@ impl Client {
     pub async fn flush(&self) -> Result<(), IoError> {
         // Even with nothing to save, a gateway that has been replaced must not say that all is well.
         self.confirmed_session().await?;
-        let session = self.session_without(Session::withholds_answered_writes).await?;
-        let position = self.note_flush(&session).unwrap_or(session.last_acknowledged.get());
-        self.save(session, position).await
+        // A new session makes lost writes again, but not the record that they were flushed.
+        loop {
+            let session = self.session_without(Session::withholds_answered_writes).await?;
+            self.note_flush(&session);
+            // Another flush may have appended that record, and still be waiting for it.
+            let position = session.last_flushed.get().max(session.last_acknowledged.get());
+            if session.writer.commit(position).await.is_ok() {
+                return Ok(());
+            }
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use kelpie_env::Bounds;
 use kelpie_front::{
     CacheMode, Control, DiskCommand, Error, IoError, OutagePolicy, Refusal, ReservationCommand,
 };
@@ -323,4 +324,33 @@ fn a_read_does_not_fail_with_a_write_that_another_connection_sent_at_the_same_ti
 #[should_panic(expected = "a read waited for another connection's write")]
 fn a_block_can_be_read_while_another_connections_write_to_it_waits_for_room() {
     assert!(read_behind_a_strangers_write() < secs(5), "a read waited for another connection's write");
+}
+
+/// Write-back has no room, and each trim and flush puts two marks in the log.
+#[test]
+fn a_vm_that_keeps_flushing_on_full_drives_holds_up_no_command_or_restart() {
+    let bounds = Bounds { pending_commands: 128, ..Bounds::STANDARD };
+    Cluster::simulate(1, Layout { bounds, drives: 1, ..layout() }, async |cluster| {
+        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+        make_room(&cluster);
+        for drive in cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()) {
+            drive.set_capacity(drive.used_space());
+        }
+        for number in 1..=32 {
+            write_piece(&guest, number).await.unwrap();
+        }
+        for _ in 0..200 {
+            guest.zero(0, BLOCK as u64).await.unwrap();
+            guest.flush().await.unwrap();
+        }
+        let limits = DiskCommand::SetLimits { limits: Default::default() };
+        assert_eq!(cluster.server(1).execute("vm", limits).await, Ok(()), "flushes held up a command");
+        cluster.machine(0).kill();
+        cluster.start(0);
+        cluster.sleep(secs(10)).await;
+        let guest = cluster.server(0).open(&export).await.unwrap();
+        assert_eq!(guest.flush().await, Ok(()));
+        assert_eq!(read_number(&guest, 0).await, 0);
+        expect_pieces(&guest, 1..=32).await;
+    });
 }

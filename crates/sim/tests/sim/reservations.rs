@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kelpie_front::{
     CacheMode, ClusterCommand, Control, DeviceChange, DeviceRun, DiskCommand, Error, Exports, GuestSocket,
-    IoError, Limits, Listeners, Origin, OutagePolicy, Protocol, Refusal, ReservationCommand,
+    IoError, Limits, Listeners, Origin, OutagePolicy, Protocol, Refusal, ReservationCommand, Volume,
 };
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -669,6 +669,93 @@ fn a_crash_is_only_a_pause_for_a_writeback_vm_however_often_it_has_flushed() {
         assert_eq!(guest.flush().await, Ok(()), "a VM with nothing unflushed was told of a loss");
         expect_slots(&guest, 4, 40).await;
     });
+}
+
+/// The VM's node is cut off as soon as either of two flushes has succeeded, and then crashes.
+#[test]
+fn a_crash_is_only_a_pause_for_a_writeback_vm_that_flushed_on_two_queues_at_once() {
+    for seed in 0..8 {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+            drop(guest);
+            let (name, machine) = (export.clone(), cluster.machine(0));
+            let rt = cluster.rt().clone();
+            let work = async move |node: Rc<kelpie_node::Node>| {
+                let disk = node.open(&name).await.unwrap();
+                for number in 2..=4 {
+                    disk.write(0, block(number).into(), false).await.unwrap();
+                }
+                rt.sleep(secs(1) / 10).await;
+                let flushes = [disk.flush(), disk.flush(), disk.flush()].map(Box::pin);
+                futures::future::select_all(flushes).await.0.unwrap();
+                machine.set_isolated(true);
+            };
+            cluster.server(0).call(work).await.unwrap();
+            restart(&cluster, 0).await;
+            let guest = cluster.server(0).open(&export).await.unwrap();
+            assert_eq!(guest.flush().await, Ok(()), "a VM with nothing unflushed was told of a loss");
+            assert_eq!(read_number(&guest, 0).await, 4);
+        });
+    }
+}
+
+/// Several queues write, trim and flush without pause, and the VM's node is cut off at any moment. Then it crashes, or
+/// another takes a snapshot. Either may be refused, but what succeeds has every write that was answered.
+#[test]
+fn no_answered_write_is_missed_among_flushes_on_other_queues() {
+    let (mut successes, mut refusals) = (0, 0);
+    for seed in 0..56 {
+        let has_succeeded = Cluster::simulate(seed, Layout::of(5), async |cluster| {
+            let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+            let (rt, answered) = (cluster.rt(), RefCell::new([0; 3]));
+            let queue = async |queue: usize| {
+                for number in 1.. {
+                    let offset = (1 + queue as u64) * SLOT;
+                    match rt.random() % 8 {
+                        0 => guest.write_fua(offset, block(number)).await.unwrap(),
+                        _ => guest.write(offset, block(number)).await.unwrap(),
+                    }
+                    answered.borrow_mut()[queue] = number;
+                    match rt.random() % 4 {
+                        0 => guest.zero(offset + BLOCK as u64, BLOCK as u64).await.unwrap(),
+                        1 => {}
+                        _ => guest.flush().await.unwrap(),
+                    }
+                    cluster.sleep(Duration::from_micros(rt.random() % (100 << (seed % 7)))).await;
+                }
+            };
+            let cut = async {
+                cluster.sleep(Duration::from_micros(20_000 + rt.random() % 20_000)).await;
+                cluster.machine(0).set_isolated(true);
+                cluster.sleep(secs(1)).await;
+            };
+            let queues = futures::future::join_all([0, 1, 2].map(queue));
+            futures::future::select(Box::pin(cut), queues).await;
+            let reader = if seed % 2 == 0 {
+                restart(&cluster, 0).await;
+                let guest = cluster.server(0).open(&export).await.unwrap();
+                match guest.flush().await {
+                    Ok(()) => guest,
+                    Err(IoError::WritesLost) => return false,
+                    Err(error) => panic!("{error}"),
+                }
+            } else {
+                let command = DiskCommand::CreateSnapshot { snapshot: "s".into() };
+                match cluster.server(1).execute("vm", command).await {
+                    Ok(()) => cluster.server(1).open("vm@s").await.unwrap(),
+                    Err(Error::Refused(Refusal::CachedWrites { .. })) => return false,
+                    Err(error) => panic!("{error}"),
+                }
+            };
+            for (queue, number) in answered.take().into_iter().enumerate() {
+                let found = read_number(&reader, (1 + queue as u64) * SLOT).await;
+                assert!((number..=number + 1).contains(&found), "wrong answer: {found} for {number}");
+            }
+            true
+        });
+        *if has_succeeded { &mut successes } else { &mut refusals } += 1;
+    }
+    assert!(successes > 0 && refusals > 0, "{successes} succeeded, and {refusals} were refused");
 }
 
 #[test]

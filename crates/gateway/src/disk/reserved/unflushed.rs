@@ -8,7 +8,6 @@
 use std::time::Duration;
 
 use kelpie_inode::{Op, Reservation};
-use kelpie_types::Position;
 
 use crate::disk::session::Session;
 use crate::disk::{Client, Disk};
@@ -45,9 +44,10 @@ impl Client {
 
     /// Appends `Flushed` for a guest's flush. Its next write must then wait for the keepers' drives. But without
     /// that record, a guest that has nothing unsaved would be refused snapshots, and get errors after a crash.
-    pub(in crate::disk) fn note_flush(&self, session: &Session) -> Option<Position> {
-        (session.is_marked_unflushed() && !self.attachment.fenced.get())
-            .then(|| session.append_command(Op::Flushed))
+    pub(in crate::disk) fn note_flush(&self, session: &Session) {
+        if session.is_marked_unflushed() && !self.attachment.fenced.get() {
+            session.append_command(Op::Flushed);
+        }
     }
 
     /// Commits `Flushed` when the time comes. It is a client itself, so the gateway fights for the log
