@@ -28,7 +28,7 @@ A queue beyond the spool may all be as old as the moment when the node stopped r
 and 0.4 s for the node to notice that an outage of over 25 s has ended:
 
 - an early error for a queue beyond the node's sight, once outages have added up ([bug 77](bugs/77-outages-add-up.md));
-- the same for QEMU, if its window was full in each earlier outage ([bug 306](bugs/306-qemus-outages-add-up.md)). In return, what QEMU holds back must be answered within 30 s of when it was made, lifts or not;
+- the same for QEMU, if its window was full in each of up to three earlier outages, and it has had under 256 answers since ([bug 306](bugs/306-qemus-outages-add-up.md)). In return, what QEMU holds back must be answered within 30 s of when it was made, lifts or not;
 - up to a second more for a queue beyond the node's sight that has flowed for over 2 s ([bug 78](bugs/78-deep-queue-is-late.md)).
 
 It has no limits, no slow link, no slow disk and only one connection.

@@ -39,3 +39,6 @@ A long read with DF ends with one more chunk, of 20 bytes. A simple reply that e
 ## Attack
 
 A review read the padding for a second chunk of it, for a reply that comes in between, and for memory that is not counted, and found nothing. The test client counts only chunks of data now, which is what DF limits.
+
+A second review read the spooling, and ran nothing new. The file has no name, its blocks are checked, and bytes that can't be read back are read from the disk again. It found no wrong byte and no memory without a bound.
+Two suspicions are left. Closing these files on a hung drive takes a blocking thread each, of 32. And stalled clients can hold most of the bound that other guests' queues share.

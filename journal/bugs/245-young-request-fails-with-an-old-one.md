@@ -32,3 +32,7 @@ None.
 `a_write_that_takes_a_second_survives_the_timeout_of_an_unreadable_block` is the original case, and failed without the fix. `the_flush_that_qemu_holds_back_behind_another_fails_on_time` holds the other side.
 
 `a_write_that_takes_a_second_survives_timeouts_that_filled_qemus_window` is expected to fail, and has a control.
+
+## Attack
+
+A review only read it, for a request that is counted wrongly or answered twice, and for replies that are held beyond their time. It found nothing.

@@ -34,3 +34,7 @@ A queue that has outgrown the spool gets most of its errors up to a second later
 `errors_end_with_an_outage_if_the_disk_is_slow` was expected to fail, and passes. `errors_do_not_go_on_for_ever_if_the_disk_is_slow_after_an_outage` accepts errors until 30 s, where it accepted 40, and failed without the last part of the fix.
 
 `errors_end_with_an_outage_if_the_disk_and_the_link_are_both_slow` is expected to fail.
+
+## Attack
+
+A review only read it, for a request that is counted wrongly or answered twice, and for replies that are held beyond their time. It found nothing.

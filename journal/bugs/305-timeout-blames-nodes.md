@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `a_request_that_only_queued_for_too_long_blames_no_node` failed without the fix. The hostile run wasn't repeated at that length.
+
+## Attack
+
+A review only read the message, and found it true of every timeout.

@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: An NBD request can be answered more than 30 s after it was queued, if the node couldn't see it for part of that time: its link took 30 s to bring it, or over 10 s with no room to spool; or it was in a queue that kept moving, beyond the spool or inside QEMU; or QEMU held it back behind some 10,000 others.
+Known issue: An NBD request can be answered more than 30 s after it was queued, if the node couldn't see it for part of that time: its link took 30 s to bring it, or over 10 s with no room to spool; or it was in a queue that kept moving, beyond the spool or inside QEMU; or QEMU held it back through lifts that served 256 others, or through four lifts; or QEMU held it back behind some 10,000 others.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ The node stopped reading when its memory was full, and started to refuse the que
 
 - **A slow link.** If a queue outgrows the spool on a link that has been bringing under 128 MiB a second, the node starts to throw it away after 17 s of outage, and holds the errors until 25 s (`nbd/backlog.rs`).
 - **A queue that keeps moving** is read ahead and timed once the connection has been full for a second, unless it is of long writes (`nbd/read_ahead.rs`).
-- **A lift.** What QEMU sends is timed from when its window filled (`nbd/window.rs`). The limit of 30 s used to give way here, against the order of the promises.
+- **A lift.** What QEMU sends is timed through the [latest stalls](306-qemus-outages-add-up.md) since its window filled (`nbd/window.rs`). The limit of 30 s used to give way here, against the order of the promises.
 - **QEMU's batches.** After one has had its moment, up to 256 requests are refused at once.
 
 ## What is left, and why
@@ -39,6 +39,17 @@ A connection that stays full of reads or short requests has what follows them co
 These were expected failures, and pass: `a_queue_too_deep_to_spool_that_takes_long_to_transmit_fails_on_time`, `a_queue_of_40_seconds_of_work_is_answered_on_time`, `what_qemu_holds_back_through_a_late_lift_fails_on_time` and
 `four_thousand_writes_that_qemu_holds_back_fail_on_time`. The first takes the place of the test that accepted 40 s, and later 35. It has the same load, and accepts only 25 to 30 s.
 
-`a_queue_that_takes_40_seconds_to_transmit_fails_on_time` is expected to fail.
+`a_queue_that_takes_40_seconds_to_transmit_fails_on_time` and `what_qemu_holds_back_through_a_lift_that_serves_256_requests_fails_on_time` are expected to fail.
 
 The original case, with 4 million requests, still shows the bug on a machine with a load of over 100. In 45 s, 3.87 million were answered, 2.6 million of them with errors; before, under half were.
+
+## Attack
+
+A review found that service from *before* an outage counted towards the 5 s after which it is forgotten. So if the guest had been busy for nearly that long, a short lift gave QEMU's queue a fresh 25 s, and it waited 45 s.
+Each stall now counts only what came after it. `what_qemu_holds_back_through_a_lift_fails_on_time_however_long_its_guest_had_been_busy` failed without that. The review also narrowed the rule, for the sake of [bug 306](306-qemus-outages-add-up.md).
+
+The rest was only read. A crowded queue fails only requests that have themselves waited 25 s, which the promises allow, and time for the client or the limits is left out. The head start needs a queue beyond the spool that comes at under 128 MiB a second.
+The merged test of a slow link has the old load and three more, and accepts less than either test that it replaced.
+
+On a machine with a load of 140 to 170 on 32 cores, the audit's `desertion` had requests of its floods wait 32 and 40 s, in two trials of four. The code from before this fix did too (38 s). The disk was crawling, and the
+node's log suggests that it came to read those requests seconds after they were sent, as with a slow link. That wasn't traced further.

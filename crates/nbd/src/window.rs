@@ -3,6 +3,7 @@
 //! QEMU has at most 16 requests unanswered, and one flush. While it has that many, its guest may have made any number
 //! more. While it has fewer, it has sent all that there are.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use kelpie_front::{IoError, PATIENCE};
@@ -18,6 +19,12 @@ const QEMU_WINDOW: u64 = 16;
 pub const SERVICE_GAP_MAX: Duration = Duration::from_secs(3);
 /// What is still held back after this much service would be late even if it failed after 25 s of outage.
 const SERVICE_MAX: Duration = Duration::from_secs(5);
+/// One of a guest's queues holds this many, by QEMU's default. After as many answers, an error would most likely be for
+/// a new request.
+const GUEST_QUEUE: u64 = 256;
+/// A queue of 64 goes through the window in as many lifts. With more, a disk that takes seconds over each request
+/// would seem to be out of service.
+const STALLS_MAX: usize = 3;
 
 /// Counts requests as their headers come, which may be long before they are taken in.
 #[derive(Default)]
@@ -45,17 +52,27 @@ pub struct Counts {
 pub struct Window {
     /// What had come when the client last had all its answers.
     settled: Arrivals,
+    answers: u64,
     is_empty: bool,
     is_wider_than_qemus: bool,
     held_back: Option<HeldBack>,
 }
 
-/// Whatever the client sends may be as old as the moment when its window filled.
+/// Whatever the client sends may have waited through the latest stalls since its window filled.
 struct HeldBack {
-    since: Instant,
+    stalls: VecDeque<Stall>,
     in_service: Duration,
+    /// At first, when the window filled.
     last_success: Instant,
     has_room_since: Option<Instant>,
+}
+
+/// A time without a success, and how far the connection had got by its end.
+struct Stall {
+    began: Instant,
+    ended: Instant,
+    answers: u64,
+    in_service: Duration,
 }
 
 impl Counter {
@@ -85,6 +102,7 @@ impl Window {
     pub fn note_counts(&mut self, counts: Counts, is_out_of_sight: bool, is_timed: impl FnOnce() -> bool) {
         let Counts { arrivals, answers, has_read_all } = counts;
         let unanswered = arrivals.requests - answers;
+        self.answers = answers;
         let was_empty = std::mem::replace(&mut self.is_empty, unanswered == 0);
         if self.is_empty {
             self.settled = arrivals;
@@ -101,12 +119,8 @@ impl Window {
     }
 
     pub fn note_success(&mut self) {
-        self.held_back.take_if(|held_back| {
-            let now = Instant::now();
-            let gap = now - std::mem::replace(&mut held_back.last_success, now);
-            held_back.in_service += if gap < SERVICE_GAP_MAX { gap } else { Duration::ZERO };
-            held_back.has_all_come() || held_back.in_service >= SERVICE_MAX
-        });
+        self.held_back.take_if(|held_back| held_back.has_all_come());
+        self.held_back.iter_mut().for_each(|held_back| held_back.note_success(self.answers));
     }
 
     pub fn note_drained(&mut self) {
@@ -120,17 +134,37 @@ impl Window {
 
     /// Whether a request that the client has held back may have waited through 25 s of outages.
     pub fn is_due(&self, outage: &Outage<IoError>) -> bool {
-        let out_for =
-            |held_back: &HeldBack| outage.waited(held_back.since).saturating_sub(held_back.in_service);
         !self.is_empty
-            && self.held_back.as_ref().is_some_and(|held_back| out_for(held_back) >= PATIENCE)
+            && self.held_back.as_ref().is_some_and(|it| it.out_for(outage, self.answers) >= PATIENCE)
             && outage.standstill() >= STUCK_AFTER
     }
 }
 
 impl HeldBack {
     fn begin(now: Instant) -> Self {
-        Self { since: now, in_service: Duration::ZERO, last_success: now, has_room_since: None }
+        Self { stalls: VecDeque::new(), in_service: Duration::ZERO, last_success: now, has_room_since: None }
+    }
+
+    fn note_success(&mut self, answers: u64) {
+        let ended = Instant::now();
+        let began = std::mem::replace(&mut self.last_success, ended);
+        if ended - began < SERVICE_GAP_MAX {
+            self.in_service += ended - began;
+            return;
+        }
+        if self.stalls.len() == STALLS_MAX {
+            self.stalls.pop_front();
+        }
+        self.stalls.push_back(Stall { began, ended, answers, in_service: self.in_service });
+    }
+
+    fn out_for(&self, outage: &Outage<IoError>, answers: u64) -> Duration {
+        let still_counts = |stall: &&Stall| {
+            answers - stall.answers < GUEST_QUEUE && self.in_service - stall.in_service < SERVICE_MAX
+        };
+        let length = |stall: &Stall| outage.waited(stall.began).saturating_sub(outage.waited(stall.ended));
+        outage.waited(self.last_success)
+            + self.stalls.iter().filter(still_counts).map(length).sum::<Duration>()
     }
 
     fn has_all_come(&self) -> bool {

@@ -235,6 +235,66 @@ fn a_guest_that_keeps_qemus_window_full_gets_no_error_from_a_slow_disk_or_separa
 }
 
 #[test]
+fn a_guest_that_keeps_qemus_window_full_gets_no_error_from_a_disk_that_takes_seconds() {
+    for millis in [3100, 6000] {
+        keep_qemu_busy(16, Duration::from_millis(millis), &[]);
+    }
+}
+
+#[test]
+fn a_guest_that_keeps_qemus_window_full_rides_out_outages_if_each_lift_serves_a_whole_queue() {
+    keep_qemu_busy(16, Duration::from_millis(50), &[0, 16, 32, 48, 64]);
+}
+
+/// QEMU's window has been full for `busy` when an outage begins. That lifts after 20 s, for as long as `served` batches
+/// take. The next batch was made at its start too.
+fn hold_back_after_service(busy: Duration, served: usize) {
+    run(spooling(), async |rig| {
+        let mut client = rig.open("disk", true).await;
+        rig.disk.behave_like_a_gateway(Duration::from_millis(20));
+        let mut batch = async |offset, errno| {
+            client.send(&write(offset, 512).repeat(16)).await;
+            for _ in 0..16 {
+                assert_eq!(client.reply(0).await.errno, errno);
+            }
+        };
+        let began = Instant::now() + busy;
+        while Instant::now() < began {
+            batch(0, 0).await;
+        }
+        rig.disk.hold(0..SIZE);
+        let lift = async {
+            sleep(Duration::from_secs(20)).await;
+            rig.disk.hold(MIB..SIZE);
+        };
+        tokio::join!(batch(0, 0), lift);
+        for _ in 1..served {
+            batch(0, 0).await;
+        }
+        batch(MIB, EIO).await;
+        let waited = began.elapsed();
+        assert!(
+            (25..30).contains(&waited.as_secs()),
+            "a lift restarted the time of QEMU's queue: {waited:?}"
+        );
+    });
+}
+
+#[test]
+fn what_qemu_holds_back_through_a_lift_fails_on_time_however_long_its_guest_had_been_busy() {
+    for millis in [0, 300, 4900, 7000] {
+        hold_back_after_service(Duration::from_millis(millis), 15);
+    }
+}
+
+// Known issue: bug 78.
+#[test]
+#[should_panic(expected = "a lift restarted the time of QEMU's queue")]
+fn what_qemu_holds_back_through_a_lift_that_serves_256_requests_fails_on_time() {
+    hold_back_after_service(Duration::ZERO, 16);
+}
+
+#[test]
 fn a_client_whose_depth_is_not_qemus_window_rides_out_two_outages_with_a_short_lift_between() {
     for depth in [15, 17] {
         keep_qemu_busy(depth, Duration::from_millis(100), &[0, 16]);

@@ -31,6 +31,7 @@ const SERVICE_MAX: Duration = Duration::from_secs(3);
 /// The stretch of the disk that each of a guest's jobs has to itself.
 const SLOT: u64 = MIB;
 const QEMU_WINDOW: usize = 16;
+const GUEST_QUEUE: usize = 256;
 const MEMORY: usize = 4 << 20;
 /// What a connection can see of its queue without a spool.
 const SIGHT: u64 = 3 * MEMORY as u64 / 16;
@@ -187,9 +188,12 @@ fn judge(History { outages, dawdles, answers }: &History, is_all_in_sight: bool,
     };
     let spells: Vec<_> =
         outages.chunk_by(is_unnoticed).map(|run| run[0].start..run[run.len() - 1].end).collect();
+    let unanswered = |at: Duration| answers.iter().filter(|it| it.sent <= at && at < it.answered).count();
     let filled_window = |outage: &Range<Duration>| {
-        answers.iter().filter(|it| it.sent < outage.end && it.answered > outage.start).count() >= QEMU_WINDOW
+        let sent = answers.iter().map(|it| it.sent).filter(|sent| outage.contains(sent));
+        sent.chain([outage.start]).any(|at| unanswered(at) >= QEMU_WINDOW)
     };
+    let filled: Vec<_> = outages.iter().filter(|it| is_like_qemu && filled_window(it)).collect();
     for answer @ &Answer { errno, made, sent, answered } in answers {
         let has_waited =
             answered - made >= ERROR_AFTER && covered(made..answered, outages) >= ERROR_AFTER - SERVICE_MAX;
@@ -205,7 +209,12 @@ fn judge(History { outages, dawdles, answers }: &History, is_all_in_sight: bool,
         let may_be_held_back = || {
             let mut earlier = outages.iter().rev().skip_while(|it| it.start > answered);
             let latest = earlier.next();
-            let first = earlier.take_while(|it| filled_window(it)).last().or(latest);
+            let is_remembered = |outage: &&Range<Duration>| {
+                let lifted = outage.end..latest.map_or(answered, |it| it.start);
+                filled.contains(outage)
+                    && answers.iter().filter(|it| lifted.contains(&it.answered)).count() < GUEST_QUEUE
+            };
+            let first = earlier.take(3).take_while(is_remembered).last().or(latest);
             first.is_some_and(|it| covered(it.start..answered, outages) >= ERROR_AFTER - SERVICE_MAX)
         };
         assert!(
