@@ -539,12 +539,14 @@ fn a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_tim
     drop(source);
 
     cluster.revive(&[0]);
-    let restored = Vm::await_migration(&disk);
+    // A guest that lacks pages may crash as soon as it runs, and QEMU would end before it could be asked.
+    let restored = Vm::await_migration(&format!("{disk} -S"));
     cluster.kill(&[0]);
     let address = restored.command("query-migrate", json!({}))["socket-address"][0]["path"].clone();
     // QEMU may hang up before the description of the devices, which comes last.
     let _ = std::io::copy(&mut saved, &mut UnixStream::connect(address.as_str().unwrap()).unwrap());
+    restored.await_completion();
     let began = Instant::now();
-    let is_running = restored.arrives_unless(|| began.elapsed() > GIVE_UP / 2);
+    let is_running = restored.resumes_unless(|| began.elapsed() > GIVE_UP / 2);
     assert!(!is_running, "the guest runs, though its node was there neither to save it nor to restore it");
 }

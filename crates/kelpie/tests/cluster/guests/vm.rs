@@ -196,7 +196,7 @@ impl Vm {
     }
 
     #[track_caller]
-    fn await_completion(&self) {
+    pub fn await_completion(&self) {
         let state = self.await_migration_status(&["completed", "failed"]);
         assert_eq!(state["status"], "completed", "{state}");
     }
