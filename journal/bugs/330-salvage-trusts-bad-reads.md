@@ -21,7 +21,7 @@ One new call. After `accept-loss`, such a disk's write-back waits for as long as
 
 ## Tests
 
-`a_salvage_does_not_write_off_a_promoted_write_after_bad_reads` was the expected failure, in four seeds of four. `a_salvage_does_not_wait_for_a_promoted_block_that_has_rotted` checks that a real loss doesn't stop write-back.
+`a_salvage_does_not_write_off_a_promoted_write_after_bad_reads` was the expected failure, in four seeds of four. `a_salvage_does_not_wait_for_a_promoted_block_that_has_rotted` checks that a real loss doesn't stop write-back, and fails if a holder never says that it is sure.
 
 ## Attack
 
