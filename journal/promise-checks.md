@@ -2,6 +2,38 @@
 
 Each of [the 92 promises](../docs/promise-list.md) is checked from outside, without reading the source. Every node is its own process, in its own network namespace, on one machine.
 
+## Commit ad240e2
+
+No run lost a saved write, or gave a wrong read or a wrong snapshot, and none found a new bug. Six listed bugs showed: 78, 80, 135, 142, 230 and 284. The runs shared eight cores.
+
+| Checker | Runs | Passed | Requests | Faults | Violations |
+|---|--:|--:|--:|--:|---|
+| The recorder, on 3 to 7 hosts (seeds from 1051900) | 21 | 21 | 6,369,291 | 542 | none but bugs 135 (49 times) and 80 (once), which it counts apart |
+| `kelpie-audit`: 24 scenarios, with all nine that are run by name (seeds 1051900, 1052400, 1052500) | 24 | 24 | 7,641,375 | 92 | none |
+| `scripts/power-cuts` (seed 105190) | 5 | 5 | 70,694 saved writes in three trials | 86 | none |
+| Probes of commands, sizes and secrets, twice | 34 | 34 | | | none |
+| Aimed probes | 28 | 25 | | | bugs 142, 230 and 284; and 80, which is counted apart |
+| The cases that first showed the bugs | 46 | 44 | | | bugs 78 and 80 |
+
+The recorder's guests made 5,210 snapshots, 63 clones, 320 rollbacks and 882 migrations. Three of its runs had mostly full drives, and four had mostly power cuts, old folders and hosts that never returned. The judge was unchanged.
+
+The aimed probes check every block:
+
+- **Flushes and crashes.** A reserved `writeback` VM flushed often, and its node was killed, rebooted, paused or cut off. Just after a flush, all eight snapshots were right, and the VM carried on (bug 307). With cached writes, all four were refused (bug 80).
+  The VM then got errors if its node had died, and otherwise kept every write.
+- **Salvage.** Twelve times, three of seven hosts died under load, were given up, and rejoined, together or in turn. Every disk was whole again, and `check` passed (bugs 200, 201, 231). Seven of these runs took and deleted snapshots meanwhile, and those were whole too.
+- **Full drives.** A read behind its own connection's refused write took 2 s at most. One from another connection waited 22 s, and was right (bug 230).
+- **Long simple reads** of 32 MiB rode out an outage of 8 s, and got an error after 25.0 s in a longer one. With no room to spool, the gateway hung up instead (bug 142). Beside crashes of two nodes at a time, over 2,500 more were right.
+  That last probe first failed, in runs that aren't counted, because it killed up to six nodes for good by mistake.
+- **A queue of 4,000 writes** rode out an outage of 15 s, and in one of 45 s was refused between 25.0 and 25.9 s. One of four million requests took 42 s (bug 78).
+- **A power cut** after which one of five hosts stayed down stopped the disk until that host was removed (bug 284). A voter of three that was rolled back alone couldn't remove the others without `--yes` (bug 282).
+
+The cases of bugs 1 to 3, 5, 6, 8 to 14, 18, 23 to 25, 27 to 29, 31, 32, 38 to 40, 43, 46, 52, 57, 60, 64, 65, 69, 71 to 73, 75 to 77, 79 and 83 each ran once and passed, with [the same changes as before](#the-cases-that-first-showed-the-bugs).
+Those of 25, 52 and 77 don't reach what is left of those bugs. Real guests ran only in these cases, and none of the later vhost-user bugs was aimed at.
+
+**The runbook** was followed word for word, on [the same stand-in hosts](#the-runbook-word-for-word), in ten walks with 350 commands, and no step failed. A host of three that was replaced at a new address now needed only one `confirm-voter` (bug 287).
+New were an import that is cut off, a node that rejoins after its name was taken, and three voters on copies of their folders. Not followed: a drive that fails reads, `recovered-` disks, a change of format, and guests' checks of their file systems.
+
 ## Commit 9bc4f76
 
 New seeds (93377), and the same checkers. They found nothing. The recorder passed 13 of 13 trials, with 4,463,964 requests and 333 faults, and `kelpie-audit` 9 of 9, with 1,570,684 and 28. All 34 calm probes held.
@@ -128,17 +160,17 @@ Each was run once, which proves little about a race.
 
 ## Verdicts
 
-At 7ba6e79, 37 held, 23 were checked in part, **23 are broken**, and 9 weren't checked. **"Held" means only that these runs didn't break it.**
+At ad240e2, 37 held, 23 were checked in part, **23 are broken**, and 9 weren't checked. **"Held" means only that these runs didn't break it.**
 
-A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs were seen in this check. "Open" ones weren't, and are taken from their own pages, some of which were written just after that commit.
-Bugs 113 and 114 break what the guide offered, and have no id here.
+A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs were seen in this check. "Open" ones weren't, and are taken from their own pages, as those stood at d696474.
+Bugs 113, 114 and 295 break what the guide offered, and have no id here. Bugs that were fixed between those two commits are left out.
 
 | Id | Verdict | Notes |
 |---|---|---|
 | D1 | held | |
 | D2 | **broken** | Open: 2, 127, 130, 136. These runs lost no saved write. |
-| D3 | held | Reboots, and 47 cuts and kills on drives that tear sectors. |
-| D4 | **broken** | Open: 2, 25, 30, 127, 130, 136. These runs had no wrong read. |
+| D3 | held | Reboots, and 86 cuts on drives that tear sectors. |
+| D4 | **broken** | Open: 2, 25, 30, 127, 130, 136, 362. These runs had no wrong read. |
 | D5 | **broken** | Open: 127, 130. Not met in these runs. |
 | D6 | held | |
 | D7 | held | |
@@ -155,36 +187,36 @@ Bugs 113 and 114 break what the guide offered, and have no id here.
 | D18 | held | |
 | D19 | held | |
 | D20 | in part | Pauses of up to 45 s. No clock was stopped. |
-| D21 | held | Four salvages, two of them under load, and the scripts of bugs 14, 18, 57 and 64. |
+| D21 | held | Fourteen salvages, twelve of them under load, and the scripts of bugs 14, 18, 57 and 64. |
 | D22 | in part | Placement, and clusters of three hosts. |
-| D23 | **broken** | Open: 112. The scripts of bugs 28 and 29 pass. |
+| D23 | **broken** | Open: 112, 205. The scripts of bugs 28 and 29 pass. |
 | S1 | held | |
 | S2 | held | Timed only without faults. |
 | S3 | in part | Few takeovers were timed, here and in the audit. |
 | S4 | in part | No clock was stopped. |
-| S5 | **broken** | Open: 77, 142. Not met in these runs. |
-| S6 | **broken** | Shown: 78. |
-| S7 | **broken** | Open: 165, 186, 220. Not met in these runs. |
+| S5 | **broken** | Shown: 142. Open: 77, 245, 246, 306. |
+| S6 | **broken** | Shown: 78. Open: 296. |
+| S7 | **broken** | Shown: 284. Open: 165, 186, 220. |
 | S8 | held | |
 | S9 | held | Structured replies and virtio only by the audit. |
-| S10 | **broken** | Open: 54, 55, 111. Not met in these runs. |
-| S11 | **broken** | Open: 175, 178. In these runs one node exited, on its own full drive, as is allowed. |
-| S12 | **broken** | Open: 185, 186. Held in these runs, within two losses. |
+| S10 | **broken** | Open: 54, 55, 111, 296, 360. Not met in these runs. |
+| S11 | **broken** | Open: 175, 178. In these runs members halted three times, each after its folder was emptied under it, as is allowed. |
+| S12 | **broken** | Open: 186. Held in these runs, within two losses. |
 | S13 | **broken** | Shown: 135. Open: 205. |
 | S14 | not checked | |
 | S15 | in part | Busy cores and the audit's hogs; no aimed overload. |
 | S16 | in part | The audit's `bridge` and `one-way`, once each. |
-| S17 | **broken** | Shown: 52. |
-| S18 | **broken** | Shown: 230. Open: 165, 166, 167, 220. |
+| S17 | **broken** | Open: 52. Its script passes, with SIGTERM. |
+| S18 | **broken** | Shown: 230. Open: 165, 166, 220. |
 | R1 | held | |
-| R2 | **broken** | Shown: 80. |
+| R2 | **broken** | Shown: 80, and only with cached writes. |
 | R3 | held | |
 | R4 | held | |
 | R5 | held | |
 | R6 | **broken** | Open: 85, 112, 205. Not met in these runs. |
 | R7 | held | |
 | R8 | held | |
-| R9 | **broken** | Open: 25, 111. Held over NBD. |
+| R9 | **broken** | Open: 25, 111, 297, 360, 362. Held in these runs. |
 | R10 | held | Errors are excused after any death of the VM's node. |
 | R11 | held | |
 | R12 | held | With the script of bug 27. |
@@ -214,16 +246,16 @@ Bugs 113 and 114 break what the guide offered, and have no id here.
 | L2 | in part | 64 TiB only. |
 | L3 | in part | After deletes only. |
 | L4 | not checked | |
-| L5 | not checked | Seven hosts at most, and nine in a script. |
+| L5 | not checked | Nine hosts at most. |
 | O1 | held | |
 | O2 | in part | The scripts of bugs 11 and 12. |
 | O3 | in part | Maintenance only for a few seconds. |
 | O4 | held | |
 | O5 | in part | The audit's `drives`, and the runbook's table. Not another cluster's drive. |
-| O6 | **broken** | Shown: 135. Open: 186. |
+| O6 | **broken** | Shown: 135. Open: 136, 186. |
 | O7 | not checked | |
 | O8 | in part | Rot was mended, in the audit's `rot` too. Not the period. |
 | O9 | in part | A folder in use, a name in use, and another cluster's folder. |
-| O10 | **broken** | Shown: 231. |
+| O10 | **broken** | Open: 420. In these runs every disk was whole after `--rejoin`. |
 | O11 | in part | The loss, not the warning. |
 | O12 | not checked | |
