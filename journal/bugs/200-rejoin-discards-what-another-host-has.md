@@ -41,3 +41,12 @@ Availability: a rejoin also waits while another node fetches or screens the same
 In `salvage::rejoining`, `a_block_that_only_one_of_the_hosts_that_rejoin_has_intact_returns_in_whatever_order_they_come` failed without the fix, and `..._returns_if_that_one_comes_first` is its control.
 The store's `a_copy_whose_shadows_are_lifted_loses_no_block_and_serves_no_wrong_one` compares every read of 600 random pairs of copies with their history.
 [Bug 201](201-rejoin-keeps-a-lost-records-block.md) is the same with no surviving copy.
+
+## Attack
+
+A review ran about 560 wider random schedules than `salvage::random_schedules`: with rollbacks, clones, patches, snapshots and deletions on both sides of the loss, any of the hosts put back to an old backup, and in a third of them a second salvage among the rejoins.
+No read mixed two moments, no block that had been read changed or was lost, and every rejoin ended. Those schedules weren't kept. The original scripts of bugs 18 and 64 don't show their bugs.
+
+It found one more kind of shadow ([bug 391](391-lost-deletion-shadows-a-snapshot.md)), and that a clone of a lost snapshot still depends on the hosts' order ([bug 390](390-rejoin-drops-a-clones-blocks.md)).
+
+`random_schedules` lets `confirm-voter` be repeated once. That is only after an unknown outcome that advanced the epoch, and while `status` still asks for it, and the advice must then have worked. So it was left as it is.

@@ -25,3 +25,7 @@ As for bug 200. When hosts rejoin together, such an object has one copy instead 
 
 In `salvage::rejoining`, `a_block_of_an_object_with_no_other_copy_returns_if_the_host_that_has_it_intact_rejoins_last` and `..._returns_if_all_its_hosts_rejoin_together` failed without the fix. `..._rejoins_first` is the control.
 `an_overwritten_block_of_an_object_with_no_other_copy_does_not_come_back` is bug 251's case here.
+
+## Attack
+
+A review ran the schedules of bug 200's attack, and a clone of a lost snapshot in each order. That is [bug 390](390-rejoin-drops-a-clones-blocks.md).

@@ -1,6 +1,8 @@
 # Bug 204: a removal is said to take last copies that the disk no longer needs
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: `remove` and `accept-loss` may say that a disk would lose its last copies when it wouldn't, if all that it needs of some object was written while a stand-in took the place of one of the hosts. The mistake is on the safe side.
 
 ## How it showed
 
@@ -25,4 +27,11 @@ Protocol: two more fields in `Examine`, and one in `Holdings`. Speed: the tail o
 
 `stakes::the_last_copies_of_blocks_that_the_log_has_replaced_are_not_at_stake` failed without the fix. The true alarms are `a_block_beside_those_that_the_log_has_replaced_is_at_stake` and `a_block_that_the_log_has_replaced_is_at_stake_if_a_snapshot_has_it`.
 
-Bug 143's random write-backs were run for 584 more seeds. All 195 losses had their warning, and 3 warnings were false, where about one run in thirty had had one. Those three weren't traced.
+Bug 143's random write-backs were run for 584 more seeds. All 195 losses had their warning, and 3 warnings were false, where about one run in thirty had had one.
+
+## Attack
+
+A review read it for a true warning that could be silenced, and found none. In 600 seeds of the random write-backs, all 200 losses had their warning, and 3 warnings were false.
+
+All three have one cause. A stand-in's patch has every block that the disk still needs of an object, and a checkpoint covers those writes. The examination asks for coverage from zero, and doesn't go by blocks.
+`stakes::the_last_copies_of_blocks_that_a_patch_has_replaced_are_not_at_stake` shows it, and is an expected failure. No fix has been tried: the holders would have to say which blocks their patches serve at each version that is named.

@@ -1,6 +1,8 @@
 # Bug 231: a large write stays lost after the hosts that have it rejoin
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: if `accept-loss` had to salvage a disk's log, a large write from just before the loss may still be an error after its hosts have rejoined, although they had it. That is so if they had already written it back. Overwrite the range that `kelpie check` names.
 
 ## How it showed
 
@@ -35,3 +37,12 @@ Format: a checkpoint has the list, at some 40 bytes for each write that was lost
 In `salvage::rejoining`, `a_staged_write_is_read_again_once_its_hosts_have_rejoined` and `a_staged_write_in_a_salvaged_tail_is_read_again_once_one_of_its_hosts_has_rejoined` failed without the fix. The second overwrites one of the blocks first.
 
 Bug 64's test needs a disk that stays damaged, so one block of its write now rots on all three hosts while they are away. It asserts what it did.
+
+## Attack
+
+A review ran the original case on real processes three times. Every block was read after the rejoin, and `check` passed. It read that no two histories can give a staged object the same birth.
+
+The case that stays an error breaks O10, since the hosts had the bytes. `salvage::returning_blocks::a_staged_write_that_its_hosts_had_written_back_is_read_again_once_they_have_rejoined` shows it, and is an expected failure.
+No fix has been tried. It would take a checksum in the pointer, and a look at the old object before the node that rejoins audits or drops it.
+
+Bug 64's test is as strict with its rotten block: it still has one object that stays damaged on every copy, and all its assertions.

@@ -23,3 +23,7 @@ None. A block that one from a hole has overwritten now waits for an audit to fre
 ## Tests
 
 `salvage::rejoining::hosts_that_rejoin_free_no_block_of_a_snapshot_whose_deletion_was_lost` failed without the fix.
+
+## Attack
+
+A review ran lost deletions among the schedules of [bug 200](200-rejoin-discards-what-another-host-has.md)'s attack, and no snapshot lost a block that had been read. A block that only a host which missed the deletion has was [bug 391](391-lost-deletion-shadows-a-snapshot.md).

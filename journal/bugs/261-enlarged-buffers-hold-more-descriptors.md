@@ -22,3 +22,7 @@ None for a client that reads what it is sent.
 ## Tests
 
 `a_migrations_destination_cannot_make_room_for_more_tethers_by_enlarging_a_socket` failed without the fix. It tries only the socket for notices.
+
+## Attack
+
+A review read it, and ran nothing. Both questions that can bring a descriptor are counted, and a socket for notices can't be replaced until its tethers have been read. It found no way round.

@@ -260,12 +260,11 @@ impl Holder {
     /// Has `nodes` lift their shadows from the blocks that this copy serves. Gives those that didn't say that they
     /// had none, or `None` if its own map can't be read.
     async fn offer_evidence(&self, object: ObjectId, nodes: &[NodeId], part: &Part) -> Option<Vec<NodeId>> {
-        let Evidence { blocks, intact_through } =
-            self.store.evidence(object, part.intact_through).await.ok()?;
+        let Evidence { blocks } = self.store.evidence(object, part.intact_through).await.ok()?;
         let if_shadowed = async |&node| {
             let mut is_clear = true;
             for blocks in blocks.chunks(EVIDENCE_PER_MESSAGE) {
-                let call = LiftShadows(object, Evidence { blocks: blocks.to_vec(), intact_through });
+                let call = LiftShadows(object, Evidence { blocks: blocks.to_vec() });
                 is_clear &=
                     self.peers.call_while_alive(node, call, PATIENCE, SILENCE).await == Ok(Some(false));
             }

@@ -1,9 +1,10 @@
 //! Making room again for a block that something which should never have counted has replaced.
 //!
-//! After a salvage, a copy may have a block from a lost record, or a discarded block that stands in for whatever such
-//! a record replaced. Either **shadows** the write that the disk names. A merge can't bring that back, since the later
-//! block wins. But another copy may prove that nothing else was written there for a stretch of the log. The shadow then
-//! gives up that stretch, and the write is listed as damaged, to be mended like any other.
+//! After a salvage, a copy may have a block from a lost record, a discarded block that stands in for whatever such a
+//! record replaced, or a block whose floor the lost deletion of a snapshot has lowered. Each **shadows** a write that the
+//! disk names. A merge can't bring that back, since the later block wins. But another copy may prove that nothing else
+//! was written there for a stretch of the log. The shadow then gives up that stretch, and the write is listed as
+//! damaged, to be mended like any other.
 
 use kelpie_types::{Block, BlockData, Content, Coverage, ObjectId, Position};
 use serde::{Deserialize, Serialize};
@@ -28,15 +29,12 @@ pub struct Served {
 pub struct Evidence {
     /// In order of index and position.
     pub blocks: Vec<Served>,
-    pub intact_through: Position,
 }
 
 impl Evidence {
     pub fn is_well_formed(&self) -> bool {
         let is_possible = |it: &Served| {
-            root::ALL.contains(&it.index)
-                && Position::ZERO < it.position
-                && (it.position..=self.intact_through).contains(&it.until)
+            root::ALL.contains(&it.index) && Position::ZERO < it.position && it.position <= it.until
         };
         self.blocks.iter().all(is_possible)
             && self.blocks.is_sorted_by(|one, next| (one.index, one.until) < (next.index, next.position))
@@ -47,7 +45,7 @@ impl Evidence {
         for group in self.blocks.chunk_by(|one, next| one.index == next.index) {
             let before = map.versions(group[0].index);
             let mut after = before.to_vec();
-            group.iter().for_each(|served| lift(&mut after, served, self.intact_through));
+            group.iter().for_each(|served| lift(&mut after, served));
             difference.add(before, &after);
         }
         difference
@@ -55,10 +53,10 @@ impl Evidence {
 }
 
 /// It drops no entry that has a page, and adds none.
-fn lift(versions: &mut Vec<Entry>, served: &Served, intact_through: Position) {
+fn lift(versions: &mut Vec<Entry>, served: &Served) {
     let mut uncovered = None;
     for entry in versions.iter_mut() {
-        let is_shadow = entry.kind == Kind::Discarded || entry.position > intact_through;
+        let is_shadow = entry.kind == Kind::Discarded || entry.position > served.until;
         if !is_shadow || entry.position < served.position || entry.floor >= served.until {
             continue;
         }
@@ -111,7 +109,7 @@ impl Store {
         let (info, map) = self.copy(object, &map::whole).await?;
         let indices = map.leaves().flat_map(|leaf| leaf.chunk_by(|one, next| one.index == next.index));
         let blocks = indices.flat_map(|it| served_among(it, &info.coverage, intact_through)).collect();
-        Ok(Evidence { blocks, intact_through })
+        Ok(Evidence { blocks })
     }
 
     /// Says whether the copy shadowed any of those blocks. It may still do so, if the drive is too full to log it.

@@ -588,3 +588,29 @@ fn a_block_that_the_log_has_replaced_is_at_stake_if_a_snapshot_has_it() {
         overwrite_and_lose_holders("disk@old", async |cluster, _| snapshot(cluster, "disk", "old").await);
     assert!(outcome.0 && outcome.1[0].is_none());
 }
+
+/// A stand-in has the later write to a slot's only block, and a checkpoint covers that. All the slot's homes leave.
+// Known issue: bug 204.
+#[test]
+#[should_panic(expected = "a disk that a patch serves whole was listed")]
+fn the_last_copies_of_blocks_that_a_patch_has_replaced_are_not_at_stake() {
+    Cluster::simulate(1, Layout::of(9), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_block(&guest, 0, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        let (_, homes) = locate(&cluster, "disk").await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        cluster.machine(homes.iter().copied().find(|&it| it != 0).unwrap()).kill();
+        cluster.sleep(secs(20)).await;
+        write_block(&guest, 0, 2).await;
+        drop(guest);
+        cluster.sleep(4 * QUIET).await;
+        homes.iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.sleep(secs(20)).await;
+
+        let is_listed = has(&stakes(&cluster, &homes).await.last_copies, "disk");
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: names(&cluster, &homes) }).await;
+        assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 2);
+        assert!(!is_listed, "a disk that a patch serves whole was listed");
+    });
+}

@@ -6,6 +6,7 @@ mod holds;
 mod last_copy;
 mod random_schedules;
 mod rejoining;
+mod returning_blocks;
 mod tail;
 mod unfinished;
 
