@@ -6,7 +6,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 - The note of who has used a VM's socket is overwritten in place, and a torn one is taken for none (bug 298). One of more than a page, which takes some twenty clients, might still be torn by a kill between its pages, or on a full filesystem that copies on write.
 - `kelpie down`, and a node that was removed, still give cached writes up after a time, and say so (bug 141). One that was removed and has `--rejoin` starts again without trying to save them.
-- A disk whose inode page is lost may still take writes, and be unable to write them back. In random schedules its answered staged writes then often failed to read after a restart, perhaps because only write-back loads them. It wasn't traced (bug 231).
 - A block that takes one rejoining host's copy and another's patch to vouch for may stay an error, depending on their order (bug 200).
 
 ## Stops and needless errors

@@ -47,6 +47,7 @@ The store's `a_copy_whose_shadows_are_lifted_loses_no_block_and_serves_no_wrong_
 A review ran about 560 wider random schedules than `salvage::random_schedules`: with rollbacks, clones, patches, snapshots and deletions on both sides of the loss, any of the hosts put back to an old backup, and in a third of them a second salvage among the rejoins.
 No read mixed two moments, no block that had been read changed or was lost, and every rejoin ended. Those schedules weren't kept. The original scripts of bugs 18 and 64 don't show their bugs.
 
+Large writes that were answered but not yet read could fail on a disk that had lost its inode, which is [bug 392](392-staged-write-needs-the-inode.md).
 It found one more kind of shadow ([bug 391](391-lost-deletion-shadows-a-snapshot.md)), and that a clone of a lost snapshot still depends on the hosts' order ([bug 390](390-rejoin-drops-a-clones-blocks.md)).
 
 `random_schedules` lets `confirm-voter` be repeated once. That is only after an unknown outcome that advanced the epoch, and while `status` still asks for it, and the advice must then have worked. So it was left as it is.

@@ -360,6 +360,30 @@ fn a_salvaged_disk_that_cannot_be_written_back_takes_no_writes_and_can_be_delete
     });
 }
 
+/// The small write, whose bytes are in the log, is the control.
+// Known issue: bug 392.
+#[test]
+#[should_panic(expected = "a saved write can't be read without the inode")]
+fn a_staged_write_to_a_disk_that_has_lost_its_inode_is_read_after_a_restart() {
+    let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
+    Cluster::simulate(1, Layout { staging, ..Layout::of(5) }, async |cluster| {
+        let (doomed, _) = fill(&cluster, BESIDE_INODE).await;
+        store_inode(&cluster).await;
+        lose(&cluster, &doomed).await;
+        expect_named_as_harmed(&cluster).await;
+        let guest = open(&cluster, "disk").await;
+        write_block(&guest, 0, 2).await;
+        guest.write(SLOT, block(3).repeat(32)).await.unwrap();
+        cluster.nodes().filter(|node| !doomed.contains(node)).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(20)).await;
+
+        let guest = open(&cluster, "disk").await;
+        assert_eq!(read_number(&guest, 0).await, 2);
+        let read = guest.read(SLOT, 32 * BLOCK).await.expect("a saved write can't be read without the inode");
+        assert!(read == block(3).repeat(32), "wrong answer");
+    });
+}
+
 /// Makes a disk and writes to it, and loses the only three keepers that had the records of its name.
 /// Gives the name that it has once health is ok.
 async fn make_and_lose_name(cluster: &Cluster, command: DiskCommand) -> String {
