@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: While drives are full, a read of a block waits for a write to it from another connection, for up to 25 s, and then succeeds. So does a migration's destination, for as long as the source's write waits. A connection's own writes hold up none of its reads. Nothing is lost.
+Known issue: While drives are full, a read of a block waits for a write to it from another connection, for up to 25 s, and then succeeds. So does a migration's destination, for as long as the source's write waits. A connection's own unanswered writes hold up none of its reads. Nothing is lost.
 
 ## How it showed
 
@@ -37,3 +37,15 @@ A read that can't be made on a disk that lacks space fails after 27 s, and not 2
 In `full_vms`, `a_block_can_be_read_while_a_write_to_it_waits_for_room` was an expected failure. `a_read_passes_a_withheld_write_of_its_own_connection_which_is_saved_once_there_is_room` and
 `a_read_does_not_fail_with_a_write_that_another_connection_sent_at_the_same_time` are new. `a_write_that_waits_for_room_never_lands_after_another_connection_has_read_the_older_block` guards the reason for the wait.
 `a_block_can_be_read_while_another_connections_write_to_it_waits_for_room` is expected to fail.
+
+## Attack
+
+A review read who shares a connection's identity, the serials of withheld writes, and the dirty map without the unanswered ones, for D4 and D12 to D14. It found no wrong read, and added two tests:
+
+- `a_read_that_passes_a_waiting_write_shows_the_cached_one_beneath_it`, whether the waiting one is then saved or given up.
+- `a_write_that_failed_for_lack_of_room_never_lands_after_its_own_connection_has_read_the_older_block`. A write that has failed stays withheld while a later one waits. A read of its blocks waits for that too, even on the same connection.
+
+With the passing and the 2 s switched off, the first of those fails, as do `a_block_can_be_read_while_a_write_to_it_waits_for_room`, `a_read_passes_a_withheld_write_…` and `a_read_does_not_fail_with_a_write_…`.
+With reads made to pass every write, both tests of what `never_lands` fail.
+
+On four real processes, three writes and five reads were sent together on one connection. The reads were right after 2.0 s, and the writes got ENOSPC after 25 s. The probe with another connection still takes 22 s.

@@ -21,5 +21,9 @@ A round of confirmation four times a second, while a disk's write-back waits for
 
 ## Tests
 
-CI's sweep with `--fill` is the test. Seed 35 failed in a build whose only difference was this fix, with the session in the state described, and passed with it. So did the 1,160 seeds from zero.
-Seeds shift, and there is no script for it: one that cut the writer off while the disk was deleted passed without the fix too, so it wasn't kept.
+`a_writer_that_missed_its_disks_deletion_stops_reporting_full_drives` fails without the fix. It needs a writer that has inherited a staged write, and that is cut off: one that is only paused hears of its successor.
+Seed 35 of `--fill` failed in a build whose only difference was this fix, with the session in the state described, and passed with it. So did the 1,160 seeds from zero.
+
+## Attack
+
+A review wrote that test. Without the fix, all nine runs that cut the writer off showed the bug (three seeds, back after 0, 5 or 60 s), and none of nine that paused it.

@@ -23,3 +23,7 @@ A takeover that can't find a staged write asks every node, within the existing l
 ## Tests
 
 `copies::promoted_writes` in the simulator. Both cases fail in four seeds of four without the fix, and the control passes. A node that is marked down while it runs takes the same path, and has no test of its own.
+
+## Attack
+
+A review read the search against nodes that are out, silent or rejoining, and found only what is [bug 330](330-salvage-trusts-bad-reads.md). It ran nothing new.

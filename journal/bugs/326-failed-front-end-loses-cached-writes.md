@@ -22,3 +22,7 @@ Such a node waits for its keepers, as in [bug 141](141-sigterm-without-keepers.m
 ## Tests
 
 `a_node_whose_front_end_fails_saves_cached_writes_before_it_exits` fails without the fix.
+
+## Attack
+
+A review read the change and ran its test. It found nothing.

@@ -23,3 +23,7 @@ None in the usual case. While the copy stays, write-back to that leaf needs a st
 ## Tests
 
 `copies::unreadable_maps` in the simulator has the three cases. Each fails without the fix.
+
+## Attack
+
+By reading only. A review followed every place where the writer can now get no map: merges, promotions and their staged sources, amendments, flushes, cleaning and removal. None takes that for an empty map, or frees a staged write whose merge was refused.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `a_damaged_whole_copy_on_a_draining_node_does_not_keep_pieces_from_being_joined` fails in five seeds of five without the fix, and its control passes.
+
+## Attack
+
+A review read the search as merged with the fix for [bug 167](167-pieces-need-room-to-be-read.md), and ran the tests of both. It found nothing.

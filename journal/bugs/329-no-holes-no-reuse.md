@@ -22,3 +22,7 @@ Its list of spare pages can't be thinned out either, so one that outgrows its me
 ## Tests
 
 `a_file_system_without_holes_has_its_freed_space_used_again` fails without the fix. With it the file has 34 MiB.
+
+## Attack
+
+A review read the callers of `punch`, and ran the test. It found nothing.

@@ -43,3 +43,5 @@ A review read the order of withheld writes, trims and partial blocks, their seri
 after a restart. Some 90 seeds passed, about a quarter of them by way of SIGTERM. Migration wasn't run.
 
 The four tests above fail with the fix taken out. The first read only one block after `detach --force`, and now checks that a flushed write is kept and only the newest are given up.
+
+A later review had takeovers treat answered writes as unanswered, and both tests of the delete failed. The original script, the audit's `full` and `rot`, and the real-process tests of full drives passed once each after the fix for [bug 230](230-read-waits-for-a-refused-write.md).

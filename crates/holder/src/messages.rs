@@ -225,7 +225,7 @@ pub(crate) struct Outrun {
 }
 call!(Outrun -> bool, Lane::Repair);
 
-/// Asks which of these blocks a copy can't vouch for. There is no answer without a copy that is undamaged.
+/// Asks which of these blocks a copy can't vouch for. There is no answer without a copy whose map can be read.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Missed {
     pub object: ObjectId,

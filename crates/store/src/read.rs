@@ -112,6 +112,7 @@ impl Store {
 
     /// The earliest position after which this copy has missed nothing up to `version`, and those of `blocks` that
     /// weren't written in between. Both are of one instant, or the second would prove nothing.
+    /// A damaged block keeps its entry, so it counts as written.
     pub async fn unwritten(
         &self,
         object: ObjectId,
@@ -119,9 +120,6 @@ impl Store {
         blocks: &BlockMask,
     ) -> Result<(Position, BlockMask), ReadError> {
         let (info, map) = self.copy(object, &map::whole).await?;
-        if info.damaged {
-            return Err(ReadError::Damaged);
-        }
         let (since, mut unwritten) = (info.coverage.unbroken_since(version), BlockMask::default());
         let unknown = blocks.iter().filter(|&index| !rules::knows(map.versions(index), since, version));
         unknown.for_each(|index| unwritten.insert(index..index + 1));

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::Bounds;
+use kelpie_fake::Filter;
 use kelpie_front::{
     CacheMode, Control, DiskCommand, Error, IoError, OutagePolicy, Refusal, ReservationCommand,
 };
@@ -353,4 +354,76 @@ fn a_vm_that_keeps_flushing_on_full_drives_holds_up_no_command_or_restart() {
         assert_eq!(read_number(&guest, 0).await, 0);
         expect_pieces(&guest, 1..=32).await;
     });
+}
+
+/// A write that has failed stays withheld while a later one waits, so no read may pass it as one of its own.
+#[test]
+fn a_write_that_failed_for_lack_of_room_never_lands_after_its_own_connection_has_read_the_older_block() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let [guest, _] = connect_twice(&cluster).await;
+        // Or its own keeper would refuse at once.
+        cluster.machine(0).drive().mend();
+        for number in 2..1024 {
+            // So that the second write is in the log before the keepers refuse the first.
+            cluster.machine(0).set_filter(Some(Filter::OutgoingLarge));
+            let first = async {
+                // Too short to be staged.
+                guest.write(0, block(number).repeat(7)).await.err()?;
+                make_room(&cluster);
+                Some(read_number(&guest, 0).await)
+            };
+            let second = async {
+                cluster.sleep(secs(2)).await;
+                let deliver = async {
+                    cluster.sleep(secs(1) / 10).await;
+                    cluster.machine(0).set_filter(None);
+                };
+                futures::join!(guest.zero(PIECE, PIECE), deliver).0
+            };
+            let (seen, second) = futures::join!(first, second);
+            assert_eq!(second, Ok(()));
+            if let Some(seen) = seen {
+                cluster.sleep(QUIET).await;
+                assert_eq!(read_number(&guest, 0).await, seen, "a failed write landed after it was settled");
+                return;
+            }
+        }
+        panic!("the drives never filled");
+    });
+}
+
+#[test]
+fn a_read_that_passes_a_waiting_write_shows_the_cached_one_beneath_it() {
+    for is_given_up in [false, true] {
+        Cluster::simulate(1, layout(), async |cluster| {
+            let (_, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+            let mut number = 2;
+            let forced = loop {
+                guest.write(0, block(number).repeat(64)).await.unwrap();
+                let mut forced = Box::pin(guest.write_fua(0, block(number + 1)));
+                match cluster.rt().timeout(secs(3), forced.as_mut()).await {
+                    Ok(outcome) => outcome.unwrap(),
+                    Err(_) => break forced,
+                }
+                number += 2;
+                assert!(number < 2048, "the drives never filled");
+            };
+            assert_eq!(cluster.rt().timeout(secs(1), read_number(&guest, 0)).await, Ok(number));
+            if !is_given_up {
+                make_room(&cluster);
+            }
+            assert_eq!(forced.await, if is_given_up { Err(IoError::NoSpace) } else { Ok(()) });
+            let expect_both = async |guest: &Guest| {
+                assert_eq!(read_number(guest, 0).await, number + u64::from(!is_given_up));
+                assert_eq!(read_number(guest, BLOCK as u64).await, number);
+            };
+            expect_both(&guest).await;
+            make_room(&cluster);
+            guest.flush().await.unwrap();
+            expect_both(&guest).await;
+            drop(guest);
+            assert_eq!(detach(&cluster, false).await, Ok(()));
+            expect_both(&cluster.server(1).open("vm").await.unwrap()).await;
+        });
+    }
 }

@@ -2,6 +2,7 @@
 
 mod cached_writes;
 mod evacuations;
+mod pieces;
 mod rollbacks;
 
 use std::time::Duration;

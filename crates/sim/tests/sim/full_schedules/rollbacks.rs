@@ -7,13 +7,13 @@ use super::{fill, restart, sleep_up_to};
 use crate::rig::*;
 
 /// Only this many blocks of each slot are written.
-const BLOCKS: usize = 160;
+pub(super) const BLOCKS: usize = 160;
 const SLOTS_MAX: usize = 5;
 
 /// The number in each block of each slot.
-type Image = Vec<[u64; BLOCKS]>;
+pub(super) type Image = Vec<[u64; BLOCKS]>;
 
-async fn expect(cluster: &Cluster, guest: &Guest, image: &Image) {
+pub(super) async fn expect(cluster: &Cluster, guest: &Guest, image: &Image) {
     for (start, numbers) in (0..).step_by(SLOT as usize).zip(image) {
         // Short reads are cached.
         let at_once = *cluster.random().pick(&[16, BLOCKS]);
@@ -30,7 +30,7 @@ async fn expect(cluster: &Cluster, guest: &Guest, image: &Image) {
     }
 }
 
-async fn change(cluster: &Cluster, guest: &Guest, image: &mut Image) {
+pub(super) async fn change(cluster: &Cluster, guest: &Guest, image: &mut Image) {
     let (random, slot) = (cluster.random(), cluster.random().below(image.len() as u64));
     let first = random.below(BLOCKS as u64) as usize;
     let count = (BLOCKS - first).min(*random.pick(&[1, 4, 32, BLOCKS]));

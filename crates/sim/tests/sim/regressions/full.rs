@@ -269,11 +269,16 @@ fn a_disk_can_be_opened_a_few_times_while_the_drives_are_full() {
 }
 
 /// Half of an object is on its homes, and half on stand-ins. Says whether the older half can be read.
-fn reads_an_object_in_two_pieces(is_full: bool) -> bool {
+/// If it `has_rotted`, another block of that half is lost.
+fn reads_an_object_in_two_pieces(is_full: bool, has_rotted: bool) -> bool {
     Cluster::simulate(1, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(12) }, async |cluster| {
         let (_, homes) = {
             let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
-            guest.write(0, block(1).repeat(514)).await.unwrap();
+            let mut bytes = block(1).repeat(514);
+            if has_rotted {
+                bytes[100 * BLOCK..][..BLOCK].copy_from_slice(&block(7));
+            }
+            guest.write(0, bytes).await.unwrap();
             cluster.sleep(QUIET).await;
             locate(&cluster, "disk").await
         };
@@ -294,6 +299,14 @@ fn reads_an_object_in_two_pieces(is_full: bool) -> bool {
         homes.iter().for_each(|&node| cluster.start(node));
         cluster.sleep(QUIET).await;
         let guest = cluster.server(others[1]).open("disk").await.unwrap();
+        if has_rotted {
+            for drive in homes.iter().map(|&node| drive(node)) {
+                let pages = drive.read_file("store-data-0").unwrap();
+                let page = pages.chunks(BLOCK).rposition(|page| page == block(7)).unwrap();
+                drive.flip_bit_at("store-data-0", (page * BLOCK) as u64);
+            }
+            assert!(guest.read(100 * BLOCK as u64, BLOCK).await.is_err(), "the block has a good copy");
+        }
         // One older block, and then a stretch of both pieces, with older blocks that the newer has overwritten.
         let both = [block(1).repeat(4), block(2).repeat(4)].concat();
         let reads = async {
@@ -309,10 +322,48 @@ fn reads_an_object_in_two_pieces(is_full: bool) -> bool {
 
 #[test]
 fn an_object_that_is_in_two_pieces_can_be_read_while_the_drives_are_full() {
-    assert!(reads_an_object_in_two_pieces(true), "a read waits for room to join an object");
+    assert!(reads_an_object_in_two_pieces(true, false), "a read waits for room to join an object");
+}
+
+#[test]
+fn a_damaged_piece_serves_its_other_blocks_while_the_drives_are_full() {
+    assert!(reads_an_object_in_two_pieces(true, true), "one bad block keeps a whole piece from being read");
 }
 
 #[test]
 fn an_object_that_is_in_two_pieces_can_be_read() {
-    assert!(reads_an_object_in_two_pieces(false));
+    assert!(reads_an_object_in_two_pieces(false, false));
+}
+
+/// The writer has no client, so it appends nothing that its keepers could refuse. And what it inherited is freed.
+#[test]
+fn a_writer_that_missed_its_disks_deletion_stops_reporting_full_drives() {
+    Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(7) }, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        // It is staged, so the next writer fetches it for each try at a checkpoint.
+        guest.write(0, block(1).repeat(256)).await.unwrap();
+        let drives = || cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap());
+        drives().for_each(|drive| drive.set_capacity(drive.used_space()));
+        for nth in 0..512 {
+            guest.write(SLOT + nth * 4 * BLOCK as u64, block(9).repeat(4)).await.unwrap();
+        }
+        drop(guest);
+        drop(cluster.server(1).open("disk").await.unwrap());
+        cluster.sleep(secs(20)).await;
+        let is_reported = async || {
+            let status = cluster.server(2).status().await.unwrap();
+            status.problems.iter().any(|problem| problem.starts_with("writes through n1 are held up"))
+        };
+        assert!(is_reported().await, "its write-back found room");
+
+        cluster.machine(1).set_isolated(true);
+        cluster.server(2).execute("disk", DiskCommand::Delete { with_snapshots: false }).await.unwrap();
+        cluster.sleep(secs(5)).await;
+        cluster.machine(1).set_isolated(false);
+        cluster.sleep(RECOVERY).await;
+        drives().for_each(|drive| drive.mend());
+        cluster.sleep(RECOVERY).await;
+        assert!(!is_reported().await, "a deleted disk's writes are said to be held up");
+        cluster.until_empty(RECOVERY).await;
+    });
 }
