@@ -11,6 +11,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 ## Stops and needless errors
 
 - An evacuation whose destinations fill may stall as in bug 220. One schedule that filled three of them, each after 1 MiB of the tail, did not.
+- A writer that hasn't heard that it was `out` may evacuate a log onto itself, and a power cut just then may leave that needing `accept-loss` (bug 381).
 - A node that starts itself again closes its sockets on its own thread, so a lingering descriptor could hold it until the watchdog ends it. And one that is closing a FUSE file that came over vhost-user may not be able to exit until that file's server does (bug 108).
 - Reading `/proc/PID/stat` waits for a lock that a process holds while it starts another program. On older kernels, or with a FUSE file to close, a VM may be able to hold that, and so its node's thread (bug 176).
 - QEMU may be able to slow its node with an eventfd that very many epolls watch, or by having it mark all of a 4 TiB guest's log again and again. On a host with swap, it may be able to page out what the node is about to touch (bug 178).

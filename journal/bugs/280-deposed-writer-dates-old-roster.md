@@ -24,3 +24,7 @@ A roster has one more field, on drives and in messages. A misdated roster is men
 
 `old_sets::dates::a_deposed_writer_that_wakes_cannot_make_its_roster_pass_for_a_new_one` read zeros when a joint roster was made to date both sets again. `a_move_that_has_only_begun_does_not_make_the_first_set_any_newer` checks the verdicts.
 The model's `pointers_sleeper` goes on from an old set without `DateNeedsQuorum`, and is safe with it.
+
+## Attack
+
+A review read every place that sets a date, for an old roster that passes for new, and found none. A writer that has been replaced can date only a second set, and the first still shows the roster's age. The other direction had a hole: [bug 381](381-move-begun-before-the-news.md).

@@ -24,3 +24,7 @@ A move waits until its writer has fetched the epoch that its keepers have.
 ## Tests
 
 `old_sets::dates::a_gateway_that_has_not_heard_that_it_was_out_does_not_draw_a_log_onto_itself` failed without the fix. Bug 148's test still passes.
+
+## Attack
+
+A review cut the gateway off, so that no keeper could tell it anything, and paused it at several points of a move. That was [bug 381](381-move-begun-before-the-news.md). The second forced epoch still has no test.

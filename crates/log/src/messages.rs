@@ -49,6 +49,8 @@ pub(crate) enum Refusal {
     NeedsPayloads,
     /// The log is to be created, and the keeper knows of one with its id.
     Exists,
+    /// The keeper's epoch shows that the destination of a move has a node that has gone.
+    OutdatedMove,
 }
 
 /// A probe, or with a generation a fence.

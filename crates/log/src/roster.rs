@@ -1,6 +1,6 @@
 //! Who keeps a log.
 
-use kelpie_epoch::{Nodes, View};
+use kelpie_epoch::{Nodes, State, View};
 use kelpie_types::{COPIES, Incarnation, LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -149,6 +149,22 @@ impl Roster {
         let is_old =
             |(set, chosen): (&[Seat], u64)| set.iter().any(|it| view.has_done_without(it.node, chosen));
         self.sets().zip([self.epoch, self.next_epoch]).any(is_old)
+    }
+
+    /// The second set, unless the writer has no choice but to store it: a takeover begins with the roster that it
+    /// found, and an evacuation keeps its destination.
+    fn proposed_set(&self) -> Option<&[Seat]> {
+        self.next.as_deref().filter(|_| self.stamp.serial > 0 && !self.is_evacuating)
+    }
+
+    /// Whether it proposes a node that has gone since it was chosen. It is known to be old, or soon may be.
+    pub fn has_outdated_proposal(&self, view: &View) -> bool {
+        let has_gone = |seat: &Seat| {
+            view.is_former(seat.node)
+                || view.member(seat.node).is_some_and(|member| member.state == State::Out)
+                || view.has_done_without(seat.node, self.next_epoch)
+        };
+        self.next_epoch < view.number && self.proposed_set().is_some_and(|set| set.iter().any(has_gone))
     }
 
     /// The nodes that a weak takeover must hear from, if the seats that `is_lost` picks are lost.

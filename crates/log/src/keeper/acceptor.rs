@@ -119,6 +119,11 @@ impl Keeper {
             return Err(Refusal::NoRoom);
         }
         self.obey(authority, |kept| {
+            // The writer is behind. Its roster would be the newest, and yet pass for an old one.
+            let is_new_move = kept.duty.roster.as_ref().is_none_or(|mine| mine.next != roster.next);
+            if is_new_move && roster.has_outdated_proposal(&self.peers.view()) {
+                return Err(Refusal::OutdatedMove);
+            }
             kept.promise(&self.wal, authority.generation, from);
             kept.note_move(optional_move);
             // The mark goes first: a keeper that a crash leaves with a roster must have a mark too.
@@ -126,7 +131,8 @@ impl Keeper {
                 kept.set_mark(&self.wal, mark);
             }
             kept.store_roster(&self.wal, roster);
-        })?;
+            Ok(())
+        })??;
         self.touch(authority.log);
         self.sync().await;
         Ok(())

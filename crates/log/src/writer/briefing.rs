@@ -47,7 +47,7 @@ impl Shared {
         self.rt().spawn(async move {
             // Silence, like a lack of room, may pass: the seat is tried again after a pause.
             let reply = call.await.unwrap_or(Err(Refusal::NoRoom));
-            if reply == Err(Refusal::NoRoom) {
+            if let Err(Refusal::NoRoom | Refusal::OutdatedMove) = reply {
                 rt.sleep(retry).await;
             }
             let Some(this) = this.upgrade() else { return };

@@ -33,6 +33,8 @@ enum Outcome {
 struct Recruits {
     seats: Vec<Seat>,
     follows: Option<NodeId>,
+    /// The one that they were chosen by.
+    epoch: u64,
     /// Nothing better can be hoped for in this epoch.
     is_ideal: bool,
 }
@@ -131,7 +133,7 @@ impl Shared {
             }
         }
         seats.sort();
-        Recruits { seats, follows, is_ideal: offers.iter().all(|&(_, is_best)| is_best) }
+        Recruits { seats, follows, epoch: view.number, is_ideal: offers.iter().all(|&(_, is_best)| is_best) }
     }
 
     pub(super) async fn install(&self, node: NodeId, stamp: Stamp) -> Option<Seat> {
@@ -157,7 +159,7 @@ impl Shared {
     }
 
     /// Adopts the joint roster of step 2, or else says why there is no move to make.
-    fn begin_move(&self, Recruits { seats, follows, is_ideal }: &Recruits) -> Option<Outcome> {
+    fn begin_move(&self, Recruits { seats, follows, epoch, is_ideal }: &Recruits) -> Option<Outcome> {
         let (state, view) = (&mut *self.state.borrow_mut(), self.logs.peers().view());
         if state.roster.is_evacuating {
             return None;
@@ -180,8 +182,8 @@ impl Shared {
             return Some(if *is_ideal && works { Outcome::InPlace } else { Outcome::Stuck });
         }
         // The old set has every commit, so an unfinished move may change its destination.
-        if state.roster.next.as_ref() != Some(seats) {
-            (state.roster.next, state.roster.next_epoch) = (Some(seats.clone()), view.number);
+        if state.roster.next.as_ref() != Some(seats) || state.roster.has_outdated_proposal(&view) {
+            (state.roster.next, state.roster.next_epoch) = (Some(seats.clone()), *epoch);
             self.restamp(state);
             state.members.seat_all(&state.roster, &view);
             state.follow_roster();

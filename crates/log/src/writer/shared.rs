@@ -148,7 +148,11 @@ impl Shared {
                 self.resign_without_quorum();
                 self.seating.notify();
             }
-            Refusal::NoRoom | Refusal::Busy | Refusal::NeedsPayloads | Refusal::Exists => {}
+            Refusal::NoRoom
+            | Refusal::Busy
+            | Refusal::NeedsPayloads
+            | Refusal::Exists
+            | Refusal::OutdatedMove => {}
         }
     }
 

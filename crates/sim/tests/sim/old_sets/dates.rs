@@ -1,5 +1,9 @@
 //! A roster's date decides whether it is known to be old, so a writer that is behind must set none.
 
+use std::time::Duration;
+
+use kelpie_sim::Guest;
+
 use super::*;
 
 /// A writer is paused, and its log leaves two keepers that sleep and a third that is restored. It wakes when those
@@ -70,4 +74,95 @@ fn a_gateway_that_has_not_heard_that_it_was_out_does_not_draw_a_log_onto_itself(
         cluster.nodes().for_each(|index| cluster.start(index));
         expect_both_writes(&cluster).await;
     });
+}
+
+/// When a gateway's guest makes the write that has the log follow it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Write {
+    BeforeTheCutEnds,
+    AfterTheCutEnds,
+}
+
+/// An idle gateway is cut off until health is ok without it, so it hears nothing of that, and stays the log's writer.
+/// The cut then ends, and its guest writes.
+async fn end_a_long_cut(cluster: &Cluster, write: Write, has_news: bool) -> (Guest, Vec<usize>) {
+    let keepers = begin(cluster).await;
+    let gateway = cluster.nodes().find(|index| !keepers.contains(index)).unwrap();
+    let guest = cluster.server(gateway).open("disk").await.unwrap();
+    write_block(&guest, SLOT, 2).await;
+    cluster.sleep(2 * QUIET).await;
+    cluster.machine(gateway).set_isolated(true);
+    cluster.sleep(secs(90)).await;
+    until_the_moment_of_health(cluster, keepers[0]).await;
+
+    cluster.halt_agreement(!has_news);
+    cluster.machine(gateway).set_isolated(write == Write::BeforeTheCutEnds);
+    let wait = if write == Write::BeforeTheCutEnds { secs(5) / 2 } else { Duration::from_micros(50) };
+    let _ = cluster.rt().timeout(wait, guest.zero(2 * SLOT, BLOCK as u64)).await;
+    cluster.machine(gateway).set_isolated(false);
+    (guest, keepers)
+}
+
+async fn cut_power_and_expect_both_writes(cluster: &Cluster) {
+    cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+    cluster.halt_agreement(false);
+    cluster.nodes().for_each(|index| cluster.start(index));
+    expect_both_writes(cluster).await;
+}
+
+#[test]
+fn a_power_cut_just_after_a_long_cut_has_ended_stops_no_log() {
+    for millis in [3, 5, 8] {
+        Cluster::simulate(0, layout(10, 10), async |cluster| {
+            let _guest = end_a_long_cut(&cluster, Write::AfterTheCutEnds, true).await;
+            cluster.sleep(Duration::from_millis(millis)).await;
+            cut_power_and_expect_both_writes(&cluster).await;
+        });
+    }
+}
+
+#[test]
+fn keepers_do_not_store_a_move_that_was_begun_by_an_old_epoch() {
+    for write in [Write::BeforeTheCutEnds, Write::AfterTheCutEnds] {
+        Cluster::simulate(0, layout(10, 10), async |cluster| {
+            let _guest = end_a_long_cut(&cluster, write, false).await;
+            cluster.sleep(secs(10)).await;
+            cut_power_and_expect_both_writes(&cluster).await;
+        });
+    }
+}
+
+/// With a keeper emptied, the takeover hears every member, and so the gateway too.
+// Known issue: bug 381.
+#[test]
+#[should_panic(expected = "the gateway's own roster stops the log")]
+fn a_move_that_only_its_outdated_writer_has_stored_stops_no_log() {
+    Cluster::simulate(0, layout(10, 10), async |cluster| {
+        let (_guest, keepers) = end_a_long_cut(&cluster, Write::BeforeTheCutEnds, false).await;
+        cluster.sleep(secs(10)).await;
+        cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+        cluster.destroy(keepers[0]);
+        cluster.halt_agreement(false);
+        cluster.nodes().for_each(|index| cluster.start(index));
+        cluster.sleep(RECOVERY).await;
+        let problems = cluster.server(keepers[1]).status().await.unwrap().problems;
+        let needs_salvage = problems.iter().any(|it| it.contains("`kelpie cluster accept-loss`"));
+        assert!(!needs_salvage, "the gateway's own roster stops the log");
+        expect_both_writes(&cluster).await;
+    });
+}
+
+/// By the time that the gateway has the news, it is back, so it chooses the very set that was refused.
+#[test]
+fn a_move_that_was_refused_is_made_once_its_writer_has_the_news() {
+    for write in [Write::BeforeTheCutEnds, Write::AfterTheCutEnds] {
+        Cluster::simulate(0, layout(10, 10), async |cluster| {
+            let (_guest, homes) = end_a_long_cut(&cluster, write, true).await;
+            cluster.sleep(secs(15)).await;
+            let keepers = locate(&cluster, "disk").await.0;
+            assert!(keepers.iter().any(|index| !homes.contains(index)), "{write:?}: {keepers:?}");
+            cluster.until_healthy(RECOVERY).await;
+            cut_power_and_expect_both_writes(&cluster).await;
+        });
+    }
 }
