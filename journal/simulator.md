@@ -154,7 +154,7 @@ With `--chores`, seeds add *chores* to their faults (`nemesis/chores.rs`): nodes
 recovery is paused, limited and resumed; syncs take seconds, or all fail; and a drive is drained, undrained or forced out while one stalls or opens late. Most such seeds with three or four nodes grow and shrink. `scripts/test` runs eight of them for each core.
 
 - An operator's command is given amid the faults, and then repeated until it is known to have worked, so that the budget knows the members. Nobody confirms or removes on a list of members that isn't the true one.
-- A slow drive stays after the other faults are undone, until every log has been taken over. That is what found the rest of bug 48, and bugs 185 and 186, whose cases it now leaves out. Bug 185 has been fixed since, but its cases haven't been swept again.
+- A slow drive stays after the other faults are undone, until every log has been taken over. That is what found the rest of bug 48, and bugs 185 and 186. It leaves out the cases of bug 186, which is open.
   Only syncs of up to 2.2 s stay on. Those of 3.8 and 5 s failed 9 seeds of 2,450 before the last fixes to bug 48, and have had under 800 seeds since, so for now they end with their episode.
 
 Every seed has these, with or without chores:

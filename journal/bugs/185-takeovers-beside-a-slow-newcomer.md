@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `slow_keepers::sets_that_have_lost_two_seats_are_rebuilt_onto_a_slow_newcomer` was expected to fail, and passes. It has a control.
+
+## Attack
+
+A review let these cases back into the swarm, which had left them out, and ran the 256 seeds with `--chores` that CI runs on 32 cores. All passed.

@@ -56,8 +56,8 @@ impl Nemesis {
                 );
             }
         };
-        // Bugs 185 and 186.
-        let meets_open_bug = self.budget.may_have_lost_seats() || cluster.layout.bounds != Bounds::STANDARD;
+        // Bug 186.
+        let meets_open_bug = cluster.layout.bounds != Bounds::STANDARD;
         if !meets_open_bug && latency <= LASTING_LATENCY_MAX {
             kelpie_env::race(service, self.attend()).await;
         }
