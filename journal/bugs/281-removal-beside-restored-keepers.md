@@ -21,3 +21,7 @@ Such a removal takes `--yes` even if the copies are fresh. A keeper's list of it
 ## Tests
 
 `old_sets::three_keepers_on_copies_hear_every_member_even_once_an_epoch_lists_them` now checks the stakes too, which were empty without the fix. `a_voter_that_is_gone_can_be_removed_beside_copies_that_are_up_to_date` still needs no `--yes` beside one copy.
+
+## Attack
+
+A review restarted one of the three copies while the disk waited, and the saved write then read as zeros. That takes three losses, and is the limit that [bug 241](241-three-copies-beside-sound-voters.md) states. The needless `--yes` is [bug 382](382-harmless-removal-needs-yes.md).

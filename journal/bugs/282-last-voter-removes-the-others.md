@@ -25,3 +25,7 @@ After a power cut from which one host of three returns, the removal takes `--yes
 ## Tests
 
 `a_survivor_that_may_be_behind_gives_up_both_other_voters_only_with_yes` failed without the fix, since the removal was accepted. `the_last_of_three_hosts_needs_yes_to_remove_the_others_only_if_it_was_rebooted` follows the advice and reads the data, and needs no `--yes` after a mere restart.
+
+## Attack
+
+A review had the survivor remove the other two one at a time, both at once in two commands, and after a `confirm-voter`. Each was refused. The needless `--yes` is [bug 382](382-harmless-removal-needs-yes.md).

@@ -24,3 +24,7 @@ A stopped disk can't be deleted while any member is silent, even one that is `ou
 ## Tests
 
 `a_stopped_disk_is_not_deleted_under_a_client_whose_gateway_is_paused` failed without the fix. `a_stopped_disk_is_deleted_once_a_dead_node_has_been_removed` follows the advice.
+
+## Attack
+
+A review deleted a stopped disk that was reserved for a VM which wasn't connected. That breaks a promise, and is [bug 380](380-reserved-stopped-disk-deleted.md).

@@ -23,8 +23,9 @@ Right data comes first, and both can't be kept. In each pair of histories below,
 **Keepers.** A log is on n0 to n4. In the first history the power fails at time T, and n2 stays down. In the second, the volumes of n0 and n1 are snapshotted at T, and a write is saved on n0, n1 and n2 alone. Then the power fails, the two volumes go back, and n2 is late.
 A home stands to the move of a log as n2 does to that write, since it may have the only pointer that is left.
 
-**Other members.** A log is on n0, n1 and n2, and x is a further node on n2's host. In the first history the power fails at T, n2 comes back empty, and x stays down. In the second, n0 and n1 are snapshotted at T. n2 goes down, the log moves on to n0, n1 and x, and a write is saved.
-Then the power fails, n0 and n1 go back, and x is late. n2 was emptied while it had no part in the log, and health was `ok` after that. Only x has the write, and nothing in the keepers' answers names it. Placement can't say which member is x, since it passes over whoever was down, `out` or draining at the time.
+**Other members.** There are six hosts, a log is on n0 to n4, and x is the sixth. In the first history the power fails at T, n2 comes back empty, and x stays down. In the second, n0 and n1 are snapshotted at T, and n3 and n4 are switched off.
+The log moves on to n0, n1, n2 and x. Then n2 is switched off and emptied, health returns to `ok` without it, and a write is saved on n0, n1 and x. Then the power fails, n0 and n1 go back, n0 to n4 are started, and x is late.
+Only x has the write, and nothing in the keepers' answers names it. Placement can't say which member is x, since it passes over whoever was down, `out` or draining at the time.
 [The model](../../crates/model/src/pointers) finds such a history for sets of three, four and five without `LostSeatHearsAll`.
 
 That proves that some member besides the keepers and homes must be heard, and not that each must be in every cluster: other nodes may have an epoch that rules some out.
@@ -41,4 +42,9 @@ The wait itself.
 ## Tests
 
 In `old_sets::waits`, `a_disk_is_served_after_a_power_cut_with_one_keeper_down` and `a_disk_is_served_after_a_power_cut_with_one_keeper_emptied_and_a_bystander_down` are expected to fail. Both first check the advice.
+`a_host_that_never_kept_the_first_set_may_have_the_only_copy_of_a_write` plays the second history of other members.
 `one_removal_ends_the_wait_for_a_keeper_and_for_a_node_that_is_out` follows it. The controls are `a_node_that_is_out_is_not_waited_for_if_no_keeper_is_lost` and `after_a_power_cut_a_disk_needs_its_keepers_and_any_three_voters`.
+
+## Attack
+
+A review checked both arguments. The first holds. The second had used three hosts, of which S7 says nothing, and had moved a set of three while one of it was silent, which can't happen. It now has six, and a test.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `slow_keepers::a_voter_whose_drive_hangs_in_the_middle_of_a_round_can_be_removed` failed without the fix.
+
+## Attack
+
+A review gave the removal at each of the four other voters, with and without a `confirm-voter` before it, on two seeds. Each went through, and the disk opened.

@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `former_members::one_confirmation_admits_a_host_that_replaces_a_dead_one_at_another_address` failed without the fix. The case wasn't run again on real processes.
+
+## Attack
+
+A review replaced one and two hosts of three, and two of four, and confirmed up to 9 s after the advice, on three seeds. One command was enough each time.

@@ -206,6 +206,27 @@ fn the_last_of_three_hosts_needs_yes_to_remove_the_others_only_if_it_was_reboote
     }
 }
 
+// Known issue: bug 382.
+#[test]
+#[should_panic(expected = "a removal that loses nothing needs --yes")]
+fn the_last_of_three_hosts_removes_the_others_without_yes_after_a_power_cut() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.start(0);
+        cluster.sleep(secs(20)).await;
+        let remove = ClusterCommand::Remove { nodes: advised_removal(&cluster, 0).await, yes: false };
+        let outcome = cluster.server(0).administer(remove).await;
+        assert_ne!(
+            outcome,
+            Some(Err(Refusal::Unconfirmed.into())),
+            "a removal that loses nothing needs --yes"
+        );
+        assert_eq!(outcome, Some(Ok(())));
+    });
+}
+
 #[test]
 fn one_confirmation_admits_a_host_that_replaces_a_dead_one_at_another_address() {
     for seed in 0..12 {

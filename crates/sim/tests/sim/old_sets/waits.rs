@@ -35,3 +35,29 @@ fn a_disk_is_served_after_a_power_cut_with_one_keeper_emptied_and_a_bystander_do
     };
     lose_a_host_in_a_power_cut(trouble, "a disk waits for a host that never kept it");
 }
+
+/// Why the bystander is waited for: the five keepers start just as they would after that power cut.
+#[test]
+fn a_host_that_never_kept_the_first_set_may_have_the_only_copy_of_a_write() {
+    Cluster::simulate(1, layout(6, 6), async |cluster| {
+        let keepers = begin(&cluster).await;
+        let bystander = cluster.nodes().find(|index| !keepers.contains(index)).unwrap();
+        let backups: Vec<_> = keepers[..2].iter().map(|&it| cluster.machine(it).drive().copy()).collect();
+        for leavers in [&keepers[3..], &keepers[2..3]] {
+            leavers.iter().for_each(|&index| cluster.machine(index).power_cut());
+            cluster.sleep(secs(90)).await;
+            until_the_moment_of_health(&cluster, bystander).await;
+        }
+        cluster.destroy(keepers[2]);
+        save_second_write(&cluster, bystander).await;
+
+        cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
+        keepers.iter().zip(&backups).for_each(|(&index, backup)| restore(&cluster, index, backup));
+        keepers[2..].iter().for_each(|&index| cluster.start(index));
+        expect_wait(&cluster, &[bystander], keepers[0]).await;
+        cluster.start(bystander);
+        cluster.sleep(secs(30)).await;
+        cluster.confirm_voters().await;
+        expect_both_writes(&cluster).await;
+    });
+}

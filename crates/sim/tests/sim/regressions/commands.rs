@@ -200,6 +200,35 @@ mod stopped {
         });
     }
 
+    /// The disk's VM isn't connected when the nodes restart, as on a release that `can_replay` its log or not.
+    fn delete_a_reserved_disk(can_replay: bool) {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })
+                .await;
+            let export = reserve_at(&cluster, "disk", 0).await;
+            write_slots(&cluster.server(0).open(&export).await.unwrap(), 1, 1).await;
+            cluster.sleep(2 * QUIET).await;
+            change_release(&cluster, can_replay).await;
+            let outcome = cluster.server(1).execute("disk", DELETE).await;
+            change_release(&cluster, true).await;
+            let guest = cluster.server(0).open(&export).await.expect("a reserved disk was deleted");
+            expect_slots(&guest, 1, 1).await;
+            assert!(matches!(outcome, Err(Error::Refused(_))), "{outcome:?}");
+        });
+    }
+
+    #[test]
+    fn a_reserved_disk_is_not_deleted_while_its_vm_is_away() {
+        delete_a_reserved_disk(true);
+    }
+
+    // Known issue: bug 380.
+    #[test]
+    #[should_panic(expected = "a reserved disk was deleted")]
+    fn a_reserved_disk_that_is_stopped_is_not_deleted_while_its_vm_is_away() {
+        delete_a_reserved_disk(false);
+    }
+
     #[test]
     fn a_stopped_disk_is_deleted_once_a_dead_node_has_been_removed() {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
