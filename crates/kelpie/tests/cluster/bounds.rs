@@ -212,7 +212,8 @@ fn trims_that_each_spare_a_block_of_their_slot_stay_within_the_memory_bound() {
     let before = peak_memory(&cluster, 0);
     (0..SLOTS).for_each(|slot| client.trim(slot * OBJECT + BLOCK, OBJECT - BLOCK).unwrap());
     cluster.await_checkpoints();
-    let growth = peak_memory(&cluster, 0) - before;
+    // The kernel's count is rough, so a peak that was just reset can fall.
+    let growth = peak_memory(&cluster, 0).saturating_sub(before);
     println!("the gateway grew by {growth} bytes");
     assert!(growth <= 8 * MIB, "the gateway grew by {growth} bytes");
     let expected = [&data[..BLOCK], &[0; BLOCK]].concat();
