@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use kelpie_catalog::Fate;
 use kelpie_env::race;
 use kelpie_front::Refusal;
 use kelpie_inode::{Action, Ancestry, Op, ReservationChange, Verdict};
@@ -22,16 +23,22 @@ const SETTLE_WAIT: Duration = Duration::from_secs(1);
 const ABSENT_GATEWAY_WAIT: Duration = Duration::from_secs(17);
 
 impl Gateway {
-    pub(crate) async fn answer(self: Rc<Self>, _: NodeId, request: Request) -> Option<Reply> {
+    pub(crate) async fn answer(self: Rc<Self>, from: NodeId, request: Request) -> Option<Reply> {
         // The lowest ids are the catalog's logs, which must never be taken over as a disk.
         let disk = self.disk(LogId::from(request.disk).disk()?);
-        let mut session = disk.acquire().await;
+        let session = disk.acquire().await;
         if let Some(stopped) = disk.stopped() {
             let deleted = self.rt().timeout(PATIENCE, disk.delete_stopped(&stopped, &request.command)).await;
             if let Err(reply) = deleted.ok()?? {
                 return Some(reply);
             }
-            session = disk.acquire().await;
+            let id = request.disk;
+            if let Some(reply) = Box::pin(self.clone().answer(from, request)).await {
+                return Some(reply);
+            }
+            // The next session may clear the log away before it has answered, and with it the record of who deleted it.
+            let fate = self.catalog.fate(id, self.rt().now() + SETTLE_WAIT).await;
+            return (fate == Ok(Fate::Dead)).then_some(Reply::Done);
         }
         let session = session.ok()?;
         session.last_use.set(self.rt().now());
