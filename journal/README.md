@@ -2,7 +2,7 @@
 
 One file for each decision: the problem, what was tried, what was chosen, and what went wrong.
 [Bugs](bugs/README.md) have a file each, and [the checks of the promises](promise-checks.md) one of their own. [The leads](leads.md) are suspicions that nobody has settled.
-[The hunt](hunt.md) says which code has been read for more bugs, and [the new faults](new-faults.md) which old bugs the checks can now find by themselves.
+[The hunt](hunt.md) says which code has been read for more bugs, and [the new faults](new-faults.md) which old bugs the checks can now find by themselves. [Flaky tests](flaky-tests.md) says how those were found.
 
 | The design | |
 |---|---|

@@ -7,9 +7,14 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - The note of who has used a VM's socket is overwritten in place, and a torn one is taken for none (bug 298). One of more than a page, which takes some twenty clients, might still be torn by a kill between its pages, or on a full filesystem that copies on write.
 - `kelpie down`, and a node that was removed, still give cached writes up after a time, and say so (bug 141). One that was removed and has `--rejoin` starts again without trying to save them.
 - A block that takes one rejoining host's copy and another's patch to vouch for may stay an error, depending on their order (bug 200).
+- A salvage's `promoted` might take a block of another history for an uncommitted pointer's, which would be wrong data (bug 325).
+- A clone forgets that its disk's vhost-user guest lost writes, and so may a salvage that loses the `Unflushed` record (bug 112).
 
 ## Stops and needless errors
 
+- A node that halts doesn't let go of its folders beside a hung drive, as one that stops does (bug 52).
+- Closing spool files on a hung drive may take all the blocking threads, and stalled clients may hold most of the spool (bug 142).
+- On full drives, a piece with one unreadable leaf may refuse `Unwritten` for its other leaves (bug 400).
 - An evacuation whose destinations fill may stall as in bug 220. One schedule that filled three of them, each after 1 MiB of the tail, did not.
 - A writer that hasn't heard that it was `out` may evacuate a log onto itself, and a power cut just then may leave that needing `accept-loss` (bug 381).
 - A node that starts itself again closes its sockets on its own thread, so a lingering descriptor could hold it until the watchdog ends it. And one that is closing a FUSE file that came over vhost-user may not be able to exit until that file's server does (bug 108).

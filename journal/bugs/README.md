@@ -58,7 +58,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [49](49-stuck-on-sick-gateway.md) | A VM can't be moved off a gateway that is sick in two ways, and health is `ok` | fixed |
 | [50](50-mistaken-founder-sticks.md) | After a power cut, an emptied founder with `--bootstrap` can stop every disk for ever | fixed |
 | [51](51-unreadable-log-tail.md) | One unreadable sector in one mirror keeps a store from ever opening | fixed |
-| [52](52-hung-drive-blocks-restart.md) | With one drive hung in a flush, a node can't be stopped or restarted | **open** |
+| [52](52-hung-drive-blocks-restart.md) | With one drive hung in a flush, a node can't be stopped or restarted | **partly fixed** |
 | [53](53-failed-start-hangs-guests.md) | A node that keeps failing to start hangs its running vhost-user guests for ever | fixed |
 | [54](54-restart-during-a-reboot.md) | A node's restart while a guest reboots hangs that guest for ever | **partly fixed** |
 | [55](55-save-during-a-restart.md) | A VM that is saved during its node's restart can't be restored | **open** |
@@ -84,9 +84,9 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [75](75-limits-at-a-destination.md) | At a migration's destination, a wait for the disk's limits ends in errors | fixed |
 | [76](76-qemus-own-queue.md) | In an outage, 64 writes that QEMU's NBD driver has queued wait up to 100 s | fixed |
 | [77](77-outages-add-up.md) | With under 2 GiB free for the spool, short outages add up and fail writes early | **partly fixed** |
-| [78](78-deep-queue-is-late.md) | A deep NBD queue waits over 30 s | **open** |
+| [78](78-deep-queue-is-late.md) | A deep NBD queue waits over 30 s | **partly fixed** |
 | [79](79-write-fails-in-last-challenge.md) | A bare-name write fails with no fault, during its last challenge | fixed |
-| [80](80-snapshot-refused-while-node-is-silent.md) | A snapshot or migration is refused while a reserved `writeback` disk's node is silent | **open** |
+| [80](80-snapshot-refused-while-node-is-silent.md) | A snapshot or migration is refused while a reserved `writeback` disk's node is silent | **partly fixed** |
 | [81](81-sick-bystander.md) | A sick bystander makes a move between healthy nodes take 10 to 20 s | fixed |
 | [82](82-export-of-a-long-hole.md) | `disk export` to a pipe always fails if a hole takes 120 s to write | fixed |
 | [83](83-bad-leaf-costs-drive.md) | One unreadable leaf takes its whole drive out of service | fixed |
@@ -98,7 +98,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [108](108-lingering-descriptor.md) | A compromised QEMU freezes its node by sending it a socket that is slow to close | fixed |
 | [111](111-restart-strands-a-migration.md) | A node's restart at the end of a vhost-user migration leaves the guest stranded | **partly fixed** |
 | [112](112-suspended-guest-moves.md) | A guest that is moved while it is suspended has its fsync succeed over a lost write | **partly fixed** |
-| [113](113-snapshot-blocks-migration.md) | A VM that has a snapshot over vhost-user can't be migrated or saved | **partly fixed** |
+| [113](113-snapshot-blocks-migration.md) | A VM that has a snapshot over vhost-user can't be migrated or saved | **open** |
 | [114](114-huge-pages-refused.md) | A VM with huge pages, or with its memory in a file, can't use vhost-user | **partly fixed** |
 | [115](115-delete-under-a-silent-gateway.md) | A delete or rollback goes ahead under a bare name's client whose gateway is silent | fixed |
 | [116](116-command-skips-the-gateway.md) | A rollback goes ahead under a healthy client, if another command has just made it possible | fixed |
@@ -141,30 +141,70 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [163](163-salvaged-roster-taken-for-old.md) | A log that has been salvaged needs a second `accept-loss` | fixed |
 | [165](165-no-room-for-inherited-tail.md) | A disk stops if a keeper is lost while no other host has room for its latest writes | **open** |
 | [166](166-too-many-opens-while-full.md) | After thousands of connections or commands on full drives, a disk can't be opened | **open** |
-| [167](167-pieces-need-room-to-be-read.md) | On full drives, blocks of an object that is in two pieces can't be read | **open** |
+| [167](167-pieces-need-room-to-be-read.md) | On full drives, blocks of an object that is in two pieces can't be read | fixed |
 | [175](175-qemu-fills-holes.md) | A compromised QEMU has its node allocate memory without limit | **open** |
 | [176](176-many-processes-slow-the-node.md) | A compromised QEMU slows its node, by forking and connecting again and again | fixed |
 | [177](177-descriptors-left-unread.md) | A compromised QEMU keeps every other vhost-user guest of its node from starting its disk | fixed |
 | [178](178-slow-hole-freezes-node.md) | A compromised QEMU freezes its node by punching a hole in its guest's memory | **open** |
-| [185](185-takeovers-beside-a-slow-newcomer.md) | After two folders are lost, takeovers beside a slow drive can go on failing | **open** |
+| [185](185-takeovers-beside-a-slow-newcomer.md) | After two folders are lost, takeovers beside a slow drive can go on failing | fixed |
 | [186](186-slow-keeper-fills-its-lane.md) | A slow keeper with very many logs being taken over seems silent | **open** |
-| [200](200-rejoin-discards-what-another-host-has.md) | A host that rejoins writes off a block that the next one has intact | **open** |
-| [201](201-rejoin-keeps-a-lost-records-block.md) | Which blocks a rejoin brings back depends on the order of the hosts | **open** |
+| [200](200-rejoin-discards-what-another-host-has.md) | A host that rejoins writes off a block that the next one has intact | fixed |
+| [201](201-rejoin-keeps-a-lost-records-block.md) | Which blocks a rejoin brings back depends on the order of the hosts | fixed |
 | [202](202-rejoin-trusts-its-own-bad-read.md) | A host that rejoins drops the last good copy of a block after a few seconds of bad reads | fixed |
 | [203](203-gateway-without-its-address-taken-for-gone.md) | A rollback goes ahead under a client whose paused gateway's address has been given away | fixed |
-| [204](204-last-copies-of-replaced-blocks.md) | A removal is said to take last copies that the disk no longer needs | **open** |
+| [204](204-last-copies-of-replaced-blocks.md) | A removal is said to take last copies that the disk no longer needs | **partly fixed** |
 | [205](205-reboot-does-not-end-a-loss.md) | A vhost-user VM that has lost cached writes needs an operator before it can boot | **open** |
 | [206](206-ring-without-its-random-number.md) | A vhost-user guest runs with stale pages, or is stranded, depending on what its ring holds | fixed |
 | [207](207-guest-lost-at-both-ends.md) | A crash of the destination's node leaves a vhost-user guest that can run at neither end | fixed |
 | [208](208-guest-evicts-hand-overs.md) | A guest that keeps resetting its snapshot's device strands other guests of that disk's snapshots | fixed |
 | [220](220-evacuation-cannot-reseat.md) | A disk stops if a host reboots while its log is being evacuated to it | **open** |
-| [230](230-read-waits-for-a-refused-write.md) | On full drives, a read waits for a write that finds no room, and can fail with it | **open** |
-| [231](231-staged-write-stays-lost.md) | A large write stays lost after the hosts that have it rejoin | **open** |
+| [230](230-read-waits-for-a-refused-write.md) | On full drives, a read waits for a write that finds no room, and can fail with it | **partly fixed** |
+| [231](231-staged-write-stays-lost.md) | A large write stays lost after the hosts that have it rejoin | **partly fixed** |
 | [240](240-sole-voter-removed-by-a-stale-survivor.md) | A `member remove` without `--yes`, at one rolled-back node, replaces the cluster's epoch with an old one | fixed |
 | [241](241-three-copies-beside-sound-voters.md) | Three keepers on copies serve a disk as of their backups, once sound voters have listed them | fixed |
 | [242](242-slow-node-called-silent.md) | The first `status` of an epoch calls a slow node silent | fixed |
-| [245](245-young-request-fails-with-an-old-one.md) | A new NBD request can fail because an old one has just timed out | **open** |
+| [245](245-young-request-fails-with-an-old-one.md) | A new NBD request can fail because an old one has just timed out | **partly fixed** |
 | [246](246-slow-disk-is-refused.md) | After an outage, a deep NBD queue on a slow disk is refused for ever | **partly fixed** |
 | [247](247-lost-append-after-a-stall.md) | After a keeper's drive has stalled once, one lost message holds a disk up for many seconds | fixed |
 | [250](250-unread-tethers-pile-up.md) | A migration's compromised destination QEMU can keep other vhost-user guests from starting their disks | fixed |
 | [251](251-rejoin-brings-back-an-overwritten-block.md) | A host that rejoins brings back a block that had been overwritten | fixed |
+| [260](260-rejoin-frees-a-snapshot.md) | Hosts that rejoin destroy a snapshot's blocks that had survived | fixed |
+| [261](261-enlarged-buffers-hold-more-descriptors.md) | A compromised destination QEMU can leave far more descriptors unread than a socket usually holds | fixed |
+| [270](270-replaced-writer-reports-full-drives.md) | `status` says for ever that writes are held up by full drives, when there is room | fixed |
+| [280](280-deposed-writer-dates-old-roster.md) | A writer that wakes from a long pause helps two rollbacks bring an old log back | fixed |
+| [281](281-removal-beside-restored-keepers.md) | Beside keepers on copies of their folders, removing the hosts that have a disk's last writes passes as harmless | fixed |
+| [282](282-last-voter-removes-the-others.md) | One voter of three that was rolled back removes the other two without `--yes`, and every disk goes back | fixed |
+| [283](283-stopped-disk-deleted-under-a-client.md) | A stopped disk is deleted under a client whose gateway is silent | fixed |
+| [284](284-power-cut-waits-for-one-host.md) | After a power cut, one host that stays down stops disks until it is removed | **open** |
+| [285](285-returning-gateway-misdates-a-log.md) | A power cut just after a gateway returns from being out leaves its disk needing `accept-loss` | fixed |
+| [286](286-hung-voter-cannot-be-removed.md) | A voter whose drive hangs in the middle of a round can't be removed until it is stopped | fixed |
+| [287](287-first-confirmation-fails.md) | When a dead host of three is replaced at a new address, the first `confirm-voter` exits 3 | fixed |
+| [295](295-bare-name-blocks-migration.md) | A VM that has a disk by its bare name over vhost-user can't be migrated or saved | **open** |
+| [296](296-stranded-requests-wait.md) | A stranded vhost-user guest's requests wait for ever | **open** |
+| [297](297-held-guest-writes-another-disk.md) | A stranded guest with two vhost-user disks may get only errors from one when it is resumed at its source | **open** |
+| [298](298-full-filesystem-tears-a-note.md) | A full filesystem lets a replaced VM reach its successor's disk | fixed |
+| [299](299-blocked-qemu-unreported.md) | A QEMU that its node's restart has blocked goes unreported if anything connects to its socket | fixed |
+| [305](305-timeout-blames-nodes.md) | A request that only queued for too long says that too few nodes answered | fixed |
+| [306](306-qemus-outages-add-up.md) | Outages that follow each other closely add up for a guest that keeps QEMU's 16 requests busy | **partly fixed** |
+| [307](307-flushed-guest-gets-errors.md) | A `writeback` VM that had flushed everything gets only errors after its node crashes | fixed |
+| [325](325-promoted-write-on-a-draining-node.md) | A large write can't be read, or is written off by a salvage, although a draining node has it | fixed |
+| [326](326-failed-front-end-loses-cached-writes.md) | A node whose front end fails exits without saving cached writes | fixed |
+| [327](327-unreadable-map-ends-nodes.md) | One block map on bad sectors ends its node, or all three, unless another holder has a perfect copy | fixed |
+| [328](328-damaged-far-copy-hides-pieces.md) | A read fails although draining nodes have the block | fixed |
+| [329](329-no-holes-no-reuse.md) | On a file system that can't punch holes, deleted data takes space for ever | fixed |
+| [330](330-salvage-trusts-bad-reads.md) | `accept-loss` writes off a large write whose last holder has bad reads at that moment | fixed |
+| [345](345-bench-drops-early-requests.md) | `kelpie bench` offers less than its rate if its threads start late | fixed |
+| [346](346-shortlist-of-one.md) | A look-up of one or two nodes can differ from the full ranking | fixed |
+| [347](347-stopped-delete-unknown.md) | Deleting a stopped disk on a healthy cluster can end with an unknown outcome | fixed |
+| [360](360-paused-migration-misses-restarts.md) | A vhost-user guest that was migrated while paused hangs at its node's next restart | **open** |
+| [361](361-freed-qemu-gets-errors.md) | A guest that migrates while its vhost-user device is reset gets only errors afterwards | fixed |
+| [362](362-suspended-guest-lacks-pages.md) | A guest that suspends during a migration, while its node is away, is served with stale memory | **open** |
+| [370](370-flushes-hold-up-commands.md) | While write-back has no room, a `writeback` VM's flushes hold up commands for its disk | fixed |
+| [380](380-reserved-stopped-disk-deleted.md) | A stopped disk can be deleted while it is reserved | **open** |
+| [381](381-move-begun-before-the-news.md) | A power cut just after a long partition ends leaves a disk needing `accept-loss` | **partly fixed** |
+| [382](382-harmless-removal-needs-yes.md) | Some removals that lose nothing need `--yes` | **open** |
+| [390](390-rejoin-drops-a-clones-blocks.md) | Hosts that rejoin drop the last copies of a clone whose snapshot was lost | **open** |
+| [391](391-lost-deletion-shadows-a-snapshot.md) | A host that rejoins drops a snapshot's last good block, if the snapshot's deletion was lost | fixed |
+| [392](392-staged-write-needs-the-inode.md) | A large write to a disk that has lost a part of its inode can't be read after a restart | **open** |
+| [400](400-damaged-piece-serves-nothing.md) | On full drives, one bad block makes the rest of an object that is in pieces unreadable | fixed |
+| [420](420-salvage-waits-for-a-rotten-staged-block.md) | After `accept-loss`, write-back waits without end for a large write whose last copy has rotted | **open** |
