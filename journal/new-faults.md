@@ -55,8 +55,10 @@ For each core, `scripts/test` runs 168 seeds, then 8 with `--chores` and 8 with 
 | Slow recovery | With `--chores`: paused, or 128 KiB or 1 MiB a second. No rate is low enough for bug 58. |
 | Interrupted `accept-loss` | Not in the swarm, whose judge allows for only two losses. The simulator's `salvage::random_schedules` has it, with a judge of its own. |
 
-**Three good copies at each `ok`** is checked only in part (`nemesis/copies.rs`). Every seed has every disk checked at its last `ok`. At an earlier one the check is left out if the next fault is a loss or a power cut,
-or if the seed has faults of single drives, so that those can strike in that very instant. A disk whose check fails to run is passed over, and once any bits have been flipped, one good copy is enough.
+**Three good copies at each `ok`** is checked at every `ok` that the nemesis waits for (`nemesis/copies.rs`). Where a check would delay a fault, or couldn't reach some disk, `kelpie-sim` runs the seed again as far as that `ok`, and checks there.
+Rot excuses only copies on the nodes that have it. The check gives a copy that is on its way 3 s to arrive, so a briefer lapse shows only if a loss strikes in it.
+
+With holders made to ignore store versions, which undoes a rule of [bug 6](bugs/06-stale-answer-in-write-back.md)'s fix, seed 10 passed its whole run, and failed only when it was run again for a check.
 
 ## Power cuts on one machine
 

@@ -14,4 +14,6 @@ mod swarm;
 pub use cluster::{Cluster, Layout, Member, Server};
 pub use guest::Guest;
 pub use logging::print_logs;
-pub use swarm::{Extras, Summary, Work, run_seed, run_seed_and_fill, run_seed_with_chores, scaled_bounds};
+pub use swarm::{
+    Extras, Summary, UncheckedOk, Work, run_seed, run_seed_and_fill, run_seed_with_chores, scaled_bounds,
+};

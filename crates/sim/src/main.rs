@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::process::{Command, ExitCode};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
@@ -12,7 +13,7 @@ use tracing::Level;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A seed that takes this much real time is in a loop that lets no virtual time pass.
+/// A run of a seed that takes this much real time is in a loop that lets no virtual time pass.
 const SEED_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// Simulates whole Kelpie clusters under faults, and checks every answer against the promises.
@@ -63,19 +64,27 @@ fn main() -> ExitCode {
 }
 
 fn replay(seed: u64, level: Level, Additions { fill, chores }: Additions) -> ExitCode {
-    std::thread::spawn(|| {
-        std::thread::sleep(SEED_TIME_MAX);
-        eprintln!("still running after {SEED_TIME_MAX:?} of real time");
-        std::process::exit(1);
-    });
     kelpie_sim::print_logs(level);
     let run = match (fill, chores) {
         (true, _) => kelpie_sim::run_seed_and_fill,
         (_, true) => kelpie_sim::run_seed_with_chores,
         _ => kelpie_sim::run_seed,
     };
-    println!("{:?}", run(seed));
+    let summary = within_time_limit(|| run(seed));
+    summary.unchecked.iter().for_each(|ok| within_time_limit(|| ok.check()));
+    println!("{summary:?}");
     ExitCode::SUCCESS
+}
+
+fn within_time_limit<T>(run: impl FnOnce() -> T) -> T {
+    let (_running, ended) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        if ended.recv_timeout(SEED_TIME_MAX) == Err(RecvTimeoutError::Timeout) {
+            eprintln!("still running after {SEED_TIME_MAX:?} of real time");
+            std::process::exit(1);
+        }
+    });
+    run()
 }
 
 /// Each seed gets a process of its own, because a node that panics aborts.

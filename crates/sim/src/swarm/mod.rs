@@ -15,9 +15,9 @@ use std::time::Duration;
 
 pub use bounds::scaled_bounds;
 use futures::future::join_all;
-use kelpie_env::{Bound, BoundCounts};
+use kelpie_env::{Bound, BoundCounts, Signal};
 use kelpie_front::{CheckOptions, Control};
-use nemesis::{Filling, Nemesis};
+use nemesis::{Filling, Moment, Moments, Nemesis};
 pub use plan::Extras;
 use plan::Plan;
 pub use stage::Work;
@@ -40,12 +40,13 @@ pub struct Summary {
     pub virtual_time: Duration,
     pub work: Work,
     pub bounds_reached: BoundCounts,
+    pub unchecked: Vec<UncheckedOk>,
 }
 
 /// # Panics
 /// If a promise is broken, a node panics, or too little work got done.
 pub fn run_seed(seed: u64) -> Summary {
-    run(seed, Plan::draw(seed))
+    run(seed, Variant::Plain)
 }
 
 /// The same seed, ending with drives that fill and stay full.
@@ -53,7 +54,7 @@ pub fn run_seed(seed: u64) -> Summary {
 /// # Panics
 /// As [`run_seed`] does.
 pub fn run_seed_and_fill(seed: u64) -> Summary {
-    run(seed, Plan { filling: Some(Filling::draw(seed)), ..Plan::draw(seed) })
+    run(seed, Variant::Fill)
 }
 
 /// The same seed, with operators' commands, old folders and slow syncs between its faults. A few seeds still fail.
@@ -61,49 +62,102 @@ pub fn run_seed_and_fill(seed: u64) -> Summary {
 /// # Panics
 /// As [`run_seed`] does.
 pub fn run_seed_with_chores(seed: u64) -> Summary {
-    let plan = Plan::draw(seed);
-    run(seed, Plan { chores: plan::draw_chores(seed, plan.layout.nodes), ..plan })
+    run(seed, Variant::Chores)
 }
 
-fn run(seed: u64, plan: Plan) -> Summary {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Variant {
+    Plain,
+    Fill,
+    Chores,
+}
+
+impl Variant {
+    fn draw(self, seed: u64) -> Plan {
+        let plan = Plan::draw(seed);
+        match self {
+            Self::Plain => plan,
+            Self::Fill => Plan { filling: Some(Filling::draw(seed)), ..plan },
+            Self::Chores => Plan { chores: plan::draw_chores(seed, plan.layout.nodes), ..plan },
+        }
+    }
+}
+
+/// A time in a run that health was ok, and the copies weren't checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UncheckedOk {
+    seed: u64,
+    variant: Variant,
+    moment: Moment,
+}
+
+impl UncheckedOk {
+    /// Runs the seed again as far as that, and checks them.
+    ///
+    /// # Panics
+    /// If a copy is missing.
+    pub fn check(self) {
+        tracing::info!("running the seed again, to check the copies at {:?}", self.moment);
+        let plan = self.variant.draw(self.seed);
+        Cluster::simulate(self.seed, plan.layout.clone(), async |cluster| {
+            let ended = Rc::new(Signal::default());
+            let again = async {
+                perform(cluster, plan, Moments::ending_at(self.moment, ended.clone())).await;
+                panic!("the seed ran differently the second time, and never came to {self:?}");
+            };
+            kelpie_env::race(ended.notified(), again).await;
+        });
+    }
+}
+
+fn run(seed: u64, variant: Variant) -> Summary {
+    let plan = variant.draw(seed);
     tracing::info!("{plan:?}");
     Cluster::simulate(seed, plan.layout.clone(), async |cluster| {
-        let stage = Rc::new(Stage::new(cluster.clone(), plan));
-        let mut tenants: Vec<_> =
-            (0..stage.plan.all_tenants()).map(|number| Tenant::new(&stage, number)).collect();
-        let trouble = async {
-            let rotted = Nemesis::new(&stage).run().await;
-            stage.phase.set(Phase::CatchingUp);
-            until_enough_work(&stage).await;
-            stage.phase.set(Phase::Closing);
-            rotted
-        };
-        let watcher = cluster.rt().task(watch_status(stage.clone()));
-        let (plain, vms) = tenants.split_at_mut(stage.plan.tenants);
-        let vms = join_all(vms.iter_mut().map(Tenant::run_vm));
-        let (rotted, ..) = futures::join!(trouble, join_all(plain.iter_mut().map(Tenant::run)), vms);
-        drop(watcher);
-
-        tracing::info!("checking what is left");
-        let ending = async {
-            join_all(tenants.iter_mut().map(Tenant::read_everything)).await;
-            let mut names: Vec<_> = tenants.iter().filter_map(Tenant::disk_name).collect();
-            names.sort();
-            check_copies(&cluster, names, rotted).await;
-            tracing::info!("deleting everything");
-            join_all(tenants.iter_mut().map(Tenant::delete_everything)).await;
-            cluster.until_empty(RECOVERY).await;
-        };
-        cluster.rt().timeout(5 * RECOVERY, ending).await.expect("stuck in the final checks");
-        let work = stage.work.borrow().clone();
+        let (work, moments) = perform(cluster.clone(), plan, Moments::default()).await;
         let bounds_reached = cluster.rt().bounds_reached();
         let is_too_large = |bound| bounds_reached.contains_key(&bound);
         assert!(
             !is_too_large(Bound::MessageBytes) && !is_too_large(Bound::CheckpointBytes),
             "{bounds_reached:?}"
         );
-        Summary { trace: cluster.world.trace(), virtual_time: cluster.world.elapsed(), work, bounds_reached }
+        let unchecked = moments.into_iter().map(|moment| UncheckedOk { seed, variant, moment }).collect();
+        let (trace, virtual_time) = (cluster.world.trace(), cluster.world.elapsed());
+        Summary { trace, virtual_time, work, bounds_reached, unchecked }
     })
+}
+
+/// Also gives the times that health was ok with no check of the copies.
+async fn perform(cluster: Rc<Cluster>, plan: Plan, moments: Moments) -> (Work, Vec<Moment>) {
+    let stage = Rc::new(Stage::new(cluster.clone(), plan));
+    let mut tenants: Vec<_> =
+        (0..stage.plan.all_tenants()).map(|number| Tenant::new(&stage, number)).collect();
+    let trouble = async {
+        let outcome = Nemesis::new(&stage, moments).run().await;
+        stage.phase.set(Phase::CatchingUp);
+        until_enough_work(&stage).await;
+        stage.phase.set(Phase::Closing);
+        outcome
+    };
+    let watcher = cluster.rt().task(watch_status(stage.clone()));
+    let (plain, vms) = tenants.split_at_mut(stage.plan.tenants);
+    let vms = join_all(vms.iter_mut().map(Tenant::run_vm));
+    let ((rotted, unchecked), ..) = futures::join!(trouble, join_all(plain.iter_mut().map(Tenant::run)), vms);
+    drop(watcher);
+
+    tracing::info!("checking what is left");
+    let ending = async {
+        join_all(tenants.iter_mut().map(Tenant::read_everything)).await;
+        let mut names: Vec<_> = tenants.iter().filter_map(Tenant::disk_name).collect();
+        names.sort();
+        check_copies(&cluster, names, rotted).await;
+        tracing::info!("deleting everything");
+        join_all(tenants.iter_mut().map(Tenant::delete_everything)).await;
+        cluster.until_empty(RECOVERY).await;
+    };
+    cluster.rt().timeout(5 * RECOVERY, ending).await.expect("stuck in the final checks");
+    let work = stage.work.borrow().clone();
+    (work, unchecked)
 }
 
 async fn until_enough_work(stage: &Stage) {

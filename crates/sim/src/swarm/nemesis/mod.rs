@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use budget::Budget;
 pub use chores::Chore;
+pub use copies::{Moment, Moments};
 pub use drives::DriveFault;
 pub use faults::Fault;
 pub use filling::Filling;
@@ -50,6 +51,7 @@ pub struct Nemesis {
     disturbed: Disturbed,
     doubts: Doubts,
     has_rotted: bool,
+    moments: Moments,
     /// Nodes whose drives give them a reason to exit.
     ailing: BTreeSet<usize>,
     backups: BTreeMap<usize, Images>,
@@ -69,7 +71,7 @@ pub struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn new(stage: &Rc<Stage>) -> Self {
+    pub fn new(stage: &Rc<Stage>, moments: Moments) -> Self {
         Self {
             stage: stage.clone(),
             cluster: stage.cluster.clone(),
@@ -77,6 +79,7 @@ impl Nemesis {
             disturbed: Disturbed::default(),
             doubts: Doubts::default(),
             has_rotted: false,
+            moments,
             ailing: BTreeSet::new(),
             backups: BTreeMap::new(),
             old_folders: OldFolders::default(),
@@ -90,9 +93,9 @@ impl Nemesis {
         }
     }
 
-    /// Returns with the cluster healthy, and says whether any bits were flipped. The seed's usual loss of
-    /// messages goes on to the end.
-    pub async fn run(mut self) -> bool {
+    /// Returns with the cluster healthy, and says whether any bits were flipped, and when health was ok with no
+    /// check of the copies. The seed's usual loss of messages goes on to the end.
+    pub async fn run(mut self) -> (bool, Vec<Moment>) {
         let (stage, cluster) = (self.stage.clone(), self.cluster.clone());
         let (plan, random) = (&stage.plan, cluster.random());
         cluster.nodes().for_each(|index| self.set_usual_drift(index));
@@ -125,7 +128,7 @@ impl Nemesis {
         }
         // What was held up on the network arrives, and what has given up on it tries again.
         cluster.sleep(plan.weather.straggle_max).await;
-        self.has_rotted
+        (self.has_rotted, self.moments.unchecked())
     }
 
     fn set_usual_drift(&self, index: usize) {
@@ -234,6 +237,7 @@ impl Nemesis {
         self.renew_old_folders();
         self.disturbed = Disturbed::default();
         self.doubts = Doubts::begin(&cluster);
+        self.note_health().await;
     }
 
     /// Only the seed's usual weather is left, which may slow things down but is no excuse for an error.
