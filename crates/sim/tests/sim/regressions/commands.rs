@@ -246,6 +246,31 @@ mod stopped {
         });
     }
 
+    /// The catalog may bury the disk, and its log go, while the command still waits for slower keepers.
+    #[test]
+    fn the_deletion_of_a_stopped_disk_is_answered_even_if_its_log_is_cleared_away_first() {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let disks: Vec<_> = (0..40).map(|number| format!("disk{number}")).collect();
+            for disk in &disks {
+                let guest = create(&cluster, disk, CacheMode::Writethrough, 0).await;
+                sabotage::set(&[Rule::GarbleDiskRecords]);
+                write_slots(&guest, 1, 1).await;
+                sabotage::set(&[]);
+                cluster.start(0);
+                cluster.sleep(secs(10)).await;
+            }
+            let straggle_max = Duration::from_millis(100);
+            cluster.world.set_conditions(Conditions { straggle: 0.3, straggle_max, ..Conditions::default() });
+            for disk in &disks {
+                let server = cluster.server(1);
+                let refusal = server.open(disk).await.err();
+                assert!(matches!(refusal, Some(Error::Refused(Refusal::Stopped { .. }))), "{refusal:?}");
+                assert_eq!(server.execute(disk, DELETE).await, Ok(()), "{disk}");
+            }
+            cluster.until_empty(RECOVERY).await;
+        });
+    }
+
     #[test]
     fn a_first_attempt_does_nothing_once_its_repeat_has_been_refused_by_a_stopped_disk() {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
