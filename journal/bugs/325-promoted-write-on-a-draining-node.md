@@ -27,3 +27,5 @@ A takeover that can't find a staged write asks every node, within the existing l
 ## Attack
 
 A review read the search against nodes that are out, silent or rejoining, and found only what is [bug 330](330-salvage-trusts-bad-reads.md). It ran nothing new.
+
+A later review showed that the search can take the wrong write, which is [bug 430](430-salvage-shows-a-lost-write.md).

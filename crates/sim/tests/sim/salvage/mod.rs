@@ -8,6 +8,7 @@ mod random_schedules;
 mod rejoining;
 mod returning_blocks;
 mod tail;
+mod uncommitted;
 mod unfinished;
 
 use kelpie_front::{ClusterCommand, Control, Stakes};

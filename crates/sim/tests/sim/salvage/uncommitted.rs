@@ -1,0 +1,101 @@
+//! A salvage from keepers that the log had left, and that may have records which never committed.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_front::{CacheMode, Control, DiskCommand};
+use kelpie_node::StagingPolicy;
+use kelpie_sim::{Cluster, Layout};
+
+use super::accept_loss;
+use crate::rig::*;
+
+/// Enough blocks to be staged.
+const WIDE: usize = 32;
+/// How many writes the first gateway has under way when it dies.
+const UNANSWERED: usize = 8;
+
+async fn slot_apart_from(cluster: &Cluster, nodes: &[usize]) -> u64 {
+    for slot in 1..SIZE / SLOT {
+        let found = cluster.server(0).call(async move |node| node.locate("disk", slot * SLOT).await).await;
+        if !found.unwrap().unwrap().holders.iter().any(|name| nodes.contains(&cluster.index_of(name))) {
+            return slot;
+        }
+    }
+    panic!("every slot has a holder among {nodes:?}");
+}
+
+/// A gateway is cut off from three keepers, and stages writes of 2 over 1 for `writing`. Then it dies, with the other
+/// keeper that it reached. The log goes on without those two, and saves 3 in the disk's first block, and then 4 in the
+/// blocks of all those writes. Then all its keepers are lost, and the two return.
+fn salvage_from_former_keepers(seed: u64, writing: Option<Duration>) {
+    let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
+    Cluster::simulate(seed, Layout { staging, ..Layout::of(12) }, async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let (keepers, _) = locate(&cluster, "disk").await;
+        let slot = slot_apart_from(&cluster, &keepers).await;
+        let start = |nth: usize| slot * SLOT + (nth * WIDE * BLOCK) as u64;
+        let (former, mut lost) = (&keepers[..2], keepers[2..].to_vec());
+        let guest = cluster.server(former[0]).open("disk").await.unwrap();
+        guest.write(start(0), block(1).repeat(UNANSWERED * WIDE)).await.unwrap();
+        write_block(&guest, 0, 1).await;
+        cluster.sleep(2 * QUIET).await;
+
+        lost.iter().for_each(|&node| cluster.world.cut(&cluster.machine(former[0]), &cluster.machine(node)));
+        if let Some(writing) = writing {
+            let writes = join_all((0..UNANSWERED).map(|nth| guest.write(start(nth), block(2).repeat(WIDE))));
+            assert!(cluster.rt().timeout(writing, writes).await.is_err());
+        }
+        former.iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.world.heal();
+
+        let guest = cluster.server(lost[0]).open("disk").await.unwrap();
+        write_block(&guest, 0, 3).await;
+        guest.write(start(0), block(4).repeat(UNANSWERED * WIDE)).await.unwrap();
+        // Long enough for write-back, and for audits to free what the first gateway staged.
+        cluster.sleep(2 * QUIET + secs(60)).await;
+        lost.extend(locate(&cluster, "disk").await.0.iter().filter(|node| !keepers.contains(node)));
+        lost.iter().for_each(|&node| cluster.destroy(node));
+        former.iter().for_each(|&node| cluster.start(node));
+        cluster.sleep(secs(20)).await;
+
+        let (server, command) = (cluster.server(former[0]), accept_loss(&cluster, &lost));
+        if server.administer(command.clone()).await != Some(Ok(())) {
+            cluster.sleep(RECOVERY).await;
+            let repeat = server.administer(command).await;
+            let deletion = server.execute("disk", DiskCommand::Delete { with_snapshots: true }).await;
+            assert!(
+                repeat == Some(Ok(())) && deletion.is_ok(),
+                "no command ends the wait for a log: {repeat:?}, {deletion:?}"
+            );
+            return;
+        }
+        let guest = server.open("disk").await.unwrap();
+        let reads_as =
+            async |offset, number| guest.read(offset, BLOCK).await.is_ok_and(|it| it == block(number));
+        let has_later = join_all((0..UNANSWERED).map(|nth| reads_as(start(nth), 4))).await.contains(&true);
+        assert!(
+            !(has_later && reads_as(0, 1).await),
+            "a lost write shows, and one that was saved before it doesn't"
+        );
+    });
+}
+
+#[test]
+fn a_salvage_from_former_keepers_shows_no_write_out_of_order() {
+    (0..4).for_each(|seed| salvage_from_former_keepers(seed, None));
+}
+
+// Known issue: bug 430.
+#[test]
+#[should_panic(expected = "a lost write shows, and one that was saved before it doesn't")]
+fn a_salvage_takes_no_lost_write_for_that_of_an_uncommitted_pointer() {
+    (0..8).for_each(|seed| salvage_from_former_keepers(seed, Some(Duration::from_millis(3))));
+}
+
+// Known issue: bug 431.
+#[test]
+#[should_panic(expected = "no command ends the wait for a log")]
+fn a_log_whose_newest_keepers_are_all_lost_can_be_salvaged_or_deleted() {
+    (0..4).for_each(|seed| salvage_from_former_keepers(seed, Some(Duration::from_millis(100))));
+}
