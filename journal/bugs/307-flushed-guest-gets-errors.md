@@ -26,3 +26,5 @@ That of bug 80: the first write after each flush waits for the keepers' drives.
 
 A review sent several flushes at once. The first appended the record, and the others were answered without waiting for it, so a crash just then still gave the guest only errors. By reading, a flush that outlived its session lost its record too.
 A flush now waits for the newest such record, and appends it again in a new session. `a_crash_is_only_a_pause_for_a_writeback_vm_that_flushed_on_two_queues_at_once` failed without that.
+
+A second review read that change, and ran nothing. A flush that outlives its session now does what a new one would: it waits for withheld writes that were answered, and then for the newest answered one, which `resume` carries over. A fenced attachment ends the loop.

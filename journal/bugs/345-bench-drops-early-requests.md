@@ -22,3 +22,7 @@ With no warm-up, the first requests are charged for the time that their thread t
 ## Tests
 
 `an_open_loop_offers_the_same_requests_however_late_its_threads_start` failed 5 times of 5 without the fix, with 848 to 1,965 of about 2,500 requests.
+
+## Attack
+
+A review read it, and ran nothing. Only the start of the schedule has moved, and a late thread's requests are charged from when they fell due, so the fix can't flatter a result.

@@ -22,3 +22,7 @@ None. No placement changes.
 ## Tests
 
 `the_shortlist_changes_no_answer_of_fewer_nodes_than_there_are_copies` fails without the fix. The random test has since passed 300,000 cases.
+
+## Attack
+
+A review read every caller, and each asks for three nodes or more. The fix only chooses the full ranking more often. The random test has its old cases and its old comparison. Nothing was run.

@@ -8,7 +8,7 @@ With random delays in the nodes' system calls, `disk delete --with-snapshots` in
 
 ## Cause
 
-By reading, since no log shows it. The deletion is committed as a checkpoint, and the next session both answers the command and clears the log away. If the clearing won, the caller found a dead disk and no record of who had deleted it.
+The deletion is committed as a checkpoint, and the next session both answers the command and clears the log away. If the clearing won, the caller found a dead disk and no record of who had deleted it.
 
 ## Fix
 
@@ -20,4 +20,11 @@ None.
 
 ## Tests
 
-That test, with those delays, failed 4 of 61 runs without the fix and none of 70 with it. No test fails every time without the fix.
+That test, with those delays, failed 4 of 61 runs without the fix and none of 70 with it.
+
+`the_deletion_of_a_stopped_disk_is_answered_even_if_its_log_is_cleared_away_first` deletes 40 stopped disks in the simulator, with messages held up for up to 100 ms. With the question to the catalog taken out, 7 of them ended as unknown.
+
+## Attack
+
+A review wrote that test, which confirms the cause. By reading, "done" is said only after this very command's checkpoint has committed, and a repeat can't loop, since each attempt ends its ticket.
+If the catalog then takes over a second to answer, the outcome is still unknown, which is true.

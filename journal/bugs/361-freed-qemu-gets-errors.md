@@ -24,3 +24,8 @@ None.
 ## Tests
 
 `a_guest_that_migrates_without_its_driver_is_served_after_its_source_is_detached` is the original case, and fails without the fix.
+
+## Attack
+
+A review read it, and ran nothing. Only a process that had never started its device is remembered, and only for one connection. It then meets the same check for lost writes as on its last. Another process with its id is a new QEMU anyway.
+The errors had also, by chance, stopped a guest of [bug 362](362-suspended-guest-lacks-pages.md) whose device stayed reset until its source was detached. That one is now served like the others.

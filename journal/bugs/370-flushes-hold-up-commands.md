@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `a_vm_that_keeps_flushing_on_full_drives_holds_up_no_command_or_restart` failed without the fix.
+
+## Attack
+
+A review read it, and ran nothing. One function decides what is counted, in an append, a replay and a checkpoint. `Unflushed` is appended only by a write that has been admitted, and `Flushed` only after an `Unflushed`, so the marks are bounded as said.

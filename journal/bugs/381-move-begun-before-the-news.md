@@ -34,3 +34,7 @@ After a refusal, writes may wait for the step's limit of 3 s. Protocol: one more
 
 In `old_sets::dates`, `a_power_cut_just_after_a_long_cut_has_ended_stops_no_log` failed without the fix, as did the schedules of `keepers_do_not_store_a_move_that_was_begun_by_an_old_epoch`.
 `a_move_that_was_refused_is_made_once_its_writer_has_the_news` checks that the log still follows. `a_move_that_only_its_outdated_writer_has_stored_stops_no_log` is expected to fail.
+
+## Attack
+
+A review read it, and ran nothing. The refusal comes before the promise, the mark and the roster, so it stores nothing, as if the brief were lost. It needs an epoch newer than the set's date, and a writer that has that epoch dates its set anew, so it doesn't last.

@@ -22,3 +22,8 @@ A host that was behind may send blocks that have rightly been overwritten since,
 ## Tests
 
 `salvage::returning_blocks::a_snapshot_whose_deletion_was_lost_is_whole_if_one_of_the_hosts_that_rejoin_missed_that`. Without the fix, its steps gave an error in two of the three orders.
+
+## Attack
+
+A review read it, and ran nothing. The wider rule also lifts a block that rightly replaced another. But its floor rises only to where the other copy's coverage and next write both allow, so each read that it opens gets the write of that time.
+The uncovered write is listed as damaged until it is mended, and no entry with a page is dropped.

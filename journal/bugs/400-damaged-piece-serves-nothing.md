@@ -22,3 +22,7 @@ None.
 ## Tests
 
 `a_damaged_piece_serves_its_other_blocks_while_the_drives_are_full` fails without the fix.
+
+## Attack
+
+A review read it, and ran nothing. A missing entry would here give an older block, where an ordinary read is only refused, so it looked for a way to lose one. Rot, torn overwrites and lifted shadows all leave an entry, and a map that can't be read gives no answer.
