@@ -57,6 +57,7 @@ For each core, `scripts/test` runs 168 seeds, then 8 with `--chores` and 8 with 
 
 **Three good copies at each `ok`** is checked at every `ok` that the nemesis waits for (`nemesis/copies.rs`). Where a check would delay a fault, or couldn't reach some disk, `kelpie-sim` runs the seed again as far as that `ok`, and checks there.
 Rot excuses only copies on the nodes that have it. The check gives a copy that is on its way 3 s to arrive, so a briefer lapse shows only if a loss strikes in it.
+`kelpie check` skips that wait if it has also found damage. So in seed 2710 the first version blamed a home that new weights had chosen 0.3 s after the `ok`. Where the damage is excused, the swarm now waits those 3 s itself.
 
 With holders made to ignore store versions, which undoes a rule of [bug 6](bugs/06-stale-answer-in-write-back.md)'s fix, seed 10 passed its whole run, and failed only when it was run again for a check.
 

@@ -7,12 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::Signal;
+use kelpie_env::{Rt, Signal};
 use kelpie_front::{CheckOptions, CheckReport, Control, Error, Refusal};
 use kelpie_node::Node;
 
 use super::Nemesis;
 use crate::swarm::RECOVERY;
+
+/// As long as a check itself waits for a copy that is on its way.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(3);
+/// In a finding, this comes between an object and what is wrong on each of its homes.
+const GOOD_COPIES: &str = " good copies: ";
 
 /// A time that health was ok, and the world's trace up to then.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,11 +73,12 @@ impl Nemesis {
         let rotten = self.cluster.nodes().filter(|&index| self.budget.is_rotten(index));
         let rotten: BTreeSet<_> = rotten.map(|index| self.cluster.member(index).name.clone()).collect();
         let number = self.moments.count - 1;
+        let rt = self.cluster.rt().clone();
         let checks = async move |node: Rc<Node>| {
             let Ok(disks) = node.disks().await else { return (0, false) };
             let (mut checked, mut is_whole) = (0, true);
             for disk in disks {
-                match node.check_disk(&disk.name, CheckOptions::PLAIN).await {
+                match check_disk(&rt, &node, &disk.name, &rotten).await {
                     Ok(report) => {
                         assert!(
                             has_every_copy(&report, &rotten),
@@ -99,10 +105,37 @@ impl Nemesis {
     }
 }
 
-/// Health can't know of rot that nothing has read. That excuses copies on the nodes that have it, and no others.
+/// A check waits for copies that are on their way, unless it has also found damage. Rot that is excused mustn't take
+/// that wait from the other objects, so those that have their copies after it are dropped from the findings.
+async fn check_disk(
+    rt: &Rt,
+    node: &Node,
+    disk: &str,
+    rotten: &BTreeSet<String>,
+) -> Result<CheckReport, Error> {
+    let mut report = node.check_disk(disk, CheckOptions::PLAIN).await?;
+    let has_excused_rot = report.findings.iter().any(|it| it.contains("damaged") && is_excused(it, rotten));
+    if has_excused_rot && report.lost == 0 && !has_every_copy(&report, rotten) {
+        rt.sleep(CATCH_UP_WAIT).await;
+        let later = node.check_disk(disk, CheckOptions::PLAIN).await?;
+        let object = |finding: &str| finding.split_once(" has ").map(|(object, _)| object.to_owned());
+        let still_short: BTreeSet<_> =
+            later.findings.iter().filter(|it| !is_excused(it, rotten)).map(|it| object(it)).collect();
+        report.findings.retain(|it| is_excused(it, rotten) || still_short.contains(&object(it)));
+        report.lost = later.lost;
+        report.unchecked += later.unchecked;
+    }
+    Ok(report)
+}
+
 fn has_every_copy(report: &CheckReport, rotten: &BTreeSet<String>) -> bool {
-    let is_excused = |fault: &str| fault.split_once(' ').is_some_and(|(node, _)| rotten.contains(node));
-    let mut faults = report.findings.iter().filter_map(|it| it.split_once(" good copies: ")).peekable();
-    let is_explained = report.degraded == 0 || faults.peek().is_some();
-    report.lost == 0 && is_explained && faults.all(|(_, faults)| faults.split(", ").all(is_excused))
+    let is_explained = report.degraded == 0 || report.findings.iter().any(|it| it.contains(GOOD_COPIES));
+    report.lost == 0 && is_explained && report.findings.iter().all(|it| is_excused(it, rotten))
+}
+
+/// Health can't know of rot that nothing has read. That excuses copies on the nodes that have it, and no others.
+fn is_excused(finding: &str, rotten: &BTreeSet<String>) -> bool {
+    let is_on_rotten_node =
+        |fault: &str| fault.split_once(' ').is_some_and(|(node, _)| rotten.contains(node));
+    finding.split_once(GOOD_COPIES).is_none_or(|(_, faults)| faults.split(", ").all(is_on_rotten_node))
 }
