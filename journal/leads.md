@@ -11,6 +11,8 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 ## Stops and needless errors
 
+- While a newcomer reaches the voters only by a relay, the advice to confirm them comes and goes for a few seconds at a time (bug 440).
+- A plain `detach` of the source, just after a migration whose guest stays paused, may come before the hand-over and strand the guest.
 - A node that halts doesn't let go of its folders beside a hung drive, as one that stops does (bug 52).
 - Closing spool files on a hung drive may take all the blocking threads, and stalled clients may hold most of the spool (bug 142).
 - On full drives, a piece with one unreadable leaf may refuse `Unwritten` for its other leaves (bug 400).

@@ -179,7 +179,11 @@ impl Node {
             && from.stamp == self.ledger().stamp()
         {
             for (voter, address) in moved {
-                self.moved.borrow_mut().entry(voter).or_insert(address);
+                // A voter may have moved again, and behind a broken link only hearsay can tell of that.
+                let mut known = self.moved.borrow_mut();
+                if known.get(&voter).is_none_or(|known| self.unanswered.borrow().contains(known)) {
+                    known.insert(voter, address);
+                }
             }
         }
         Ok(from)

@@ -209,6 +209,28 @@ fn three_voters_admit_an_emptied_one_across_a_broken_link() {
     }
 }
 
+/// The newcomer behind the link moves too, so nobody can call it, and it has to learn the address from the other.
+#[test]
+fn a_voter_that_moves_twice_is_found_across_a_broken_link() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::formed(seed, 3);
+        cluster.world.cut(cluster.machine(0), cluster.machine(2));
+        [1, 2].into_iter().for_each(|index| wipe(&cluster, index));
+        [1, 2].into_iter().for_each(|index| cluster.start(index));
+        for (index, address) in [(0, "first:1"), (2, "elsewhere:1"), (0, "second:1")] {
+            cluster.run_for(secs(20));
+            cluster.machine(index).kill();
+            cluster.machine(index).set_address(address);
+            cluster.start(index);
+        }
+        cluster.run_for(secs(1));
+        cluster
+            .until(secs(30), |cluster| cluster.awaited_voters(0).is_some_and(|it| it.unconfirmed.is_some()));
+        assert_eq!(cluster.confirm_voters(0), Some(Ok(())), "seed {seed}");
+        cluster.settle(secs(30));
+    }
+}
+
 /// The two ends of the link accuse each other for as long as it is broken.
 #[test]
 fn a_dead_voter_goes_out_although_a_link_between_two_others_is_broken() {
