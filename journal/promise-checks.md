@@ -2,6 +2,18 @@
 
 Each of [the 92 promises](../docs/promise-list.md) is checked from outside, without reading the source. Every node is its own process, in its own network namespace, on one machine.
 
+## Commit 5899df7
+
+The same checkers were run once more, unchanged, with new seeds, on 24 cores. No run lost a saved write, or gave a wrong read or a wrong snapshot, and none found a new bug.
+
+| Checker | Runs | Passed | Requests | Faults | Violations |
+|---|--:|--:|--:|--:|---|
+| The recorder (seeds 2051700 to 2051712) | 13 | 13 | 4,625,407 | 328 | none but bugs 135 (18 times) and 80 (once), which it counts apart |
+| `kelpie-audit`: 9 scenarios (seed 2051700) | 9 | 9 | 1,455,578 | 28 | none |
+| Probes of commands, sizes and secrets | 34 | 34 | | | none |
+
+The aimed probes, the salvages, the power cuts that tear sectors, the audit's other scenarios, the runbook and the bugs' first cases weren't repeated. So the verdicts are those of ad240e2, with the open bugs that they lacked.
+
 ## Commit ad240e2
 
 No run lost a saved write, or gave a wrong read or a wrong snapshot, and none found a new bug. Six listed bugs showed: 78, 80, 135, 142, 230 and 284. The runs shared eight cores.
@@ -160,10 +172,10 @@ Each was run once, which proves little about a race.
 
 ## Verdicts
 
-At ad240e2, 37 held, 23 were checked in part, **23 are broken**, and 9 weren't checked. **"Held" means only that these runs didn't break it.**
+At 5899df7, 35 held, 23 were checked in part, **25 are broken**, and 9 weren't checked. **"Held" means only that these runs didn't break it.**
 
-A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs were seen in this check. "Open" ones weren't, and are taken from their own pages, as those stood at d696474.
-Bugs 113, 114 and 295 break what the guide offered, and have no id here. Bugs that were fixed between those two commits are left out.
+A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs were seen in the check of ad240e2, which the notes describe. "Open" ones weren't, and are taken from their own pages, as those stood at d696474.
+Bugs 113, 114 and 295 break what the guide offered, and have no id here. Bugs that were fixed between those two commits are left out. Bugs 204, 231, 380 to 382, 390, 392, 430 and 431 were added from their pages at 5899df7.
 
 | Id | Verdict | Notes |
 |---|---|---|
@@ -187,7 +199,7 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. Bugs th
 | D18 | held | |
 | D19 | held | |
 | D20 | in part | Pauses of up to 45 s. No clock was stopped. |
-| D21 | held | Fourteen salvages, twelve of them under load, and the scripts of bugs 14, 18, 57 and 64. |
+| D21 | **broken** | Open: 430. Not met in fourteen salvages, twelve of them under load, and the scripts of bugs 14, 18, 57 and 64. |
 | D22 | in part | Placement, and clusters of three hosts. |
 | D23 | **broken** | Open: 112, 205. The scripts of bugs 28 and 29 pass. |
 | S1 | held | |
@@ -202,13 +214,13 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. Bugs th
 | S10 | **broken** | Open: 54, 55, 111, 296, 360. Not met in these runs. |
 | S11 | **broken** | Open: 175, 178. In these runs members halted three times, each after its folder was emptied under it, as is allowed. |
 | S12 | **broken** | Open: 186. Held in these runs, within two losses. |
-| S13 | **broken** | Shown: 135. Open: 205. |
+| S13 | **broken** | Shown: 135. Open: 205, 381. |
 | S14 | not checked | |
 | S15 | in part | Busy cores and the audit's hogs; no aimed overload. |
 | S16 | in part | The audit's `bridge` and `one-way`, once each. |
 | S17 | **broken** | Open: 52. Its script passes, with SIGTERM. |
 | S18 | **broken** | Shown: 230. Open: 165, 166, 220. |
-| R1 | held | |
+| R1 | **broken** | Open: 380. Not met in these runs. |
 | R2 | **broken** | Shown: 80, and only with cached writes. |
 | R3 | held | |
 | R4 | held | |
@@ -228,7 +240,7 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. Bugs th
 | C5 | in part | It passed on healthy clusters, and named what salvages had lost. |
 | C6 | held | Two more nodes were lost after `ok`, again and again. |
 | C7 | held | |
-| C8 | **broken** | Open: 130. No false warning in these runs. |
+| C8 | **broken** | Open: 130, 204, 382. No false warning in these runs. |
 | C9 | in part | Drains finished and lost nothing; copies weren't counted meanwhile. |
 | C10 | in part | Only the script of bug 40. |
 | C11 | held | With the script of bug 75. |
@@ -256,6 +268,6 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. Bugs th
 | O7 | not checked | |
 | O8 | in part | Rot was mended, in the audit's `rot` too. Not the period. |
 | O9 | in part | A folder in use, a name in use, and another cluster's folder. |
-| O10 | **broken** | Open: 420. In these runs every disk was whole after `--rejoin`. |
+| O10 | **broken** | Open: 231, 390, 392, 420, 430, 431. In these runs every disk was whole after `--rejoin`. |
 | O11 | in part | The loss, not the warning. |
 | O12 | not checked | |
