@@ -57,7 +57,7 @@ pub fn run_seed_and_fill(seed: u64) -> Summary {
     run(seed, Variant::Fill)
 }
 
-/// The same seed, with operators' commands, old folders and slow syncs between its faults. A few seeds still fail.
+/// The same seed, with operators' commands, old folders and slow syncs between its faults.
 ///
 /// # Panics
 /// As [`run_seed`] does.
