@@ -13,6 +13,7 @@ One test that fails once in fifty runs makes CI useless, and running the suite a
 | those of `bench` with an open loop | [Bug 345](bugs/345-bench-drops-early-requests.md) | sleeps | fixed |
 | `a_log_that_cannot_be_replayed_stops_its_disk_and_no_node` | [Bug 347](bugs/347-stopped-delete-unknown.md) | sleeps | fixed |
 | `trims_that_each_spare_a_block_...` | The node's peak of memory fell, and a subtraction overflowed | sleeps | that counts as no growth |
+| the same | The node grew by huge pages: up to 5 MB in ten runs, and once by 9 | CI | its gateway has none, and grew by under 1 MB in 16 runs; the limit is still 8 MiB |
 | the guests that use `lose_writes` | Frozen keepers read `Flushed` once they were thawed, so nothing was lost | a delay | the node is frozen too, and killed only if that was in time |
 | those that use `cache_a_write` | A new log lacked its slowest keeper, which the test then chose as its gateway | sleeps | they wait for five keepers |
 | `a_paused_node_serves_its_vm_no_more_once_a_namesake_has` | The replaced node stopped, as it should, and was taken to have crashed | sleeps | it waits for that, and checks the status |
@@ -26,6 +27,9 @@ One test that fails once in fifty runs makes CI useless, and running the suite a
 
 `a_device_that_returns_rubbish_gives_no_wrong_answer` failed once, with sleeps and a load of 140, in a run that took two minutes. The ext4 on the scrambled device began to fail writes only after the repair, and the last `check` reported the damage.
 No answer was wrong. Nothing in the test decides when ext4 finds out that its own structures are rubbish.
+
+[A suspended guest's migration](bugs/112-suspended-guest-moves.md#attack) also hung, by a race in QEMU.
+One is left: `a_device_that_returns_rubbish_gives_no_wrong_answer` failed once with those sleeps, on an overloaded machine. The scrambled file system began to fail writes only after the repair, so the last check found damage. No answer was wrong.
 
 ## Limits that a starved machine could still break
 

@@ -204,6 +204,8 @@ fn trims_that_each_spare_a_block_of_their_slot_stay_within_the_memory_bound() {
     cluster.await_checkpoints();
     // Afresh, so that its allocator has no spare memory to hide the trims' in.
     cluster.stop(0);
+    // Huge pages would round what each of its threads takes up to 2 MiB, and a few of those are the whole limit.
+    cluster.environment.push(("MIMALLOC_ALLOW_THP", "0"));
     cluster.revive(&[0]);
     cluster.await_ok();
 
