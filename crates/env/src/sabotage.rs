@@ -2,6 +2,9 @@
 //!
 //! Without the `sabotage` feature [`broken`] is a constant `false`, and the broken paths compile away.
 
+// Each is off because it breaks a promise, and gains only proof that a check can fail. Turn one on in a test
+// that expects the failure, or in `KELPIE_SABOTAGE` for a trial. `journal/simulator.md` and
+// `journal/audit.md` record which checks caught which.
 /// A rule that can be broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {

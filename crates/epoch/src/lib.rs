@@ -63,6 +63,10 @@ pub struct Member {
     pub state: State,
     /// It still serves what it has, but nothing is placed on it.
     pub draining: bool,
+    // Spares the cluster re-copying a host that will be back; the saving wasn't measured. Off because the
+    // host's data stays short of a copy for as long as it is away. Turn it on for planned work that may
+    // outlast `--repair-after`, and off afterwards. It has no journal entry of its own:
+    // `journal/failure-detection.md` says when a node goes out.
     /// A planned absence: it may go down, but never out.
     pub maintenance: bool,
     /// Why it isn't up, unless that is silence.
@@ -81,8 +85,15 @@ pub struct StoreVersion {
 /// Cluster-wide choices of the operator.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
+    // A fixed rate bounds what repair takes from guests, or hurries it; the gain over the adaptive pace
+    // wasn't measured. Unset because no one rate suits every link: 60 MiB/s on slow ones took a write's p99
+    // from 15 to 398 ms. Set it only while the adaptive pace is seen to be wrong. See
+    // `journal/recovery-pacing.md`.
     /// Bytes a second for each node's recovery; zero pauses it. Unset, it adapts to guest load.
     pub recovery_rate: Option<u64>,
+    // A fixed rate bounds the scrubber's load on the drives; the gain wasn't measured. Unset because it
+    // ignores `--scrub-period`, so rot may lie unseen for longer. Set it while scrubbing disturbs guests, or
+    // to look for rot sooner. See `journal/checking.md`.
     /// Bytes a second for each node's scrubber; zero pauses it.
     pub scrub_rate: Option<u64>,
 }

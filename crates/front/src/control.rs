@@ -14,11 +14,19 @@ pub enum CacheMode {
     /// A write is answered once it is saved.
     #[default]
     Writethrough,
+    // Saves an unflushed write the time of the keepers' sync. Where syncs are free it gains nothing: 2,600
+    // writes a second at depth 1, as for `Writethrough`. On real drives the gain hasn't been measured since
+    // each write has been confirmed. Off because a crash of the gateway can lose cached writes, and the VM
+    // then gets only errors. Turn it on for a guest that seldom flushes, on drives whose syncs are slow. See
+    // `journal/bugs/33-replaced-gateway-answers-writes.md`.
     /// A reserved disk's write is answered from the gateway's memory, and saved by the next flush at the latest.
     /// Under a bare name it is as `Writethrough`.
     Writeback,
 }
 
+// Caps keep a busy disk from slowing its neighbours; by how much wasn't measured. Off because they also hold
+// a guest back while there is capacity to spare. Set them for a disk that is sold at a rate, or that disturbs
+// others. See `journal/smaller-choices.md`.
 /// Caps on one disk's traffic. Unset means unlimited.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Limits {

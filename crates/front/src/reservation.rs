@@ -16,6 +16,9 @@ pub enum OutagePolicy {
     /// It fails after [`PATIENCE`](crate::PATIENCE).
     #[default]
     Fail,
+    // Keeps a guest's filesystem from going read-only in a long outage; a test rides out five minutes, and
+    // nothing else was measured. Off because it gives up the promise of an answer within 30 s. Turn it on for
+    // a VM that had better freeze than see an error. `journal/request-time.md` has the rule that it lifts.
     /// It waits for as long as it takes.
     Wait,
 }

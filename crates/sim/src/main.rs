@@ -39,9 +39,15 @@ struct Arguments {
 #[derive(Clone, Copy, clap::Args)]
 #[group(multiple = false)]
 struct Additions {
+    // Finds jams on full drives: 4 of 1,000 seeds failed on 6fbfada. Off so that a plain seed keeps its
+    // schedule; `scripts/test` runs some seeds with it. Turn it on after a change to how space is counted or
+    // freed. See `journal/new-faults.md`.
     /// End each seed with guests that fill the drives.
     #[arg(long)]
     fill: bool,
+    // Finds what plain seeds miss: on 6fbfada, 33 of 1,500 failed with it and none without. Off so that a
+    // plain seed keeps its schedule; `scripts/test` runs some seeds with it. Turn it on after a change to
+    // membership, takeovers or repair. See `journal/new-faults.md`.
     /// Add operators' commands, old folders and slow syncs to each seed's faults.
     #[arg(long)]
     chores: bool,

@@ -6,6 +6,8 @@
 use std::cell::Cell;
 
 thread_local! {
+    // Gets mutations past the checksums: every finding in a file came with it on. Off at first, so that the
+    // checksums are fuzzed too. A fuzzer turns it on to reach a parser. See `journal/fuzzing.md`.
     static BLIND: Cell<bool> = const { Cell::new(false) };
 }
 

@@ -44,9 +44,15 @@ pub struct Load {
     /// Crowd the guests onto this many nodes.
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
     pub gateways: Option<u32>,
+    // Checks the reads that clones share; how many more bugs that finds wasn't measured. Off so that a plain
+    // trial starts from empty disks; the mode `clones` sets it. Turn it on after a change to clones or the
+    // cache. See `journal/audit.md`.
     /// Start every disk as a clone of one of two images.
     #[arg(long)]
     pub from_images: bool,
+    // Checks the rarer commands; how many more bugs that finds wasn't measured. Off so that a plain trial
+    // spends its time on guests' requests; the mode `chores` sets it. Turn it on after a change to one of
+    // those commands. See `journal/audit.md`.
     /// Also resize, flatten, import and export disks, and try to write to snapshots.
     #[arg(long)]
     pub chores: bool,

@@ -59,12 +59,21 @@ pub struct Flags {
     /// Where to serve every disk and snapshot by its name, to tools; may be repeated
     #[arg(long, value_name = "IP:PORT|unix:PATH")]
     nbd: Vec<Parsed<Endpoint>>,
+    // Lets a VM use its reservation from another host; that is no matter of speed, and nothing was measured.
+    // Off because a VM on this host needs only a socket of its own, and no open port. Turn it on when VMs
+    // connect over TCP. See `journal/bugs/40-port-for-vms.md`.
     /// Where to serve VMs: it lists nothing, and opens only what `disk attach` has reserved; may be repeated
     #[arg(long, value_name = "IP:PORT|unix:PATH")]
     vm_nbd: Vec<Parsed<Endpoint>>,
+    // Gains secrecy for NBD, and keeps out clients without a key; what it costs in speed wasn't measured. Off
+    // because every client needs a key too. Turn it on where NBD crosses a network that others can reach. See
+    // `journal/nbd-memory.md`, under TLS.
     /// Require TLS for NBD over TCP, with these NAME:HEXKEY lines as pre-shared keys
     #[arg(long, value_name = "FILE")]
     nbd_tls_psk: Option<PathBuf>,
+    // Gives tools vhost-user without a reservation; its gain over NBD for a tool wasn't measured apart. Off
+    // because whoever can write in the folder reaches every snapshot and unreserved disk. Turn it on for a
+    // trusted tool, never for a VM. See `journal/bugs/40-port-for-vms.md`.
     /// Serve disk NAME to tools, over vhost-user-blk, whenever this folder has a file NAME.sock
     #[arg(long, value_name = "DIR")]
     vhost_dir: Option<PathBuf>,
@@ -75,9 +84,15 @@ pub struct Flags {
     /// Any members; may include this node
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     join: Vec<Parsed<HostPort>>,
+    // The only way to start a new cluster; there is no gain to measure. Off because an emptied node that
+    // hears nobody would found a second one. Turn it on for the first start of one node, and then off again.
+    // See `journal/emptied-founder.md`.
     /// Found a cluster, unless the folder holds one or a --join address answers for one
     #[arg(long)]
     bootstrap: bool,
+    // Brings back objects that only a removed node has; there is no gain to measure. Off because it erases
+    // the node's logs, and a host that was removed as faulty would let itself back in. Turn it on for one
+    // start, when such a host is fit to return. See `journal/removing-nodes.md`.
     /// If this node was removed or replaced, join again as a new one: its objects come back, and its logs are erased
     #[arg(long)]
     rejoin: bool,

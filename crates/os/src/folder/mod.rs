@@ -42,6 +42,9 @@ const FREE_SPACE_LOW: u64 = 4 << 30;
 /// How data moves between memory and the drive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Engine {
+    // Reads a hot block in 1 µs, against 89. Not the default because the gateway caches those anyway, and
+    // write-back, large writes and cold reads take three to ten times the CPU. Choose it if the kernel's
+    // io_uring misbehaves, or to test syncs against the page cache. See `journal/io-engine.md`.
     /// Blocking calls on a pool of threads, through the page cache.
     Threads,
     /// io_uring and direct I/O, driven by the event loop. Gives way to threads where the kernel
