@@ -1,8 +1,6 @@
 # Bug 430: after `accept-loss`, a lost write shows although an earlier one doesn't
 
-Status: open.
-
-Known issue: if `accept-loss` has to salvage a disk's log from keepers that had been away since a gateway died in the middle of large writes, a few blocks may have data from a later write that was otherwise lost. The disk is then in a state that it never had. Check its filesystem, or restore it from a backup.
+Status: fixed.
 
 ## How it showed
 
@@ -12,17 +10,22 @@ After the salvage, the first block was as it had been before, and the blocks of 
 ## Cause
 
 An audit had freed the staged objects, so the salvage looked for their blocks in the real object, as it must if they were written back (`promoted` in `holder/client/inherited.rs`).
-It knows a block there only by its index and position. The pointers had never committed, so the next writer had used the same positions for other writes.
+It knew a block there only by its index and position. The pointers had never committed, so the next writer had used the same positions for other writes.
 
-## What was tried
+## Fix
 
-Nothing was built. The keepers that are left can't tell whether a pointer committed, and not to look would lose saved writes, as in bug 325.
-One fix is left to try: put a checksum of its blocks in each pointer, and take only blocks that match it. That changes the log's format, and must allow for a write of which only some blocks are left.
+A pointer has a **fingerprint** of each of its blocks: 32 bits of XXH3. A block in the real object is taken only if it matches. One for each block allows for a write of which only some are left.
+It isn't the block's CRC, which costs nothing more, because all versions of a block that ends with its own CRC have the same one.
+
+Only committed writes reach an object. So another block at the pointer's position proves that the pointer never committed, and that no guest was told that its write was saved.
+That block is stored as damaged. A write that did commit matches, and is found as before.
 
 ## Cost
 
-None.
+Format: a pointer is longer by up to 5 bytes for each block of 4 KiB, on the wire, in the keepers' files and in their memory. Speed: the gateway hashes every staged byte once more. That wasn't measured.
+The blocks of such a pointer are errors until they are overwritten.
 
 ## Tests
 
-`salvage::uncommitted::a_salvage_takes_no_lost_write_for_that_of_an_uncommitted_pointer` is expected to fail. Its control has no writes under way.
+`salvage::uncommitted::a_salvage_takes_no_lost_write_for_that_of_an_uncommitted_pointer` is the original case, and failed without the fix. It now also checks that the disk takes writes again. Its control has no writes under way.
+Bug 325's tests, in `copies::promoted_writes`, pass unchanged.

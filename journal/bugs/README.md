@@ -208,6 +208,6 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [392](392-staged-write-needs-the-inode.md) | A large write to a disk that has lost a part of its inode can't be read after a restart | **open** |
 | [400](400-damaged-piece-serves-nothing.md) | On full drives, one bad block makes the rest of an object that is in pieces unreadable | fixed |
 | [420](420-salvage-waits-for-a-rotten-staged-block.md) | After `accept-loss`, write-back waits without end for a large write whose last copy has rotted | **open** |
-| [430](430-salvage-shows-a-lost-write.md) | After `accept-loss`, a lost write shows although an earlier one doesn't | **open** |
+| [430](430-salvage-shows-a-lost-write.md) | After `accept-loss`, a lost write shows although an earlier one doesn't | fixed |
 | [431](431-accept-loss-never-ends.md) | `accept-loss` never succeeds for a disk whose five keepers are all lost | **open** |
 | [440](440-voter-moves-twice.md) | A voter that moves twice is never found by a newcomer behind a broken link | fixed |

@@ -39,8 +39,9 @@ pub enum Op {
     Staged {
         serial: u64,
         block: u64,
-        count: u16,
         birth: Position,
+        /// The [`fingerprint`](kelpie_types::fingerprint) of each block.
+        fingerprints: Box<[u32]>,
     },
     /// The attachment's last client has left, so nobody need ask its gateway before using the disk.
     Detach,
@@ -125,7 +126,7 @@ impl Step {
         match self.op {
             Op::Write { block, .. } => Some(block..block + (self.body.len() / BLOCK_SIZE) as u64),
             Op::Zero { block, count, .. } => Some(block..block + count),
-            Op::Staged { block, count, .. } => Some(block..block + u64::from(count)),
+            Op::Staged { block, ref fingerprints, .. } => Some(block..block + fingerprints.len() as u64),
             Op::Attach { .. }
             | Op::Detach
             | Op::Act { .. }

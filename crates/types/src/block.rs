@@ -16,6 +16,12 @@ pub fn crc32c(bytes: &[u8]) -> u32 {
     crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
 }
 
+/// What a staged write's pointer keeps of each block, to know it from another write's at the same position.
+/// A CRC won't do: all versions of a block that ends with its own, as a filesystem's may, have the same.
+pub fn fingerprint(block: &[u8]) -> u32 {
+    xxh3_64(block) as u32
+}
+
 /// One block's bytes, with the checksum that its gateway gave it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockData {
@@ -63,6 +69,7 @@ pub enum Content {
     /// Only in write-back: the bytes are at this index of the slot's staged object with this birth.
     Staged {
         birth: Position,
+        /// For a holder, that of their [`BlockData`]. From a fold, which hasn't got them, their [`fingerprint`].
         checksum: u32,
     },
 }
@@ -106,6 +113,16 @@ pub struct Pin {
 mod tests {
     use super::*;
     use crate::Slot;
+
+    #[test]
+    fn blocks_that_end_with_their_own_crc_have_different_fingerprints() {
+        let [one, other] = [1, 2].map(|byte| {
+            let body = vec![byte; BLOCK_SIZE - 4];
+            [&body[..], &crc32c(&body).to_le_bytes()].concat()
+        });
+        assert_eq!(crc32c(&one), crc32c(&other));
+        assert_ne!(fingerprint(&one), fingerprint(&other));
+    }
 
     #[test]
     fn a_block_is_intact_only_at_its_own_address() {

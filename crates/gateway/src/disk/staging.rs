@@ -12,7 +12,7 @@ use bytes::Bytes;
 use kelpie_env::{Instant, Pacer, Rt, YieldBudget};
 use kelpie_holder::{Staging, Stagings};
 use kelpie_inode::{Op, Step, slot_runs, stored};
-use kelpie_types::{BLOCK_SIZE, Change, Content, DiskId, NodeId, ObjectId, Position, Slot};
+use kelpie_types::{BLOCK_SIZE, Change, Content, DiskId, NodeId, ObjectId, Position, Slot, fingerprint};
 
 use super::Disk;
 use super::session::{Answer, Session};
@@ -238,9 +238,9 @@ impl Session {
             let Some(Staged { staging, .. }) = &staged else {
                 return self.append_blocks(block, bytes, &serial, Answer::OnCommit);
             };
-            let count = (bytes.len() / BLOCK_SIZE) as u16;
+            let fingerprints = bytes.chunks(BLOCK_SIZE).map(fingerprint).collect();
             self.stager.recent_bytes.update(|total| total + bytes.len() as u64);
-            let pointer = Op::Staged { serial: serial(), block, count, birth: staging.object.birth };
+            let pointer = Op::Staged { serial: serial(), block, birth: staging.object.birth, fingerprints };
             let position = self.append(pointer, bytes, Answer::OnCommit);
             self.stager.stagings.borrow_mut().insert(position, staging.clone());
             if self.stager.is_due() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use kelpie_types::{Block, BlockData, BlockMask, Change, Content, NodeId, ObjectId, Position};
+use kelpie_types::{Block, BlockData, BlockMask, Change, Content, NodeId, ObjectId, Position, fingerprint};
 
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
@@ -40,7 +40,7 @@ impl Objects {
                 Err(_) => {
                     // In this order, so that blocks which are being moved into their object are seen.
                     let is_gone = self.is_gone_for_good(staged).await;
-                    let (found, asked) = self.promoted(object, &wanted).await;
+                    let (found, asked) = self.promoted(object, blocks).await;
                     let missing = wanted.iter().zip(&found).filter(|(_, content)| content.is_none());
                     let missing: Vec<_> = missing.map(|(&block, _)| block).collect();
                     let is_lost = match asked {
@@ -87,7 +87,7 @@ impl Objects {
     async fn promoted(
         &self,
         object: ObjectId,
-        wanted: &[(u16, Position)],
+        wanted: &[&mut Block],
     ) -> (Vec<Option<Content>>, Option<Vec<NodeId>>) {
         let (view, mut found) = (self.peers.view(), vec![None; wanted.len()]);
         let near = view.first_up(object.partition(), NEAR_NODES);
@@ -119,22 +119,26 @@ impl Objects {
         &self,
         nodes: &[NodeId],
         object: ObjectId,
-        wanted: &[(u16, Position)],
+        wanted: &[&mut Block],
         found: &mut [Option<Content>],
     ) -> usize {
         let mut answered = 0;
         for &node in nodes {
-            let resend = Resend { object, blocks: wanted.to_vec() };
+            let resend = Resend { object, blocks: wanted.iter().map(|it| (it.index, it.position)).collect() };
             let Ok(blocks) = self.peers.call_while_alive(node, resend, PATIENCE, SILENCE).await else {
                 continue;
             };
             answered += 1;
             for block in blocks {
-                let Ok(at) = wanted.binary_search_by_key(&block.index, |&(index, _)| index) else { continue };
+                let Ok(at) = wanted.binary_search_by_key(&block.index, |it| it.index) else { continue };
                 match block.content {
                     // A later committed write has replaced it, so no inode needs it.
-                    _ if block.position != wanted[at].1 => found[at] = Some(Content::Discarded),
+                    _ if block.position != wanted[at].position => found[at] = Some(Content::Discarded),
                     Content::Data(ref data) if !data.is_intact(object, block.index) => {}
+                    // Another write was committed at this position. So the pointer, which a salvage took up, never was.
+                    Content::Data(ref data) if !refers_to(wanted[at], data) => {
+                        found[at] = Some(Content::Damaged)
+                    }
                     content => found[at] = Some(content),
                 }
             }
@@ -144,4 +148,8 @@ impl Objects {
         }
         answered
     }
+}
+
+fn refers_to(reference: &Block, data: &BlockData) -> bool {
+    matches!(reference.content, Content::Staged { checksum, .. } if checksum == fingerprint(&data.bytes))
 }

@@ -26,8 +26,8 @@ pub enum Source<'a> {
         body: &'a Bytes,
         offset: usize,
     },
-    /// What the staged object with this birth does.
-    Staged(Position),
+    /// What the staged object with this birth does. They have these fingerprints.
+    Staged(Position, &'a [u32]),
     Zeros,
 }
 
@@ -231,7 +231,9 @@ impl Write<'_> {
                 let start = offset + usize::from(index - self.indices.start) * BLOCK_SIZE;
                 Content::Data(BlockData::new(object, index, body.slice(start..start + BLOCK_SIZE)))
             }
-            Source::Staged(birth) => Content::Staged { birth, checksum: 0 },
+            Source::Staged(birth, fingerprints) => {
+                Content::Staged { birth, checksum: fingerprints[usize::from(index - self.indices.start)] }
+            }
             Source::Zeros => Content::Discarded,
         };
         Block { index, position: self.position, floor: self.floor, content }
@@ -251,11 +253,11 @@ mod tests {
             draft.push(slot, Write { indices, position: Position(1), floor: Position::ZERO, source });
             draft.writes.len()
         };
-        assert_eq!(push(0..2, Source::Staged(Position(1))), 1);
+        assert_eq!(push(0..2, Source::Staged(Position(1), &[0; 2])), 1);
         assert_eq!(push(0..1, Source::Zeros), 2);
         assert_eq!(push(whole.clone(), Source::Zeros), 3);
         assert_eq!(push(whole.clone(), Source::Zeros), 3);
-        assert_eq!(push(0..1, Source::Staged(Position(1))), 4);
+        assert_eq!(push(0..1, Source::Staged(Position(1), &[0])), 4);
         assert_eq!(push(whole, Source::Zeros), 5);
     }
 }
