@@ -1,8 +1,6 @@
 # Bug 431: `accept-loss` never succeeds for a disk whose five keepers are all lost
 
-Status: open.
-
-Known issue: if all five keepers of a disk's log are lost, and another node remembers who they were, `accept-loss` keeps ending with an unknown outcome and `status` keeps asking for it. That disk can't be opened or deleted.
+Status: fixed.
 
 ## How it showed
 
@@ -11,12 +9,13 @@ In the simulator, while looking for [bug 430](430-salvage-shows-a-lost-write.md)
 
 ## Cause
 
-The takeover found a roster whose five seats were all lost. A salvage makes its roster from those of that roster's nodes that have anything left, and gives up if there are none (`restamp` in `log/takeover.rs`).
-Which node had the forwarding pointer wasn't traced. Where none has one, the salvage starts from the former keepers, and succeeds.
+The takeover found a roster whose five seats were all lost. A salvage made its roster from those of that roster's nodes that had anything left, and gave up if there were none (`restamp` in `log/takeover.rs`).
+Which node had the forwarding pointer wasn't traced. Where none had one, the salvage started from the former keepers, and succeeded.
 
-## What was tried
+## Fix
 
-Nothing was built. Such a log could be treated as one that no node has, which `status` names and `disk delete` removes.
+If no node of the newest roster has anything left, the salvage takes its seats from the newest earlier roster that has such nodes (`survivors` in `log/takeover.rs`). So a pointer no longer changes the outcome.
+It has heard every member by then, since seats are lost. Its generation and its number still follow the newest roster's, so it outranks the pointer and leaps past all that the lost keepers had.
 
 ## Cost
 
@@ -24,4 +23,4 @@ None.
 
 ## Tests
 
-`salvage::uncommitted::a_log_whose_newest_keepers_are_all_lost_can_be_salvaged_or_deleted` is expected to fail.
+`salvage::uncommitted::a_log_whose_newest_keepers_are_all_lost_can_be_salvaged_or_deleted` was the expected failure. It now requires the first `accept-loss` to succeed, and then reads, writes and deletes the disk.

@@ -1,5 +1,6 @@
 //! Becoming a log's writer. The steps are numbered as in `docs/log.md`.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -378,9 +379,7 @@ pub(crate) fn restamp(
         }
         // A salvage: those that have anything left of the log are the whole roster now.
         Verdict::TooFew => {
-            let standings = roster.nodes().into_iter().filter_map(|node| answers.by_node.get(&node));
-            let survivors = standings.filter(|it| it.holdings.is_some()).filter_map(|it| it.seat);
-            must_store.extend(survivors.filter(|seat| !seat.is_given_up(&answers.view)));
+            must_store = survivors(answers, &roster);
             must_store.sort();
             (roster.seats, roster.next, roster.epoch) = (must_store.clone(), None, answers.view.number);
             roster.is_evacuating = false;
@@ -389,4 +388,17 @@ pub(crate) fn restamp(
         }
     }
     (!roster.seats.is_empty()).then_some((roster, must_store))
+}
+
+/// The seats that have anything left of the log, in the newest roster that has such seats. If `newest` has none, that
+/// is a roster which the log had left while they were away.
+fn survivors(answers: &Answers, newest: &Roster) -> Vec<Seat> {
+    let seats_in = |roster: &Roster| -> Vec<Seat> {
+        let standings = roster.nodes().into_iter().filter_map(|node| answers.by_node.get(&node));
+        let seats = standings.filter(|it| it.holdings.is_some()).filter_map(|it| it.seat);
+        seats.filter(|seat| !seat.is_given_up(&answers.view)).collect()
+    };
+    let mut earlier: Vec<_> = answers.by_node.values().filter_map(|it| it.roster.as_ref()).collect();
+    earlier.sort_by_key(|roster| Reverse(roster.stamp));
+    [newest].into_iter().chain(earlier).map(seats_in).find(|seats| !seats.is_empty()).unwrap_or_default()
 }

@@ -60,16 +60,7 @@ fn salvage_from_former_keepers(seed: u64, writing: Option<Duration>) {
         cluster.sleep(secs(20)).await;
 
         let (server, command) = (cluster.server(former[0]), accept_loss(&cluster, &lost));
-        if server.administer(command.clone()).await != Some(Ok(())) {
-            cluster.sleep(RECOVERY).await;
-            let repeat = server.administer(command).await;
-            let deletion = server.execute("disk", DiskCommand::Delete { with_snapshots: true }).await;
-            assert!(
-                repeat == Some(Ok(())) && deletion.is_ok(),
-                "no command ends the wait for a log: {repeat:?}, {deletion:?}"
-            );
-            return;
-        }
+        assert_eq!(server.administer(command).await, Some(Ok(())), "no command ends the wait for a log");
         let guest = server.open("disk").await.unwrap();
         let reads_as =
             async |offset, number| guest.read(offset, BLOCK).await.is_ok_and(|it| it == block(number));
@@ -81,6 +72,9 @@ fn salvage_from_former_keepers(seed: u64, writing: Option<Duration>) {
         let write = guest.write(start(0), block(5).repeat(UNANSWERED * WIDE)).await;
         write.expect("the salvage still waits for the blocks of a pointer");
         assert!(reads_as(start(0), 5).await);
+        drop(guest);
+        server.execute("disk", DiskCommand::Delete { with_snapshots: true }).await.unwrap();
+        cluster.until_empty(RECOVERY).await;
     });
 }
 
@@ -94,9 +88,7 @@ fn a_salvage_takes_no_lost_write_for_that_of_an_uncommitted_pointer() {
     (0..4).for_each(|seed| salvage_from_former_keepers(seed, Some(Duration::from_millis(3))));
 }
 
-// Known issue: bug 431.
 #[test]
-#[should_panic(expected = "no command ends the wait for a log")]
 fn a_log_whose_newest_keepers_are_all_lost_can_be_salvaged_or_deleted() {
     (0..4).for_each(|seed| salvage_from_former_keepers(seed, Some(Duration::from_millis(100))));
 }
