@@ -25,7 +25,7 @@ One new call. After `accept-loss`, such a disk's write-back waits for as long as
 
 ## Attack
 
-A review ran the case with garbled reads and blank reads, which lose nothing, and with a bad sector, which isn't waited for. Rot in a write that is still staged is waited for without end: [bug 420](420-salvage-waits-for-a-rotten-staged-block.md).
+A review ran the case with garbled reads and blank reads, which lose nothing, and with a bad sector, which isn't waited for. Rot in a write that is still staged was waited for without end: [bug 420](420-salvage-waits-for-a-rotten-staged-block.md).
 
 It read, and didn't run, two narrow gaps. A node beyond the first five whose drive stalls between `is_gone_for_good` and `promoted` shows no copy, and so isn't asked `LacksBlocks`.
 And a node answers that from its best copy, though a patch on another of its drives may have the block.

@@ -1,8 +1,6 @@
 # Bug 392: a large write to a disk that has lost a part of its inode can't be read after a restart
 
-Status: open.
-
-Known issue: a disk that has lost a part of its inode to `accept-loss` may still take writes. Its large ones then give errors once its gateway has restarted, although the hosts have them. Copy out what can be read, and don't write to such a disk.
+Status: fixed.
 
 ## How it showed
 
@@ -10,12 +8,21 @@ In the random schedules of a review of [bug 200](200-rejoin-discards-what-anothe
 
 ## Cause
 
-By reading: only write-back fetches the bytes of the staged writes that a session inherits (`Session::load_inherited`), and it does so after the fold. That fails for ever without the inode, so reads wait for the bytes in vain.
+Only write-back fetched the bytes of the staged writes that a session inherits (`Session::load_inherited`), and it did so after the fold. That fails for ever without the inode, so reads waited for the bytes in vain.
 
-## What was tried
+## Fix
 
-Nothing yet. When the fold fails, the session could read the tail's staged objects and supply their blocks, or it could refuse writes as a salvaged disk does that can't be written back.
+Whenever a fold fails, the session fetches the blocks that its dirty map still lacks, by their pointers alone (`Session::load_inherited_for_reads`). That also serves them while the inode is only out of reach.
+
+An earlier writer may have moved them into their real object, which only the inode would name. So if the staged object can't be read, the holders list their objects of that slot.
+A block of one counts only if it has the pointer's position and fingerprint. Nothing is written off or stored this way.
+
+Such a disk still can't be written back, so it takes writes only until its log is full.
+
+## Cost
+
+None while the inode can be read. Otherwise each try at write-back also asks for the blocks that are still missing.
 
 ## Tests
 
-`losses::a_staged_write_to_a_disk_that_has_lost_its_inode_is_read_after_a_restart` is an expected failure.
+`losses::a_staged_write_to_a_disk_that_has_lost_its_inode_is_read_after_a_restart` was the expected failure. `a_staged_write_that_was_half_written_back_is_read_without_the_inode` fails without the search of the slot's objects.

@@ -1,8 +1,6 @@
 # Bug 420: after `accept-loss`, write-back waits without end for a large write whose last copy has rotted
 
-Status: open.
-
-Known issue: if three hosts are destroyed before a large write is written back, and a block of it has rotted on the one holder that is left, the disk's write-back stays stuck even after `accept-loss`.
+Status: fixed.
 
 ## How it showed
 
@@ -11,16 +9,20 @@ It takes more than two losses. By the code, the write's intact blocks are kept w
 
 ## Cause
 
-`load_staged` reads a piece of a staged object whole, and writes blocks off only if no member has any copy of that object (`is_gone_for_good`). A copy with one bad block can't be read, and isn't gone. That was so before bug 330's fix too.
+`load_staged` read a piece of a staged object whole, and wrote blocks off only if no member had any copy of that object (`is_gone_for_good`). A copy with one bad block can't be read, and isn't gone. That was so before bug 330's fix too.
 
-## What was tried
+## Fix
 
-No fix has been tried. The writer could fetch the blocks that can be read, and ask every member `LacksBlocks` about the rest of the staged object. `promote_late` must then let go of a staged copy that is itself damaged.
+A writer that finds the blocks neither in a whole staged copy nor in their real object takes them one by one from what is left of the staged copies. It writes the rest off once every member is sure that it has
+none of *those blocks* intact (`LacksBlocks`, as in bug 330), first in the staged object and then in the real one.
+
+That alone left health `degraded` for good. The damaged staged copy is kept, for a host that may rejoin ([bug 231](231-staged-write-stays-lost.md)), until three copies of the real object say that they need nothing of it.
+Once that object had been overwritten and freed, none could. So an audit now frees a listed staged object when a checkpoint proves the real one dead (`gateway/audit.rs`).
 
 ## Cost
 
-None.
+A writer whose inherited blocks can't be found makes more calls at each try. No format changes.
 
 ## Tests
 
-`a_salvage_does_not_wait_for_a_staged_block_that_has_rotted` is expected to fail. `control_with_a_staged_write_that_is_intact` passes.
+`a_salvage_does_not_wait_for_a_staged_block_that_has_rotted` was the expected failure. It now also checks that the write's other blocks are read, and that health is ok once it has been overwritten, which failed without the change to the audit.

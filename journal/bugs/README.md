@@ -205,9 +205,9 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [382](382-harmless-removal-needs-yes.md) | Some removals that lose nothing need `--yes` | **open** |
 | [390](390-rejoin-drops-a-clones-blocks.md) | Hosts that rejoin drop the last copies of a clone whose snapshot was lost | **open** |
 | [391](391-lost-deletion-shadows-a-snapshot.md) | A host that rejoins drops a snapshot's last good block, if the snapshot's deletion was lost | fixed |
-| [392](392-staged-write-needs-the-inode.md) | A large write to a disk that has lost a part of its inode can't be read after a restart | **open** |
+| [392](392-staged-write-needs-the-inode.md) | A large write to a disk that has lost a part of its inode can't be read after a restart | fixed |
 | [400](400-damaged-piece-serves-nothing.md) | On full drives, one bad block makes the rest of an object that is in pieces unreadable | fixed |
-| [420](420-salvage-waits-for-a-rotten-staged-block.md) | After `accept-loss`, write-back waits without end for a large write whose last copy has rotted | **open** |
+| [420](420-salvage-waits-for-a-rotten-staged-block.md) | After `accept-loss`, write-back waits without end for a large write whose last copy has rotted | fixed |
 | [430](430-salvage-shows-a-lost-write.md) | After `accept-loss`, a lost write shows although an earlier one doesn't | fixed |
-| [431](431-accept-loss-never-ends.md) | `accept-loss` never succeeds for a disk whose five keepers are all lost | **open** |
+| [431](431-accept-loss-never-ends.md) | `accept-loss` never succeeds for a disk whose five keepers are all lost | fixed |
 | [440](440-voter-moves-twice.md) | A voter that moves twice is never found by a newcomer behind a broken link | fixed |

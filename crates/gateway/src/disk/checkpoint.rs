@@ -256,7 +256,13 @@ impl Session {
         base: &Base,
         steps: &[Step],
     ) -> Result<Option<Folded>, Unreadable> {
-        let mut folded = fold(&base.meta, steps, gateway).await?;
+        let mut folded = match fold(&base.meta, steps, gateway).await {
+            Ok(folded) => folded,
+            Err(unreadable) => {
+                Box::pin(self.load_inherited_for_reads(gateway, steps)).await;
+                return Err(unreadable);
+            }
+        };
         self.stager.fill_in(&mut folded.data).await;
         if !self.load_inherited(gateway, &mut folded.data).await {
             return Ok(None);

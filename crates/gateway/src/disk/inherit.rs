@@ -9,7 +9,7 @@ use kelpie_env::YieldBudget;
 use kelpie_epoch::View;
 use kelpie_inode::{LostWrite, Meta, Op, Step};
 use kelpie_log::Deposed;
-use kelpie_types::{Block, Change, Content, Map, ObjectId, Position};
+use kelpie_types::{Block, Change, Content, Map, ObjectId, Position, Slot};
 
 use super::session::Session;
 use crate::Gateway;
@@ -25,16 +25,51 @@ impl Session {
         let lacking = changes.iter_mut().filter(|change| change.blocks.iter().any(is_reference));
         let loads = stream::iter(lacking).map(async |change| {
             let is_loaded = gateway.objects.load_staged(Rc::make_mut(change)).await;
-            for block in &change.blocks {
-                if let Content::Data(data) = &block.content {
-                    let number = change.object.slot.block(block.index);
-                    self.dirty.borrow_mut().supply(number, block.position, &data.bytes);
-                }
-            }
-            self.checkpointed.notify();
+            self.supply(change.object.slot, &change.blocks);
             is_loaded
         });
         loads.buffer_unordered(LOADS_AT_ONCE).fold(true, async |all, is_loaded| all && is_loaded).await
+    }
+
+    /// Fetches what reads lack of the inherited writes among `steps`, which can't be folded. The inode may be gone
+    /// for good, and reads of the tail need none.
+    pub(super) async fn load_inherited_for_reads(&self, gateway: &Gateway, steps: &[Step]) {
+        let disk = self.head.borrow().disk;
+        let inherited = steps.iter().filter_map(|step| Some((step, step.inherited_staging(disk)?)));
+        let loads = stream::iter(inherited).map(async |(step, staged)| {
+            let mut blocks = self.absent_blocks(step, staged.slot);
+            gateway.objects.load_unplaced(staged, &mut blocks).await;
+            self.supply(staged.slot, &blocks);
+        });
+        loads.buffer_unordered(LOADS_AT_ONCE).count().await;
+    }
+
+    /// References to those blocks of a staged write that reads would wait for.
+    fn absent_blocks(&self, step: &Step, slot: Slot) -> Vec<Block> {
+        let (Op::Staged { birth, fingerprints, .. }, Some(blocks)) = (&step.op, step.blocks()) else {
+            return Vec::new();
+        };
+        let reference = |number: u64| Block {
+            index: (number - slot.block(0)) as u16,
+            position: step.position,
+            floor: Position::ZERO,
+            content: Content::Staged {
+                birth: *birth,
+                checksum: fingerprints[(number - blocks.start) as usize],
+            },
+        };
+        let dirty = self.dirty.borrow();
+        let runs = dirty.within(blocks.clone()).filter(|run| run.absent && run.position == step.position);
+        runs.flat_map(|run| run.blocks).map(reference).collect()
+    }
+
+    fn supply(&self, slot: Slot, blocks: &[Block]) {
+        for block in blocks {
+            if let Content::Data(data) = &block.content {
+                self.dirty.borrow_mut().supply(slot.block(block.index), block.position, &data.bytes);
+            }
+        }
+        self.checkpointed.notify();
     }
 
     /// Waits until none of `blocks` lacks the bytes of an inherited write. Write-back is fetching them.

@@ -7,7 +7,10 @@ use kelpie_types::{Block, BlockData, BlockMask, Change, Content, NodeId, ObjectI
 
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
-use crate::messages::{Inspect, LacksBlocks, RESEND_BLOCKS, Resend};
+use crate::messages::{Inspect, LacksBlocks, ListSlot, RESEND_BLOCKS, Resend};
+
+/// The references to one staged object whose bytes are yet to be found, in index order.
+type Missing<'a> = Vec<&'a mut Block>;
 
 impl Objects {
     /// Replaces the references in a change by the bytes, for a writer that inherited only the pointers.
@@ -21,58 +24,130 @@ impl Objects {
             }
         }
         let mut has_all = true;
-        let pieces = by_birth
-            .iter_mut()
-            .flat_map(|(&birth, blocks)| blocks.chunks_mut(RESEND_BLOCKS).map(move |blocks| (birth, blocks)));
-        for (birth, blocks) in pieces {
-            let mut mask = BlockMask::default();
-            blocks.iter().for_each(|block| mask.insert(block.index..block.index + 1));
-            let wanted: Vec<_> = blocks.iter().map(|block| (block.index, block.position)).collect();
-            // The bytes come back in index order, and are matched to the blocks by that alone.
-            assert!(wanted.is_sorted_by(|one, next| one.0 < next.0), "a change to {object} is out of order");
-            let staged = ObjectId { birth, ..object };
-            let contents: Vec<_> = match self.read(staged, birth, &mask).await {
-                Ok(data) => mask
-                    .iter()
-                    .zip(data)
-                    .map(|(index, data)| Some(Content::Data(BlockData::new(object, index, data.bytes))))
-                    .collect(),
-                Err(_) => {
-                    // In this order, so that blocks which are being moved into their object are seen.
-                    let is_gone = self.is_gone_for_good(staged).await;
-                    let (found, asked) = self.promoted(object, blocks).await;
-                    let missing = wanted.iter().zip(&found).filter(|(_, content)| content.is_none());
-                    let missing: Vec<_> = missing.map(|(&block, _)| block).collect();
-                    let is_lost = match asked {
-                        Some(nodes) if is_gone && !missing.is_empty() => {
-                            self.all_lack(&nodes, object, &missing).await
-                        }
-                        _ => false,
-                    };
-                    found.into_iter().map(|content| content.or(is_lost.then_some(Content::Damaged))).collect()
-                }
-            };
-            for (block, content) in blocks.iter_mut().zip(contents) {
-                match content {
-                    Some(content) => block.content = content,
-                    None => has_all = false,
-                }
+        for (birth, blocks) in by_birth {
+            let (staged, mut blocks) = (ObjectId { birth, ..object }, blocks.into_iter().peekable());
+            while blocks.peek().is_some() {
+                let mut missing: Missing = blocks.by_ref().take(RESEND_BLOCKS).collect();
+                self.read_staged(staged, object, &mut missing).await;
+                self.read_promoted(object, &mut missing).await;
+                self.read_remains(staged, object, &mut missing).await;
+                self.write_off(staged, object, &mut missing).await;
+                has_all &= missing.is_empty();
             }
         }
         has_all
     }
 
-    /// Whether an operator has accepted a loss, and every member says that it has no copy. One that is out was
-    /// not given up, and must say so too.
-    pub async fn is_gone_for_good(&self, object: ObjectId) -> bool {
-        let view = self.peers.view();
-        if !view.losses.accepted {
-            return false;
+    /// The same for the blocks of one write, when no inode says which object they are for. It gives none up, and the
+    /// bytes have the checksums of the `staged` object.
+    pub async fn load_unplaced(&self, staged: ObjectId, blocks: &mut [Block]) {
+        for blocks in blocks.chunks_mut(RESEND_BLOCKS) {
+            let mut missing: Missing = blocks.iter_mut().collect();
+            self.read_staged(staged, staged, &mut missing).await;
+            self.read_promoted_anywhere(staged, &mut missing).await;
+            self.read_remains(staged, staged, &mut missing).await;
         }
+    }
+
+    async fn read_staged(&self, staged: ObjectId, object: ObjectId, missing: &mut Missing<'_>) {
+        // The bytes come back in index order, and are matched to the blocks by that alone.
+        assert!(
+            missing.is_sorted_by(|one, next| one.index < next.index),
+            "a change to {object} is out of order"
+        );
+        let mut mask = BlockMask::default();
+        missing.iter().for_each(|block| mask.insert(block.index..block.index + 1));
+        if let Ok(data) = self.read(staged, staged.birth, &mask).await {
+            fill_with_data(missing, object, data.into_iter().map(|data| Some(Content::Data(data))));
+        }
+    }
+
+    /// An earlier writer's write-back may have moved the blocks into their object already.
+    async fn read_promoted(&self, object: ObjectId, missing: &mut Missing<'_>) {
+        if !missing.is_empty() {
+            let (found, _) = self.find_blocks(object, missing).await;
+            fill(missing, found);
+        }
+    }
+
+    /// Looks in every object of the slot that has had the write's position.
+    async fn read_promoted_anywhere(&self, staged: ObjectId, missing: &mut Missing<'_>) {
+        if missing.is_empty() {
+            return;
+        }
+        let view = self.peers.view();
+        let near = view.first_up(staged.partition(), NEAR_NODES);
+        let answered = self.read_promoted_on(&near, staged, missing).await;
+        let far: Vec<_> = view.members.iter().map(|it| it.id).filter(|node| !near.contains(node)).collect();
+        if !missing.is_empty()
+            && let Some(_leave) = self.peers.broadcast(answered, near.len())
+        {
+            self.read_promoted_on(&far, staged, missing).await;
+        }
+    }
+
+    /// Says how many of the nodes have listed their copies.
+    async fn read_promoted_on(&self, nodes: &[NodeId], staged: ObjectId, missing: &mut Missing<'_>) -> usize {
+        let list = async |&node| {
+            let request = ListSlot(staged.disk, staged.slot);
+            Some((node, self.peers.call_while_alive(node, request, PATIENCE, SILENCE).await.ok()?))
+        };
+        let lists: Vec<_> = join_all(nodes.iter().map(list)).await.into_iter().flatten().collect();
+        for (node, copies) in &lists {
+            for copy in copies.iter().map(|copy| &copy.info).filter(|copy| !copy.object.is_staged()) {
+                if missing.iter().any(|block| copy.coverage.contains(block.position)) {
+                    let mut found = vec![None; missing.len()];
+                    self.ask_for_blocks(&[*node], copy.object, missing, &mut found).await;
+                    fill_with_data(missing, staged, found);
+                }
+            }
+        }
+        lists.len()
+    }
+
+    /// A copy that has lost one block serves no read of them all, but still has the others.
+    async fn read_remains(&self, staged: ObjectId, object: ObjectId, missing: &mut Missing<'_>) {
+        if !missing.is_empty() {
+            let mut as_staged: Vec<_> =
+                missing.iter().map(|block| Block { position: staged.birth, ..Block::clone(block) }).collect();
+            let (found, _) = self.find_blocks(staged, &Vec::from_iter(&mut as_staged)).await;
+            fill_with_data(missing, object, found);
+        }
+    }
+
+    /// Marks the blocks as damaged, if no member has any of them in either object.
+    async fn write_off(&self, staged: ObjectId, object: ObjectId, missing: &mut Missing<'_>) {
+        let as_staged: Vec<_> = missing.iter().map(|block| (block.index, staged.birth)).collect();
+        let lacks = async |node| self.all_lack(&[node], staged, &as_staged).await;
+        // In this order, so that blocks which are being moved into their object are seen.
+        if missing.is_empty() || !self.is_lacked_for_good(lacks).await {
+            return;
+        }
+        let (found, asked) = self.find_blocks(object, missing).await;
+        fill(missing, found);
+        let wanted: Vec<_> = missing.iter().map(|block| (block.index, block.position)).collect();
+        if let Some(nodes) = asked
+            && self.all_lack(&nodes, object, &wanted).await
+        {
+            missing.drain(..).for_each(|block| block.content = Content::Damaged);
+        }
+    }
+
+    /// Whether an operator has accepted a loss, and every member says that it has no copy.
+    pub async fn is_gone_for_good(&self, object: ObjectId) -> bool {
         let lacks = async |node| {
             let reply = self.peers.call(node, Inspect::look_up(object), SILENCE).await;
             reply.is_ok_and(|reply| reply.proves_absence())
         };
+        self.is_lacked_for_good(lacks).await
+    }
+
+    /// A member that is out was not given up, and must answer too.
+    async fn is_lacked_for_good(&self, lacks: impl AsyncFn(NodeId) -> bool) -> bool {
+        let view = self.peers.view();
+        if !view.losses.accepted {
+            return false;
+        }
         // Twice, since recovery may hand a copy from a node that is asked late to one that was asked early.
         for _ in 0..2 {
             if join_all(view.members.iter().map(|member| lacks(member.id))).await.contains(&false) {
@@ -82,16 +157,16 @@ impl Objects {
         self.peers.view().number == view.number
     }
 
-    /// An earlier writer's write-back may have moved the blocks into their object already. Also gives the only nodes
-    /// that may have those which it hasn't found, if every member has answered.
-    async fn promoted(
+    /// Takes each block from whichever copy has it. Also gives the only nodes that may have those which it hasn't
+    /// found, if every member has answered.
+    async fn find_blocks(
         &self,
         object: ObjectId,
         wanted: &[&mut Block],
     ) -> (Vec<Option<Content>>, Option<Vec<NodeId>>) {
         let (view, mut found) = (self.peers.view(), vec![None; wanted.len()]);
         let near = view.first_up(object.partition(), NEAR_NODES);
-        let answered = self.ask_for_promoted(&near, object, wanted, &mut found).await;
+        let answered = self.ask_for_blocks(&near, object, wanted, &mut found).await;
         // A holder of that time may since be draining, or marked down though it runs.
         let far: Vec<_> = view.members.iter().map(|it| it.id).filter(|node| !near.contains(node)).collect();
         if far.is_empty() || found.iter().all(Option::is_some) {
@@ -100,7 +175,7 @@ impl Objects {
         let Some(_leave) = self.peers.broadcast(answered, near.len()) else { return (found, None) };
         let (copies, far_answered) = self.copies(object, &far).await;
         let holders: Vec<_> = copies.into_iter().map(|(node, _)| node).collect();
-        let holders_answered = self.ask_for_promoted(&holders, object, wanted, &mut found).await;
+        let holders_answered = self.ask_for_blocks(&holders, object, wanted, &mut found).await;
         let have_all_answered =
             answered == near.len() && far_answered == far.len() && holders_answered == holders.len();
         (found, have_all_answered.then(|| near.iter().copied().chain(holders).collect()))
@@ -115,7 +190,7 @@ impl Objects {
     }
 
     /// Asks the nodes in turn until all the blocks are `found`. Says how many have answered.
-    async fn ask_for_promoted(
+    async fn ask_for_blocks(
         &self,
         nodes: &[NodeId],
         object: ObjectId,
@@ -148,6 +223,22 @@ impl Objects {
         }
         answered
     }
+}
+
+/// Gives each block what was `found` for it, and leaves the others.
+fn fill(missing: &mut Missing, found: impl IntoIterator<Item = Option<Content>>) {
+    let mut found = found.into_iter();
+    missing.retain_mut(|block| found.next().flatten().map(|content| block.content = content).is_none());
+}
+
+/// Takes only bytes from what was `found` in another object. What else that has says nothing of `object`.
+fn fill_with_data(missing: &mut Missing, object: ObjectId, found: impl IntoIterator<Item = Option<Content>>) {
+    let readdressed = missing.iter().zip(found).map(|(block, content)| match content? {
+        Content::Data(data) => Some(Content::Data(BlockData::new(object, block.index, data.bytes))),
+        _ => None,
+    });
+    let found: Vec<_> = readdressed.collect();
+    fill(missing, found);
 }
 
 fn refers_to(reference: &Block, data: &BlockData) -> bool {

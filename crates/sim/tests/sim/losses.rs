@@ -361,9 +361,7 @@ fn a_salvaged_disk_that_cannot_be_written_back_takes_no_writes_and_can_be_delete
 }
 
 /// The small write, whose bytes are in the log, is the control.
-// Known issue: bug 392.
 #[test]
-#[should_panic(expected = "a saved write can't be read without the inode")]
 fn a_staged_write_to_a_disk_that_has_lost_its_inode_is_read_after_a_restart() {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(1, Layout { staging, ..Layout::of(5) }, async |cluster| {
@@ -381,6 +379,31 @@ fn a_staged_write_to_a_disk_that_has_lost_its_inode_is_read_after_a_restart() {
         assert_eq!(read_number(&guest, 0).await, 2);
         let read = guest.read(SLOT, 32 * BLOCK).await.expect("a saved write can't be read without the inode");
         assert!(read == block(3).repeat(32), "wrong answer");
+    });
+}
+
+/// The staged object is gone by then, and only the inode would say which object has its blocks.
+#[test]
+fn a_staged_write_that_was_half_written_back_is_read_without_the_inode() {
+    let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
+    Cluster::simulate(1, Layout { staging, ..Layout::of(5) }, async |cluster| {
+        let (doomed, slots) = fill(&cluster, BESIDE_INODE).await;
+        store_inode(&cluster).await;
+        // So that every record reaches a keeper that survives.
+        cluster.machine(doomed[1]).kill();
+        cluster.sleep(secs(10)).await;
+        let guest = cluster.server(doomed[0]).open("disk").await.unwrap();
+        guest.write(APART_FROM_INODE * SLOT, block(3).repeat(32)).await.unwrap();
+        write_block(&guest, slots[0] * SLOT, 2).await;
+        // With only two drives that store anything, no checkpoint is made.
+        doomed.iter().for_each(|&node| cluster.machine(node).drive().freeze());
+        cluster.sleep(2 * QUIET).await;
+        lose(&cluster, &doomed).await;
+
+        let guest = open(&cluster, "disk").await;
+        let read = guest.read(APART_FROM_INODE * SLOT, 32 * BLOCK).await;
+        assert!(read.expect("a saved write can't be read without the inode") == block(3).repeat(32));
+        assert!(guest.read(2 * SLOT, BLOCK).await.is_err(), "the inode wasn't lost");
     });
 }
 

@@ -2,7 +2,7 @@
 
 use kelpie_fake::Drive;
 use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand};
-use kelpie_sim::{Cluster, Layout};
+use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
 
@@ -98,10 +98,28 @@ fn is_readable(seed: u64, loss: Loss, trouble: Trouble) -> Option<bool> {
                 assert_eq!(dirty, Some(0), "write-back still waits for a block");
             }
         }
-        let outcome = cluster.server(last).open("disk").await.unwrap().read(0, WIDE * BLOCK).await;
+        let guest = cluster.server(last).open("disk").await.unwrap();
+        let outcome = guest.read(0, WIDE * BLOCK).await;
         assert!(outcome.iter().all(|bytes| *bytes == block(1).repeat(WIDE)), "wrong answer");
+        if matches!(trouble, Trouble::StillStaged { rots: true }) {
+            expect_one_block_to_be_lost(&cluster, &guest).await;
+        }
         Some(outcome.is_ok())
     })
+}
+
+/// The rest of the write is read, and the loss ends with the block.
+async fn expect_one_block_to_be_lost(cluster: &Cluster, guest: &Guest) {
+    let mut intact = 0;
+    for nth in 0..WIDE {
+        let outcome = guest.read((nth * BLOCK) as u64, BLOCK).await;
+        assert!(outcome.iter().all(|bytes| *bytes == block(1)), "wrong answer");
+        intact += usize::from(outcome.is_ok());
+    }
+    assert_eq!(intact, WIDE - 1);
+    guest.write(0, block(2).repeat(WIDE)).await.unwrap();
+    cluster.until_healthy(RECOVERY).await;
+    assert!(guest.read(0, WIDE * BLOCK).await.unwrap() == block(2).repeat(WIDE));
 }
 
 fn count_failures(loss: Loss, trouble: Trouble) -> usize {
@@ -146,9 +164,7 @@ fn a_salvage_does_not_wait_for_a_promoted_block_on_a_bad_sector() {
     assert_eq!(count_failures(Loss::AndTheLog, Trouble::BadSector), 4);
 }
 
-// Known issue: bug 420.
 #[test]
-#[should_panic(expected = "write-back still waits for a block")]
 fn a_salvage_does_not_wait_for_a_staged_block_that_has_rotted() {
     assert_eq!(count_failures(Loss::AndTheLog, Trouble::StillStaged { rots: true }), 4);
 }
