@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if a vhost-user VM is saved to a file without being paused first, and its node is away both when that save ends and when a restore of it ends, the guest runs. It has no disk, but some of its memory may be stale. Pause a VM before you save it, as `virsh save` does.
+Known issue: if a vhost-user VM is saved to a file without being paused first, and its node is away both when that save ends and when a restore of it ends, the guest runs. It has no disk, but some of its memory may be stale. If it suspended while its node was away during that save, it is run and served with such memory in any case. Pause a VM before you save it, as `virsh save` does.
 
 ## How it showed
 
@@ -72,9 +72,8 @@ The same holds for a snapshot, whose log knows even less.
 
 ## What is left
 
-[Bug 362](362-suspended-guest-lacks-pages.md) has the same cause.
-
 A QEMU that restores a saved VM looks like one that boots, even with a reservation. A tether for every such QEMU would lose a restored VM that stays paused, just as above. A VM that was paused for its save lacks no pages, so this matters only for one that was saved as it ran.
+By reading, if that guest also suspends or unloads its driver while its node is away, it is run and served even if the node is back for the restore: [bug 362](362-suspended-guest-lacks-pages.md)'s fix holds only a migration's destination.
 `a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_does_not_run` is expected to fail. Once in 44 runs, the restored QEMU ended without a word before it could be asked whether its guest ran.
 The likeliest cause, though it wasn't shown, is that the guest lacked pages and crashed at once. So it is now restored paused, and judged by QEMU's answer to `cont`.
 

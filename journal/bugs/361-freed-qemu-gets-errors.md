@@ -28,4 +28,4 @@ None.
 ## Attack
 
 A review read it, and ran nothing. Only a process that had never started its device is remembered, and only for one connection. It then meets the same check for lost writes as on its last. Another process with its id is a new QEMU anyway.
-The errors had also, by chance, stopped a guest of [bug 362](362-suspended-guest-lacks-pages.md) whose device stayed reset until its source was detached. That one is now served like the others.
+The errors had also, by chance, stopped a guest of [bug 362](362-suspended-guest-lacks-pages.md) whose device stayed reset until its source was detached. That bug's own fix now holds such a guest.

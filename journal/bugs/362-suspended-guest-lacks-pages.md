@@ -1,8 +1,6 @@
 # Bug 362: a guest that suspends during a migration, while its node is away, is served with stale memory
 
-Status: open.
-
-Known issue: if the source's node dies during a vhost-user migration, and the guest suspends or unloads its driver before that node is back, it is run and served at the destination without pages that the node wrote. Its cache may then give wrong data. Don't let guests suspend while they migrate.
+Status: fixed.
 
 ## How it showed
 
@@ -10,17 +8,29 @@ In a review of [bug 25](25-migration-forgets-reads.md)'s fix. A real guest read 
 
 ## Cause
 
-QEMU dropped the log of written pages, as in bug 25, and there was no hand-over. But only a guest whose rings have been used must have one. Linux resets its device to suspend, and so wakes with unused rings, [just as a guest boots](205-reboot-does-not-end-a-loss.md#cause).
+QEMU dropped the log of written pages, as in bug 25, and there was no hand-over. But only a guest whose rings had been used needed one. Linux resets its device to suspend, and so wakes with unused rings, [just as a guest boots](205-reboot-does-not-end-a-loss.md#cause).
 
-## What was tried
+## Fix
 
-Nothing was built. One fix is left to try: at a tethered destination, hold any first start unless the source's device has been handed over, as it is by every reset that its node sees. Linux starts its devices before it thaws its processes, so that would come in time.
-But it would also hold a client that only boots there, though promise R9 has both nodes serve the export. And the log would have to remember the doubt after the source is detached, for a guest that wakes later.
+Before the source's node first puts data in memory that QEMU is copying, it commits a record (`vhost/copying.rs`). From then on the disk's log **doubts** unused rings at every other node (`front/device.rs`).
+A tethered QEMU that starts such rings is kept from running until the log has no doubt, and is reported as `stranded_at`. Linux starts its devices before it thaws its processes, so that comes in time. While there is a doubt, the tether outlasts the source's `detach`.
+
+The doubt ends with a hand-over by the run that raised it, or by a later one whose pages were being logged when it stopped. Any other may have begun after the copy left. It also ends with an arrival, the destination's `detach`, or the reservation.
+So a client that only boots at the destination is served as before, as R9 requires, unless QEMU was really copying a guest that read.
 
 ## Cost
 
-None.
+- A guest's first read in each migration waits for one commit.
+- If the source's host or QEMU dies in mid-migration, a VM that then *boots* at the destination can't be told from the copy. It is held and reported, and needs `attach --force`.
+- A tethered QEMU's first start of unused rings waits for the disk's log, and so for an outage.
+- Format and protocol: two more changes of a device, a field in a hand-over, and one in checkpoints.
+
+A VM that is *saved* as it runs has no destination to hold. That is [left of bug 25](25-migration-forgets-reads.md#what-is-left).
 
 ## Tests
 
-`a_guest_that_suspends_and_leaves_while_its_node_is_away_is_not_served` is expected to fail. It checks only that the guest is served, since which pages are stale depends on timing.
+`a_guest_that_suspends_and_leaves_while_its_node_is_away_is_not_served` was the expected failure, with a real guest. It now checks that the guest doesn't run and is reported, follows the advice, and checks what the guest had cached.
+`a_guest_that_suspends_while_it_migrates_wakes_at_the_destination_with_all_that_it_read` is its control.
+
+With the test driver, `a_guest_that_reads_and_resets_its_device_while_it_migrates_does_not_run_if_its_node_was_lost` and `a_migrating_guest_is_given_no_data_until_the_log_knows_and_is_answered_in_time` fail without the record.
+The driver can now take a tether. `a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_replaced` is in the simulator, and a unit test has each way in which a doubt ends or doesn't.

@@ -4,6 +4,9 @@
 //! order, and pages that the node wrote are left behind. Nothing in the guest shows that. So a guest whose rings
 //! are in use is served by another QEMU only on a hand-over in the disk's log. The source's node commits one after a
 //! clean stop of the rings, and any later start voids it. After an arrival, the old QEMU's starts are refused.
+//!
+//! A guest that has reset its device arrives with unused rings, like one that boots. So the source's node also commits
+//! a record before it gives data to a guest that is being copied. From then on, those too need a hand-over.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +15,7 @@ use crate::Refusal;
 /// What [`DeviceState::stranded_at`] means, and what helps.
 pub const STRANDED_GUEST: &str = "a node was away during its migration, so it could arrive without pages or answers; \
                                   kill its QEMU there, detach that node, and resume the guest at its source once the \
-                                  node there is running";
+                                  node there is running; if its source has gone, boot it after `attach --force`";
 
 /// What [`DeviceState::silent_at`] means, and what helps.
 pub const SILENT_QEMU: &str = "a QEMU has missed its node's restart, so its guest's disk hangs if that guest is running; \
@@ -47,6 +50,8 @@ pub struct Parting {
     pub rings: u64,
     /// If not, all that the guest wrote is saved.
     pub has_lost_writes: bool,
+    /// QEMU was copying the guest's memory, and has been told of all that any earlier run may have written.
+    pub is_copied: bool,
 }
 
 /// Each is harmless to repeat.
@@ -54,6 +59,10 @@ pub struct Parting {
 pub enum DeviceChange {
     /// Must be committed before the run is served.
     Start(DeviceRun, Origin),
+    /// Must be committed before the run puts data in memory that QEMU is copying.
+    Copy(DeviceRun),
+    /// Must be accepted before a guest with unused rings runs at a migration's destination. It displaces nobody.
+    Wake,
     /// The run's requests are all answered, and QEMU knows of every page that it wrote.
     HandOver(DeviceRun, Parting),
     /// Tells the operator that this arrival has found no hand-over.
@@ -77,6 +86,7 @@ pub struct DeviceState {
     served: Option<Served>,
     /// The device that an arrival has displaced, until the disk is written.
     source: Option<Served>,
+    doubt: Option<Doubt>,
     /// The node at which a migrating guest will not be run or served.
     pub stranded_at: Option<String>,
     /// The node at which a QEMU has connected and said nothing.
@@ -90,6 +100,15 @@ struct Served {
     handed_over: Option<Parting>,
 }
 
+/// A copy of the guest may lack pages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Doubt {
+    /// The first that wrote any.
+    run: DeviceRun,
+    /// The node that has the original, until it is detached.
+    source: Option<String>,
+}
+
 impl DeviceState {
     /// The latest that was let in.
     pub fn run(&self) -> Option<DeviceRun> {
@@ -99,6 +118,16 @@ impl DeviceState {
     /// Whether that one is at this node.
     pub fn is_at(&self, node: &str) -> bool {
         self.served.as_ref().is_some_and(|served| served.node == node)
+    }
+
+    /// Whether a guest that comes to this node with unused rings may lack pages.
+    pub fn doubts_guest_at(&self, node: &str) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| doubt.source.as_deref() != Some(node))
+    }
+
+    /// No QEMU that has had a reservation's socket gets a later one through it.
+    pub fn note_end_of_reservation(&mut self) {
+        self.doubt = None;
     }
 
     /// The source's guest is now behind its disk.
@@ -113,6 +142,11 @@ impl DeviceState {
     pub fn note_parts(&mut self, nodes: &[String], is_detach: bool) {
         self.stranded_at.take_if(|node| !nodes.contains(node));
         self.silent_at.take_if(|node| !nodes.contains(node));
+        // The copy is given up with the destination, but outlasts the source.
+        self.doubt.take_if(|doubt| nodes == doubt.source.as_slice());
+        if let Some(doubt) = &mut self.doubt {
+            doubt.source.take_if(|node| !nodes.contains(node));
+        }
         let has_part = |served: &Served| nodes.contains(&served.node);
         self.source.take_if(|source| !has_part(source));
         if let Some(served) = self.served.as_ref().filter(|served| !has_part(served))
@@ -128,10 +162,13 @@ impl DeviceState {
         let served = self.served.as_ref();
         let same_device = |run: DeviceRun| served.filter(|served| served.run.device == run.device);
         let parting = served.and_then(|served| served.handed_over);
+        let is_running = |run| served.is_some_and(|served| served.run == run && parting.is_none());
+        let is_doubted = self.doubts_guest_at(&record.node);
         match record.change {
             DeviceChange::Start(run, origin) => match (same_device(run), origin) {
                 (Some(served), _) => Ok(run.number > served.run.number),
                 (None, Origin::Resume) => Err(Refusal::DeviceReplaced),
+                (None, Origin::Boot | Origin::Reset) if is_doubted => Err(Refusal::NotHandedOver),
                 // It is a migration's old QEMU, or a guest that was stranded here and may not have rebooted.
                 (None, Origin::Reset) if served.is_some_and(|served| served.node != record.node) => {
                     Err(Refusal::DeviceReplaced)
@@ -148,9 +185,10 @@ impl DeviceState {
                     Some(_) => Ok(true),
                 },
             },
-            DeviceChange::HandOver(run, _) => {
-                Ok(served.is_some_and(|served| served.run == run && served.handed_over.is_none()))
-            }
+            DeviceChange::Copy(run) => Ok(is_running(run) && self.doubt.is_none()),
+            DeviceChange::Wake if is_doubted => Err(Refusal::NotHandedOver),
+            DeviceChange::Wake => Ok(self.stranded_at.as_ref() == Some(&record.node)),
+            DeviceChange::HandOver(run, _) => Ok(is_running(run)),
             DeviceChange::Strand(run) => {
                 Ok(same_device(run).is_none() && self.stranded_at.as_ref() != Some(&record.node))
             }
@@ -170,12 +208,17 @@ impl DeviceState {
                 // A source whose QEMU only reconnects leaves the guest at the destination as it was.
                 self.stranded_at.take_if(|stranded| origin != Origin::Resume || *stranded == node);
                 self.silent_at.take_if(|silent| *silent == node);
+                self.doubt.take_if(|_| matches!(origin, Origin::Arrival { .. }));
                 let last = self.served.replace(Served { run, node, handed_over: None });
                 if last.as_ref().is_none_or(|last| last.run.device != run.device) {
                     self.source = last.filter(|_| matches!(origin, Origin::Arrival { .. }));
                 }
             }
-            DeviceChange::HandOver(_, parting) => {
+            DeviceChange::Copy(run) => self.doubt = Some(Doubt { run, source: Some(node) }),
+            DeviceChange::Wake => self.stranded_at = None,
+            DeviceChange::HandOver(run, parting) => {
+                // Otherwise a log of pages was dropped, and the copy may have left before this run began.
+                self.doubt.take_if(|doubt| doubt.run == run || parting.is_copied);
                 self.served.as_mut().expect("a hand-over is vetted").handed_over = Some(parting);
             }
             DeviceChange::Strand(_) => self.stranded_at = Some(node),
@@ -189,7 +232,7 @@ mod tests {
     use super::DeviceChange::*;
     use super::*;
 
-    const WHOLE: Parting = Parting { rings: 7, has_lost_writes: false };
+    const WHOLE: Parting = Parting { rings: 7, has_lost_writes: false, is_copied: false };
 
     fn run(device: u64, number: u64) -> DeviceRun {
         DeviceRun { device, number }
@@ -262,6 +305,40 @@ mod tests {
         assert!(!may_resume(|state| change(state, "b", HandOver(run(2, 1), WHOLE)).unwrap()), "it was saved");
         assert!(!may_resume(|state| parts(state, &["b"], true)), "the source had been detached");
         assert!(!may_resume(|state| parts(state, &["a"], false)), "the VM had been replaced");
+    }
+
+    #[test]
+    fn unused_rings_are_doubted_from_a_read_during_a_migration_until_its_pages_are_known_to_be_sent() {
+        fn parts(state: &mut DeviceState, nodes: &[&str]) {
+            state.note_parts(&nodes.iter().map(|&node| node.into()).collect::<Vec<_>>(), nodes.len() < 2);
+        }
+        fn restart_and_stop(state: &mut DeviceState, is_copied: bool) {
+            change(state, "a", Start(run(1, 2), Origin::Resume)).unwrap();
+            change(state, "a", Copy(run(1, 2))).unwrap();
+            change(state, "a", HandOver(run(1, 2), Parting { is_copied, ..WHOLE })).unwrap();
+        }
+        let is_held = |node, meanwhile: fn(&mut DeviceState)| {
+            let mut state = booted();
+            change(&mut state, "a", Copy(run(1, 1))).unwrap();
+            meanwhile(&mut state);
+            let wake = change(&mut state, node, Wake);
+            assert_eq!(change(&mut state, node, Start(run(9, 1), Origin::Boot)), wake);
+            wake == Err(Refusal::NotHandedOver)
+        };
+        assert!(is_held("b", |_| {}));
+        assert!(is_held("b", |state| parts(state, &["a", "b"])), "`migrate` may be repeated");
+        assert!(is_held("b", |state| parts(state, &["b"])), "it may wake after the source is detached");
+        assert!(is_held("a", |state| [&["b"][..], &["b", "a"]].iter().for_each(|nodes| parts(state, nodes))));
+        assert!(is_held("b", |state| restart_and_stop(state, false)), "the copy may have left by then");
+
+        assert!(!is_held("a", |_| {}), "the source's VM may boot again");
+        assert!(!is_held("b", |state| restart_and_stop(state, true)));
+        assert!(!is_held("b", |state| parts(state, &["a"])), "the migration was called off");
+        assert!(!is_held("b", DeviceState::note_end_of_reservation));
+        assert!(!is_held("b", |state| {
+            change(state, "a", HandOver(run(1, 1), WHOLE)).unwrap();
+            change(state, "a", Copy(run(1, 1))).unwrap();
+        }));
     }
 
     #[test]

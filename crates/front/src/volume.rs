@@ -109,7 +109,7 @@ pub trait Exports: 'static {
     async fn open_flushed(&self, export: &str) -> Result<Self::Volume, Error> {
         self.open(export).await
     }
-    /// Whether the export is reserved, and a migration may bring its guest here.
+    /// Whether the export is reserved, and a migration may bring its guest here, or may have brought one that lacks pages.
     async fn awaits_guest(&self, _export: &str) -> Result<bool, Error> {
         Ok(false)
     }

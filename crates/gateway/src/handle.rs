@@ -109,6 +109,11 @@ impl Gateway {
     pub async fn awaits_guest(&self, export: ReservedExport, deadline: Instant) -> Result<bool, Error> {
         let meta = self.look_up(export, deadline).await?;
         let own = self.pass_for(export, &meta)?.part;
+        let part = meta.reservation.as_ref().and_then(|held| held.part(own));
+        // Its QEMU must stay tethered after the source has been detached.
+        if part.is_some_and(|part| meta.device.doubts_guest_at(&part.node)) {
+            return Ok(true);
+        }
         let [source, destination] = meta.reservation.as_ref().map_or(&[][..], |held| &held.parts) else {
             return Ok(false);
         };

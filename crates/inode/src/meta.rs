@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_front::{CacheMode, DeviceChange, DeviceState, Limits, Refusal};
+use kelpie_front::{CacheMode, DeviceChange, DeviceRecord, DeviceState, Limits, Refusal};
 use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -192,6 +192,12 @@ impl Meta {
         self.reservation.iter().flat_map(|held| &held.parts).map(|part| part.node.clone()).collect()
     }
 
+    /// If the node has the only part, its VM is being saved. If it has none, it may serve nothing.
+    fn is_migrating_from(&self, node: &str) -> Result<bool, Refusal> {
+        let held = self.reservation.as_ref().filter(|held| held.part_at(node).is_some());
+        held.map(Reservation::is_migrating).ok_or(Refusal::ExportEnded)
+    }
+
     /// Nothing is left of it that anybody needs.
     pub fn is_dead(&self) -> bool {
         self.deleted && self.snapshots.is_empty() && !self.is_held_since_salvage()
@@ -230,6 +236,11 @@ impl Meta {
                 return Err(Refusal::UnconfirmedLoss);
             }
             Action::Reservation(change) if change.vet(self.reservation.as_ref())? == Verdict::AlreadyDone => {
+                return Ok(Verdict::AlreadyDone);
+            }
+            Action::Device(DeviceRecord { change: DeviceChange::Copy(_), node, .. })
+                if !self.is_migrating_from(node)? =>
+            {
                 return Ok(Verdict::AlreadyDone);
             }
             Action::Device(record) if !self.device.vet(record)? => return Ok(Verdict::AlreadyDone),
@@ -332,6 +343,7 @@ impl Meta {
         if token(&reservation) != token(&self.reservation) {
             // Whatever it may have lost is no concern of the next VM's.
             self.attached = None;
+            self.device.note_end_of_reservation();
         }
         self.reservation = reservation;
         let part = self.attached.and_then(|attached| attached.part);

@@ -87,7 +87,7 @@ impl Exports for RamDisks {
         self.describe(export).await?;
         let disk = self.find(export)?;
         let mut device = disk.device.borrow_mut();
-        let record = DeviceRecord { change, node: "ram".into(), seen: device.run() };
+        let record = DeviceRecord { change, node: format!("ram{}", disk.moves.get()), seen: device.run() };
         if device.vet(&record)? {
             device.apply(&record);
         }
@@ -102,6 +102,8 @@ pub struct RamDisk {
     writeback: Cell<bool>,
     throttled: Cell<bool>,
     awaits_guest: Cell<bool>,
+    /// Names the node that its device is at.
+    moves: Cell<u32>,
     outage: Cell<OutagePolicy>,
     blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
     clients: watch::Sender<usize>,
@@ -138,6 +140,11 @@ impl RamDisk {
     /// As at a migration's destination.
     pub fn await_guest(&self) {
         self.awaits_guest.set(true);
+    }
+
+    /// From now on its device is at another node.
+    pub fn move_on(&self) {
+        self.moves.set(self.moves.get() + 1);
     }
 
     pub fn resize(&self, size: u64) {

@@ -174,15 +174,21 @@ impl<E: Exports> Application<E> {
 
     /// Has the log let this run in.
     async fn start(&self) -> Result<(), Refusal> {
-        let (run, export, began) = (self.mark.run(), &*self.target.export, Instant::now());
-        if is_snapshot(export) {
+        if is_snapshot(&self.target.export) {
             return self.start_snapshot().await;
         }
-        let change = DeviceChange::Start(run, self.origin);
+        self.until_accepted(DeviceChange::Start(self.mark.run(), self.origin)).await?;
+        self.mark.set_standing(Standing::Admitted);
+        Ok(())
+    }
+
+    /// Waits for a hand-over for as long as the log wants one.
+    pub async fn until_accepted(&self, change: DeviceChange) -> Result<(), Refusal> {
+        let (run, export, began) = (self.mark.run(), &*self.target.export, Instant::now());
         let (mut is_logged, mut is_recorded) = (false, false);
         loop {
             match self.exports.change_device(export, change).await {
-                Ok(()) => break,
+                Ok(()) => return Ok(()),
                 Err(Error::Refused(cause @ Refusal::NotHandedOver)) if began.elapsed() >= HAND_OVER_WAIT => {
                     if !std::mem::replace(&mut is_logged, true) {
                         error!(disk = &*self.target.name, %cause, "keeping a guest that has arrived from running");
@@ -207,7 +213,5 @@ impl<E: Exports> Application<E> {
                 Err(Error::Refused(refusal)) => return Err(refusal),
             }
         }
-        self.mark.set_standing(Standing::Admitted);
-        Ok(())
     }
 }

@@ -12,6 +12,7 @@ mod attachment;
 mod chain;
 mod config;
 mod control;
+mod copying;
 mod folder;
 mod handshake;
 mod inflight;

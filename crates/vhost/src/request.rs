@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
-use kelpie_front::{BLOCK_SIZE, IoError, SECTOR_SIZE, Volume};
+use kelpie_front::{BLOCK_SIZE, IoError, OutagePolicy, SECTOR_SIZE, Volume};
 use kelpie_turns::{Outage, yield_now};
 use tokio::time::Instant;
 use tracing::debug;
@@ -14,6 +14,7 @@ use virtio_bindings::virtio_blk::*;
 use crate::Hangup;
 use crate::chain::{Buffers, Chain, Malformed};
 use crate::config::ZERO_RANGES_MAX;
+use crate::copying::Copying;
 use crate::memory::Memory;
 use crate::unsaved::Unsaved;
 
@@ -40,6 +41,7 @@ pub struct Request<V> {
     pub volume: Option<Rc<V>>,
     /// Borrowed only between waits, since QEMU may change it at any time.
     pub memory: Rc<RefCell<Memory>>,
+    pub copying: Rc<Copying>,
     pub disk_name: Rc<str>,
     pub unsaved: Rc<Unsaved>,
     /// Set if it was seen waiting in its ring, and may not wait for ever.
@@ -104,7 +106,7 @@ impl<V: Volume> Request<V> {
             VIRTIO_BLK_T_OUT if self.chain.writable.length() == 0 => self.write(volume, sector).await,
             VIRTIO_BLK_T_IN | VIRTIO_BLK_T_OUT => Err(Malformed::BadLength.into()),
             VIRTIO_BLK_T_FLUSH => Ok(self.unsaved.flush(volume).await?),
-            VIRTIO_BLK_T_GET_ID => self.identify(),
+            VIRTIO_BLK_T_GET_ID => self.identify(volume).await,
             VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES => self.zero(volume, kind).await,
             _ => Err(Failure::Unsupported),
         }
@@ -113,7 +115,9 @@ impl<V: Volume> Request<V> {
     async fn read(&mut self, volume: &V, sector: u64) -> Result<(), Failure> {
         let total = self.chain.writable.length();
         for (offset, length) in pieces(locate(volume, sector, total)?, total) {
+            let began = Instant::now();
             let parts = volume.read(offset, length).await?;
+            self.until_pages_may_change(volume, began).await?;
             assert_eq!(parts.iter().map(Bytes::len).sum::<usize>(), length, "a read has the wrong length");
             parts.iter().try_for_each(|part| self.chain.writable.write(&self.memory.borrow(), part))?;
             give_way_if_more(&self.chain.writable).await;
@@ -147,10 +151,25 @@ impl<V: Volume> Request<V> {
     }
 
     /// The guest sees the disk's name as its serial number.
-    fn identify(&mut self) -> Result<(), Failure> {
+    async fn identify(&mut self, volume: &V) -> Result<(), Failure> {
+        self.until_pages_may_change(volume, Instant::now()).await?;
         let mut id = self.disk_name.as_bytes().to_vec();
         id.resize(self.chain.writable.length().min(VIRTIO_BLK_ID_BYTES.into()) as usize, 0);
         Ok(self.chain.writable.write(&self.memory.borrow(), &id)?)
+    }
+
+    /// Comes just before data is put in the guest's memory, since a migration may begin during any wait.
+    async fn until_pages_may_change(&self, volume: &V, since: Instant) -> Result<(), Failure> {
+        while self.memory.borrow().logging && !self.copying.is_recorded() {
+            let is_recorded = match volume.outage() {
+                OutagePolicy::Wait => self.copying.record().await,
+                OutagePolicy::Fail => {
+                    Box::pin(self.outage.clone().limit(since, self.copying.record())).await?
+                }
+            };
+            is_recorded.then_some(()).ok_or(Failure::Unattached)?;
+        }
+        Ok(())
     }
 }
 

@@ -156,6 +156,48 @@ async fn boot_device(cluster: &Cluster, export: String) {
     cluster.server(0).call(async move |node| node.change_device(&export, boot).await).await.unwrap().unwrap();
 }
 
+/// The source's node dies once it has given data to a guest that is being copied.
+#[test]
+fn a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_replaced() {
+    for is_migrating in [true, false] {
+        Cluster::simulate(1, Layout::of(7), async |cluster| {
+            let change = async |node, export: &str, change| {
+                let (server, export) = (cluster.server(node), export.to_owned());
+                server.call(async move |node| node.change_device(&export, change).await).await.unwrap()
+            };
+            let migrate = || ReservationCommand::Migrate { to: "n1".into(), socket: None };
+            let (export, _guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+            boot_device(&cluster, export.clone()).await;
+            // Otherwise the VM is only being saved.
+            if is_migrating {
+                reserve(&cluster, "vm", migrate()).await.unwrap();
+            }
+            change(0, &export, DeviceChange::Copy(DeviceRun { device: 1, number: 1 })).await.unwrap();
+            restart(&cluster, 0).await;
+            reserve(&cluster, "vm", migrate()).await.unwrap();
+            reserve(&cluster, "vm", detach(0)).await.unwrap();
+            cluster.nodes().for_each(|node| cluster.start(node));
+            cluster.sleep(secs(120)).await;
+
+            let (server, name) = (cluster.server(1), export.clone());
+            let is_tethered = server.call(async move |node| node.awaits_guest(&name).await).await.unwrap();
+            assert_eq!(is_tethered, Ok(is_migrating));
+            let boot = |device| DeviceChange::Start(DeviceRun { device, number: 1 }, Origin::Boot);
+            for first in [DeviceChange::Wake, boot(2)] {
+                let refusal = is_migrating.then_some(Refusal::NotHandedOver.into());
+                assert_eq!(change(1, &export, first).await.err(), refusal);
+            }
+
+            let (node, owner, socket, outage) = ("n1".into(), None, None, None);
+            let replace = ReservationCommand::Attach { node, owner, socket, outage, force: true };
+            let export = reserve(&cluster, "vm", replace).await.unwrap();
+            change(1, &export, boot(3)).await.unwrap();
+            let guest = cluster.server(1).open(&export).await.unwrap();
+            assert_eq!(guest.read(0, block(1).len()).await.unwrap(), block(1));
+        });
+    }
+}
+
 async fn end_vm_and_attach(cluster: &Cluster, ending: Ending, is_vhost: bool) {
     let (export, guest) = start_vm(cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
     if is_vhost {

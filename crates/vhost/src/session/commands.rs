@@ -24,7 +24,10 @@ impl<E: Exports> Session<E> {
             Command::Greeting => self.silence = None,
             Command::Features(features) => {
                 self.features = features;
-                self.memory.borrow_mut().logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
+                let is_logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
+                if !std::mem::replace(&mut self.memory.borrow_mut().logging, is_logging) {
+                    self.renew_copying();
+                }
             }
             Command::MemoryTable(table) => self.memory.borrow_mut().set_table(table)?,
             Command::Log(log) => self.memory.borrow_mut().set_log(log),
@@ -36,7 +39,7 @@ impl<E: Exports> Session<E> {
             Command::GetSize => return self.tell_size().await,
             Command::MayRun => {
                 self.note_question_of_status();
-                let may_run = !self.is_awaiting_hand_over();
+                let may_run = !self.is_awaiting_hand_over() && self.may_wake();
                 if may_run {
                     self.cut_tether();
                 }

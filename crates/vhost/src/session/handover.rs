@@ -47,6 +47,10 @@ impl Handover {
 }
 
 impl<E: Exports> Session<E> {
+    pub(super) fn renew_copying(&self) {
+        self.copying.renew(self.exports.clone(), self.target.export.clone(), self.mark.clone());
+    }
+
     /// The last ring has stopped, with every request that was taken answered. `used_ring` is where that one is.
     pub(super) async fn end_run(&mut self, used_ring: u64) {
         let is_logging = self.memory.borrow().logging;
@@ -79,7 +83,8 @@ impl<E: Exports> Session<E> {
                 }
             }
             drop(volume);
-            let change = DeviceChange::HandOver(run, Parting { rings, has_lost_writes: unsaved.any() });
+            let parting = Parting { rings, has_lost_writes: unsaved.any(), is_copied: is_logging };
+            let change = DeviceChange::HandOver(run, parting);
             loop {
                 match exports.change_device(&target.export, change).await {
                     Err(Error::Unavailable | Error::Unknown) => sleep(RETRY).await,

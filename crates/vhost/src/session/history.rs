@@ -7,6 +7,8 @@
 //! | blank, in a new QEMU    | unused    | is booting, or has woken     | unless writes were lost             |
 //! | blank, in any other     | unused    | has rebooted, or woken       | the same, and only at the same node |
 //!
+//! Unused rings need a hand-over too, if their guest was given data while it migrated: see [`crate::copying`].
+//!
 //! A guest must never carry on without writes that were answered and then lost. A disk that is opened by
 //! name caches none. A reservation remembers a loss itself, even through a migration.
 //! But it has to assume one after every crash of its node, unless the session vouches for the guest.
@@ -64,6 +66,7 @@ impl<E: Exports> Session<E> {
         self.stopped_rings = 0;
         (self.history.has_started_rings, self.history.is_taken_for_unused) = (true, false);
         self.mark.begin_run();
+        self.renew_copying();
         match self.mark.standing() {
             Standing::Blank | Standing::New => {
                 if self.history.is_new_qemu {
@@ -128,7 +131,7 @@ impl<E: Exports> Session<E> {
     /// A guest may arrive with a request in an unused ring, while a used one has yet to start. If its QEMU doesn't
     /// say when all have started, [`Self::note_started`] has to take the judgement back.
     pub(super) fn apply_if_booting(&mut self) {
-        if self.history.is_starting {
+        if self.history.is_starting || self.is_kept_from_waking() {
             return;
         }
         let now = Instant::now();
@@ -157,8 +160,12 @@ impl<E: Exports> Session<E> {
             self.unsaved.doubt();
             Earlier::Unknown
         };
+        self.attachment.open(self.application(origin, earlier));
+    }
+
+    pub(super) fn application(&self, origin: Origin, earlier: Earlier) -> Application<E> {
         let (exports, target, mark) = (self.exports.clone(), self.target.clone(), self.mark.clone());
         let moving = matches!(origin, Origin::Arrival { .. }).then(Moving::begin).into();
-        self.attachment.open(Application { exports, target, mark, origin, earlier, moving });
+        Application { exports, target, mark, origin, earlier, moving }
     }
 }

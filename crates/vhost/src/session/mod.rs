@@ -27,6 +27,7 @@ use self::silence::Silence;
 use self::tethering::Tether;
 use crate::attachment::Attachment;
 use crate::control::Control;
+use crate::copying::Copying;
 use crate::inflight::Records;
 use crate::mark::Mark;
 use crate::memory::Memory;
@@ -72,6 +73,7 @@ struct Session<E: Exports> {
     rings: Vec<Ring>,
     /// The sum of the digests of those that have stopped since the first last started.
     stopped_rings: u64,
+    copying: Rc<Copying>,
     handover: Option<Handover>,
     /// While QEMU copies the guest's memory, or may be about to start the device.
     moving: Option<Moving>,
@@ -119,6 +121,7 @@ pub async fn run<E: Exports>(
         tether: None,
         rings: Vec::new(),
         stopped_rings: 0,
+        copying: Copying::new().into(),
         handover: None,
         moving: None,
         next_ring: 0,
@@ -311,6 +314,7 @@ impl<E: Exports> Session<E> {
             chain,
             volume: self.attachment.volume_for_requests().cloned(),
             memory: self.memory.clone(),
+            copying: self.copying.clone(),
             disk_name: self.target.name.clone(),
             unsaved: self.unsaved.clone(),
             queued_since,

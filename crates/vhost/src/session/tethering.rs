@@ -6,11 +6,12 @@ use std::task::Context;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
-use kelpie_front::Exports;
+use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
+use kelpie_front::{DeviceChange, Exports, Origin};
 use tokio::time::{Instant, sleep};
 
 use super::Session;
+use crate::attachment::Earlier;
 use crate::moving::Moving;
 use crate::ring::Ring;
 use crate::{Hangup, tether};
@@ -21,6 +22,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) struct Tether {
     state: State,
+    /// Ends once the log has said that a guest with unused rings may run.
+    waking: Option<Fuse<LocalBoxFuture<'static, ()>>>,
     /// A node that stopped between letting the guest in and saying so would leave it blocked.
     _moving: Moving,
 }
@@ -57,7 +60,8 @@ impl<E: Exports> Session<E> {
                 }
             }
         };
-        self.tether = Some(Tether { state: State::Tied(finished.boxed_local()), _moving: Moving::begin() });
+        let state = State::Tied(finished.boxed_local());
+        self.tether = Some(Tether { state, waking: None, _moving: Moving::begin() });
         Ok(true)
     }
 
@@ -65,9 +69,34 @@ impl<E: Exports> Session<E> {
         matches!(self.tether, Some(Tether { state: State::Tied(_), .. }))
     }
 
+    /// A guest that was suspended, or had unloaded its driver, starts its device before it uses what it has cached.
+    /// Its first request would be too late to keep it from that.
+    pub(super) fn may_wake(&mut self) -> bool {
+        let is_due = self.is_tethered() && self.is_undecided() && self.rings.iter().any(Ring::is_started);
+        if !is_due {
+            return true;
+        }
+        let application = self.application(Origin::Boot, Earlier::Unknown);
+        let waking = async move {
+            // A destination that has been detached learns nothing of its guest.
+            if application.until_accepted(DeviceChange::Wake).await.is_err() {
+                std::future::pending().await
+            }
+        };
+        let tether = self.tether.as_mut().expect("it is tethered");
+        tether.waking.get_or_insert_with(|| waking.boxed_local().fuse()).is_terminated()
+    }
+
+    pub(super) fn is_kept_from_waking(&self) -> bool {
+        matches!(&self.tether, Some(Tether { waking: Some(waking), .. }) if !waking.is_terminated())
+    }
+
     /// A device that stopped during the migration mustn't stay tethered for ever, and only a hang-up can free it.
     pub(super) fn check_tether(&mut self, cx: &mut Context<'_>) -> Result<(), Hangup> {
-        let Some(Tether { state: State::Tied(finished), .. }) = &mut self.tether else { return Ok(()) };
+        let Some(Tether { state: State::Tied(finished), waking, .. }) = &mut self.tether else {
+            return Ok(());
+        };
+        let _ = waking.as_mut().map(|waking| waking.poll_unpin(cx));
         let is_needless = !self.history.has_started_rings && finished.poll_unpin(cx).is_ready();
         if is_needless { Err(Hangup::ArrivedStopped) } else { Ok(()) }
     }

@@ -371,21 +371,47 @@ fn a_guest_that_was_paused_for_its_migration_outlives_a_restart_after_it_has_bee
     assert!(is_served, "a running guest has missed its node's clean restart");
 }
 
-// Known issue: bug 362.
+/// What it reads stays in the guest's cache for as long as the disk is open.
+const CACHED_SUM: &str = "exec 3</dev/vda && head -c 8388608 /dev/vda | md5sum";
+
+/// Returns the source's QEMU, the destination's, and the sum of some random bytes that the guest hasn't cached.
+fn prepare_to_suspend(cluster: &Cluster) -> (Vm, Vm, String) {
+    let source = Vm::boot(&Vhost.attach(cluster, 0, ""));
+    source.run("dd if=/dev/urandom of=/dev/vda bs=1M count=8 iflag=fullblock conv=fsync status=none");
+    let sum = source.run("dd if=/dev/vda bs=1M count=8 iflag=direct status=none | md5sum");
+    source.run("echo 3 >/proc/sys/vm/drop_caches");
+    (source, Vm::await_migration(&Vhost.migrate(cluster, 1)), sum)
+}
+
 #[test]
-#[should_panic(expected = "a guest that may lack pages is served")]
 fn a_guest_that_suspends_and_leaves_while_its_node_is_away_is_not_served() {
     let (mut cluster, _sockets) = start("writethrough");
-    let source = Vm::boot(&Vhost.attach(&cluster, 0, ""));
-    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
-    source.migrate_and_wake(&destination, || {
-        // It stays in the guest's cache for as long as the disk is open.
-        source.run("exec 3</dev/vda && dd if=/dev/vda of=/dev/null bs=1M count=8");
+    let (source, destination, sum) = prepare_to_suspend(&cluster);
+    source.send_suspended(&destination, || {
+        source.run(CACHED_SUM);
         cluster.kill(&[0]);
         source.suspend();
     });
-    let outcome = destination.run("dd if=/dev/zero of=/dev/vda count=1 conv=fsync status=none; echo $?");
-    assert_ne!(outcome, "0", "a guest that may lack pages is served");
+    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
+    give_up(&cluster, destination, 1);
+    cluster.revive(&[0]);
+    source.await_connection();
+    source.command("cont", json!({}));
+    source.await_waking();
+    assert_eq!(source.run(CACHED_SUM), sum);
+    source.run("dd if=/dev/zero of=/dev/vda count=1 conv=fsync status=none");
+}
+
+#[test]
+fn a_guest_that_suspends_while_it_migrates_wakes_at_the_destination_with_all_that_it_read() {
+    let (cluster, _sockets) = start("writethrough");
+    let (source, destination, sum) = prepare_to_suspend(&cluster);
+    source.migrate_and_wake(&destination, || {
+        source.run(CACHED_SUM);
+        source.suspend();
+    });
+    assert_eq!(destination.run(CACHED_SUM), sum);
+    destination.run("dd if=/dev/zero of=/dev/vda count=1 conv=fsync status=none");
 }
 
 fn a_node_sees_a_migration_through_before_it_stops(node: usize) {

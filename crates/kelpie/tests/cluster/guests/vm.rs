@@ -236,7 +236,7 @@ impl Vm {
     /// QEMU before 9.0 asks its main loop to wake the guest, and saves the CPU without waiting for that. If the saving
     /// comes first, the guest polls for its waking for ever. A pause between the two lets the main loop go first.
     #[track_caller]
-    pub fn migrate_and_wake(&self, destination: &Self, meanwhile: impl FnOnce()) {
+    pub fn send_suspended(&self, destination: &Self, meanwhile: impl FnOnce()) {
         let pause = json!({"capability": "pause-before-switchover", "state": true});
         self.command("migrate-set-capabilities", json!({"capabilities": [pause]}));
         self.begin_migration(destination);
@@ -246,8 +246,18 @@ impl Vm {
         // The main loop accepts each command's connection, so it has gone round since the last.
         self.command("migrate-continue", json!({"state": "pre-switchover"}));
         self.await_completion();
+    }
+
+    #[track_caller]
+    pub fn migrate_and_wake(&self, destination: &Self, meanwhile: impl FnOnce()) {
+        self.send_suspended(destination, meanwhile);
         destination.await_completion();
-        destination.read_until("<<done 0>>");
+        destination.await_waking();
+    }
+
+    #[track_caller]
+    pub fn await_waking(&self) {
+        self.read_until("<<done 0>>");
     }
 
     /// Resets the machine, in the same QEMU.
