@@ -15,8 +15,6 @@ It is the log that says where a disk is attached, so the delete of a stopped dis
 
 It asks every member, and is refused if one has a client on the disk or doesn't answer (`Disk::object_to_blind_delete`). The refusal names the nodes, and advises bringing them back or removing them.
 
-A reservation whose VM isn't connected doesn't stop it. A stopped disk can't be detached, so it could then never be deleted.
-
 ## Cost
 
 A stopped disk can't be deleted while any member is silent, even one that is `out`. Protocol: the question whether a node has a client may name no reservation.

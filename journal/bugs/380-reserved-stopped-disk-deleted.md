@@ -1,8 +1,6 @@
 # Bug 380: a stopped disk can be deleted while it is reserved
 
-Status: open.
-
-Known issue: `kelpie disk delete --with-snapshots` deletes a stopped disk, one whose log can't be replayed, even if it is reserved for a VM, as long as that VM isn't connected. Check `kelpie disk list` first.
+Status: fixed.
 
 ## How it showed
 
@@ -11,17 +9,20 @@ Back on the first release, the VM's export was gone. [R1](../../docs/promise-lis
 
 ## Cause
 
-The reservation is in the log that can't be read, and members are asked only whether they have a client.
+The reservation is in the log that can't be read, and members were asked only whether they had a client.
 
-## What was tried
+## Fix
 
-Nothing was built. The catalog's listing says where a disk is reserved, though it may lag, so the delete could be refused by that. But a stopped disk refuses `detach`, so it could then never be deleted.
-A fix needs a `detach --force` that works without the log's state: a record that any release accepts whether or not there is a reservation, and a change to the listing.
+The delete is refused while the catalog lists the disk as reserved (`gateway/disk/stopped.rs`). No `attach` or `migrate` is answered before the catalog has it.
+
+So that such a disk can still be deleted, it now takes `detach --force` for a node that the catalog lists. Its writer commits the ordinary record without knowing the state, and then takes that node off the listing.
+A release that can replay the log ends that part too. The listing may have been behind, so a forced detach of no part is now a record that changes nothing, where it used to be an impossible one.
 
 ## Cost
 
-None.
+Deleting a stopped disk that is reserved takes a `detach --force` for each part. Format and protocol: one more change in the catalog's log.
 
 ## Tests
 
-`a_reserved_disk_that_is_stopped_is_not_deleted_while_its_vm_is_away` is expected to fail. Its control is `a_reserved_disk_is_not_deleted_while_its_vm_is_away`.
+`a_reserved_disk_that_is_stopped_is_not_deleted_while_its_vm_is_away` was the expected failure. `a_stopped_disk_is_deleted_once_each_part_of_its_reservation_is_detached_by_force` follows the advice.
+`a_part_that_was_detached_while_its_disk_was_stopped_stays_ended` goes back to the first release, and `a_forced_detach_of_no_part_can_be_replayed_and_forgets_no_loss` has the listing that is behind.

@@ -200,7 +200,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [361](361-freed-qemu-gets-errors.md) | A guest that migrates while its vhost-user device is reset gets only errors afterwards | fixed |
 | [362](362-suspended-guest-lacks-pages.md) | A guest that suspends during a migration, while its node is away, is served with stale memory | fixed |
 | [370](370-flushes-hold-up-commands.md) | While write-back has no room, a `writeback` VM's flushes hold up commands for its disk | fixed |
-| [380](380-reserved-stopped-disk-deleted.md) | A stopped disk can be deleted while it is reserved | **open** |
+| [380](380-reserved-stopped-disk-deleted.md) | A stopped disk can be deleted while it is reserved | fixed |
 | [381](381-move-begun-before-the-news.md) | A power cut just after a long partition ends leaves a disk needing `accept-loss` | **partly fixed** |
 | [382](382-harmless-removal-needs-yes.md) | Some removals that lose nothing need `--yes` | **open** |
 | [390](390-rejoin-drops-a-clones-blocks.md) | Hosts that rejoin drop the last copies of a clone whose snapshot was lost | **open** |

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use kelpie_env::Instant;
 use kelpie_front::{DiskSummary, Error, Refusal, Ticket};
 use kelpie_log::Unanswered;
-use kelpie_types::{DiskId, LogId, codec};
+use kelpie_types::{DiskId, LogId, Position, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::messages::{Answer, Change, Query, Request};
@@ -75,6 +75,14 @@ impl Catalog {
     /// The disks that are reserved for VMs at the node with this name, whether or not it is running.
     pub async fn reserved_at(&self, node: &str, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
         self.list_by(Query::ReservedAt(node.into()), deadline).await
+    }
+
+    /// The nodes that the disk is listed as reserved at. No change to that is answered before it is listed.
+    pub async fn parts_of(&self, disk: DiskId, deadline: Instant) -> Result<Vec<String>, Unanswered> {
+        let Answer::List(disks) = self.ask(shard_of_disk(disk), Query::List, deadline).await? else {
+            return Err(MISMATCH);
+        };
+        Ok(disks.into_iter().filter(|it| it.id == disk.0).flat_map(|it| it.reserved_at).collect())
     }
 
     /// The disks that were cloned from this one, deleted ones included while their own clones need them.
@@ -205,6 +213,17 @@ impl Catalog {
     /// Passes on a change that the disk's log has committed.
     pub async fn update(&self, disk: DiskId, listing: Listing, deadline: Instant) -> Result<(), Unanswered> {
         self.change(disk, Change::Update(disk, listing), deadline).await
+    }
+
+    /// Passes on a forced detach that a stopped disk's log has committed at `position`.
+    pub async fn detach(
+        &self,
+        disk: DiskId,
+        node: &str,
+        position: Position,
+        deadline: Instant,
+    ) -> Result<(), Unanswered> {
+        self.change(disk, Change::Detach { disk, node: node.into(), position }, deadline).await
     }
 
     /// Sets the tombstone of a disk whose log says that nothing of it is needed.

@@ -82,6 +82,12 @@ pub(crate) enum Change {
         ticket: u64,
         seen: u64,
     },
+    /// A stopped disk's log has a forced detach at this position, and its writer can't work out a whole listing.
+    Detach {
+        disk: DiskId,
+        node: String,
+        position: Position,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -104,7 +104,8 @@ impl Gateway {
         self.command(disk, Command::Act { ticket, seen, action, objection: None }, deadline).await.map(drop)
     }
 
-    /// With an `objection` it is refused, unless a copy of it has been carried out already.
+    /// With an `objection` it is refused, unless a copy of it has been carried out already. A stopped disk can't
+    /// tell what a forced detach has changed.
     pub async fn change_reservation(
         &self,
         disk: DiskId,
@@ -112,7 +113,7 @@ impl Gateway {
         change: ReservationChange,
         objection: Option<Refusal>,
         deadline: Instant,
-    ) -> Result<ReservationOutcome, Error> {
+    ) -> Result<Option<ReservationOutcome>, Error> {
         let (action, objection) = (Action::Reservation(change), objection.map(Box::new));
         match self
             .command(
@@ -122,7 +123,8 @@ impl Gateway {
             )
             .await?
         {
-            Reply::Reservation(outcome) => Ok(*outcome),
+            Reply::Reservation(outcome) => Ok(Some(*outcome)),
+            Reply::Done => Ok(None),
             _ => Err(Error::Unknown),
         }
     }

@@ -48,6 +48,8 @@ impl Meta {
             Action::Resize { size } => *size >= self.size,
             Action::Snapshot { name, .. } => !self.deleted && self.snapshot(name).is_none(),
             Action::Rollback { name } => self.snapshot(name).is_some(),
+            // The writer of a stopped disk logs it without knowing the state.
+            Action::Reservation(ReservationChange::Detach { force: true, .. }) => true,
             Action::Reservation(change) => change.vet(self.reservation.as_ref()) == Ok(Verdict::Append),
             Action::Device(record) => self.device.vet(record) == Ok(true),
             Action::Hold { snapshot, .. } => self.visible_snapshots().any(|held| held.position == *snapshot),
@@ -115,5 +117,25 @@ impl Meta {
         let patches = &self.inode.patches;
         let are_in_order = patches.is_sorted_by(|one, next| one.number() < next.number());
         if self.is_inode_stored() { patches.is_empty() } else { has_own_root && are_in_order }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kelpie_front::CacheMode;
+    use kelpie_types::DiskId;
+
+    use super::*;
+
+    /// The catalog may still list a part that the log has ended.
+    #[test]
+    fn a_forced_detach_of_no_part_can_be_replayed_and_forgets_no_loss() {
+        let mut meta =
+            Meta { has_unconfirmed_loss: true, ..Meta::new(DiskId(16), 4096, CacheMode::Writeback) };
+        let op = Op::act(1, Action::Reservation(ReservationChange::Detach { node: "a".into(), force: true }));
+        let step = Step { position: Position(1), op, body: bytes::Bytes::new() };
+        assert!(meta.may_be_followed_by(&step));
+        meta.apply(step.position, &step.op);
+        assert!(meta.has_unconfirmed_loss);
     }
 }

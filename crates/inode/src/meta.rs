@@ -422,6 +422,8 @@ impl Meta {
                 self.salvaged.iter_mut().for_each(|it| it.holds.extend([*clone]))
             }
             Action::HoldsRecovered => self.salvaged.iter_mut().for_each(|it| it.may_lack_holds = false),
+            Action::Reservation(change)
+                if change.vet(self.reservation.as_ref()) == Ok(Verdict::AlreadyDone) => {}
             Action::Reservation(change) => {
                 let reservation = change.apply(self.reservation.clone(), position);
                 self.has_unconfirmed_loss = reservation.is_none() && self.may_owe_device_writes();

@@ -31,8 +31,9 @@ impl Node {
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.deadline());
         let change = self.prepare(name, command, ticket)?;
         let objection = self.check_target(disk, &change).await.err();
-        let ReservationOutcome { before, after } =
+        let outcome =
             self.gateway.change_reservation(disk, ticket, change.clone(), objection, deadline).await?;
+        let Some(ReservationOutcome { before, after }) = outcome else { return Ok(None) };
         let failed = self.update_sockets(disk, &change, before.as_ref(), after.as_ref()).await;
         let (node, granted) = match &change {
             ReservationChange::Attach(application) => {

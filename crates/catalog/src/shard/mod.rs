@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kelpie_front::{DiskSummary, Error, Refusal};
-use kelpie_types::{DiskId, LogId, Novelty, Recent};
+use kelpie_types::{DiskId, LogId, Novelty, Position, Recent};
 pub use recall::Recalled;
 use serde::{Deserialize, Serialize};
 
@@ -165,6 +165,7 @@ impl Shard {
             Change::Abandon(disk) => self.abandon(disk),
             Change::Doubt(disk) => self.doubt(disk),
             Change::Update(disk, ref listing) => self.update(disk, listing),
+            Change::Detach { disk, ref node, position } => self.detach(disk, node, position),
             Change::Bury(disk) => self.bury(disk),
             Change::Forget(disk) => self.forget(disk),
             Change::Relist { ref summary, ref listing } => self.relist(summary, listing),
@@ -265,6 +266,13 @@ impl Shard {
         (entry.listing, entry.summary.size) = (listing.clone(), listing.size);
         if listing.deleted {
             self.unlist(disk);
+        }
+    }
+
+    /// It leaves `as_of` alone, so that whatever else the log has changed can still be listed.
+    fn detach(&mut self, disk: DiskId, node: &str, position: Position) {
+        if let Some(entry) = self.entries.get_mut(&disk).filter(|entry| entry.listing.as_of < position) {
+            entry.listing.reserved_at.retain(|other| other != node);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Replaying a disk's log, and what is left to do with a disk whose log can't be: to name it, and to delete it.
+//! Replaying a disk's log, and what is left to do with a disk whose log can't be: to name it, detach it and delete it.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kelpie_env::Rt;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{CacheMode, Refusal};
-use kelpie_inode::{Action, Checkpoint, Meta, Op, Step, Unreadable};
+use kelpie_inode::{Action, Checkpoint, Meta, Op, ReservationChange, Step, Unreadable};
 use kelpie_log::{Payload, Replay, Stopped, Unreplayable, Writer};
 use kelpie_types::{DiskId, Recent, codec};
 
@@ -89,7 +89,7 @@ impl Disk {
         });
     }
 
-    /// Refuses every command but one to delete the disk. For that it puts a deleted disk's state in place of
+    /// Refuses every command but a forced detach, and one to delete the disk. For that it puts a deleted disk's state in place of
     /// the log's contents, and the next session clears the disk away like any other. `None` is no answer.
     pub(super) async fn delete_stopped(
         &self,
@@ -103,6 +103,12 @@ impl Disk {
         }
         let through = writer.last();
         writer.commit(through).await.ok()?;
+        if let &Command::Act { ticket, seen: seen @ SEEN_WHILE_STOPPED.., ref action, objection: None } =
+            command
+            && let Action::Reservation(ReservationChange::Detach { node, force: true }) = action
+        {
+            return self.detach_stopped(stopped, seen, Op::act(ticket, action.clone()), node).await.map(Err);
+        }
         let &Command::Act {
             ticket,
             seen: seen @ SEEN_WHILE_STOPPED..,
@@ -114,7 +120,15 @@ impl Disk {
         };
         // The holds can't be read. But a clone is in the catalog before it gets one, and none is given now.
         let clones = self.gateway.clones_of(self.id).await?;
-        let objection = self.object_to_blind_delete().await;
+        let objection = match self.listed_parts().await?.first() {
+            Some(node) => Some(Refusal::Unsafe {
+                why: format!(
+                    "the disk is stopped, and reserved for a VM on node {node}; `kelpie disk detach --node {node} \
+                     --force` ends that"
+                ),
+            }),
+            None => self.object_to_blind_delete().await,
+        };
         // Whether it is refused or not, this ends every ticket so far, at no cost to a log that can't be trimmed.
         if seen != seen_now(stopped) {
             return Some(Err(Reply::Forgotten));
@@ -138,5 +152,28 @@ impl Disk {
         writer.checkpoint(through, codec::encode(&meta), true).await.ok()?;
         writer.close().await;
         Some(Ok(()))
+    }
+
+    /// The reservation can't be read, but the catalog has every one that has been granted.
+    async fn listed_parts(&self) -> Option<Vec<String>> {
+        self.gateway.catalog.parts_of(self.id, self.gateway.rt().now() + CATALOG_TIMEOUT).await.ok()
+    }
+
+    /// The record ends the export for a release that can replay the log, too.
+    async fn detach_stopped(&self, stopped: &Stopped, seen: u64, record: Op, node: &str) -> Option<Reply> {
+        let is_listed = self.listed_parts().await?.iter().any(|part| part == node);
+        if seen != seen_now(stopped) {
+            return Some(Reply::Forgotten);
+        }
+        // This ends every ticket so far, so that no copy of the command is answered otherwise.
+        stopped.nonce.set(self.gateway.rt().random());
+        if !is_listed {
+            return Some(Reply::Refused(refusal(stopped)));
+        }
+        let position = stopped.writer.append(Payload { head: codec::encode(&record), body: Bytes::new() });
+        stopped.writer.commit(position).await.ok()?;
+        let deadline = self.gateway.rt().now() + CATALOG_TIMEOUT;
+        self.gateway.catalog.detach(self.id, node, position, deadline).await.ok()?;
+        Some(Reply::Done)
     }
 }

@@ -155,7 +155,11 @@ fn a_cluster_command_that_was_held_up_in_a_paused_node_does_nothing_after_its_re
 
 #[cfg(feature = "sabotage")]
 mod stopped {
+    use std::rc::Rc;
+
     use kelpie_env::sabotage::{self, Rule};
+    use kelpie_front::ReservationCommand;
+    use kelpie_node::Node;
 
     use super::*;
 
@@ -222,11 +226,64 @@ mod stopped {
         delete_a_reserved_disk(true);
     }
 
-    // Known issue: bug 380.
     #[test]
-    #[should_panic(expected = "a reserved disk was deleted")]
     fn a_reserved_disk_that_is_stopped_is_not_deleted_while_its_vm_is_away() {
         delete_a_reserved_disk(false);
+    }
+
+    async fn reserve(cluster: &Cluster, command: ReservationCommand) -> Result<(), Error> {
+        let reserve = async |node: Rc<Node>| node.reserve("disk", command, node.ticket("disk").await?).await;
+        cluster.server(2).call(reserve).await.unwrap().map(drop)
+    }
+
+    async fn detach(cluster: &Cluster, node: &str, force: bool) -> Result<(), Error> {
+        reserve(cluster, ReservationCommand::Detach { node: node.into(), force }).await
+    }
+
+    /// Returns its export. It is migrating from n0 to n1.
+    async fn migrating_disk(cluster: &Cluster) -> String {
+        execute(cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let export = reserve_at(cluster, "disk", 0).await;
+        write_slots(&cluster.server(0).open(&export).await.unwrap(), 1, 1).await;
+        reserve(cluster, ReservationCommand::Migrate { to: "n1".into(), socket: None }).await.unwrap();
+        export
+    }
+
+    #[test]
+    fn a_stopped_disk_is_deleted_once_each_part_of_its_reservation_is_detached_by_force() {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let guest = cluster.server(0).open(&migrating_disk(&cluster).await).await.unwrap();
+            sabotage::set(&[Rule::GarbleDiskRecords]);
+            write_slots(&guest, 1, 2).await;
+            change_release(&cluster, true).await;
+            for node in ["n0", "n1"] {
+                let unforced = detach(&cluster, node, false).await;
+                assert!(matches!(unforced, Err(Error::Refused(Refusal::Stopped { .. }))), "{unforced:?}");
+                let outcome = cluster.server(1).execute("disk", DELETE).await;
+                let advice = format!("`kelpie disk detach --node {node} --force`");
+                assert!(
+                    matches!(&outcome, Err(Error::Refused(Refusal::Unsafe { why })) if why.contains(&advice)),
+                    "{outcome:?}"
+                );
+                detach(&cluster, node, true).await.unwrap();
+            }
+            execute(&cluster, "disk", DELETE).await;
+            cluster.until_empty(secs(120)).await;
+        });
+    }
+
+    #[test]
+    fn a_part_that_was_detached_while_its_disk_was_stopped_stays_ended() {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let export = migrating_disk(&cluster).await;
+            change_release(&cluster, false).await;
+            detach(&cluster, "n0", true).await.unwrap();
+            change_release(&cluster, true).await;
+            assert_eq!(cluster.server(0).open(&export).await.err(), Some(Refusal::ExportEnded.into()));
+            expect_slots(&cluster.server(1).open(&export).await.unwrap(), 1, 1).await;
+            let listed = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
+            assert_eq!(listed[0].reserved_at, ["n1"]);
+        });
     }
 
     #[test]
