@@ -15,7 +15,7 @@ The node's next process takes a note that makes no sense for none, as after a po
 
 The part beyond the old end is written first (`node/sockets/note.rs`). If that fails, the old note is whole, and what follows it is ignored. The client that was being noted is refused, as before.
 
-That relies on a filesystem that overwrites in place without new room, as tmpfs, ext4 and XFS do. One that copies on write is among [the leads](../leads.md).
+That relies on a filesystem that overwrites in place without new room, as tmpfs, ext4 and XFS do. [Bug 470](470-kill-tears-a-long-note.md) has the rest.
 
 ## Cost
 

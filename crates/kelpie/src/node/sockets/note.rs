@@ -22,6 +22,9 @@ use serde::{Deserialize, Serialize};
 
 use super::process::Process;
 
+/// The kernel writes a file a page at a time, and a kill or a lack of room can end a write between two.
+const IN_PLACE_MAX: usize = 4096;
+
 #[derive(Serialize, Deserialize)]
 pub struct Note {
     /// Nodes on one machine may share a directory.
@@ -61,7 +64,7 @@ impl Note {
 
     /// `None` if there is none that makes sense, as after a power cut. Processes that have ended are left out.
     pub fn load(socket: &Path) -> io::Result<Option<Self>> {
-        let file = match open(socket, File::options().read(true)) {
+        let file = match open(&note_path(socket), File::options().read(true)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
@@ -130,11 +133,21 @@ impl Note {
         if self.service.is_none() && self.clients.is_empty() {
             return remove_if_present(&note_path(socket));
         }
-        let (file, text) =
-            (open(socket, File::options().write(true).create(true))?, serde_json::to_vec(self)?);
-        overwrite(&file, file.metadata()?.len() as usize, &text)?;
-        file.set_len(text.len() as u64)
+        let (path, text) = (note_path(socket), serde_json::to_vec(self)?);
+        if text.len() <= IN_PLACE_MAX {
+            return write(&path, &text);
+        }
+        let draft = path.with_added_extension("new");
+        write(&draft, &text)
+            .and_then(|()| fs::rename(&draft, &path))
+            .inspect_err(|_| _ = fs::remove_file(&draft))
     }
+}
+
+fn write(path: &Path, text: &[u8]) -> io::Result<()> {
+    let file = open(path, File::options().write(true).create(true))?;
+    overwrite(&file, file.metadata()?.len() as usize, text)?;
+    file.set_len(text.len() as u64)
 }
 
 /// In place, because replacing a file makes some filesystems wait for the drive, and a full one would refuse it.
@@ -146,9 +159,9 @@ fn overwrite(file: &impl FileExt, old_length: usize, text: &[u8]) -> io::Result<
 }
 
 /// Refuses whatever another user may have put there.
-fn open(socket: &Path, options: &mut fs::OpenOptions) -> io::Result<File> {
+fn open(path: &Path, options: &mut fs::OpenOptions) -> io::Result<File> {
     let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
-    let file = options.mode(0o600).custom_flags(flags.bits().cast_signed()).open(note_path(socket))?;
+    let file = options.mode(0o600).custom_flags(flags.bits().cast_signed()).open(path)?;
     let found = file.metadata()?;
     let is_ours = found.is_file() && found.nlink() == 1 && found.uid() == rustix::process::geteuid().as_raw();
     if is_ours { Ok(file) } else { Err(io::Error::other("the note beside it is not the node's own file")) }
@@ -176,6 +189,26 @@ mod tests {
         fn write_at(&self, mut bytes: &[u8], offset: u64) -> io::Result<usize> {
             io::Read::read(&mut bytes, &mut self.0.borrow_mut()[offset as usize..])
         }
+    }
+
+    #[test]
+    fn no_write_that_a_kill_could_cut_short_goes_to_the_note_itself() {
+        let folder = tempfile::tempdir().unwrap();
+        let (socket, mut note) = (folder.path().join("vm.sock"), Note::new("n0"));
+        for count in 1..=100 {
+            let before = File::open(note_path(&socket)).ok().zip(fs::read(note_path(&socket)).ok());
+            let export = format!("{count:050}");
+            let client =
+                Client { process: None, export, connection: None, has_finished: false, is_tethered: false };
+            note.clients.insert(0, client);
+            note.store(&socket).unwrap();
+            assert_eq!(Note::load(&socket).unwrap().unwrap().clients.len(), count);
+
+            let Some((file, old)) = before else { continue };
+            let now = io::read_to_string(file).unwrap().into_bytes();
+            assert!(now == old || now.len() <= 4096, "more than a page was changed in place");
+        }
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     }
 
     #[test]
