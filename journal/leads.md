@@ -4,7 +4,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 ## Lost or wrong data
 
-- `kelpie down`, and a node that was removed, still give cached writes up after a time, and say so (bug 141). One that was removed and has `--rejoin` starts again without trying to save them.
 - A block that takes one rejoining host's copy and another's patch to vouch for may stay an error, depending on their order (bug 200).
 - A clone forgets that its disk's vhost-user guest lost writes, and so may a salvage that loses the `Unflushed` record (bug 112).
 

@@ -212,3 +212,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [431](431-accept-loss-never-ends.md) | `accept-loss` never succeeds for a disk whose five keepers are all lost | fixed |
 | [440](440-voter-moves-twice.md) | A voter that moves twice is never found by a newcomer behind a broken link | fixed |
 | [470](470-kill-tears-a-long-note.md) | A kill tears a long note beside a socket, which could let a replaced VM reach its successor's disk | fixed |
+| [471](471-rejoin-drops-cached-writes.md) | A removed node with `--rejoin` starts again without saving its cached writes | fixed |

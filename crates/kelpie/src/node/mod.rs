@@ -39,6 +39,8 @@ enum Ending {
     Stop,
     /// SIGUSR1: the same, but answer peers until told to stop. That lets a whole cluster stop safely.
     Retire,
+    /// Removal or replacement of a node that is to rejoin: the same as a stop, and then start again.
+    Rejoin,
 }
 
 pub async fn run(rt: Rt, settings: Settings) -> Result {
@@ -111,7 +113,7 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
             // It may only now hear of a removal from before its start, if the first to answer it knew no better.
             // A node that answers is removed only once it is empty, and that one is meant to stop.
             reason = node.until_former() => match reason.calls_for_restart(settings.rejoin && node.has_contents().await) {
-                true => start_again(),
+                true => Ok(Ending::Rejoin),
                 false => Ok(Ending::Stop),
             },
             () = node.until_abandoned() => start_again(),
@@ -136,6 +138,11 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     }
     if ending == Ending::Retire {
         stop.await;
+    } else if ending == Ending::Rejoin && stop.now_or_never().is_none() {
+        if let Err(error) = saved.and(dismissed) {
+            tracing::error!("{error}");
+        }
+        return start_again();
     }
     saved.and(dismissed)
 }

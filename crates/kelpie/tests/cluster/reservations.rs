@@ -4,6 +4,8 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::Duration;
 
+use serde_json::Value;
+
 use crate::harness::nbd::{Client, Command, EIO, Failure};
 use crate::harness::*;
 
@@ -201,13 +203,18 @@ struct CachedWrite {
     data: Vec<u8>,
 }
 
-fn cache_a_write(mut cluster: Cluster) -> CachedWrite {
+fn cache_a_write(cluster: Cluster) -> CachedWrite {
+    cache_a_write_after(cluster, |_, _| {})
+}
+
+fn cache_a_write_after(mut cluster: Cluster, prepare_node: impl FnOnce(&mut Cluster, usize)) -> CachedWrite {
     // No test could freeze the keepers between their confirming a write and their getting it.
     cluster.environment.push(("KELPIE_SABOTAGE", "SkipConfirmation"));
     let mut cluster = cluster.launch();
     cluster.run("disk create vm --size 8M --cache writeback");
     let keepers = cluster.await_five_keepers("vm");
     let node = cluster.other_than(&keepers);
+    prepare_node(&mut cluster, node);
     let export = cluster.attach("vm", node, "--owner uuid");
     let mut client = cluster.connect(node, &export);
     // The last write is answered from memory, and reaches only sockets that are about to die.
@@ -332,6 +339,37 @@ fn a_node_that_waits_to_save_cached_writes_stops_once_another_has_its_name() {
         cluster.spawn(successor);
         cluster.await_state(node, "up");
     });
+}
+
+/// Its keepers are frozen, so that it can't save the write before it hears of its removal, nor after.
+#[test]
+fn a_removed_node_tries_to_save_cached_writes_before_it_rejoins() {
+    let with_rejoin = |cluster: &mut Cluster, node| {
+        // One that holds nothing would stop for good.
+        cluster.fill("other", 64 * MIB);
+        cluster.wrapper = ["sh", "-c", r#"exec "$@" --rejoin"#, "sh"].map(String::from).into();
+        cluster.stop(node);
+        cluster.revive(&[node]);
+    };
+    let CachedWrite { mut cluster, node, keepers, export, client: _client, .. } =
+        cache_a_write_after(Cluster::plan(7, &[]), with_rejoin);
+    cluster.freeze(&[node]);
+    cluster.kill(&keepers);
+    cluster.environment.clear();
+    cluster.revive(&keepers);
+    cluster.await_state(node, "down");
+    let (witness, count) =
+        (cluster.other_than(&keepers), |status: &Value| status["nodes"].as_array().unwrap().len());
+    cluster.via(witness, &format!("member remove n{node} --yes"));
+    until("the removal to be known", || cluster.via(witness, "status"), |status| count(status) == 6);
+    cluster.freeze(&keepers);
+    cluster.thaw(&[node]);
+
+    let log = until("it to start again", || cluster.log(node), |log| log.contains("rejoins as a new one"));
+    assert!(log.contains("could not be saved"), "it gave up a cached write without a try or a word");
+    cluster.thaw(&keepers);
+    cluster.await_status("it to rejoin", |status| count(status) == 7);
+    assert_only_errors(&mut eventually("its export", || cluster.try_connect(node, &export)));
 }
 
 #[test]
