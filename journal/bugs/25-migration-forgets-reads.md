@@ -73,7 +73,8 @@ The same holds for a snapshot, whose log knows even less.
 ## What is left
 
 A QEMU that restores a saved VM looks like one that boots, even with a reservation. A tether for every such QEMU would lose a restored VM that stays paused, just as above. A VM that was paused for its save lacks no pages, so this matters only for one that was saved as it ran.
-By reading, if that guest also suspends or unloads its driver while its node is away, it is run and served even if the node is back for the restore: [bug 362](362-suspended-guest-lacks-pages.md)'s fix holds only a migration's destination.
+If that guest also suspends or unloads its driver while its node is away, it is run and served even if the node is back for the restore: [bug 362](362-suspended-guest-lacks-pages.md)'s fix holds only a migration's destination. A restore at the same node looks like the boot that follows a crash of its host.
+`a_guest_that_is_saved_as_it_runs_and_suspends_while_its_node_is_away_is_not_served`, with the test driver, is expected to fail.
 `a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_does_not_run` is expected to fail. Once in 44 runs, the restored QEMU ended without a word before it could be asked whether its guest ran.
 The likeliest cause, though it wasn't shown, is that the guest lacked pages and crashed at once. So it is now restored paused, and judged by QEMU's answer to `cont`.
 
