@@ -80,6 +80,10 @@ impl Drives {
             None if drive.volume().is_some() => None,
             None => self.open_data_directory(&drive).await.map(|()| None).map_err(Unusable::Store)?,
         };
+        let label = claimed.as_ref().and_then(|claimed| claimed.label);
+        if label.is_some_and(|label| self.is_stray(&drive, label)) {
+            return Err(Unusable::Stray.into());
+        }
         let data_store = drive.volume().filter(|_| claimed.is_none()).zip(self.cluster.get());
         if let Some(other) = data_store.and_then(|(volume, ours)| volume.other_cluster(ours)) {
             return Err(Unusable::OtherCluster(other).into());
@@ -140,6 +144,7 @@ impl Drives {
         let is_remembered = entry.is_configured || entry.path.is_none();
         self.save_registry(&entry, is_remembered).await?;
         drive.task.take();
+        drive.will_be_screened.set(false);
         drive.set_entry(entry);
         self.close(drive, DriveState::Removed, None);
         self.listed.borrow_mut().retain(|other| is_remembered || !Rc::ptr_eq(other, drive));

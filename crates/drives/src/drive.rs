@@ -22,6 +22,8 @@ pub struct Drive {
     pub is_given_up: Cell<bool>,
     /// It can't be opened before the node has joined, so the start mustn't wait for it.
     pub awaits_cluster: Cell<bool>,
+    /// Its node is rejoining, and started with it. The screening waits for it until it has served or is removed.
+    pub will_be_screened: Cell<bool>,
     volume: RefCell<Option<Rc<Volume>>>,
     /// Opens it, and then watches it.
     pub task: RefCell<Option<Task>>,
@@ -52,13 +54,14 @@ pub struct Volume {
 impl Drive {
     pub fn new(entry: Entry) -> Rc<Self> {
         let state = if entry.mode == Mode::Removed { DriveState::Removed } else { DriveState::Opening };
-        let (cause, is_given_up, awaits_cluster, volume, task) = Default::default();
+        let (cause, is_given_up, awaits_cluster, will_be_screened, volume, task) = Default::default();
         Rc::new(Self {
             entry: entry.into(),
             state: state.into(),
             cause,
             is_given_up,
             awaits_cluster,
+            will_be_screened,
             volume,
             task,
         })

@@ -1,7 +1,7 @@
 //! What a drive or a data directory says of itself.
 //!
-//! Two clusters number their disks alike, so the objects of one would pass for the other's. It names no node: any
-//! node of the cluster may serve any of its copies.
+//! Two clusters number their disks alike, so the objects of one would pass for the other's. Any node of the
+//! cluster may serve its copies, unless a loss has been accepted behind its back.
 
 use kelpie_env::{FileError, Folder};
 use kelpie_types::ClusterId;
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::mirrored;
 use crate::placement::Share;
+use crate::strays::Service;
 
 const STEM: &str = "label";
 /// A data directory's label has other names than a drive's, so that one isn't taken for a drive.
@@ -36,6 +37,8 @@ pub struct Label {
     /// Unset on a drive that has never been served.
     pub cluster: Option<ClusterId>,
     pub share: Share,
+    /// As of when it was last served.
+    pub service: Service,
 }
 
 impl Label {

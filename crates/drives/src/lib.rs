@@ -17,6 +17,7 @@ mod progress;
 mod registry;
 mod scope;
 mod seen_damage;
+mod strays;
 mod timeouts;
 mod writes;
 
@@ -85,6 +86,8 @@ pub struct Drives {
     mounts: Rc<dyn Mounts>,
     /// No drive but the data directory is served until this is known, since it may be another cluster's.
     cluster: Cell<Option<ClusterId>>,
+    service: Cell<strays::Service>,
+    is_being_screened: Cell<bool>,
     listed: RefCell<Vec<Rc<Drive>>>,
     /// The volumes of the listed drives that are serving. It is replaced whole, so it can be held across a wait.
     serving: RefCell<Rc<[Rc<Volume>]>>,
@@ -115,6 +118,8 @@ impl Drives {
             data_folder,
             mounts,
             cluster: Cell::default(),
+            service: Cell::default(),
+            is_being_screened: Cell::default(),
             listed: RefCell::new(entries.into_iter().map(Drive::new).collect()),
             serving: RefCell::default(),
             changed: Signal::default(),

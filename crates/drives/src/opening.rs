@@ -18,6 +18,7 @@ use crate::progress::Tracked;
 use crate::registry::Entry;
 use crate::scope::Scope;
 use crate::seen_damage::SeenDamage;
+use crate::strays::Service;
 use crate::timeouts::{OPEN_INTERVAL, START_GRACE, START_TIMEOUT};
 
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +29,10 @@ pub enum Unusable {
     NotEmpty,
     #[error("it holds the objects of another cluster, {0}")]
     OtherCluster(ClusterId),
+    #[error(
+        "it was away when `accept-loss` was run, and its copies could destroy what survived; to bring them back, start a new node with it as a --drive and an empty --data, or else empty it"
+    )]
+    Stray,
     #[error("{0}")]
     Halted(String),
     #[error(transparent)]
@@ -151,7 +156,7 @@ impl Drives {
         let label = match label {
             Some(label) => label,
             None => {
-                let label = Label { cluster: None, share: Share::default() };
+                let label = Label { cluster: None, share: Share::default(), service: Service::default() };
                 label.save(&*folder).await?;
                 label
             }
@@ -164,8 +169,9 @@ impl Drives {
         self.changed.notify();
 
         let cluster = self.changed.until(|| self.cluster.get()).await;
-        let share = self.adopt(&volume, label, cluster).await?;
-        volume.share.set(share);
+        let label = self.adopt(&volume, label, cluster, self.is_stray(drive, label)).await?;
+        drive.will_be_screened.set(false);
+        volume.share.set(label.share);
         self.set_state(drive, DriveState::Ok, None);
         tracing::info!(
             drive = self.path_of(drive),
@@ -174,14 +180,22 @@ impl Drives {
         );
         let keep_records = async {
             self.remember_mount_point(drive, mount_point).await;
-            let established = self.changed.until(|| self.cluster.get().filter(|&id| id != cluster)).await;
-            // The next start tries again.
-            if let Err(error) = (Label { cluster: Some(established), share }).save(&*volume.folder).await {
-                tracing::warn!(%error, "can't bring a drive's label up to date");
-            }
+            self.keep_label(&volume, label).await;
         };
         futures::join!(keep_records, self.label_store(&volume), self.watch(drive, &volume));
         unreachable!("a drive is watched for as long as it is open")
+    }
+
+    async fn keep_label(&self, volume: &Volume, mut label: Label) {
+        loop {
+            let current =
+                || Label { cluster: self.cluster.get(), service: self.service_after(label.service), ..label };
+            label = self.changed.until(|| Some(current()).filter(|&current| current != label)).await;
+            // The next start tries again.
+            if let Err(error) = label.save(&*volume.folder).await {
+                tracing::warn!(%error, "can't bring a drive's label up to date");
+            }
+        }
     }
 
     /// Opening a store tidies it, so one that may hold another cluster's objects is left alone until this node knows
@@ -226,14 +240,23 @@ impl Drives {
         Ok(Claimed { folder, label, mount_point })
     }
 
-    /// Labels the drive as this cluster's, unless it is already, or holds another's objects.
-    async fn adopt(&self, volume: &Volume, old: Label, cluster: ClusterId) -> Result<Share, Unusable> {
+    /// Labels the drive as this cluster's, unless it is already, or holds objects that mustn't be served.
+    async fn adopt(
+        &self,
+        volume: &Volume,
+        old: Label,
+        cluster: ClusterId,
+        is_stray: bool,
+    ) -> Result<Label, Unusable> {
         let usage = volume.store.usage();
         // The store may have been copied in beside a good label.
         if let Some(other) =
             old.other_cluster(cluster).or(volume.other_cluster(cluster)).filter(|_| usage.objects > 0)
         {
             return Err(Unusable::OtherCluster(other));
+        }
+        if is_stray && usage.objects > 0 {
+            return Err(Unusable::Stray);
         }
         if volume.other_cluster(cluster).is_some() {
             volume.store.label(cluster).await?;
@@ -242,11 +265,11 @@ impl Drives {
         let is_twin = self.serving().iter().any(|other| other.share.get() == old.share);
         let share =
             if old.cluster.is_none() || is_twin { Share::of(self.rt.random(), usage) } else { old.share };
-        let label = Label { cluster: Some(cluster), share };
+        let label = Label { cluster: Some(cluster), share, service: self.service_after(old.service) };
         if label != old {
             label.save(&*volume.folder).await?;
         }
-        Ok(share)
+        Ok(label)
     }
 
     async fn remember_mount_point(&self, drive: &Drive, mount_point: String) {

@@ -119,6 +119,9 @@ impl Holder {
         scrub_period: Duration,
         is_rejoining: bool,
     ) -> Rc<Self> {
+        if is_rejoining {
+            store.begin_screening();
+        }
         let holder = Rc::new(Self {
             doubts: recovery::Doubts::default(),
             deferred: recovery::Deferred::default(),

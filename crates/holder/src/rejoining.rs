@@ -140,6 +140,7 @@ impl Holder {
             tracing::warn!(%error, "this node's copies will be screened again at its next start");
         }
         self.rejoining.is_under_way.set(false);
+        self.store.end_screening();
         self.rejoining.kept.take();
     }
 

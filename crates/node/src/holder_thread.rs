@@ -140,6 +140,7 @@ impl HolderThread {
     }
 
     fn adopt(&self, epoch: Epoch) {
+        self.holder.store().set_losses_accepted(self.peers.me(), epoch.losses_accepted);
         self.holder.store().set_cluster(epoch.cluster);
         self.views.send_replace(View::new(epoch));
     }

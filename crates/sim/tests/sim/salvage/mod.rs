@@ -7,6 +7,7 @@ mod last_copy;
 mod random_schedules;
 mod rejoining;
 mod returning_blocks;
+mod stray_drives;
 mod tail;
 mod uncommitted;
 mod unfinished;
