@@ -144,8 +144,20 @@ pub trait Listeners: 'static {
         export: &str,
         outage: OutagePolicy,
     ) -> Result<(), String>;
-    /// Stops accepting there. Connections that are open stay so, and their volumes give only errors.
-    fn close(&self, socket: &GuestSocket);
+    /// Listens there for an export that the node only remembers, unless it has other word of the path or the export.
+    /// Until [`open`](Self::open) says what the path serves, it lets in only the processes that have had that.
+    fn expect(
+        &self,
+        socket: &GuestSocket,
+        disk: &str,
+        export: &str,
+        outage: OutagePolicy,
+    ) -> Result<(), String>;
+    /// The exports that it listens for although they haven't been opened.
+    fn expected(&self) -> Vec<String>;
+    /// Stops accepting there, if that is for `export`. Connections that are open stay so, and their volumes give
+    /// only errors.
+    fn close(&self, socket: &GuestSocket, export: &str);
     /// `export` has been detached from there without force. The processes that had given it up may be
     /// served whatever is there next. No other process that has had it ever is.
     fn release(&self, socket: &GuestSocket, export: &str);

@@ -2,11 +2,11 @@
 //!
 //! Each disk's log says where its reservation is served. A file in the data directory has a copy of
 //! what concerns this node, so that a VM's socket is back at once even if the catalog is out of reach.
-//! That copy may be stale or gone, which the catalog then makes good. A socket that outlives its
-//! reservation does no harm, since its export is refused.
+//! That copy may be gone, which the catalog then makes good. It may also be stale, and name a path that is
+//! now another disk's. So it says only where to listen, and the log must confirm what is served there.
 
 use std::cell::{OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -61,10 +61,18 @@ struct Served {
     outage: OutagePolicy,
 }
 
+impl Served {
+    fn export(&self, disk: DiskId) -> String {
+        ReservedExport { disk, token: self.token }.name()
+    }
+}
+
 pub(crate) struct Sockets {
     folder: Rc<dyn Folder>,
     listeners: OnceCell<Rc<dyn Listeners>>,
     served: RefCell<BTreeMap<DiskId, Served>>,
+    /// Those of them that it knows of only from the file.
+    unconfirmed: RefCell<BTreeSet<DiskId>>,
     /// Held from reading a disk's reservation to acting on it, so that an older one can't undo a newer.
     updating: RefCell<BTreeMap<DiskId, Rc<tokio::sync::Mutex<()>>>>,
     saving: tokio::sync::Mutex<()>,
@@ -76,6 +84,7 @@ impl Sockets {
             folder,
             listeners: OnceCell::new(),
             served: RefCell::default(),
+            unconfirmed: RefCell::default(),
             updating: RefCell::default(),
             saving: tokio::sync::Mutex::new(()),
         }
@@ -99,16 +108,20 @@ impl Sockets {
 
     /// Listens for the disk as `wanted` says, or not at all.
     fn set(&self, disk: DiskId, wanted: Option<Served>) -> Result<(), String> {
-        if let Some(old) = self.served.borrow_mut().remove(&disk) {
-            self.listeners()?.close(&old.socket);
+        self.unconfirmed.borrow_mut().remove(&disk);
+        // A socket that is only being confirmed may have clients waiting.
+        if let Some(old) = self.served.borrow_mut().remove(&disk).filter(|old| Some(old) != wanted.as_ref()) {
+            self.listeners()?.close(&old.socket, &old.export(disk));
         }
         let Some(served) = wanted else { return Ok(()) };
-        if let Some((_, other)) = self.disk_at(&served.socket) {
-            return Err(format!("{} serves disk {other}", served.socket.path));
+        if let Some((other, name)) = self.disk_at(&served.socket) {
+            if !self.unconfirmed.borrow_mut().remove(&other) {
+                return Err(format!("{} serves disk {name}", served.socket.path));
+            }
+            self.served.borrow_mut().remove(&other);
         }
         self.check_room(disk)?;
-        let export = ReservedExport { disk, token: served.token }.name();
-        self.listeners()?.open(&served.socket, &served.disk_name, &export, served.outage)?;
+        self.listeners()?.open(&served.socket, &served.disk_name, &served.export(disk), served.outage)?;
         self.served.borrow_mut().insert(disk, served);
         Ok(())
     }
@@ -129,17 +142,23 @@ impl Node {
     /// served when it last ran are back when this returns.
     pub async fn serve_sockets(self: &Rc<Self>, listeners: Rc<dyn Listeners>) {
         let remembered = self.sockets.load().await.unwrap_or_default();
-        assert!(self.sockets.listeners.set(listeners).is_ok(), "a node has one set of listeners");
+        assert!(self.sockets.listeners.set(listeners.clone()).is_ok(), "a node has one set of listeners");
         for (&disk, served) in &remembered {
-            if let Err(cause) = self.sockets.set(disk, Some(served.clone())) {
+            if let Err(cause) =
+                listeners.expect(&served.socket, &served.disk_name, &served.export(disk), served.outage)
+            {
                 tracing::warn!(disk = served.disk_name, cause, "cannot serve a VM's socket");
             }
         }
-        self.rt().spawn(self.clone().recover_sockets(remembered.into_keys().collect()));
+        let noted = listeners.expected().into_iter().filter_map(|export| ReservedExport::parse(&export));
+        let disks = remembered.keys().copied().chain(noted.map(|export| export.disk)).collect();
+        self.sockets.unconfirmed.replace(remembered.keys().copied().collect());
+        self.sockets.served.replace(remembered);
+        self.rt().spawn(self.clone().recover_sockets(disks));
     }
 
     /// Catches up with the changes that were made while this node was away, or that it has forgotten.
-    async fn recover_sockets(self: Rc<Self>, remembered: Vec<DiskId>) {
+    async fn recover_sockets(self: Rc<Self>, remembered: BTreeSet<DiskId>) {
         let insist = async |disk| {
             while !self.follow_reservation(disk).await {
                 self.rt().sleep(self.rt().jitter(RETRY)).await;
@@ -189,7 +208,8 @@ impl Node {
         };
         let _updating = lock.lock().await;
         let Ok(wanted) = self.wanted_socket(disk).await else { return false };
-        if self.sockets.served.borrow().get(&disk) == wanted.as_ref() {
+        let is_unchanged = self.sockets.served.borrow().get(&disk) == wanted.as_ref();
+        if is_unchanged && !self.sockets.unconfirmed.borrow().contains(&disk) {
             return true;
         }
         let name = wanted.as_ref().map_or_else(|| disk.to_string(), |served| served.disk_name.clone());
@@ -197,7 +217,7 @@ impl Node {
         if let Err(cause) = &outcome {
             tracing::warn!(disk = name, cause, "cannot serve a VM's socket");
         }
-        if let Err(cause) = self.sockets.save().await {
+        if !is_unchanged && let Err(cause) = self.sockets.save().await {
             tracing::warn!(%cause, "cannot note the VMs' sockets; after a restart they wait for the catalog");
         }
         outcome.is_ok()

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::Shutdown;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
@@ -141,6 +142,74 @@ fn a_socket_is_back_before_its_node_has_joined() {
     cluster.destroy(&[0]);
     cluster.spawn(0);
     eventually("the socket", || UnixStream::connect(&path));
+}
+
+/// The path was `vm`'s at the backup, and is `other`'s now. A client is waiting when the node can first reach a log.
+fn restore_a_node_whose_path_has_changed_hands(are_notes_stale: bool) {
+    let (mut cluster, top) = start();
+    let (path, data) = (top.path().join("sockets/one"), pattern(BLOCK));
+    cluster.connect(1, "other").write(0, &data).unwrap();
+    let note = kelpie_vhost::note_path(&path);
+    attach(&cluster, &path, "--owner vm");
+    cluster.stop(0);
+    cluster.shell(&format!("cp -a n0 backup && cp -a {} note", note.display()));
+    cluster.revive(&[0]);
+    cluster.await_ok();
+    attach(&cluster, &top.path().join("sockets/two"), "--owner vm");
+    cluster.attach("other", 0, &format!("--socket {}", path.display()));
+
+    cluster.stop(0);
+    cluster.shell("rm -r n0 && cp -a backup n0");
+    if are_notes_stale {
+        // They are never synced, so a power cut can do this.
+        cluster.shell(&format!("cp -a note {}", note.display()));
+    }
+    cluster.freeze(&[1, 2, 3, 4]);
+    cluster.spawn(0);
+    eventually("the socket", || UnixStream::connect(&path));
+    let mut stream = UnixStream::connect(&path).unwrap();
+    cluster.thaw(&[1, 2, 3, 4]);
+    // It may be turned away as the path changes hands, but never given the wrong disk.
+    let mut client = match kelpie_nbd_wire::client::open(&mut stream, "") {
+        Ok(size) => Client::over(OwnedFd::from(stream).into(), size as usize),
+        Err(_) => eventually("the socket", || Client::connect_unix(&path, "")),
+    };
+    assert_same(&client.read(0, BLOCK).unwrap(), &data, "the disk at the socket");
+}
+
+#[test]
+fn a_restored_node_serves_a_path_only_the_disk_that_has_it_now() {
+    restore_a_node_whose_path_has_changed_hands(false);
+}
+
+#[test]
+fn a_stale_note_gives_no_new_client_the_disk_that_its_path_once_had() {
+    restore_a_node_whose_path_has_changed_hands(true);
+}
+
+#[test]
+fn a_restored_node_does_not_take_a_running_vm_for_one_that_was_replaced() {
+    let (mut cluster, top) = start();
+    let path = top.path().join("sockets/vm");
+    let attach = |cluster: &Cluster| cluster.attach("vm", 0, &format!("--vhost {}", path.display()));
+    attach(&cluster);
+    cluster.stop(0);
+    cluster.shell("cp -a n0 backup");
+    cluster.revive(&[0]);
+    cluster.await_ok();
+    cluster.run("disk detach vm --node n0");
+    attach(&cluster);
+    assert!(greet_vhost(&path).is_some());
+
+    // With only itself and one other keeper, the disk's log can't say which export is right.
+    let keepers = cluster.await_five_keepers("vm");
+    cluster.stop(0);
+    cluster.shell("rm -r n0 && cp -a backup n0");
+    cluster.freeze(&Vec::from_iter(keepers.into_iter().filter(|&node| node != 0).skip(1)));
+    let started = cluster.log(0).matches("serving api").count();
+    cluster.spawn(0);
+    until("it to join", || cluster.log(0).matches("serving api").count(), |&count| count > started);
+    assert!(greet_vhost(&path).is_some(), "the VM was turned away");
 }
 
 #[test]

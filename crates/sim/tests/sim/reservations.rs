@@ -839,8 +839,9 @@ fn a_salvaged_log_keeps_no_reservation() {
 }
 
 /// The export that is served at each path.
+/// And the paths that have yet to be confirmed.
 #[derive(Default)]
-struct Paths(RefCell<BTreeMap<String, String>>);
+struct Paths(RefCell<BTreeMap<String, String>>, RefCell<Vec<String>>);
 
 impl Listeners for Paths {
     fn check(&self, socket: &GuestSocket) -> Result<(), String> {
@@ -848,12 +849,28 @@ impl Listeners for Paths {
     }
 
     fn open(&self, socket: &GuestSocket, _: &str, export: &str, _: OutagePolicy) -> Result<(), String> {
-        assert_eq!(self.0.borrow_mut().insert(socket.path.clone(), export.into()), None);
+        let was_expected = self.1.borrow_mut().extract_if(.., |path| *path == socket.path).count() > 0;
+        assert_eq!(self.0.borrow_mut().insert(socket.path.clone(), export.into()).is_some(), was_expected);
         Ok(())
     }
 
-    fn close(&self, socket: &GuestSocket) {
-        self.0.borrow_mut().remove(&socket.path).expect("it was open");
+    fn expect(
+        &self,
+        socket: &GuestSocket,
+        disk: &str,
+        export: &str,
+        outage: OutagePolicy,
+    ) -> Result<(), String> {
+        self.open(socket, disk, export, outage).map(|()| self.1.borrow_mut().push(socket.path.clone()))
+    }
+
+    fn expected(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn close(&self, socket: &GuestSocket, export: &str) {
+        self.1.borrow_mut().retain(|path| *path != socket.path);
+        assert_eq!(self.0.borrow_mut().remove(&socket.path).expect("it was open"), export);
     }
 
     fn release(&self, _: &GuestSocket, _: &str) {}
@@ -898,6 +915,7 @@ fn a_node_serves_the_sockets_that_the_logs_name_whatever_became_of_it() {
             let paths = serve_sockets(&cluster).await;
             cluster.sleep(secs(10)).await;
             assert_eq!(*paths.0.borrow(), BTreeMap::from([one.clone()]));
+            assert!(paths.1.borrow().is_empty(), "a socket is still unconfirmed");
             if is_emptied {
                 reserve(&cluster, "one", detach(0)).await.unwrap();
                 assert_eq!(*paths.0.borrow(), BTreeMap::new());

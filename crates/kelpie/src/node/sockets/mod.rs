@@ -107,11 +107,11 @@ impl Sockets {
 
     /// A node that has lost its data folder won't know to close a socket whose reservation ended meanwhile.
     async fn close_if_ended(self: Rc<Self>, socket: Rc<Socket>) {
-        let unconfirmed = || socket.service().filter(|_| !socket.is_confirmed.get());
+        let unconfirmed = || socket.service().filter(|_| !socket.is_confirmed());
         while let Some(service) = unconfirmed() {
             let found = self.servers.exports.describe(&service.export).await;
             if found == Err(Error::Refused(Refusal::ExportEnded)) && unconfirmed().is_some() {
-                return self.close(&service.socket);
+                return self.close(&service.socket, &service.export);
             }
             tokio::time::sleep(RECHECK_INTERVAL).await;
         }
@@ -137,14 +137,22 @@ impl Sockets {
 
     fn try_open(&self, service: Service) -> Result<(), SocketError> {
         let socket = self.at(&self.directories.resolve(Path::new(&service.socket.path))?)?;
-        if socket.service().is_some() && socket.is_confirmed.get() {
+        if socket.service().is_some() && socket.is_confirmed() {
             return Err(SocketError::InUse);
         }
         // A recovered socket may be at a path that the reservation has left.
         self.close_where(|other| other.export == service.export && other.socket != service.socket);
         socket.listen(service, &self.servers)?;
-        socket.is_confirmed.set(true);
+        socket.confirm();
         Ok(())
+    }
+
+    /// A note is written before its socket serves anybody, so it is newer than a folder that was restored.
+    fn try_expect(&self, service: Service) -> Result<(), SocketError> {
+        let socket = self.at(&self.directories.resolve(Path::new(&service.socket.path))?)?;
+        let has_export = |other: &Rc<Socket>| other.service().is_some_and(|it| it.export == service.export);
+        let is_noted = socket.service().is_some() || self.by_path.borrow().values().any(has_export);
+        if is_noted { Ok(()) } else { socket.listen(service, &self.servers) }
     }
 
     fn close_where(&self, is_unwanted: impl Fn(&Service) -> bool) {
@@ -187,8 +195,25 @@ impl Listeners for Sockets {
         Ok(())
     }
 
-    fn close(&self, socket: &GuestSocket) {
-        self.close_where(|service| service.socket == *socket);
+    fn expect(
+        &self,
+        socket: &GuestSocket,
+        disk: &str,
+        export: &str,
+        outage: OutagePolicy,
+    ) -> Result<(), String> {
+        let service = Service { socket: socket.clone(), disk: disk.into(), export: export.into(), outage };
+        self.try_expect(service).map_err(|cause| format!("{}: {cause}", socket.path))
+    }
+
+    fn expected(&self) -> Vec<String> {
+        let by_path = self.by_path.borrow();
+        let services = by_path.values().filter(|it| !it.is_confirmed()).filter_map(|it| it.service());
+        services.map(|service| service.export).collect()
+    }
+
+    fn close(&self, socket: &GuestSocket, export: &str) {
+        self.close_where(|service| service.socket == *socket && service.export == export);
     }
 
     fn release(&self, socket: &GuestSocket, export: &str) {

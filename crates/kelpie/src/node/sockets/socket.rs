@@ -70,8 +70,8 @@ struct Admission {
 pub struct Socket {
     path: PathBuf,
     note: RefCell<Note>,
-    /// The node has asked for what it serves. Otherwise that was only found in the note.
-    pub is_confirmed: Cell<bool>,
+    /// The disk's log has said what it serves. Otherwise that is only remembered, and the path may be another's.
+    is_confirmed: watch::Sender<bool>,
     accepting: RefCell<Option<AbortHandle>>,
     connections_made: Cell<u64>,
     freed_qemu: Rc<Cell<Option<i32>>>,
@@ -82,7 +82,7 @@ impl Socket {
         Rc::new(Self {
             path: path.into(),
             note: note.into(),
-            is_confirmed: Cell::new(false),
+            is_confirmed: watch::Sender::new(false),
             accepting: RefCell::default(),
             connections_made: Cell::new(0),
             freed_qemu: Rc::default(),
@@ -91,6 +91,14 @@ impl Socket {
 
     pub fn service(&self) -> Option<Service> {
         self.note.borrow().service.clone()
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        *self.is_confirmed.borrow()
+    }
+
+    pub fn confirm(&self) {
+        self.is_confirmed.send_replace(true);
     }
 
     /// The service of a QEMU that is still tethered to an earlier process of this node.
@@ -135,7 +143,7 @@ impl Socket {
 
     /// Connections that are open stay so.
     pub fn close(&self) -> io::Result<()> {
-        self.is_confirmed.set(false);
+        self.is_confirmed.send_replace(false);
         self.note.borrow_mut().service = None;
         if let Some(accepting) = self.accepting.take() {
             accepting.abort();
@@ -165,7 +173,11 @@ impl Socket {
                 if clients > CLIENTS_WITHOUT_REST {
                     tokio::time::sleep(REST_PER_CLIENT * clients as u32).await;
                 }
-                listener.accept().await
+                let stream = listener.accept().await?;
+                if !self.is_confirmed() && !self.is_returning(&stream)? {
+                    self.is_confirmed.subscribe().wait_for(|&it| it).await.expect("it has the sender");
+                }
+                Ok::<_, io::Error>(stream)
             };
             let accepted = tokio::select! {
                 biased;
@@ -189,6 +201,13 @@ impl Socket {
             // This also bounds what a client can add to the log.
             tokio::time::sleep(ACCEPT_RETRY).await;
         }
+    }
+
+    /// Whether the client has had what the socket is thought to serve. Giving it that again can't be a mix-up.
+    fn is_returning(&self, stream: &GuardedStream) -> io::Result<bool> {
+        let (process, note) = (stream.peer_cred()?.pid().and_then(Process::identify), self.note.borrow());
+        let export = note.service.as_ref().map(|service| &service.export);
+        Ok(note.clients.iter().any(|client| client.process == process && Some(&client.export) == export))
     }
 
     /// Notes the client before it is served.
