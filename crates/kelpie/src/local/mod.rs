@@ -110,8 +110,11 @@ pub async fn up(up: Up, output: Output) -> Result {
 
 pub async fn down(folder: Folder, output: Output) -> Result {
     let dir = folder.path()?;
-    let manifest = Manifest::load(&dir)?
+    let mut manifest = Manifest::load(&dir)?
         .ok_or(Error::failed(format!("`kelpie up` has made no cluster in {}; check --dir", dir.display())))?;
+    // A copy of a folder names the original's nodes.
+    let dir = dir.canonicalize().on("find", &dir)?;
+    manifest.nodes.iter_mut().for_each(|node| node.data = dir.join(&node.name));
     let running = manifest.running();
     process::stop(&manifest, &running).await?;
     let stopped = count(running.len() as u64, "node");

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use kelpie_api::{CHUNK_SIZE, Client, Reply, Request, Run, Session};
@@ -123,8 +123,15 @@ fn reads(ranges: Vec<Range<u64>>) -> impl Iterator<Item = Request> {
     })
 }
 
+/// It has many names, such as `/dev/fd/1`. A regular file's own isn't one: that file is replaced.
 fn is_stdout(path: &Path) -> bool {
-    path == Path::new("-") || path == Path::new("/dev/stdout")
+    let is_same_file = || {
+        let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?;
+        let named = fs::metadata(path)?;
+        let is_replaced = fs::symlink_metadata(path)?.is_file();
+        io::Result::Ok(!is_replaced && (named.dev(), named.ino()) == (stdout.dev(), stdout.ino()))
+    };
+    path == Path::new("-") || path == Path::new("/dev/stdout") || is_same_file().unwrap_or(false)
 }
 
 impl Destination {

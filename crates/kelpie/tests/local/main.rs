@@ -137,6 +137,32 @@ fn data_survives_down_and_up() {
 }
 
 #[test]
+fn an_export_to_standard_output_is_only_the_image_by_any_name() {
+    let cluster = Cluster::new();
+    cluster.run(0, &format!("{} --detach", cluster.up()));
+    let image: Vec<u8> = (0..1 << 20).map(|index: u32| (index % 251) as u8).collect();
+    let (source, copy) = (cluster.home.path().join("in"), cluster.home.path().join("out"));
+    fs::write(source, &image).unwrap();
+    cluster.run(0, "disk import in a");
+    for name in ["-", "/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"] {
+        let export = || cluster.command(&format!("disk export a {name}"));
+        assert!(export().output().unwrap().stdout == image, "{name} as a pipe");
+        assert!(export().stdout(fs::File::create(&copy).unwrap()).status().unwrap().success());
+        assert!(fs::read(&copy).unwrap() == image, "{name} as a file");
+    }
+}
+
+#[test]
+fn down_on_a_copy_of_a_folder_spares_the_original() {
+    let cluster = Cluster::new();
+    cluster.run(0, &format!("{} --detach", cluster.up()));
+    fs::create_dir(cluster.home.path().join("copy")).unwrap();
+    fs::copy(cluster.manifest_path(), cluster.home.path().join("copy/cluster.json")).unwrap();
+    assert!(cluster.run(0, "down --dir copy").contains("Stopped 0 nodes"));
+    assert!((0..NODES).all(|index| cluster.is_listening(index)));
+}
+
+#[test]
 fn up_brings_a_cluster_back_without_a_node_that_was_removed() {
     let cluster = Cluster::new();
     cluster.run(0, &format!("{} --detach", cluster.up()));
