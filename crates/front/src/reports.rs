@@ -202,7 +202,7 @@ pub struct CheckReport {
     /// One that several disks share counts for each, here and below, though it is read once.
     pub objects: u64,
     pub bytes_read: u64,
-    /// Objects with one or two good copies where they belong.
+    /// Objects with a good copy, but fewer than three where they belong.
     pub degraded: u64,
     /// Those of them that lack nothing but an answer from some holder. Repair can't help.
     pub awaiting_holders: u64,

@@ -132,7 +132,7 @@ impl Node {
             });
         }
         let view = self.peers.view();
-        let is_lost = faulty.values().any(|inspection| inspection.good + inspection.silent() == 0);
+        let is_lost = faulty.values().any(|inspection| inspection.has_no_copy() && inspection.silent() == 0);
         if (is_lost || !outrun.is_empty()) && !view.losses.found {
             // So that health shows it. If the voters can't be had, health isn't ok anyway.
             let _ = self.membership.request(Request::ReportLoss).await;
@@ -228,7 +228,7 @@ fn may_be_catching_up(inspection: &Inspection) -> bool {
 }
 
 fn count_fault(report: &mut CheckReport, inspection: &Inspection) {
-    if inspection.good == 0 {
+    if inspection.has_no_copy() {
         report.lost += 1;
     } else {
         report.degraded += 1;
@@ -238,7 +238,13 @@ fn count_fault(report: &mut CheckReport, inspection: &Inspection) {
 
 fn describe(view: &View, inspection: &Inspection) -> String {
     let faults = inspection.faults.iter().map(|&(node, fault)| format!("{} {fault}", view.name_of(node)));
-    format!("{} good copies: {}", inspection.good, faults.collect::<Vec<_>>().join(", "))
+    let faults = faults.collect::<Vec<_>>().join(", ");
+    let elsewhere: Vec<_> = inspection.elsewhere.iter().map(|&node| view.name_of(node)).collect();
+    if elsewhere.is_empty() {
+        format!("{} good copies: {faults}", inspection.good)
+    } else {
+        format!("yet to reach its homes: {faults}; it is whole on {}", elsewhere.join(", "))
+    }
 }
 
 /// Exact, since an operator who overwrote the whole slot would destroy the blocks that are left.

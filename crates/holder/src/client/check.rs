@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_drives::Presence;
-use kelpie_epoch::View;
+use kelpie_epoch::{State, View};
 use kelpie_peers::CallError;
 use kelpie_types::{COPIES, NodeId, ObjectId, Position};
 
@@ -30,6 +30,8 @@ pub struct Inspection {
     pub good: usize,
     /// The others, and what is wrong with each.
     pub faults: Vec<(NodeId, Fault)>,
+    /// If no home had a good copy, the nodes that were then found to have one, such as its former homes.
+    pub elsewhere: Vec<NodeId>,
 }
 
 /// The objects that have fewer than three good copies, and what it took to find them.
@@ -77,12 +79,23 @@ impl fmt::Display for Fault {
 impl Inspection {
     /// Before any fault is known.
     fn new(view: &View, object: ObjectId, version: Position) -> Self {
-        Self { version, good: view.homes(object.partition()).len(), faults: Vec::new() }
+        Self {
+            version,
+            good: view.homes(object.partition()).len(),
+            faults: Vec::new(),
+            elsewhere: Vec::new(),
+        }
     }
 
-    /// Whether every home has said that it lacks the object, or a part of it.
+    /// Whether no node was seen to have a good copy.
+    pub fn has_no_copy(&self) -> bool {
+        self.good == 0 && self.elsewhere.is_empty()
+    }
+
+    /// Whether every home has said that it lacks the object, or a part of it, and no other node has it.
     pub fn is_lacking_everywhere(&self) -> bool {
-        self.good == 0 && self.faults.iter().all(|(_, fault)| matches!(fault, Fault::Absent | Fault::Behind))
+        self.has_no_copy()
+            && self.faults.iter().all(|(_, fault)| matches!(fault, Fault::Absent | Fault::Behind))
     }
 
     /// How many homes didn't answer.
@@ -110,7 +123,41 @@ impl Objects {
                 }
             }
         }
+        self.look_elsewhere(&mut all, reading).await;
         all
+    }
+
+    /// After hosts have been added, all three homes may be new ones that have yet to get their copies.
+    async fn look_elsewhere(&self, all: &mut Inspections, reading: Option<Reading>) {
+        let (view, all) = (self.peers.view(), RefCell::new(all));
+        let ask = async |node: NodeId, of_homes: bool| {
+            let is_sought = |object: &ObjectId, inspection: &Inspection| {
+                let is_home = inspection.faults.iter().any(|&(home, _)| home == node);
+                let had_none = inspection.faults.contains(&(node, Fault::Absent));
+                let is_asked = if of_homes { had_none && inspection.elsewhere.is_empty() } else { !is_home };
+                (inspection.good == 0 && is_asked).then_some(*object)
+            };
+            let sought: Vec<_> =
+                all.borrow().faulty.iter().filter_map(|(object, it)| is_sought(object, it)).collect();
+            let mut rest = &sought[..];
+            while !rest.is_empty() {
+                let Ok(reply) = self.ask_about(node, rest, reading).await else { break };
+                let mut all = all.borrow_mut();
+                all.bytes_read += reply.bytes_read;
+                let answered = rest.split_off(..reply.copies.len().min(rest.len())).unwrap_or_default();
+                for (object, copy) in answered.iter().zip(reply.copies) {
+                    let inspection = all.faulty.get_mut(object).expect("it was sought");
+                    inspection
+                        .elsewhere
+                        .extend(Fault::of(copy, inspection.version).is_none().then_some(node));
+                }
+            }
+        };
+        // The homes come last, since a copy that has just left the others has gone there.
+        for of_homes in [false, true] {
+            let up = view.members.iter().filter(|member| member.state == State::Up);
+            stream::iter(up).for_each_concurrent(HOMES_AT_ONCE, |member| ask(member.id, of_homes)).await;
+        }
     }
 
     async fn inspect_under(&self, view: &View, objects: &Versions, reading: Option<Reading>) -> Inspections {

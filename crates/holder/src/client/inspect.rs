@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use kelpie_epoch::State;
 use kelpie_types::{BlockMask, COPIES, NodeId, ObjectId, Pin, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
@@ -20,7 +21,7 @@ pub(super) type Versions = BTreeMap<ObjectId, Position>;
 pub struct Remains {
     /// The homes that can serve them all.
     pub sufficient: Vec<NodeId>,
-    /// The blocks that the live disk needs and no home can serve.
+    /// The blocks that the live disk needs and no node can serve.
     pub lost: BlockMask,
 }
 
@@ -59,21 +60,31 @@ impl Objects {
         objects
     }
 
-    /// Asks the homes about each block that the live disk or a snapshot needs.
+    /// Asks the homes about each block that the live disk or a snapshot needs, and the other nodes before it
+    /// calls any lost.
     pub async fn remains(&self, object: ObjectId, live: &[Pin], snapshots: &[Pin]) -> Remains {
         let pins = [live, snapshots].concat();
-        let homes = self.peers.view().homes(object.partition());
-        let ask = |&home| {
-            self.peers.call_while_alive(home, Missed { object, pins: pins.clone() }, PATIENCE, SILENCE)
+        let view = self.peers.view();
+        let homes = view.homes(object.partition()).to_vec();
+        let up = view.members.iter().filter(|member| member.state == State::Up).map(|member| member.id);
+        let others: Vec<_> = up.filter(|node| !homes.contains(node)).collect();
+        let ask = |&node| {
+            self.peers.call_while_alive(node, Missed { object, pins: pins.clone() }, PATIENCE, SILENCE)
         };
         let mut lost: Vec<_> = live.iter().map(|pin| pin.blocks.clone()).collect();
         let mut remains = Remains::default();
-        for (&home, reply) in homes.iter().zip(join_all(homes.iter().map(ask)).await) {
-            let Some(missed) = reply.ok().flatten().filter(|missed| missed.len() == pins.len()) else {
-                continue;
-            };
-            remains.sufficient.extend(missed.iter().all(BlockMask::is_empty).then_some(home));
-            lost.iter_mut().zip(&missed).for_each(|(lost, missed)| lost.intersect(missed));
+        for nodes in [&homes, &others] {
+            for (&node, reply) in nodes.iter().zip(join_all(nodes.iter().map(ask)).await) {
+                let Some(missed) = reply.ok().flatten().filter(|missed| missed.len() == pins.len()) else {
+                    continue;
+                };
+                let suffices = homes.contains(&node) && missed.iter().all(BlockMask::is_empty);
+                remains.sufficient.extend(suffices.then_some(node));
+                lost.iter_mut().zip(&missed).for_each(|(lost, missed)| lost.intersect(missed));
+            }
+            if lost.iter().all(BlockMask::is_empty) {
+                break;
+            }
         }
         lost.iter().for_each(|blocks| remains.lost.add(blocks));
         remains

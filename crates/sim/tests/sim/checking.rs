@@ -204,3 +204,28 @@ fn a_check_does_not_fail_because_its_own_write_back_went_round_a_holder() {
         });
     }
 }
+
+#[test]
+fn data_that_has_yet_to_move_to_new_hosts_is_not_called_lost() {
+    const SLOTS: u64 = 20;
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_slots(&guest, SLOTS, 1).await;
+        cluster.sleep(4 * QUIET).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        (5..15).for_each(|host| cluster.start(cluster.add(host)));
+        cluster.sleep(secs(30)).await;
+        for options in [QUICK, CheckOptions::PLAIN] {
+            let report = check_all(&cluster, options).await;
+            assert_eq!(report.lost, 0, "intact data is called lost: {:?}", report.findings);
+            assert!(report.findings.iter().any(|it| it.contains("yet to reach its homes")), "{report:?}");
+        }
+        let problems = cluster.server(0).status().await.unwrap().problems;
+        assert!(!problems.iter().any(|it| it.contains("no copy")), "{problems:?}");
+
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+        expect_slots(&guest, SLOTS, 1).await;
+    });
+}
