@@ -1,5 +1,6 @@
 //! Staged writes that an earlier writer made. The log has only their pointers, so the bytes must be fetched.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
@@ -22,9 +23,10 @@ impl Session {
     /// Reads may show them at once: the checkpoint may have to wait for room, or for another slot's holders.
     pub(super) async fn load_inherited(&self, gateway: &Gateway, changes: &mut [Rc<Change>]) -> bool {
         discard_replaced(changes).await;
+        let were_promoted = Cell::new(false);
         let lacking = changes.iter_mut().filter(|change| change.blocks.iter().any(is_reference));
         let loads = stream::iter(lacking).map(async |change| {
-            let is_loaded = gateway.objects.load_staged(Rc::make_mut(change)).await;
+            let is_loaded = gateway.objects.load_staged(Rc::make_mut(change), &were_promoted).await;
             self.supply(change.object.slot, &change.blocks);
             is_loaded
         });

@@ -1,5 +1,6 @@
 //! Finding the bytes of staged writes, for a writer that has only their pointers.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
@@ -15,7 +16,10 @@ type Missing<'a> = Vec<&'a mut Block>;
 impl Objects {
     /// Replaces the references in a change by the bytes, for a writer that inherited only the pointers.
     /// Says no if some can't be had just now, and leaves those. Those that are gone for good become damaged.
-    pub async fn load_staged(&self, change: &mut Change) -> bool {
+    ///
+    /// The loads of one tail share `were_promoted`, which says where the last bytes were found. A search for a staged
+    /// object that is gone waits for every silent node, and the last writer is usually one.
+    pub async fn load_staged(&self, change: &mut Change, were_promoted: &Cell<bool>) -> bool {
         let object = change.object;
         let mut by_birth: BTreeMap<Position, Vec<&mut Block>> = BTreeMap::new();
         for block in &mut change.blocks {
@@ -28,8 +32,16 @@ impl Objects {
             let (staged, mut blocks) = (ObjectId { birth, ..object }, blocks.into_iter().peekable());
             while blocks.peek().is_some() {
                 let mut missing: Missing = blocks.by_ref().take(RESEND_BLOCKS).collect();
+                if were_promoted.get() {
+                    self.read_promoted_nearby(object, &mut missing).await;
+                }
+                if missing.is_empty() {
+                    continue;
+                }
                 self.read_staged(staged, object, &mut missing).await;
+                let not_staged = missing.len();
                 self.read_promoted(object, &mut missing).await;
+                were_promoted.set(missing.len() < not_staged);
                 self.read_remains(staged, object, &mut missing).await;
                 self.write_off(staged, object, &mut missing).await;
                 has_all &= missing.is_empty();
@@ -68,6 +80,14 @@ impl Objects {
             let (found, _) = self.find_blocks(object, missing).await;
             fill(missing, found);
         }
+    }
+
+    /// Takes only bytes, since the staged object may still have those that this can't give.
+    async fn read_promoted_nearby(&self, object: ObjectId, missing: &mut Missing<'_>) {
+        let (near, mut found) =
+            (self.peers.view().first_up(object.partition(), NEAR_NODES), vec![None; missing.len()]);
+        self.ask_for_blocks(&near, object, missing, &mut found).await;
+        fill_with_data(missing, object, found);
     }
 
     /// Looks in every object of the slot that has had the write's position.

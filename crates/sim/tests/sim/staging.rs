@@ -160,3 +160,34 @@ fn write_back_of_many_whole_objects_that_were_not_staged_does_not_choke_its_own_
         }
     });
 }
+
+/// Another slot's holder keeps the checkpoint waiting, so all three holders of the first have promoted its writes.
+#[test]
+fn a_silent_gateways_successor_soon_reads_the_many_writes_that_it_had_promoted() {
+    const BLOCKS: u64 = 8;
+    const WRITES: u64 = SLOT / BLOCK as u64 / BLOCKS;
+    let data = |write: u64| block(write + 1).repeat(BLOCKS as usize);
+    for seed in 0..4 {
+        let staging = StagingPolicy { bytes_min: BLOCK as u64, ..layout().staging };
+        Cluster::simulate(seed, Layout { staging, cache_size: 64 << 20, ..Layout::of(7) }, async |cluster| {
+            let (guest, gateway, holders) = attach_apart(&cluster).await;
+            let slow = cluster.nodes().find(|node| *node != gateway && !holders.contains(node)).unwrap();
+            for write in 0..WRITES {
+                guest.write(write * BLOCKS * BLOCK as u64, data(write)).await.unwrap();
+            }
+            for slot in 1..12 {
+                guest.write(slot * SLOT, block(9)[..512].to_vec()).await.unwrap();
+            }
+            cluster.machine(slow).drive().freeze();
+            cluster.sleep(secs(3)).await;
+            cluster.machine(gateway).set_isolated(true);
+            cluster.machine(slow).drive().mend();
+
+            let successor = cluster.server(holders[0]).open("disk").await.unwrap();
+            let began = cluster.rt().now();
+            let read = successor.read(0, SLOT as usize).await.expect("saved writes are unreadable");
+            assert!(read == Vec::from_iter((0..WRITES).flat_map(data)), "wrong answer");
+            assert!(cluster.rt().now() - began < secs(5), "it took {:?}", cluster.rt().now() - began);
+        });
+    }
+}
