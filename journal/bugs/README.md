@@ -213,3 +213,10 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [440](440-voter-moves-twice.md) | A voter that moves twice is never found by a newcomer behind a broken link | fixed |
 | [470](470-kill-tears-a-long-note.md) | A kill tears a long note beside a socket, which could let a replaced VM reach its successor's disk | fixed |
 | [471](471-rejoin-drops-cached-writes.md) | A removed node with `--rejoin` starts again without saving its cached writes | fixed |
+| [500](500-stray-drive-after-a-salvage.md) | After `accept-loss`, adding a lost host's drive destroys the data that had survived | fixed |
+| [501](501-stale-list-of-sockets.md) | A restored node gives a VM the disk that its socket's path once had, or turns a running VM away | fixed |
+| [502](502-export-writes-its-message-into-the-image.md) | An export to `/dev/fd/1` has its closing message in the image | fixed |
+| [503](503-down-on-a-copy.md) | `kelpie down` on a copy of a folder stops the original's cluster | fixed |
+| [504](504-check-calls-moving-data-lost.md) | While data moves to new hosts, `check` says that it is lost | fixed |
+| [505](505-silent-gateway-slows-its-successor.md) | After a gateway goes silent under large writes, its successor's reads fail | fixed |
+| [506](506-formats-changed-in-place.md) | Two builds with different records both call themselves format 8, and an upgrade between them ruins every log | fixed |

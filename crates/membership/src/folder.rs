@@ -18,7 +18,7 @@ use crate::incarnation::{Digest, VoterMarker};
 use crate::ledger::{COUNT_MAX, Ledger};
 
 /// The version of everything in the data folder, not only of this record.
-const FORMAT: u32 = 8;
+const FORMAT: u32 = 9;
 const MAGIC: &[u8; 8] = b"KELPIEMB";
 const CHECKSUM_AT: usize = 8;
 const FORMAT_AT: usize = 12;

@@ -193,7 +193,7 @@ fn a_folder_of_another_format_is_refused_and_left_alone() {
 
     change_format(&cluster, 2, -2);
     cluster.shell("cp -a n2 older");
-    assert_refused(&mut cluster, 2, "has format 7, and this program reads only format 8");
+    assert_refused(&mut cluster, 2, "has format 8, and this program reads only format 9");
     cluster.shell("diff -r n2 older");
 
     change_format(&cluster, 2, 1);

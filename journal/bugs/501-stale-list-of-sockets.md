@@ -1,0 +1,27 @@
+# Bug 501: a restored node gives a VM the disk that its socket's path once had, or turns a running VM away
+
+Status: fixed.
+
+## How it showed
+
+A tester of the clients found it, with real QEMUs. A path passed from one disk to another, and the node was restored from an earlier backup. A new process at that path read the first disk, over a writable connection.
+A drive that was full during the `attach` did the same. With only a `detach` and an `attach` since the backup, a running vhost-user guest was taken for a replaced one, and hung.
+
+## Cause
+
+At its start a node opened its sockets as the list in its folder said, over the newer notes beside them, and asked the disks' logs only afterwards.
+
+## Fix
+
+The list and the notes say only where to listen, and the list never overrides a note. Until the disk's log has confirmed what a path serves, the socket lets in only a process that has had that very export. Any other waits.
+The node asks the logs of the disks in the notes too, so that this needs no catalog.
+
+## Cost
+
+After a node's restart, a new client gets no greeting until its disk's log has answered. It could not have opened the disk sooner, but it now waits without the limit of 25 s, and a VM that reconnects behind it waits too.
+
+## Tests
+
+In `cluster/sockets.rs`, `a_stale_note_gives_no_new_client_the_disk_that_its_path_once_had` and `a_restored_node_does_not_take_a_running_vm_for_one_that_was_replaced` failed without the fix.
+`a_restored_node_serves_a_path_only_the_disk_that_has_it_now` passed without it, since its client came before the list was read.
+The simulator's stand-in for the sockets learnt the new step. It still refuses a second opening of a path, and now also checks which export is closed, and that every path is confirmed.
