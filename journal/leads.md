@@ -2,11 +2,6 @@
 
 Suspicions that nobody has yet shown or ruled out. Each needs a test that shows it, and then a [number](bugs/README.md), or a reason why it can't happen. Those that could lose data come first.
 
-## Lost or wrong data
-
-- A block that takes one rejoining host's copy and another's patch to vouch for may stay an error, depending on their order (bug 200).
-- A clone forgets that its disk's vhost-user guest lost writes, and so may a salvage that loses the `Unflushed` record (bug 112).
-
 ## Stops and needless errors
 
 - While a newcomer reaches the voters only by a relay, the advice to confirm them comes and goes for a few seconds at a time (bug 440).

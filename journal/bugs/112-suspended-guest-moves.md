@@ -64,7 +64,7 @@ The real-guest tests could freeze the keepers just after the node's own flush, a
 
 A second review attacked the refusal in the simulator, whose test and the audit's both fail without their rules. A salvage got round it, by ending the reservation and forgetting its loss. It now keeps that (`a_vhost_guests_loss_outlasts_a_salvage`, which failed before).
 A migration, a rollback, a checkpoint and a restart of every node don't (`a_vhost_guests_loss_outlasts_a_migration_...`), and a disk whose writes were saved isn't refused (`a_forced_detach_of_a_vhost_guest_whose_writes_are_saved_leaves_its_disk_free`).
-By reading, a clone is another disk and knows of no loss, and nor does a disk whose salvage has lost the very record of its cached writes.
+It read that a clone knew of no loss ([bug 462](462-clone-forgets-a-loss.md)), and nor did a disk whose salvage had lost the very record of its cached writes ([bug 461](461-salvage-forgets-cached-writes.md)).
 It checked the pause before the switchover against QEMU 7.2.9's source: the main loop must go round, and so wake the machine, before it can take the command to continue.
 
 A third review read the change to the salvage, and ran nothing. The loss is noted before the reservation ends, and outlasts the fold past the leap and a second salvage. A detach with no reservation is not appended, so only a forced attach clears it.

@@ -211,6 +211,9 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [430](430-salvage-shows-a-lost-write.md) | After `accept-loss`, a lost write shows although an earlier one doesn't | fixed |
 | [431](431-accept-loss-never-ends.md) | `accept-loss` never succeeds for a disk whose five keepers are all lost | fixed |
 | [440](440-voter-moves-twice.md) | A voter that moves twice is never found by a newcomer behind a broken link | fixed |
+| [460](460-two-hosts-vouch-for-a-block.md) | A block that two hosts vouch for stays an error if they rejoin in the wrong order | **open** |
+| [461](461-salvage-forgets-cached-writes.md) | A salvage forgets that a vhost-user guest may have lost cached writes | fixed |
+| [462](462-clone-forgets-a-loss.md) | A clone forgets that its disk's vhost-user guest lost writes | fixed |
 | [470](470-kill-tears-a-long-note.md) | A kill tears a long note beside a socket, which could let a replaced VM reach its successor's disk | fixed |
 | [471](471-rejoin-drops-cached-writes.md) | A removed node with `--rejoin` starts again without saving its cached writes | fixed |
 | [500](500-stray-drive-after-a-salvage.md) | After `accept-loss`, adding a lost host's drive destroys the data that had survived | fixed |

@@ -42,6 +42,7 @@ mod tests {
             root: Some(ObjectId { disk, slot: Slot::ROOT, birth: position }),
             ancestry: Ancestry { parent: position, since: position },
             inherits: true,
+            has_unconfirmed_loss: true,
             holds: (0..(bounds.clones / bounds.snapshots) as u64).map(|clone| DiskId(!clone)).collect(),
             hidden: false,
         };

@@ -66,6 +66,8 @@ pub struct Snapshot {
     pub root: Option<ObjectId>,
     pub ancestry: Ancestry,
     pub inherits: bool,
+    /// It may lack writes that a vhost-user guest still believed in. Its clones begin with that loss unconfirmed.
+    pub has_unconfirmed_loss: bool,
     /// The clones that need it: a set of names, so that any message about them can be repeated.
     pub holds: BTreeSet<DiskId>,
     /// Deleted, and living on for its holds.
@@ -139,6 +141,7 @@ impl Meta {
             inode: Inode::stored(snapshot.root),
             parent: Some(parent),
             inherits: true,
+            has_unconfirmed_loss: snapshot.has_unconfirmed_loss,
             ..Self::new(disk, snapshot.size, cache)
         }
     }
@@ -373,6 +376,11 @@ impl Meta {
                 created: *created,
                 root: self.root,
                 inherits: self.inherits,
+                has_unconfirmed_loss: self.has_unconfirmed_loss
+                    || self
+                        .reservation
+                        .as_ref()
+                        .is_some_and(|held| held.has_served_device && held.writes_lost),
                 holds: BTreeSet::new(),
                 hidden: false,
             }),
@@ -415,7 +423,10 @@ impl Meta {
                 self.salvaged = Some(Salvaged { position, leap, may_lack_holds, holds });
                 self.frozen = position;
                 // A lost record may have ended it, and its VM mustn't carry on over lost writes.
-                self.has_unconfirmed_loss |= self.may_owe_device_writes();
+                // Another may have been the only sign of cached writes.
+                let has_served_device = self.reservation.as_ref().is_some_and(|held| held.has_served_device);
+                self.has_unconfirmed_loss |=
+                    self.may_owe_device_writes() || (has_served_device && self.cache == CacheMode::Writeback);
                 self.set_reservation(None);
             }
             Action::RecoverHold { clone } => {

@@ -198,6 +198,9 @@ impl Disk {
             if matches!(action, Action::Reservation(ReservationChange::Migrate { .. })) {
                 self.mark_flushed_for_migration(session);
             }
+            if matches!(action, Action::Snapshot { .. }) {
+                self.record_lost_writes(session);
+            }
             let position = session.append_command(Op::act(ticket, action));
             // Keepers' checkpoints tell what a node's loss would stop, even when the disk has no writer.
             if frees || is_about_reservation {

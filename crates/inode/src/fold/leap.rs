@@ -52,7 +52,14 @@ pub async fn fold_past_leap(
     // A clone of a snapshot that has moved names the objects that it had before.
     let moved_snapshots = in_place.meta.snapshots.iter().filter(|snapshot| snapshot.position > through);
     salvaged.holds.extend(moved_snapshots.flat_map(|snapshot| &snapshot.holds));
-    let Meta { root, inode, ancestry, rolled_back, frozen, snapshots, .. } = folded.meta;
+    let Meta { root, inode, ancestry, rolled_back, frozen, mut snapshots, .. } = folded.meta;
+    // Only the plain fold has seen what became of the reservation.
+    let with_loss =
+        in_place.meta.snapshots.iter().filter(|it| it.position > through && it.has_unconfirmed_loss);
+    for position in with_loss.map(|it| past_leap(it.position)) {
+        let moved = Rc::make_mut(&mut snapshots).iter_mut().find(|it| it.position == position);
+        moved.into_iter().for_each(|it| it.has_unconfirmed_loss = true);
+    }
     let salvaged = Some(salvaged);
     folded.meta = Meta { root, inode, ancestry, rolled_back, frozen, snapshots, salvaged, ..in_place.meta };
     Ok(folded)

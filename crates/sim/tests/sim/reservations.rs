@@ -282,9 +282,13 @@ async fn lose_a_devices_write(cluster: &Cluster) {
 }
 
 async fn expect_force_to_be_needed(cluster: &Cluster) {
-    let refusal = reserve(cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.err();
+    expect_force_to_be_needed_for(cluster, "vm", 0).await;
+}
+
+async fn expect_force_to_be_needed_for(cluster: &Cluster, disk: &'static str, node: usize) {
+    let refusal = reserve(cluster, disk, attach(node, OutagePolicy::Wait, None)).await.err();
     assert_eq!(refusal, Some(Refusal::UnconfirmedLoss.into()), "a saved guest could be deceived");
-    let guest = open_reserved(cluster, "vm", 0).await;
+    let guest = open_reserved(cluster, disk, node).await;
     assert_eq!(read_number(&guest, 0).await, 1);
     guest.flush().await.unwrap();
 }
@@ -325,6 +329,56 @@ fn a_vhost_guests_loss_outlasts_a_salvage() {
             expect_force_to_be_needed(&cluster).await;
         });
     }
+}
+
+/// Only the three hosts that are lost had the record that writes were being cached.
+#[test]
+fn a_vhost_guests_loss_outlasts_a_salvage_that_loses_every_sign_of_it() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (lost, spared) = ([0, 1, 3], [2, 4]);
+        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+        boot_device(&cluster, export).await;
+        cluster.sleep(4 * QUIET).await;
+        spared.iter().for_each(|&node| cluster.machine(node).kill());
+        guest.write(SLOT, block(1)).await.unwrap();
+        isolate_after(&cluster, 0, write_block(&guest, 0, 2)).await;
+        lost.iter().for_each(|&node| cluster.destroy(node));
+        spared.iter().for_each(|&node| cluster.start(node));
+        cluster.start(cluster.add(cluster.size()));
+        cluster.sleep(secs(10)).await;
+        let lost = lost.iter().map(|&node| cluster.member(node).name.clone()).collect();
+        administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
+        expect_force_to_be_needed_for(&cluster, "vm", spared[0]).await;
+    });
+}
+
+/// The guest may have been saved, and be restored on the clone.
+#[test]
+fn a_clone_needs_force_only_if_its_snapshot_was_taken_while_a_vhost_guests_loss_was_unconfirmed() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+        boot_device(&cluster, export).await;
+        guest.write(SLOT, block(1)).await.unwrap();
+        snapshot(&cluster, "vm", "before").await;
+        isolate_after(&cluster, 0, write_block(&guest, 0, 2)).await;
+        restart(&cluster, 0).await;
+        snapshot(&cluster, "vm", "reserved").await;
+        reserve(&cluster, "vm", detach(0)).await.unwrap();
+        snapshot(&cluster, "vm", "detached").await;
+        expect_force_to_be_needed(&cluster).await;
+        snapshot(&cluster, "vm", "after").await;
+
+        for (name, has_loss) in [("before", false), ("reserved", true), ("detached", true), ("after", false)]
+        {
+            let clone = DiskCommand::Clone { parent: "vm".into(), snapshot: name.into(), cache: None };
+            execute(&cluster, name, clone).await;
+            if has_loss {
+                expect_force_to_be_needed_for(&cluster, name, 0).await;
+            } else {
+                reserve(&cluster, name, attach(0, OutagePolicy::Wait, None)).await.unwrap();
+            }
+        }
+    });
 }
 
 pub fn cached_write_dies_with_its_gateway() {

@@ -84,11 +84,23 @@ impl Disk {
     /// Comes just before the record that begins a migration. Any log that has that record must then show
     /// the source to have no cached writes, since the destination may take it over at once.
     pub(in crate::disk) fn mark_flushed_for_migration(&self, session: &Session) {
-        let attached = session.head.borrow().attached.map(|attached| attached.id);
-        let is_ours = self.attachment().is_some_and(|attachment| Some(attachment.id) == attached);
-        if is_ours && session.is_marked_unflushed() {
+        if self.has_logged_attachment(session) && session.is_marked_unflushed() {
             session.append_command(Op::Flushed);
         }
+    }
+
+    /// Comes just before a snapshot, whose clones must know of a loss. The snapshot has waited for any other
+    /// gateway that may still have cached writes, so an attachment that isn't this one's has lost them.
+    pub(in crate::disk) fn record_lost_writes(&self, session: &Session) {
+        if !self.has_logged_attachment(session) && session.is_marked_unflushed() {
+            session.append_command(Op::Detach);
+        }
+    }
+
+    /// Whether the attachment that the log names is this gateway's present one.
+    fn has_logged_attachment(&self, session: &Session) -> bool {
+        let attached = session.head.borrow().attached.map(|attached| attached.id);
+        self.attachment().is_some_and(|attachment| Some(attachment.id) == attached)
     }
 
     /// For a gateway that is stopping: waits until the log shows that it has no cached writes.

@@ -9,6 +9,7 @@ mod rejoining;
 mod returning_blocks;
 mod stray_drives;
 mod tail;
+mod two_witnesses;
 mod uncommitted;
 mod unfinished;
 
