@@ -2,6 +2,29 @@
 
 Each of [the 92 promises](../docs/promise-list.md) is checked from outside, without reading the source. Every node is its own process, in its own network namespace, on one machine.
 
+## Commit 4121f45
+
+A new recorder and judge, written from the documents alone. No run lost a saved write, or gave a wrong read or a wrong snapshot. One small bug was new. The runs shared six cores.
+
+| Checker | Runs | Passed | Requests | Faults | Violations |
+|---|--:|--:|--:|--:|---|
+| The recorder, on 3 to 7 hosts (seeds from 6010700) | 29 | 28 | 7,418,448 | 532 | C3, once; and bugs 135 (9 times) and 284 (7), which it counts apart |
+| `kelpie-audit`: 21 scenarios (seeds 6010600, 6010800, 6010901) | 30 | 28 | 6,732,976 | 152 | `Recovery` in two runs, on starved cores |
+| `scripts/power-cuts`: all five trials (seeds 6010800, 6010901, 6011102) | 9 | 9 | | 82 | none |
+
+The recorder's NBD guests are bare and reserved, `writethrough` and `writeback`, and take snapshots, clone, roll back and migrate. Nodes were killed, rebooted, paused, cut off, emptied, restored, rotted, filled, drained and removed.
+Its faults include joins, and pauses for backups. Six times, three hosts died under load, were given up with `accept-loss`, and rejoined; every disk could then be read, and `check` passed.
+The judge caught all seven kinds of forgery, in a bare and a `writeback` disk's history. It lets a salvaged log lose its latest writes in any order, so it can't see bug 430.
+
+Four more runs aren't counted: three lost three hosts by the recorder's mistake, and in one a stray signal killed three nodes. One that is counted passed only once two connections that the recorder had given one id were told apart.
+
+These verdicts differ from [the table](#verdicts), or add to it. The open bugs weren't aimed at, and still break their promises. Sockets, real guests, the runbook and the bugs' first cases weren't repeated.
+
+| Id | Verdict | Notes |
+|---|---|---|
+| C3 | **broken**, was held | Of five racing deletes on a healthy cluster, exactly one wins. But 66 of 1,036 losers exited 3, saying that too few nodes answer, and not 1. None did so in turn. |
+| S12 | **broken**, as before | `accept-loss` and `long-ago` (seed 6010901) weren't `ok` in 120 s, on cores that were crowded and partly stolen. One was still copying, and the other had two seats left to move. Both passed on quiet cores. |
+
 ## Commit 5899df7
 
 The same checkers were run once more, unchanged, with new seeds, on 24 cores. No run lost a saved write, or gave a wrong read or a wrong snapshot, and none found a new bug.
