@@ -1,10 +1,10 @@
 //! The newest change to each block that the last checkpoint doesn't cover.
 
 use std::collections::BTreeMap;
-use std::ops::{Bound, Range};
+use std::ops::{Bound, Range, RangeInclusive};
 
 use bytes::Bytes;
-use kelpie_types::{BLOCK_SIZE, Position};
+use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, Position, Slot};
 
 /// A stretch of blocks changed by one record.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,6 +76,17 @@ impl DirtyMap {
             .map(|(_, run)| run)
             .take_while(move |run| run.blocks.start < blocks.end);
         runs.map(move |run| run.part(run.blocks.start.max(blocks.start)..run.blocks.end.min(blocks.end)))
+    }
+
+    /// The slots that have a dirty block, in order.
+    pub fn slots(&self) -> Vec<RangeInclusive<Slot>> {
+        let (mut slots, mut from) = (Vec::new(), 0);
+        while let Some(Run { blocks, .. }) = self.within(from..u64::MAX).next() {
+            let last = Slot::of_block(blocks.end - 1);
+            slots.push(Slot::of_block(blocks.start)..=last);
+            from = last.block(0) + BLOCKS_PER_OBJECT as u64;
+        }
+        slots
     }
 
     /// Gives a block its bytes, if it is still that of the absent write at `position`.

@@ -1,12 +1,13 @@
 //! What other nodes say to a disk's writer.
 
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::Refusal;
 use kelpie_inode::{Action, Meta, Reservation};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{DiskId, NodeId, Position};
+use kelpie_types::{DiskId, NodeId, Position, Slot};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,6 +81,9 @@ pub struct Description {
     pub settled: Position,
     /// The newest record that the checkpoint doesn't cover, or zero.
     pub pending: Position,
+    /// The slots that have been written or trimmed since that checkpoint or a later rollback, in order. They are
+    /// listed only if a checkpoint was asked for.
+    pub dirty_slots: Vec<RangeInclusive<Slot>>,
     pub attached_to: Option<NodeId>,
 }
 

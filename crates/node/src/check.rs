@@ -152,7 +152,7 @@ impl Node {
     /// Also gives the blocks that the live disk has lost.
     async fn find_faulty(
         &self,
-        CheckRegion { disk, region, options, .. }: &CheckRegion,
+        request @ CheckRegion { disk, region, options, .. }: &CheckRegion,
         objects: Named,
         has_clones: bool,
         report: &mut CheckReport,
@@ -165,9 +165,49 @@ impl Node {
         let found = self.gateway.objects().inspect(objects, reading).await;
         report.bytes_read += found.bytes_read;
         let mut faulty = found.faulty;
-        self.drop_unnamed(*disk, region, &mut faulty).await?;
+        self.drop_freed(request, &mut faulty, report).await?;
         let lost_blocks = self.excuse_sufficient_patches(*disk, region, &mut faulty).await?;
         Ok((faulty, lost_blocks))
+    }
+
+    /// The disk is live, so something that is missing may have been rightly freed. While write-back is behind, no
+    /// checkpoint says whether it was, and it counts as unchecked.
+    async fn drop_freed(
+        &self,
+        CheckRegion { name, disk, region, .. }: &CheckRegion,
+        faulty: &mut Faulty,
+        report: &mut CheckReport,
+    ) -> Result<(), Error> {
+        if faulty.is_empty() {
+            return Ok(());
+        }
+        let inventory = self.inventory(*disk, region).await?;
+        if !inventory.is_whole {
+            return Ok(());
+        }
+        if !inventory.is_behind {
+            faulty.retain(|object, _| inventory.named.contains_key(object));
+            return Ok(());
+        }
+        let mut undecided = Vec::new();
+        for (&object, inspection) in faulty.iter() {
+            let is_missing =
+                inspection.faults.iter().any(|(_, it)| matches!(it, Fault::Absent | Fault::Unknown));
+            if is_missing && inventory.may_have_freed(object, &*self.gateway).await {
+                undecided.push(object);
+            }
+        }
+        faulty.retain(|object, _| undecided.binary_search(object).is_err());
+        if !undecided.is_empty() {
+            report.unchecked = 1;
+            note(report, || {
+                let count = undecided.len();
+                format!(
+                    "{name}: its latest changes may have freed {count} of its objects, so those weren't checked"
+                )
+            });
+        }
+        Ok(())
     }
 
     /// Counts as good each copy that is behind only in blocks that nothing needs. Returns, of the objects that

@@ -1,14 +1,15 @@
 //! What a disk's inodes name, for `kelpie check` and the survey. The disk may be in use meanwhile.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_front::Error;
 use kelpie_gateway::Settle;
 use kelpie_holder::Remains;
-use kelpie_inode::{Census, Inode, Meta, Region, Suspect};
-use kelpie_types::{DiskId, ObjectId, Position};
+use kelpie_inode::{Census, Inode, Meta, Pages, Region, Suspect};
+use kelpie_types::{DiskId, ObjectId, Position, Slot};
 
 use crate::Node;
 
@@ -26,6 +27,25 @@ pub(crate) struct Inventory {
     pub is_whole: bool,
     /// Some changes are only in the log, or in staged objects, and write-back isn't getting them out.
     pub is_behind: bool,
+    dirty_slots: Vec<RangeInclusive<Slot>>,
+}
+
+impl Inventory {
+    /// A writer that has no room for a checkpoint frees what that would have, although the last one still names it.
+    pub async fn may_have_freed(&self, object: ObjectId, pages: &impl Pages) -> bool {
+        if !self.named.contains_key(&object) {
+            return true;
+        }
+        let Self { meta, as_of, dirty_slots, .. } = self;
+        let nth = dirty_slots.partition_point(|slots| *slots.end() < object.slot);
+        let is_dirty = dirty_slots.get(nth).is_some_and(|slots| slots.contains(&object.slot));
+        if object.disk != meta.disk || object.slot.is_inode() || !(is_dirty || meta.rolled_back > *as_of) {
+            return false;
+        }
+        let snapshots = meta.snapshots.iter().map(|snapshot| Inode::stored(snapshot.root));
+        let pins = Census { meta, as_of: *as_of, pages }.pins_on(object, snapshots).await;
+        pins.unwrap_or_default().is_empty()
+    }
 }
 
 impl Node {
@@ -34,13 +54,14 @@ impl Node {
         let (mut unreadable, mut due) = (None, None);
         let give_up = self.rt().now() + WRITE_BACK_PATIENCE;
         loop {
-            let description = self.gateway.describe(disk, Settle::IfPossible, self.deadline()).await?;
+            let mut description = self.gateway.describe(disk, Settle::IfPossible, self.deadline()).await?;
             let (as_of, due) = (description.settled, *due.get_or_insert(description.pending));
             // The root is the checkpoint's, and the one that was rolled back to may be named nowhere.
             let is_behind = as_of < due.max(description.meta.rolled_back);
             if is_behind && self.rt().now() < give_up {
                 continue;
             }
+            let dirty_slots = std::mem::take(&mut description.dirty_slots);
             let meta = description.stored();
             let (named, is_whole) =
                 match (Census { meta: &meta, as_of, pages: &*self.gateway }).named(region).await {
@@ -49,7 +70,7 @@ impl Node {
                     Err(page) if unreadable.replace(page.0) != Some(page.0) => continue,
                     Err(page) => (Named::from([(page.0, page.0.birth)]), false),
                 };
-            return Ok(Inventory { meta, as_of, named, is_whole, is_behind });
+            return Ok(Inventory { meta, as_of, named, is_whole, is_behind, dirty_slots });
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod catalog;
 mod commands;
+mod freeing_early;
 mod full;
 
 use std::cell::Cell;

@@ -1,0 +1,88 @@
+//! What is freed while the drives have no room for the checkpoint that would prove it dead.
+
+use kelpie_fake::Drive;
+use kelpie_front::{CacheMode, CheckOptions, CheckReport, Control, DiskCommand};
+use kelpie_sim::{Cluster, Guest, Layout};
+
+use crate::rig::*;
+
+fn layout() -> Layout {
+    Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }
+}
+
+fn drives(cluster: &Cluster) -> Vec<Drive> {
+    cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()).collect()
+}
+
+/// Fills the drives, and leaves so many MiB in the log, from slot 100 on.
+async fn stall_write_back(cluster: &Cluster, guest: &Guest, mebibytes: u64) {
+    drives(cluster).iter().for_each(|drive| drive.set_capacity(drive.used_space()));
+    for nth in 0..64 * mebibytes {
+        guest.write(100 * SLOT + nth * 4 * BLOCK as u64, block(9).repeat(4)).await.unwrap();
+    }
+}
+
+async fn check(cluster: &Cluster) -> CheckReport {
+    let check =
+        async |node: std::rc::Rc<kelpie_node::Node>| node.check_disk("disk", CheckOptions::PLAIN).await;
+    cluster.server(1).call(check).await.unwrap().unwrap()
+}
+
+/// The second slot is given up by a trim, or else by a rollback.
+fn check_after_freeing(rolls_back: bool) {
+    Cluster::simulate(0, layout(), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_block(&guest, 0, 1).await;
+        snapshot(&cluster, "disk", "early").await;
+        write_block(&guest, SLOT, 2).await;
+        cluster.sleep(QUIET).await;
+        stall_write_back(&cluster, &guest, 24).await;
+        if rolls_back {
+            drop(guest);
+            execute(&cluster, "disk", DiskCommand::Rollback { snapshot: "early".into() }).await;
+        } else {
+            guest.zero(0, 2 * SLOT).await.unwrap();
+        }
+        cluster.sleep(2 * QUIET).await;
+
+        let report = check(&cluster).await;
+        assert_eq!((report.lost, report.degraded, report.unchecked), (0, 0, 1), "{report:?}");
+        cluster.sleep(secs(15)).await;
+        let problems = cluster.server(0).status().await.unwrap().problems;
+        assert!(!problems.iter().any(|problem| problem.contains("no copy")), "{problems:?}");
+        drives(&cluster).iter().for_each(|drive| drive.mend());
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+#[test]
+fn what_a_trim_has_freed_on_full_drives_is_not_called_lost() {
+    check_after_freeing(false);
+}
+
+#[test]
+fn what_a_rollback_has_freed_on_full_drives_is_not_called_lost() {
+    check_after_freeing(true);
+}
+
+#[test]
+fn a_check_on_full_drives_still_finds_a_block_that_is_lost() {
+    Cluster::simulate(0, layout(), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_block(&guest, 0, 1).await;
+        write_block(&guest, SLOT, 2).await;
+        cluster.sleep(QUIET).await;
+        for drive in drives(&cluster) {
+            let pages = drive.read_file("store-data-0").unwrap();
+            let page = pages.chunks(BLOCK).rposition(|page| page == block(1)).unwrap();
+            drive.flip_bit_at("store-data-0", (page * BLOCK) as u64);
+        }
+        stall_write_back(&cluster, &guest, 24).await;
+        write_block(&guest, BLOCK as u64, 3).await;
+        guest.zero(SLOT, SLOT).await.unwrap();
+        cluster.sleep(2 * QUIET).await;
+        let report = check(&cluster).await;
+        assert_eq!((report.lost, report.unchecked), (1, 1), "{report:?}");
+    });
+}
