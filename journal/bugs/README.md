@@ -224,3 +224,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [505](505-silent-gateway-slows-its-successor.md) | After a gateway goes silent under large writes, its successor's reads fail | fixed |
 | [506](506-formats-changed-in-place.md) | Two builds with different records both call themselves format 8, and an upgrade between them ruins every log | fixed |
 | [520](520-check-calls-trimmed-data-lost.md) | After a trim on full drives, `check` says that data is lost | fixed |
+| [521](521-deleting-snapshots-frees-nothing.md) | On full drives, deleting snapshots frees nothing if the guest made large writes | fixed |

@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use kelpie_env::{Bound, Rt};
-use kelpie_inode::{Census, Folded, Op, Retired, Step, Suspect, slot_runs};
-use kelpie_types::{Content, ObjectId, Position, Set};
+use kelpie_inode::{Census, Folded, Op, Proof, Retired, Step, Suspect, slot_runs};
+use kelpie_types::{BlockMask, Content, Map, ObjectId, Pin, Position, Set, Slot};
 
 use super::checkpoint::RETRY;
 use super::session::{Base, Session};
@@ -54,7 +54,7 @@ impl Session {
         loop {
             self.checkpointed.until(|| sweeper.has_backlog().then_some(())).await;
             sweeper.sweeping.set(true);
-            let sweep = Sweep { gateway, base: &self.base, may_go: &|_| true };
+            let sweep = Sweep { gateway, base: &self.base, spared: None };
             sweep.free(sweeper.suspects.take(), &sweeper.retired.take()).await;
             sweeper.sweeping.set(false);
         }
@@ -66,7 +66,35 @@ struct Sweep<'a> {
     gateway: &'a Gateway,
     /// The checkpoint to judge by. A later one may take its place meanwhile.
     base: &'a RefCell<Rc<Base>>,
-    may_go: &'a dyn Fn(ObjectId) -> bool,
+    /// If that checkpoint isn't committed.
+    spared: Option<Spared>,
+}
+
+/// What a successor needs to fold the tail again: the inode pages, and the blocks of staged writes. A try at a
+/// checkpoint may have moved those into their object, which then has the only copies.
+struct Spared {
+    staged: Map<Slot, Vec<Pin>>,
+}
+
+impl Spared {
+    fn new(steps: &[Step]) -> Self {
+        let mut staged: Map<Slot, Vec<Pin>> = Map::default();
+        for step in steps.iter().filter(|step| matches!(step.op, Op::Staged { .. })) {
+            for (slot, indices) in slot_runs(step.blocks().unwrap_or_default()) {
+                let mut blocks = BlockMask::default();
+                blocks.insert(indices);
+                staged.entry(slot).or_default().push(Pin { version: step.position, blocks });
+            }
+        }
+        Self { staged }
+    }
+
+    fn narrow(&self, mut proof: Proof) -> Option<Proof> {
+        let ObjectId { slot, birth, .. } = proof.object;
+        let staged = self.staged.get(&slot).into_iter().flatten();
+        proof.pins.extend(staged.filter(|pin| pin.version >= birth).cloned());
+        (!slot.is_inode() && !proof.object.is_staged()).then_some(proof)
+    }
 }
 
 impl Sweep<'_> {
@@ -114,7 +142,9 @@ impl Sweep<'_> {
             if judged < suspects.len() {
                 rt.reached(Bound::Pins);
             }
-            proofs.retain(|proof| (self.may_go)(proof.object));
+            if let Some(spared) = &self.spared {
+                proofs = proofs.into_iter().filter_map(|proof| spared.narrow(proof)).collect();
+            }
             proofs.iter().for_each(|proof| self.gateway.cache.inodes.remove(proof.object));
             self.gateway.objects.free(proofs.into_iter().map(garbage).collect()).await;
             return judged;
@@ -124,18 +154,13 @@ impl Sweep<'_> {
 }
 
 /// With no room for a checkpoint, frees the data that it would have. The records are committed, and
-/// any successor folds them the same way, so they are proof enough. Inode pages stay, for that fold.
+/// any successor folds them the same way, so they are proof enough. What that fold needs stays.
 pub(super) async fn free_early(gateway: &Gateway, folded: Folded, steps: &[Step], through: Position) {
     let Folded { meta, data, mut suspects, retired, .. } = folded;
     // Trims within an object that lives on are among the changes that found no room.
     let trimmed =
         data.iter().filter(|change| change.blocks.iter().any(|block| block.content == Content::Discarded));
     suspects.extend(trimmed.map(|change| Suspect::whole(change.object)));
-    // So do slots with staged writes, whose bytes that fold may have to read from the object itself.
-    let staged = steps.iter().filter(|step| matches!(step.op, Op::Staged { .. }));
-    let staged: Set<_> =
-        staged.flat_map(|step| slot_runs(step.blocks().unwrap_or_default())).map(|(slot, _)| slot).collect();
-    let may_go = |object: ObjectId| !object.slot.is_inode() && !staged.contains(&object.slot);
     let base = RefCell::new(Rc::new(Base { meta, through }));
-    Sweep { gateway, base: &base, may_go: &may_go }.free(suspects, &retired).await;
+    Sweep { gateway, base: &base, spared: Some(Spared::new(steps)) }.free(suspects, &retired).await;
 }

@@ -6,6 +6,10 @@ use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
 
+const MIB: u64 = 1 << 20;
+/// A write of this many blocks is staged.
+const LARGE: usize = 32;
+
 fn layout() -> Layout {
     Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }
 }
@@ -26,6 +30,10 @@ async fn check(cluster: &Cluster) -> CheckReport {
     let check =
         async |node: std::rc::Rc<kelpie_node::Node>| node.check_disk("disk", CheckOptions::PLAIN).await;
     cluster.server(1).call(check).await.unwrap().unwrap()
+}
+
+async fn delete_snapshot(cluster: &Cluster, name: &str) {
+    execute(cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: name.into() }).await;
 }
 
 /// The second slot is given up by a trim, or else by a rollback.
@@ -85,4 +93,67 @@ fn a_check_on_full_drives_still_finds_a_block_that_is_lost() {
         let report = check(&cluster).await;
         assert_eq!((report.lost, report.unchecked), (1, 1), "{report:?}");
     });
+}
+
+#[test]
+fn deleting_snapshots_on_full_drives_frees_slots_that_have_staged_writes_in_the_log() {
+    const SLOTS: u64 = 4;
+    Cluster::simulate(0, layout(), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        for round in 1..=4 {
+            fill_mebibytes(&cluster, &guest, SLOTS * SLOT / MIB, round).await;
+            snapshot(&cluster, "disk", &format!("s{round}")).await;
+        }
+        cluster.sleep(QUIET).await;
+        for slot in 0..SLOTS {
+            guest.write(slot * SLOT, block(5).repeat(LARGE)).await.unwrap();
+        }
+        stall_write_back(&cluster, &guest, 24).await;
+        cluster.sleep(QUIET).await;
+        for round in 1..=4 {
+            delete_snapshot(&cluster, &format!("s{round}")).await;
+        }
+        cluster.sleep(secs(30)).await;
+        assert_eq!(check(&cluster).await.unchecked, 0, "write-back still has no room");
+        for slot in 0..SLOTS {
+            let expected = [block(5).repeat(LARGE), block(4).repeat(LARGE)].concat();
+            assert!(guest.read(slot * SLOT, expected.len()).await == Ok(expected));
+        }
+    });
+}
+
+/// A try at a checkpoint has moved a staged write into its object, and only a deleted snapshot has it. The next
+/// writer's fold needs its bytes all the same. The object lives on, unless `trimmed` is all of it.
+fn take_over_after_freeing(trimmed: u64) {
+    Cluster::simulate(0, layout(), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        fill_mebibytes(&cluster, &guest, 1, 1).await;
+        guest.write(0, block(2).repeat(LARGE)).await.unwrap();
+        stall_write_back(&cluster, &guest, 24).await;
+        snapshot(&cluster, "disk", "brief").await;
+        cluster.sleep(QUIET).await;
+        guest.zero(0, trimmed).await.unwrap();
+        delete_snapshot(&cluster, "brief").await;
+        cluster.sleep(2 * QUIET).await;
+
+        drop(guest);
+        cluster.start(0);
+        let guest = cluster.server(1).open("disk").await.unwrap();
+        drives(&cluster).iter().for_each(|drive| drive.mend());
+        cluster.sleep(secs(30)).await;
+        let report = check(&cluster).await;
+        assert_eq!(report.lost + report.degraded + report.unchecked, 0, "{report:?}");
+        assert_eq!(read_number(&guest, 0).await, 0);
+        assert_eq!(read_number(&guest, MIB / 2).await, u64::from(trimmed < SLOT));
+    });
+}
+
+#[test]
+fn the_next_writer_finds_a_staged_write_that_was_trimmed_on_full_drives() {
+    take_over_after_freeing((LARGE * BLOCK) as u64);
+}
+
+#[test]
+fn the_next_writer_finds_a_staged_write_whose_slot_was_trimmed_on_full_drives() {
+    take_over_after_freeing(SLOT);
 }
