@@ -22,14 +22,16 @@ One test that fails once in fifty runs makes CI useless, and running the suite a
 | `a_guest_that_is_left_paused_after_its_migration_...` | A forced detach could come before the hand-over | reading | it waits for the hand-over |
 | all that freeze a node | Its other threads run on for a moment after SIGSTOP | reading | `freeze` waits |
 | the guests in `vhost` | QEMU's monitor has a file before it listens | reading | `launch` waits |
+| `writing_ten_times_the_cache_...`, and `floods_on_every_port_...` | The same subtraction of peaks as in the test of trims | reading | a fall counts as no growth |
+| `a_device_that_returns_rubbish_gives_no_wrong_answer` | The scrambled ext4 began to fail writes only after the repair, and the last `check` reported that | sleeps | see below |
+| the expected failure of bug 360, and three more whose device is stopped as it arrives | `silent_at` could be left from an earlier connection, or be [false](bugs/481-slow-qemu-reported-silent.md), so the guest was resumed too soon | reading | they wait for the node to log it of the new connection |
+
+Nothing decides when ext4 finds out that its own structures are rubbish. So after the repair it is remounted to turn read-only when it does, which fails the drive. The next `check` must be clean unless the drive fails,
+and every byte is read through every node. Then the test makes ext4 find out, and after that failure there is no excuse for a bad copy.
 
 ## Not mended
 
-`a_device_that_returns_rubbish_gives_no_wrong_answer` failed once, with sleeps and a load of 140, in a run that took two minutes. The ext4 on the scrambled device began to fail writes only after the repair, and the last `check` reported the damage.
-No answer was wrong. Nothing in the test decides when ext4 finds out that its own structures are rubbish.
-
-[A suspended guest's migration](bugs/112-suspended-guest-moves.md#attack) also hung, by a race in QEMU.
-One is left: `a_device_that_returns_rubbish_gives_no_wrong_answer` failed once with those sleeps, on an overloaded machine. The scrambled file system began to fail writes only after the repair, so the last check found damage. No answer was wrong.
+[A suspended guest's migration](bugs/112-suspended-guest-moves.md#attack) hung, by a race in QEMU.
 
 ## Limits that a starved machine could still break
 

@@ -146,7 +146,8 @@ fn writing_ten_times_the_cache_keeps_memory_and_log_bounded() {
     client.flush().unwrap();
     drop(client);
     for node in cluster.all() {
-        let growth = peak_memory(&cluster, node) - at_rest[node];
+        // The kernel's count is rough, so a peak can fall.
+        let growth = peak_memory(&cluster, node).saturating_sub(at_rest[node]);
         assert!(growth <= 4 * CACHE, "n{node} grew by {growth} bytes");
     }
     until("the log to be trimmed", || cluster.total("log_bytes"), |&bytes| bytes < MIB);

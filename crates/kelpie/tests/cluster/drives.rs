@@ -263,18 +263,37 @@ fn a_file_system_that_fills_sheds_copies_to_the_other_drive() {
 fn a_device_that_returns_rubbish_gives_no_wrong_answer() {
     let (rig, image) = Rig::start("20s");
     let noise = format!("dd if=/dev/urandom of={} bs=1M count=256 conv=notrunc", rig.device.image.display());
-    rig.outlasts(image, |load| {
-        rig.cluster.shell(&noise);
-        // Or the loop device would read the FUSE file's old pages from the cache.
-        rig.cluster.shell("dd if=device.fuse/disk iflag=nocache count=0");
-        load.await_progress();
-        let found = || rig.cluster.try_run("check --repair");
-        assert_ne!(
-            found().json()["repaired"].as_u64().unwrap()
-                + rig.cluster.metric(VICTIM, "recovery_copied_bytes_total") as u64,
-            0
-        );
-        until("every copy to be good", found, |outcome| outcome.code == Some(0));
+    let load = Load::start(rig.cluster.connect(0, "vm"), image);
+    rig.cluster.shell(&noise);
+    // Or the loop device would read the FUSE file's old pages from the cache.
+    rig.cluster.shell("dd if=device.fuse/disk iflag=nocache count=0");
+    load.await_progress();
+    let found = || rig.cluster.try_run("check --repair");
+    assert_ne!(
+        found().json()["repaired"].as_u64().unwrap()
+            + rig.cluster.metric(VICTIM, "recovery_copied_bytes_total") as u64,
+        0
+    );
+    until("every copy to be good", found, |outcome| outcome.code == Some(0));
+
+    // At any time ext4 may find that its own structures are rubbish too. From here on that fails the drive, which is
+    // the only excuse for a bad copy. The remount is refused if ext4 has given up already.
+    rig.shell(&format!("mount -o remount,errors=remount-ro {} || true", rig.path));
+    let image = load.finish();
+    rig.cluster.await_ok();
+    let check = rig.cluster.try_run("check");
+    if check.code == Some(0) {
+        assert!(number(&check.json()["objects"]) > 0, "{check:#?}");
+    } else {
+        let what = format!("the drive to fail, as nothing else explains {check:#?}");
+        until(&what, || drive(&rig.cluster, &rig.path), |drive| drive["state"] == "failed");
+    }
+    rig.cluster.all().into_iter().for_each(|node| rig.cluster.assert_holds(node, "vm", &image));
+
+    // Nothing has read that folder, so now it does find out. A drive fails only once, so no excuse is left.
+    rig.outlasts(image, |_| {
+        rig.shell(&format!("ls {}/lost+found || true", rig.path));
+        rig.await_drive(|drive| drive["state"] == "failed");
     });
 }
 

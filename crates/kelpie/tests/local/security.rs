@@ -228,7 +228,8 @@ fn floods_on_every_port_take_bounded_memory_and_starve_no_other_disk() {
     let mut received = vec![0; NBD_WELCOME_SIZE + SimpleReply::SIZE + quiet.len()];
     guest.read_exact(&mut received).unwrap();
     assert!(received.ends_with(&quiet));
-    let growth = cluster.peak_memory() - before;
+    // The kernel's count is rough, so a peak can fall.
+    let growth = cluster.peak_memory().saturating_sub(before);
     println!("the node's peak grew by {} MiB, from {}", growth / MIB, before / MIB);
     assert!(growth < 256 * MIB);
 }

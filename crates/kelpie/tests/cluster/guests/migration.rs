@@ -306,11 +306,11 @@ fn arrives_paused(is_paused_beforehand: bool) {
         until("the source's node to hand the guest over", || cluster.log(0), is_handed_over);
     }
     drop(source);
-    cluster.run("disk detach vm --node n0 --force");
-    until("the node to let go", || cluster.log(1), |log| log.contains("must be free to reconnect"));
+    detach_source_and_await_hang_up(&cluster);
     cluster.kill(&[1]);
+    let logged = cluster.log(1).len();
     cluster.revive(&[1]);
-    until("QEMU to be back", || cluster.run("disk show vm"), |disk| disk["silent_at"] == "n1");
+    await_silent_qemu(&cluster, logged);
     destination.command("cont", json!({}));
     files::finish(&cluster, destination);
 }
@@ -325,10 +325,21 @@ fn a_guest_that_is_left_paused_after_its_migration_outlives_a_crash_of_its_new_n
     arrives_paused(false);
 }
 
+/// Says how far n1's log had got by then.
+fn detach_source_and_await_hang_up(cluster: &Cluster) -> usize {
+    cluster.run("disk detach vm --node n0 --force");
+    eventually("the node to let go", || cluster.log(1).find("must be free to reconnect").ok_or(()))
+}
+
+/// `disk show` alone may still speak of an earlier connection, so n1 must say so past this place in its log.
+fn await_silent_qemu(cluster: &Cluster, logged: usize) {
+    until("QEMU to be back", || cluster.log(1), |log| log[logged..].contains("missed its node's restart"));
+    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["silent_at"] == "n1");
+}
+
 /// Ends a migration whose guest has yet to start its device at n1. Returns once that QEMU is connected again.
 fn detach_source_of_stopped_device(cluster: &Cluster) {
-    cluster.run("disk detach vm --node n0 --force");
-    until("QEMU to be back", || cluster.run("disk show vm"), |disk| disk["silent_at"] == "n1");
+    await_silent_qemu(cluster, detach_source_and_await_hang_up(cluster));
 }
 
 /// A guest that is suspended, or is rebooting, looks the same.
