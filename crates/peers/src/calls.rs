@@ -194,7 +194,7 @@ impl Peers {
     }
 
     async fn is_worth_another_try(&self, to: NodeId, failed: &Way, error: CallError) -> bool {
-        if self.has_other_way(to, failed).await {
+        if self.has_other_way(to, failed).await || self.has_outlived_search(to, failed).await {
             return true;
         }
         if error != CallError::Net(NetError::Unreachable) {
@@ -314,7 +314,12 @@ impl Peers {
     }
 
     /// Calls a node by way of a few others at once, and gives the first answer.
-    async fn call_around<C: Call + Clone>(&self, to: NodeId, request: C, patience: Duration) -> Outcome<C> {
+    pub(crate) async fn call_around<C: Call + Clone>(
+        &self,
+        to: NodeId,
+        request: C,
+        patience: Duration,
+    ) -> Outcome<C> {
         // A small cluster has few to draw from, and a relay that got several copies at once would only fill up.
         let relays: BTreeSet<_> =
             (0..RELAYS_AT_ONCE).filter_map(|_| self.draw_relay(to, &Way::Listed)).collect();

@@ -120,6 +120,20 @@ impl Peers {
         detours.probed.until(outcome).await
     }
 
+    /// A search that was in vain may be older than the end of whatever defeated it. So if the node answers by way of
+    /// others now, this waits for the next search, and says so.
+    pub(crate) async fn has_outlived_search(&self, node: NodeId, failed: &Way) -> bool {
+        let watched = &self.0.detours.watched;
+        let was_in_vain = watched.borrow().get(&node).is_some_and(|it| it.in_vain) && self.may_be_alive(node);
+        if !was_in_vain || self.call_around(node, Ping, DETOUR_PATIENCE).await.is_err() {
+            return false;
+        }
+        self.miss(node);
+        watched.borrow_mut().entry(node).and_modify(|watch| watch.in_vain = false);
+        self.has_other_way(node, failed).await;
+        true
+    }
+
     pub(crate) fn way_to(&self, node: NodeId) -> Way {
         self.0.detours.ways.borrow().get(&node).cloned().unwrap_or(Way::Listed)
     }

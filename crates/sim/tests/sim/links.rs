@@ -1,11 +1,13 @@
 //! Links that stay broken between nodes that are all up, and nodes that aren't where the epoch says.
 
 use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use kelpie_env::race;
 use kelpie_front::{CacheMode, CheckOptions, Control, DiskCommand, Health, IoError, Refusal};
+use kelpie_node::Node;
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -318,6 +320,34 @@ fn three_nodes_that_restart_across_a_lasting_cut_become_healthy() {
             for disk in DISKS.into_iter().take(4) {
                 expect_slots(&open(&cluster, disk).await, 3, 1).await;
             }
+        });
+    }
+}
+
+#[test]
+fn a_check_reaches_a_home_beyond_a_cut_although_the_last_search_for_a_detour_was_in_vain() {
+    for seed in 0..8 {
+        Cluster::simulate(seed, Layout::of(4), async |cluster| {
+            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 3).await, SLOTS, 1).await;
+            cluster.sleep(QUIET).await;
+            let findings = async || {
+                let check = async |node: Rc<Node>| node.check_disk("disk", CheckOptions::PLAIN).await;
+                cluster.server(0).call(check).await.unwrap().map(|report| report.findings)
+            };
+            // No relay carries a search's echo from n0 to n1. That ends before anybody is marked down for it.
+            let [n0, n1, n2, n3] = [0, 1, 2, 3].map(|node| cluster.machine(node));
+            cluster.world.cut(&n0, &n1);
+            cluster.world.cut_large_messages(&n0, &n2);
+            cluster.world.cut_large_messages(&n3, &n1);
+            let checking = async {
+                loop {
+                    assert_ne!(findings().await, Ok(Vec::new()), "seed {seed}");
+                }
+            };
+            race(checking, cluster.sleep(secs(6))).await;
+            cluster.world.mend(&n0, &n2);
+            cluster.world.mend(&n3, &n1);
+            assert_eq!(findings().await, Ok(Vec::new()), "seed {seed}");
         });
     }
 }
