@@ -217,6 +217,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [470](470-kill-tears-a-long-note.md) | A kill tears a long note beside a socket, which could let a replaced VM reach its successor's disk | fixed |
 | [471](471-rejoin-drops-cached-writes.md) | A removed node with `--rejoin` starts again without saving its cached writes | fixed |
 | [480](480-check-trusts-an-old-search.md) | Across a broken link, `check` says that a node doesn't answer although a relay reaches it | fixed |
+| [481](481-slow-qemu-reported-silent.md) | A QEMU that is slow to start stays reported as having missed its node's restart | fixed |
 | [500](500-stray-drive-after-a-salvage.md) | After `accept-loss`, adding a lost host's drive destroys the data that had survived | fixed |
 | [501](501-stale-list-of-sockets.md) | A restored node gives a VM the disk that its socket's path once had, or turns a running VM away | fixed |
 | [502](502-export-writes-its-message-into-the-image.md) | An export to `/dev/fd/1` has its closing message in the image | fixed |

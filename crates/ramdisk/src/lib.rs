@@ -215,6 +215,11 @@ impl RamDisk {
         self.device.borrow().stranded_at.is_some()
     }
 
+    /// Whether a QEMU is reported to have missed its node's restart.
+    pub fn has_silent_qemu(&self) -> bool {
+        self.device.borrow().silent_at.is_some()
+    }
+
     pub fn clients(&self) -> usize {
         *self.clients.borrow()
     }

@@ -21,7 +21,11 @@ impl<E: Exports> Session<E> {
     /// Returns the answer for those commands that have one, and otherwise zero.
     pub(super) async fn obey(&mut self, command: Command) -> Result<u64, Hangup> {
         match command {
-            Command::Greeting => self.silence = None,
+            Command::Greeting => {
+                if let Some(silence) = self.silence.take() {
+                    silence.withdraw(self.exports.clone(), self.target.clone());
+                }
+            }
             Command::Features(features) => {
                 self.features = features;
                 let is_logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;

@@ -16,7 +16,7 @@ use tracing::error;
 
 use crate::Target;
 
-/// Any other QEMU speaks as soon as it has connected.
+/// Any other QEMU speaks as soon as it has connected, unless it is slow to start.
 const REPORT_AFTER: Duration = Duration::from_secs(3);
 const REPORT_RETRY: Duration = Duration::from_secs(1);
 
@@ -45,7 +45,7 @@ impl Silence {
         let _ = self.report.poll_unpin(cx);
     }
 
-    /// For when that QEMU has gone.
+    /// For when that QEMU has gone, or has made its handshake after all.
     pub fn withdraw<E: Exports>(self, exports: Rc<E>, target: Target) {
         if self.may_be_recorded.get() {
             tokio::task::spawn_local(

@@ -1,15 +1,19 @@
 //! Restarts, pauses, migration, and the folder of sockets.
 
 use std::fs;
+use std::time::Duration;
 
 use kelpie_front::{Error, IoError, Refusal};
 use kelpie_ramdisk::Call;
 use kelpie_vhost::{Folder, FolderError, socket_path};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
+use tokio::time::timeout;
+use vhost::VhostBackend;
+use vhost::vhost_user::Frontend;
 
 use crate::driver::*;
-use crate::{SIZE, run};
+use crate::{SIZE, run, until};
 
 fn write_at(sector: u64) -> Call {
     Call::Write { offset: sector * 512, length: 512, fua: false }
@@ -167,5 +171,18 @@ fn the_folder_follows_its_files() {
         fs::remove_file(&socket).unwrap();
         let mut second = Driver::start(&node.socket("disk").await).await;
         assert_eq!((first.ask(FLUSH, 0, 0).await, second.ask(FLUSH, 0, 0).await), (OK, OK));
+    });
+}
+
+/// QEMU connects before it sets up its guest's memory, and makes its handshake afterwards.
+#[test]
+fn a_qemu_that_was_only_slow_to_start_is_no_longer_reported_once_it_has_spoken() {
+    run(async |node, disk| {
+        let frontend = Frontend::connect(node.socket("disk").await, 1).unwrap();
+        until(|| disk.has_silent_qemu()).await;
+        let greet = move || frontend.get_features().map(|_| frontend);
+        let _connected = tokio::task::spawn_blocking(greet).await.unwrap().unwrap();
+        let withdrawn = timeout(Duration::from_secs(60), until(|| !disk.has_silent_qemu()));
+        withdrawn.await.expect("a QEMU that has made its handshake is still reported as silent");
     });
 }
