@@ -30,6 +30,7 @@ may lie beyond that point, behind writes that can't be stored, and every partial
 the inode pages that happen to be cached, and at the worst case otherwise. On real processes, 128 trims that each spare one block grew the gateway by 19.6 MB before, and 1.8 MB after.
 
 The first version of that test passed on the old code: the peak that it compared against already included the node's start.
+Since the gateway lost its huge pages there, the test has been run again with `Surcharges::charge` disabled. It fails then, with a growth of 18.6 MB.
 
 ## What the scaled-down seeds found
 

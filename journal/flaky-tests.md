@@ -29,18 +29,21 @@ One test that fails once in fifty runs makes CI useless, and running the suite a
 Nothing decides when ext4 finds out that its own structures are rubbish. So after the repair it is remounted to turn read-only when it does, which fails the drive. The next `check` must be clean unless the drive fails,
 and every byte is read through every node. Then the test makes ext4 find out, and after that failure there is no excuse for a bad copy.
 
+That test and the expected failures of bugs 25 and 360 each passed 12 runs in which the test or its QEMU was stopped at random for up to 4 s. Reading bug 25's found no race.
+
 ## Not mended
 
 [A suspended guest's migration](bugs/112-suspended-guest-moves.md#attack) hung, by a race in QEMU.
 
 ## Limits that a starved machine could still break
 
-None of these failed. Each is a time that the system promises or chooses, so the tests keep it.
+None of these failed in CI. Each is a time that the system promises or chooses, so the tests keep it.
 
 - `outages::` wants every error between 25 and 30 s, and any test fails if a request waits for 25 s.
 - A node that is told to stop waits only 10 s for a guest's migration or reboot, which three tests in `guests::` must finish in.
 - A plain `disk detach` waits only 500 ms for the node to see its QEMU leave.
 - `sickness::` wants no healthy node to be marked down.
+- A seed of the simulator has 120 s of real time. Two that need 25 and 31 s of CPU overran that at a load of 125 on 32 cores.
 - Two tests of `bench` need a load of 300 ms to be offered within a stall of 1.5 s.
 
 The fuzzers' inputs are random too, and so is where the audit's faults fall.

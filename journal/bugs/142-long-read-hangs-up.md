@@ -32,6 +32,7 @@ A long read with DF ends with one more chunk, of 20 bytes. A simple reply that e
 ## Tests
 
 `a_connection_outlives_a_long_unfragmented_read_that_fails_midway` failed without its fix. `a_connection_with_simple_replies_outlives_a_long_read_that_fails_midway` was expected to fail, and passes now that its server has a spool, as a node does.
+Both were later run with the padding and the spooling switched off, and both failed because the gateway hung up.
 `a_long_simple_reply_has_every_byte_whether_or_not_it_can_be_spooled`, `stalled_clients_spool_a_bounded_amount_and_starve_nobody` and `bytes_that_the_drive_has_damaged_are_not_given_back` check the file. No test has its drive hang.
 
 `a_connection_outlives_a_long_read_that_fails_midway_on_a_drive_too_full_to_spool` is expected to fail.
