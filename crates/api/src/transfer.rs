@@ -49,6 +49,8 @@ pub enum Reply {
         data: Vec<Range<u64>>,
         end: u64,
     },
+    /// No reply, but word that the disk's limits are holding the next one back. A `Session` passes over it.
+    Throttled,
 }
 
 /// A reply, or in words why there is none.

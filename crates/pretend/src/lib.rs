@@ -87,7 +87,8 @@ impl Pretend {
         let (server, calls) = Server::start(listener, Key::new(secret), "n0").expect("threads can start");
         let (served, (started, start)) = (node.clone(), std::sync::mpsc::channel());
         std::thread::spawn(move || {
-            let runtime = tokio::runtime::Builder::new_current_thread().build().expect("it needs no I/O");
+            let runtime =
+                tokio::runtime::Builder::new_current_thread().enable_time().build().expect("it needs no I/O");
             runtime.block_on(futures::future::join(calls.serve(Rc::new(served)), async { started.send(()) }))
         });
         start.recv().expect("the node's thread runs");

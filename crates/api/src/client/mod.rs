@@ -18,6 +18,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use session::Session;
+#[cfg(test)]
+pub(crate) use session::receive;
 
 use self::exchange::{Call, Connection, Patience, Purpose};
 use crate::bodies::{Execute, Reserve};

@@ -3,6 +3,7 @@
 use hyper::{Method, Response};
 use hyper_util::rt::TokioIo;
 use kelpie_front::check_export_name;
+use tokio::io::AsyncRead;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -74,10 +75,15 @@ impl Session {
     }
 }
 
-async fn receive(receiver: &mut Receiver<Stream>) -> Result<Reply, ClientError> {
-    let outcome = timeout(REPLY_LIMIT, receiver.receive::<Outcome>()).await;
-    let outcome = outcome.map_err(|_| failed("the node stopped answering"))?;
-    outcome.map_err(|error| failed(format!("the connection to the node broke ({error})")))?.map_err(failed)
+pub(crate) async fn receive(receiver: &mut Receiver<impl AsyncRead>) -> Result<Reply, ClientError> {
+    loop {
+        let outcome = timeout(REPLY_LIMIT, receiver.receive::<Outcome>()).await;
+        let outcome = outcome.map_err(|_| failed("the node stopped answering"))?;
+        match outcome.map_err(|error| failed(format!("the connection to the node broke ({error})")))? {
+            Ok(Reply::Throttled) => {}
+            outcome => return outcome.map_err(failed),
+        }
+    }
 }
 
 fn failed(why: impl ToString) -> ClientError {

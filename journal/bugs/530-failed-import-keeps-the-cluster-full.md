@@ -1,0 +1,26 @@
+# Bug 530: an import that doesn't fit leaves the cluster full, and its draft can't be deleted for another minute
+
+Status: fixed.
+
+## How it showed
+
+A tester of the operator's tools imported an image that was too large for the cluster. The command failed after 62 s with exit 3, and left its draft, so other disks' writes failed for lack of space.
+`disk delete` of the draft was refused for 53 s more, because "the disk has a client".
+
+## Cause
+
+The node went on with the 16 requests that the client had sent ahead, four at a time, and each waited its own 25 s for room. The client waits 30 s for the node to let go of the disk, so its one try at deleting the draft was refused.
+
+## Fix
+
+Once a request of a transfer has failed, the node begins no other, and answers each with the same error (`api/src/server/session.rs`). Those that are under way end within their own 25 s.
+
+## Cost
+
+None: after an error a session was already good only for closing.
+
+## Tests
+
+`a_transfer_that_has_failed_leaves_the_disk_without_trying_what_was_sent_ahead` fails without the fix.
+
+An image that fits once but not twice is another matter, and is among [the leads](../leads.md).
