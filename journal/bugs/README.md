@@ -227,3 +227,9 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [506](506-formats-changed-in-place.md) | Two builds with different records both call themselves format 8, and an upgrade between them ruins every log | fixed |
 | [520](520-check-calls-trimmed-data-lost.md) | After a trim on full drives, `check` says that data is lost | fixed |
 | [521](521-deleting-snapshots-frees-nothing.md) | On full drives, deleting snapshots frees nothing if the guest made large writes | fixed |
+| [530](530-failed-import-keeps-the-cluster-full.md) | An import that doesn't fit leaves the cluster full, and its draft can't be deleted for another minute | fixed |
+| [531](531-a-low-limit-fails-an-export.md) | `disk export` fails on a healthy cluster if the disk has a low limit | fixed |
+| [532](532-throttled-client-delays-a-stop.md) | One throttled client makes its node take 30 s to stop, while the other guests are already cut off | fixed |
+| [533](533-reconnecting-refills-the-burst.md) | Reconnecting refills a disk's burst, so its caps don't hold | **partly fixed** |
+| [534](534-requests-over-32-mib.md) | An NBD read or write of over 32 MiB is refused | **open** |
+| [535](535-racing-deletes.md) | A delete that loses a race may exit 3 on a healthy cluster | **partly fixed** |

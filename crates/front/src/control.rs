@@ -230,7 +230,9 @@ pub enum Error {
     /// Nothing was changed.
     #[error("too few nodes answer; `kelpie status` shows which are missing")]
     Unavailable,
-    #[error("the outcome is unknown, because too few nodes answer; it is safe to repeat the command")]
+    #[error(
+        "the outcome is unknown, because too few nodes answer or other commands came in between; it is safe to repeat the command"
+    )]
     Unknown,
 }
 

@@ -66,10 +66,12 @@ pub struct Gateway {
     staging: StagingPolicy,
     window: window::Window,
     disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
+    ledgers: meter::Ledgers,
     traffic: RefCell<Traffic>,
     staged_bytes: Cell<u64>,
     throttled_writes: Cell<u64>,
     checkpoint_bytes: Cell<u64>,
+    are_limits_lifted: Cell<bool>,
     stopping: Cell<bool>,
 }
 
@@ -102,10 +104,12 @@ impl Gateway {
             staging,
             window: window::Window::new(peers.rt().clone()),
             disks: RefCell::default(),
+            ledgers: meter::Ledgers::default(),
             traffic: RefCell::default(),
             staged_bytes: Cell::new(0),
             throttled_writes: Cell::new(0),
             checkpoint_bytes: Cell::new(0),
+            are_limits_lifted: Cell::new(false),
             stopping: Cell::new(false),
         });
         peers.serve(&gateway, Self::answer);
@@ -185,6 +189,11 @@ impl Gateway {
     /// Whether it has answered writes that no keeper is known to have saved.
     pub fn has_unsaved_writes(&self) -> bool {
         self.open_disks().iter().any(|disk| disk.has_unsaved_writes())
+    }
+
+    /// Holds no request back from now on, for a node that is dismissing its guests.
+    pub fn lift_limits(&self) {
+        self.are_limits_lifted.set(true);
     }
 
     /// Refuses further requests, saves every acknowledged write however long that takes, and gives up all logs.

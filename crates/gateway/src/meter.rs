@@ -1,12 +1,14 @@
 //! Measuring one disk's traffic, for reports and against the operator's limits.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::{Instant, Pacer, Rt};
 use kelpie_front::Limits;
+use kelpie_types::DiskId;
 
 use crate::order::overlap;
 
@@ -65,6 +67,24 @@ pub(crate) struct Ledger {
     delayed: RefCell<Vec<(Range<u64>, Instant)>>,
     /// When the last request that they have held back goes ahead.
     last_release: Cell<Option<Instant>>,
+    /// When all that was charged will have been paid for, and the whole burst saved up again.
+    refilled_at: Cell<Instant>,
+}
+
+/// The ledgers of a node's disks. They outlive attachments, or a client could refill its burst by reconnecting.
+#[derive(Default)]
+pub(crate) struct Ledgers(RefCell<BTreeMap<DiskId, Rc<Ledger>>>);
+
+impl Ledgers {
+    fn open(&self, rt: &Rt, disk: DiskId, limits: Limits) -> Rc<Ledger> {
+        let (mut ledgers, now) = (self.0.borrow_mut(), rt.now());
+        // One that is unused and has refilled is no different from a new one.
+        ledgers.retain(|_, ledger| Rc::strong_count(ledger) > 1 || now < ledger.refilled_at.get());
+        if ledgers.get(&disk).is_none_or(|ledger| ledger.limits != limits) {
+            ledgers.insert(disk, Ledger::new(rt, limits));
+        }
+        ledgers[&disk].clone()
+    }
 }
 
 impl Meter {
@@ -73,10 +93,10 @@ impl Meter {
     }
 
     /// `limits` are the disk's, if they are known just now.
-    pub fn ledger(&self, limits: Option<Limits>) -> Rc<Ledger> {
+    pub fn ledger(&self, limits: Option<Limits>, ledgers: &Ledgers, disk: DiskId) -> Rc<Ledger> {
         let mut ledger = self.ledger.borrow_mut();
         if let Some(limits) = limits.filter(|&limits| limits != ledger.limits) {
-            *ledger = Ledger::new(&self.rt, limits);
+            *ledger = ledgers.open(&self.rt, disk, limits);
         }
         ledger.clone()
     }
@@ -104,6 +124,7 @@ impl Ledger {
             bytes: pacer(),
             delayed: RefCell::default(),
             last_release: Cell::new(None),
+            refilled_at: Cell::default(),
         })
     }
 
@@ -122,7 +143,7 @@ impl Ledger {
         let burst = || Duration::from_secs(limits.burst_seconds.into()).max(BURST_MIN);
         let by_count = limits.iops.map(|rate| self.requests.charge_with_burst(1, rate, burst()));
         let by_size = limits.bytes_per_second.map(|rate| self.bytes.charge_with_burst(bytes, rate, burst()));
-        by_count.max(by_size)
+        by_count.max(by_size).inspect(|&due| self.refilled_at.set(due + burst()))
     }
 
     pub fn delay_write(&self, blocks: Range<u64>, until: Instant) {

@@ -272,6 +272,11 @@ impl Node {
         self.gateway.has_unsaved_writes()
     }
 
+    /// Lets go the requests that disks' limits are holding back, so that none delays the dismissal of the guests.
+    pub fn lift_limits(&self) {
+        self.gateway.lift_limits();
+    }
+
     /// Saves every acknowledged write and hands over all logs. The process should then end.
     ///
     /// It waits for keepers that are away. Only a node that is no longer a member gives up, since they may never hear it.

@@ -224,7 +224,7 @@ impl Client {
 
     fn ledger(&self) -> Rc<Ledger> {
         let limits = self.disk.session.borrow().as_ref().map(|session| session.head.borrow().limits);
-        self.attachment.meter.ledger(limits)
+        self.attachment.meter.ledger(limits, &self.disk.gateway.ledgers, self.disk.id)
     }
 
     pub fn is_throttled(&self) -> bool {
@@ -239,10 +239,10 @@ impl Client {
         }
     }
 
-    /// Waits until `due`, or until the limits have changed.
+    /// Waits until `due`, or until the limits have changed or been lifted.
     async fn serve_time(&self, ledger: &Rc<Ledger>, due: Instant) {
-        let rt = self.disk.gateway.rt();
-        while rt.now() < due && Rc::ptr_eq(ledger, &self.ledger()) {
+        let (rt, are_lifted) = (self.disk.gateway.rt(), &self.disk.gateway.are_limits_lifted);
+        while rt.now() < due && !are_lifted.get() && Rc::ptr_eq(ledger, &self.ledger()) {
             Wait::Limits.during(rt.sleep_until(due.min(rt.now() + LIMITS_LOOK_EVERY))).await;
         }
     }

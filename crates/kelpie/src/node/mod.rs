@@ -177,6 +177,9 @@ async fn serve_guests(
     };
 
     tracing::info!("stopping, once the requests under way are answered and cached writes are saved");
+    if let Some(node) = node.node() {
+        node.lift_limits();
+    }
     drop(keep_vhost);
     let ((), (), dismissed) = tokio::join!(sockets.stop(), nbd.stop(), vhost);
     Ok((ending, served.and(dismissed.map(drop).doing("dismiss the guests"))))

@@ -159,3 +159,21 @@ fn the_secret_is_in_no_log_folder_or_answer() {
     let found = cluster.shell("grep -rlF -f secret -f wrong . | sort").stdout;
     assert_eq!(found, "./secret\n./wrong\n");
 }
+
+#[test]
+fn a_stopping_node_answers_what_the_limits_hold_back_instead_of_waiting_for_them() {
+    // More than the limit allows in the 30 s for which a stopping node waits.
+    const READS: usize = 60;
+    let mut cluster = Cluster::start(3);
+    cluster.run("disk create vm --size 4M");
+    cluster.run("disk limit vm --iops 1");
+    let mut client = cluster.connect(0, "vm");
+    (0..READS).for_each(|_| client.send(nbd::Command::Read, 0, SECTOR, &[]).unwrap());
+    // The node has taken in all that were sent before one that it answers.
+    client.send(nbd::Command::Unknown, 0, SECTOR, &[]).unwrap();
+    let early = std::iter::from_fn(|| client.receive().ok()).count();
+    cluster.ask_to_stop(0);
+    let late = std::iter::from_fn(|| client.receive().ok()).count();
+    assert_eq!(early + late, READS);
+    assert_eq!(cluster.await_exit(0).code(), Some(0));
+}

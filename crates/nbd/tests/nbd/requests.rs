@@ -349,3 +349,24 @@ proptest! {
         });
     }
 }
+
+// Known issue: bug 534.
+#[test]
+#[should_panic(expected = "a read of over 32 MiB was refused")]
+fn a_read_may_be_of_any_size() {
+    run(Options::default(), async |rig| {
+        let reply = rig.open("disk", true).await.ask(READ, 0, 0, 32 * MIB + 512).await;
+        assert_eq!(reply.errno, 0, "a read of over 32 MiB was refused");
+    });
+}
+
+// Known issue: bug 534.
+#[test]
+#[should_panic(expected = "a write of over 32 MiB was refused")]
+fn a_write_may_be_of_any_size() {
+    run(Options::default(), async |rig| {
+        let mut client = rig.open("disk", true).await;
+        let is_taken = client.stream.write_all(&write(0, 32 * MIB + 512)).await.is_ok();
+        assert!(is_taken && client.reply(0).await.errno == 0, "a write of over 32 MiB was refused");
+    });
+}

@@ -22,6 +22,7 @@ mod full_vms;
 mod incumbents;
 mod inodes;
 mod late_holders;
+mod limits;
 mod lineage;
 mod links;
 mod losses;

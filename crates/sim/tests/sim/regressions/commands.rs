@@ -376,3 +376,19 @@ mod stopped {
         });
     }
 }
+
+// Known issue: bug 535.
+#[test]
+#[should_panic(expected = "the loser wasn't told that the disk is gone")]
+fn a_delete_that_loses_a_race_finds_no_such_disk() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let delete = DiskCommand::Delete { with_snapshots: false };
+        let (winner, loser) = (cluster.server(0), cluster.server(1));
+        execute(&cluster, "disk", CREATE).await;
+        let late = Repeatable::new(&loser, "disk", delete.clone()).await;
+        assert_eq!(winner.execute("disk", delete).await, Ok(()));
+        cluster.sleep(secs(1)).await;
+        let gone = Some(Err(Refusal::NoSuchDisk.into()));
+        assert_eq!(late.send(&loser).await, gone, "the loser wasn't told that the disk is gone");
+    });
+}
