@@ -1,8 +1,6 @@
 # Bug 231: a large write stays lost after the hosts that have it rejoin
 
-Status: partly fixed.
-
-Known issue: if `accept-loss` had to salvage a disk's log, a large write from just before the loss may still be an error after its hosts have rejoined, although they had it. That is so if they had already written it back. Overwrite the range that `kelpie check` names.
+Status: fixed.
 
 ## How it showed
 
@@ -25,16 +23,26 @@ Instead its holder sends the blocks to the copies that have exactly that index a
 An error, or what the log says. The bytes come from the staged object that the committed record points to, whose birth no other write can have had, and go under that record's position. That is what write-back would have done.
 They replace only the damaged block of that same position, so a later write stays.
 
-One case stays an error: the log was salvaged, and the hosts that were given up had already moved the blocks into the old object. The surviving pointer may never have been committed, and has no checksum,
-so nothing can show that the blocks at its position are its own ([bug 99](99-two-histories-on-surviving-holder.md)). `accept-loss` lists such a disk as one that may lose its latest writes.
+### If the hosts had written it back
+
+That first fix left one case: the log was salvaged, and the hosts that were given up had already moved the blocks into the old object. The pointer may never have been committed, so the blocks at its position needn't be its own
+([bug 99](99-two-histories-on-surviving-holder.md)). Since [bug 430](430-salvage-shows-a-lost-write.md) it has their fingerprints.
+
+The list now also names the old object, with the position and fingerprints (`LostWrite::promoted`). The writer frees nothing of that object. A holder's audit first sends the blocks that match to the damaged copies, as above,
+and frees nothing of its copy until three need none. A node that rejoins audits before it drops anything.
+If the salvage's checkpoint is still waiting, as for a lost part of the inode, there is no list yet. The node then hands the blocks to the other copies ([bug 390](390-rejoin-drops-a-clones-blocks.md)), where the writer finds them.
 
 ## Cost
 
-Format: a checkpoint has the list, at some 40 bytes for each write that was lost from one tail. A staged object whose blocks were overwritten meanwhile may stay until the disk's next checkpoint.
+Format: a checkpoint has the list, at some 40 bytes for each write that was lost from one tail, and after a salvage up to 7 more for each block. A staged object whose blocks were overwritten meanwhile may stay until the disk's next checkpoint.
 
 ## Tests
 
 In `salvage::rejoining`, `a_staged_write_is_read_again_once_its_hosts_have_rejoined` and `a_staged_write_in_a_salvaged_tail_is_read_again_once_one_of_its_hosts_has_rejoined` failed without the fix. The second overwrites one of the blocks first.
+
+In `salvage::returning_blocks`, `a_staged_write_that_its_hosts_had_written_back_is_read_again_once_they_have_rejoined` failed without the second fix. Two more have a host that is behind come first, and a salvage that waits for the inode.
+`salvage::uncommitted::hosts_that_rejoin_bring_back_no_lost_write_for_that_of_an_uncommitted_pointer` has another write at the pointer's position.
+`a_salvage_does_not_wait_for_a_promoted_block_that_has_rotted` now also checks that the listed old object doesn't keep health from returning.
 
 Bug 64's test needs a disk that stays damaged, so one block of its write now rots on all three hosts while they are away. It asserts what it did.
 
@@ -42,7 +50,6 @@ Bug 64's test needs a disk that stays damaged, so one block of its write now rot
 
 A review ran the original case on real processes three times. Every block was read after the rejoin, and `check` passed. It read that no two histories can give a staged object the same birth.
 
-The case that stays an error breaks O10, since the hosts had the bytes. `salvage::returning_blocks::a_staged_write_that_its_hosts_had_written_back_is_read_again_once_they_have_rejoined` shows it, and is an expected failure.
-No fix has been tried. It would take a checksum in the pointer, and a look at the old object before the node that rejoins audits or drops it.
+It showed that the case which the first fix left breaks O10, since the hosts had the bytes.
 
 Bug 64's test is as strict with its rotten block: it still has one object that stays damaged on every copy, and all its assertions.

@@ -159,7 +159,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [208](208-guest-evicts-hand-overs.md) | A guest that keeps resetting its snapshot's device strands other guests of that disk's snapshots | fixed |
 | [220](220-evacuation-cannot-reseat.md) | A disk stops if a host reboots while its log is being evacuated to it | **open** |
 | [230](230-read-waits-for-a-refused-write.md) | On full drives, a read waits for a write that finds no room, and can fail with it | **partly fixed** |
-| [231](231-staged-write-stays-lost.md) | A large write stays lost after the hosts that have it rejoin | **partly fixed** |
+| [231](231-staged-write-stays-lost.md) | A large write stays lost after the hosts that have it rejoin | fixed |
 | [240](240-sole-voter-removed-by-a-stale-survivor.md) | A `member remove` without `--yes`, at one rolled-back node, replaces the cluster's epoch with an old one | fixed |
 | [241](241-three-copies-beside-sound-voters.md) | Three keepers on copies serve a disk as of their backups, once sound voters have listed them | fixed |
 | [242](242-slow-node-called-silent.md) | The first `status` of an epoch calls a slow node silent | fixed |
@@ -203,7 +203,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [380](380-reserved-stopped-disk-deleted.md) | A stopped disk can be deleted while it is reserved | fixed |
 | [381](381-move-begun-before-the-news.md) | A power cut just after a long partition ends leaves a disk needing `accept-loss` | **partly fixed** |
 | [382](382-harmless-removal-needs-yes.md) | Some removals that lose nothing need `--yes` | **open** |
-| [390](390-rejoin-drops-a-clones-blocks.md) | Hosts that rejoin drop the last copies of a clone whose snapshot was lost | **open** |
+| [390](390-rejoin-drops-a-clones-blocks.md) | Hosts that rejoin drop the last copies of a clone whose snapshot was lost | fixed |
 | [391](391-lost-deletion-shadows-a-snapshot.md) | A host that rejoins drops a snapshot's last good block, if the snapshot's deletion was lost | fixed |
 | [392](392-staged-write-needs-the-inode.md) | A large write to a disk that has lost a part of its inode can't be read after a restart | fixed |
 | [400](400-damaged-piece-serves-nothing.md) | On full drives, one bad block makes the rest of an object that is in pieces unreadable | fixed |
@@ -211,6 +211,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [430](430-salvage-shows-a-lost-write.md) | After `accept-loss`, a lost write shows although an earlier one doesn't | fixed |
 | [431](431-accept-loss-never-ends.md) | `accept-loss` never succeeds for a disk whose five keepers are all lost | fixed |
 | [440](440-voter-moves-twice.md) | A voter that moves twice is never found by a newcomer behind a broken link | fixed |
+| [450](450-salvage-waits-for-an-uncommitted-pointer.md) | After `accept-loss`, a disk takes no writes because of a large write that was never saved | fixed |
 | [460](460-two-hosts-vouch-for-a-block.md) | A block that two hosts vouch for stays an error if they rejoin in the wrong order | **open** |
 | [461](461-salvage-forgets-cached-writes.md) | A salvage forgets that a vhost-user guest may have lost cached writes | fixed |
 | [462](462-clone-forgets-a-loss.md) | A clone forgets that its disk's vhost-user guest lost writes | fixed |

@@ -117,6 +117,14 @@ impl Drives {
         self.read_best(object, async |store| store.has_any_intact(object, wanted).await).await
     }
 
+    pub async fn has_any_write_intact(
+        &self,
+        object: ObjectId,
+        wanted: &BTreeSet<(u16, Position)>,
+    ) -> Result<bool, ReadError> {
+        self.read_best(object, async |store| store.has_any_write_intact(object, wanted).await).await
+    }
+
     pub async fn evidence(&self, object: ObjectId, intact_through: Position) -> Result<Evidence, ReadError> {
         self.read_best(object, async |store| store.evidence(object, intact_through).await).await
     }

@@ -3,13 +3,28 @@
 use std::time::Duration;
 
 use kelpie_catalog::Fate;
-use kelpie_holder::Garbage;
+use kelpie_holder::{Garbage, LeftBehind};
 use kelpie_inode::{Census, Checkpoint, LostWrite, Proof, Suspect};
 use kelpie_types::{DiskId, ObjectId, codec};
 
 use crate::Gateway;
 
 const PATIENCE: Duration = Duration::from_secs(5);
+
+/// What an audit is to do about some copies.
+#[derive(Default)]
+pub struct Judgement {
+    pub garbage: Vec<Garbage>,
+    /// No garbage may be freed of these writes' old objects until their blocks have been passed on.
+    pub left_behind: Vec<LeftBehind>,
+    /// How many of the objects it is about.
+    pub judged: usize,
+}
+
+async fn is_dead(census: &Census<'_, Gateway>, object: ObjectId) -> bool {
+    let (proofs, _) = census.judge(&[Suspect::whole(object)], 1).await.unwrap_or_default();
+    proofs.first().is_some_and(|proof| proof.pins.is_empty())
+}
 
 pub(crate) fn garbage(Proof { object, span, pins }: Proof) -> Garbage {
     Garbage::Blocks { object, after: span.after, as_of: span.until, pins }
@@ -19,8 +34,7 @@ pub(crate) fn garbage(Proof { object, span, pins }: Proof) -> Garbage {
 /// if it is damaged it would keep the survey from ever ending.
 async fn judge_lost_write(census: &Census<'_, Gateway>, write: &LostWrite) -> Garbage {
     let &LostWrite { staged, object, position, .. } = write;
-    let (proofs, _) = census.judge(&[Suspect::whole(object)], 1).await.unwrap_or_default();
-    if proofs.first().is_some_and(|proof| proof.pins.is_empty()) {
+    if is_dead(census, object).await {
         garbage(Proof { object: staged, span: Suspect::whole(staged).span, pins: Vec::new() })
     } else {
         Garbage::Unpromoted { staged, object, position }
@@ -32,11 +46,19 @@ impl Gateway {
     /// snapshots it is only of the first few, so it also says how many it has judged.
     ///
     /// Any committed checkpoint will do, however old: what it doesn't name, no later one can.
-    pub async fn judge(&self, disk: DiskId, objects: &[ObjectId]) -> Option<(Vec<Garbage>, usize)> {
+    pub async fn judge(&self, disk: DiskId, objects: &[ObjectId]) -> Option<Judgement> {
         let deadline = self.rt().now() + PATIENCE;
         let by_checkpoint = async {
             let mark = self.logs.read_mark(disk.into()).await.ok()?;
-            let meta = codec::decode::<Checkpoint>(&mark.state).ok()?.load(self).await.ok()?;
+            let mut meta = codec::decode::<Checkpoint>(&mark.state).ok()?.load(self).await.ok()?;
+            let take = |write: &mut LostWrite| {
+                Some(LeftBehind {
+                    old: write.promoted.take()?,
+                    object: write.object,
+                    position: write.position,
+                })
+            };
+            let listed: Vec<_> = meta.lost_writes.iter_mut().filter_map(take).collect();
             let census = Census { meta: &meta, as_of: mark.through(), pages: self };
             let suspects: Vec<_> = objects.iter().copied().map(Suspect::whole).collect();
             let (proofs, judged) = census.judge(&suspects, self.rt().bounds().pins).await.ok()?;
@@ -44,12 +66,22 @@ impl Gateway {
             for write in meta.lost_writes.iter().filter(|write| objects[..judged].contains(&write.staged)) {
                 all.push(judge_lost_write(&census, write).await);
             }
-            Some((all, judged))
+            let mut left_behind = Vec::new();
+            for write in listed.into_iter().filter(|write| objects[..judged].contains(&write.old.object)) {
+                if !is_dead(&census, write.object).await {
+                    left_behind.push(write);
+                }
+            }
+            Some(Judgement { garbage: all, left_behind, judged })
         };
         if let Ok(Some(judged)) = self.rt().deadline(deadline, by_checkpoint).await {
             return Some(judged);
         }
         let fate = self.catalog.fate(disk, self.rt().now() + PATIENCE).await;
-        (fate == Ok(Fate::Dead)).then(|| (vec![Garbage::Disk(disk)], objects.len()))
+        (fate == Ok(Fate::Dead)).then(|| Judgement {
+            garbage: vec![Garbage::Disk(disk)],
+            left_behind: Vec::new(),
+            judged: objects.len(),
+        })
     }
 }

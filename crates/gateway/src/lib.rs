@@ -30,6 +30,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+pub use audit::Judgement;
 use disk::Disk;
 pub use disk::StagingPolicy;
 pub use handle::Handle;

@@ -30,6 +30,7 @@ use kelpie_epoch::Usage;
 use kelpie_peers::{Call, Peers};
 pub use kelpie_store::Space;
 use kelpie_types::{DiskId, NodeId, ObjectId, Partition, Position};
+pub use lost_writes::LeftBehind;
 pub use messages::{Garbage, Reading};
 use recovery::{Cause, Pass};
 pub use rejoining::{is_rejoining, mark_as_rejoining};

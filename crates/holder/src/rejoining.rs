@@ -8,9 +8,12 @@
 //! | The other nodes have | Then |
 //! |---|---|
 //! | no copy | It keeps its own, which has nothing to disagree with. |
-//! | all that it has from before the lost records | It drops its own. |
+//! | all that it has | It drops its own. |
 //! | less than that, or damaged blocks | They fetch that part from it, and then it drops its own. |
 //! | a lost record's block over one that it has intact | They make room for that one, and then it is as above. |
+//!
+//! The lost records' blocks are such a part too, since a clone or a salvaged pointer may need them. They go with floors
+//! that replace nothing which the others have.
 //!
 //! That they have all of it is shown only by reading their copies back. Until then it keeps its own, and waits.
 //! Nodes that rejoin together take turns at each object, so that it goes as if one had come after the other.
@@ -68,7 +71,7 @@ pub(crate) struct Rejoining {
 pub(crate) struct Part {
     /// Up to here its writes are the disk's own.
     intact_through: Position,
-    /// The stretches before that which no other node has.
+    /// The stretches that no other node has.
     holes: Coverage,
 }
 
@@ -198,12 +201,12 @@ impl Holder {
                 }
                 break;
             }
-            let intact = mine.coverage.without(&Coverage::span(intact_through, Position(u64::MAX)));
-            let holes = theirs.iter().fold(intact.clone(), |holes, (_, copy)| holes.without(&copy.coverage));
+            let holes =
+                theirs.iter().fold(mine.coverage.clone(), |holes, (_, copy)| holes.without(&copy.coverage));
             let nodes: Vec<_> = theirs.iter().map(|&(node, _)| node).collect();
             let part = Part { intact_through, holes };
             self.rejoining.parts.borrow_mut().insert(object, part.clone());
-            let outcome = self.hand_over(object, &nodes, &intact, &part).await;
+            let outcome = self.hand_over(object, &nodes, &mine.coverage, &part).await;
             self.rejoining.parts.borrow_mut().remove(&object);
             match outcome {
                 Ok(()) => {
@@ -223,13 +226,13 @@ impl Holder {
         Some(())
     }
 
-    /// Succeeds once `nodes` have been shown to need nothing of the copy's `intact` part. Otherwise it gives the
+    /// Succeeds once `nodes` have been shown to need nothing of the copy, which has this `coverage`. Otherwise it gives the
     /// nodes that are in the way. No answer to a fetch is taken on trust: only what they read back counts.
     async fn hand_over(
         &self,
         object: ObjectId,
         nodes: &[NodeId],
-        intact: &Coverage,
+        coverage: &Coverage,
         part: &Part,
     ) -> Result<(), Vec<NodeId>> {
         let me = self.peers.me();
@@ -245,7 +248,7 @@ impl Holder {
             copies = self.read_back(object, nodes).await;
         }
         let copies = Vec::from_iter(copies.values());
-        if !joint_coverage(&copies).includes(intact) {
+        if !joint_coverage(&copies).includes(coverage) {
             // What they lack can't be fetched from a map that can't be read.
             let is_unreadable = self.store.known_damage(object).await.is_err();
             return Err(nodes.iter().copied().chain(is_unreadable.then_some(me)).collect());

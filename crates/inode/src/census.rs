@@ -100,7 +100,11 @@ impl<P: Pages> Census<'_, P> {
         let (mut proofs, mut needs) = (Vec::new(), BTreeMap::new());
         // An ancestor's objects are for that disk to judge.
         let is_own = |object: &ObjectId| object.disk == self.meta.disk;
-        let is_held = |object| self.meta.salvaged.as_ref().is_some_and(|salvaged| salvaged.keeps(object));
+        let promoted = self.meta.lost_writes.iter().filter_map(|write| write.promoted.as_ref());
+        let is_held = |object| {
+            self.meta.salvaged.as_ref().is_some_and(|salvaged| salvaged.keeps(object))
+                || promoted.clone().any(|old| old.object == object)
+        };
         for object in suspects.iter().map(|it| it.object).filter(|&it| is_own(&it) && !is_held(it)) {
             let is_dead = if object.is_staged() {
                 object.birth < self.meta.staging_horizon

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{CacheMode, DeviceChange, DeviceRecord, DeviceState, Limits, Refusal};
-use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Recent, Slot};
+use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Promoted, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{Action, Ancestry, Inode, LastWrite, Op, Reservation, ReservationChange, Salvaged, SnapshotList};
@@ -75,9 +75,12 @@ pub struct Snapshot {
 }
 
 /// A staged write that was written back as damaged, because its hosts had been given up. They may yet rejoin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostWrite {
     pub staged: ObjectId,
+    /// Only if a salvage has moved the write to a new object. A census gives no proof for the old one, since only
+    /// its holders can tell when these blocks are no longer needed.
+    pub promoted: Option<Promoted>,
     /// Where its blocks belong.
     pub object: ObjectId,
     pub position: Position,

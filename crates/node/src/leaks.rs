@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kelpie_epoch::{Member, State};
 use kelpie_front::CheckReport;
+use kelpie_gateway::Judgement;
 use kelpie_holder::{Garbage, Holder};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{NodeId, ObjectId};
@@ -92,12 +93,12 @@ impl Node {
         let mut leaks = Vec::new();
         let mut rest = objects;
         while let Some(objects) = rest.chunk_by(|a, b| a.disk == b.disk).next() {
-            let judged = self.gateway.judge(objects[0].disk, objects).await;
-            let (all_garbage, count) = judged.unwrap_or((Vec::new(), objects.len()));
-            rest = &rest[count..];
+            let judgement = self.gateway.judge(objects[0].disk, objects).await;
+            let judgement = judgement.unwrap_or(Judgement { judged: objects.len(), ..Judgement::default() });
+            rest = &rest[judgement.judged..];
             let objects = objects.to_vec();
             let find = move |there: Rc<HolderThread>| async move {
-                leaks_in(&there.holder, &objects, all_garbage, repair).await
+                leaks_in(&there.holder, &objects, judgement, repair).await
             };
             leaks.extend(self.holder.ask(find).await);
         }
@@ -109,12 +110,19 @@ impl Node {
 async fn leaks_in(
     holder: &Holder,
     objects: &[ObjectId],
-    all_garbage: Vec<Garbage>,
+    judgement: Judgement,
     repair: bool,
 ) -> Vec<ObjectId> {
     let (store, mut leaks) = (holder.store(), Vec::new());
-    for garbage in all_garbage {
+    let mut spared = Vec::new();
+    for write in &judgement.left_behind {
+        if !(repair && holder.pass_on(write).await) {
+            spared.push(write.old.object);
+        }
+    }
+    for garbage in judgement.garbage {
         match &garbage {
+            Garbage::Blocks { object, .. } if spared.contains(object) => continue,
             Garbage::Unpromoted { .. } => {}
             Garbage::Disk(_) => leaks.extend(objects.iter().filter(|&&object| store.info(object).is_some())),
             Garbage::Blocks { object, after, pins, .. } if pins.is_empty() && *after < object.birth => {

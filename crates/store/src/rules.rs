@@ -177,9 +177,14 @@ impl Retain {
                 if is_judged && !self.sees(&entry, before.get(at + 1)) {
                     entry = entry.emptied(Kind::Discarded);
                 }
-                if let Some(folded) =
-                    kept.pop_if(|last| last.kind == Kind::Discarded && entry.position <= version)
-                {
+                // One that a pin sees stands in for a write that another copy may yet bring back. Its successor's floor
+                // is then all that shows that nothing was written in between.
+                let may_fold = |last: &mut Entry| {
+                    last.kind == Kind::Discarded
+                        && entry.position <= version
+                        && !self.sees(last, Some(&entry))
+                };
+                if let Some(folded) = kept.pop_if(may_fold) {
                     entry.floor = folded.floor;
                 }
                 kept.push(entry);

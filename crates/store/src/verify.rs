@@ -83,9 +83,29 @@ impl Store {
             return Ok(false);
         }
         let (info, map) = self.copy(object, &map::whole).await?;
-        let mut entries: Vec<_> =
-            wanted.iter().filter_map(|&key| entry_as_of(&map, &info.coverage, key)).collect();
+        let entries = wanted.iter().filter_map(|&key| entry_as_of(&map, &info.coverage, key)).collect();
         drop(map);
+        self.is_any_intact(object, entries).await
+    }
+
+    /// The same for the writes at exactly these positions. A pointer that never committed may name some that no
+    /// copy had, and an earlier write is no use to it.
+    pub async fn has_any_write_intact(
+        &self,
+        object: ObjectId,
+        wanted: &BTreeSet<(u16, Position)>,
+    ) -> Result<bool, ReadError> {
+        if wanted.is_empty() {
+            return Ok(false);
+        }
+        let (_, map) = self.copy(object, &map::whole).await?;
+        let is_wanted = |entry: &&Entry| entry.kind.has_page() && wanted.contains(&entry.key());
+        let entries = map.entries().filter(is_wanted).copied().collect();
+        drop(map);
+        self.is_any_intact(object, entries).await
+    }
+
+    async fn is_any_intact(&self, object: ObjectId, mut entries: Vec<Entry>) -> Result<bool, ReadError> {
         let (data, witness) = (&self.shared.data, &self.shared.log.witness);
         for entry in &entries {
             let is_good = |bytes: &Bytes| entry.verified(object, bytes).is_some();

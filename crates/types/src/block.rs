@@ -109,6 +109,15 @@ pub struct Pin {
     pub blocks: BlockMask,
 }
 
+/// Where a staged write's blocks are, if its holders had moved them into their object before a salvage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promoted {
+    pub object: ObjectId,
+    pub position: Position,
+    /// The index and [`fingerprint`] of each, in order.
+    pub blocks: Vec<(u16, u32)>,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

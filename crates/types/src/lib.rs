@@ -8,8 +8,8 @@ mod mask;
 mod recent;
 
 pub use block::{
-    BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, Change, Content, OBJECT_SIZE, Pin, crc32c, fingerprint,
-    readdress,
+    BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, Change, Content, OBJECT_SIZE, Pin, Promoted, crc32c,
+    fingerprint, readdress,
 };
 pub use coverage::Coverage;
 pub use ids::{ClusterId, DiskId, Incarnation, Life, LogId, NodeId, ObjectId, Partition, Position, Slot};

@@ -160,13 +160,13 @@ impl Session {
             return Ok(());
         };
         self.refresh_cache(gateway, &folded).await;
-        let Folded { mut meta, data, mut suspects, retired, inode, .. } = folded;
+        let Folded { mut meta, data, mut suspects, retired, inode, old_objects, .. } = folded;
         meta.staging_horizon = if broken(Rule::IgnoreStagingHorizon) {
             Position(u64::MAX)
         } else {
             self.staging_horizon(through)
         };
-        note_lost_writes(&mut meta, &gateway.peers.view(), &steps, &data).await;
+        note_lost_writes(&mut meta, &gateway.peers.view(), &steps, &data, &old_objects).await;
         let spent = self.stager.take_spent(meta.staging_horizon);
         suspects.extend(spent.iter().map(|spent| Suspect::whole(spent.object)));
         let (has_chores, state) = (meta.has_chores(), meta.to_checkpoint());

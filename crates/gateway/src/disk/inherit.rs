@@ -10,7 +10,7 @@ use kelpie_env::YieldBudget;
 use kelpie_epoch::View;
 use kelpie_inode::{LostWrite, Meta, Op, Step};
 use kelpie_log::Deposed;
-use kelpie_types::{Block, Change, Content, Map, ObjectId, Position, Slot};
+use kelpie_types::{Block, Change, Content, Map, ObjectId, Position, Promoted, Slot};
 
 use super::session::Session;
 use crate::Gateway;
@@ -83,21 +83,35 @@ impl Session {
 
 /// Lists the staged writes among `steps` that `changes` have damaged blocks for. Earlier ones are forgotten once a
 /// later epoch has no losses, since a survey has then found that no inode needs a damaged block.
-pub(super) async fn note_lost_writes(meta: &mut Meta, view: &View, steps: &[Step], changes: &[Rc<Change>]) {
+pub(super) async fn note_lost_writes(
+    meta: &mut Meta,
+    view: &View,
+    steps: &[Step],
+    changes: &[Rc<Change>],
+    old_objects: &Map<Position, ObjectId>,
+) {
     let is_all_sound = view.losses.is_empty() && !view.losses.dismissed;
     meta.lost_writes.retain(|write| view.number <= write.epoch || !is_all_sound);
     let Some(last) = steps.last().filter(|_| view.losses_accepted > 0) else { return };
     let (leap, mut budget) = (meta.salvaged.as_ref().map_or(0, |it| it.leap), YieldBudget::default());
     for change in changes {
         let damaged = change.blocks.iter().filter(|block| block.content == Content::Damaged);
-        for position in damaged.map(|block| block.position).collect::<BTreeSet<_>>() {
+        for position in damaged.clone().map(|block| block.position).collect::<BTreeSet<_>>() {
             // A salvage stores its tail as if that had come after the leap.
             let logged_at = if position > last.position { Position(position.0 - leap) } else { position };
             if let Ok(nth) = steps.binary_search_by_key(&logged_at, |step| step.position)
-                && let Op::Staged { birth, .. } = steps[nth].op
+                && let Op::Staged { block: first, birth, ref fingerprints, .. } = steps[nth].op
             {
                 let (object, staged) = (change.object, ObjectId { birth, ..change.object });
-                meta.lost_writes.push(LostWrite { staged, object, position, epoch: view.number });
+                let blocks = damaged.clone().filter(|block| block.position == position).map(|block| {
+                    (block.index, fingerprints[(object.slot.block(block.index) - first) as usize])
+                });
+                let promoted = old_objects.get(&logged_at).map(|&object| Promoted {
+                    object,
+                    position: logged_at,
+                    blocks: blocks.collect(),
+                });
+                meta.lost_writes.push(LostWrite { staged, promoted, object, position, epoch: view.number });
             }
         }
         budget.spend(1 + change.blocks.len() / 16).await;

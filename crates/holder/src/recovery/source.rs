@@ -67,11 +67,12 @@ impl Holder {
         match self.store.look_up(object) {
             Presence::Absent => true,
             Presence::Unknown => false,
-            Presence::Held(_) => match self.store.has_any_intact(object, &blocks.into_iter().collect()).await
-            {
-                Ok(has_any) => !has_any,
-                Err(_) => self.store.is_map_on_bad_sectors(object),
-            },
+            Presence::Held(_) => {
+                match self.store.has_any_write_intact(object, &blocks.into_iter().collect()).await {
+                    Ok(has_any) => !has_any,
+                    Err(_) => self.store.is_map_on_bad_sectors(object),
+                }
+            }
         }
     }
 }

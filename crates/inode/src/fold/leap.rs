@@ -32,13 +32,16 @@ pub async fn fold_past_leap(
     let (mut loaded, mut budget) = (Map::default(), YieldBudget::default());
     for change in &in_place.data {
         for block in &change.blocks {
-            loaded.insert((change.object.slot, block.index, past_leap(block.position)), &block.content);
+            loaded
+                .insert((change.object.slot, block.index, past_leap(block.position)), (change.object, block));
         }
         budget.spend(1 + change.blocks.len() / 4).await;
     }
     for change in folded.data.iter_mut().map(Rc::make_mut) {
         for block in change.blocks.iter_mut().filter(|it| matches!(it.content, Content::Staged { .. })) {
-            block.content = match loaded.get(&(change.object.slot, block.index, block.position)) {
+            let old = loaded.get(&(change.object.slot, block.index, block.position));
+            folded.old_objects.extend(old.map(|(object, old)| (old.position, *object)));
+            block.content = match old.map(|(_, old)| &old.content) {
                 Some(Content::Data(data)) => {
                     Content::Data(BlockData::new(change.object, block.index, data.bytes.clone()))
                 }

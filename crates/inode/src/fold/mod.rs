@@ -38,6 +38,8 @@ pub struct Folded {
     pub suspects: Vec<Suspect>,
     /// The inodes that were given up whole.
     pub retired: Vec<Retired>,
+    /// For each staged write that a salvage moves past the leap, by its record's position, the object that it was for.
+    pub old_objects: Map<Position, ObjectId>,
 }
 
 /// Lets other tasks run about every 100 µs. Work is counted in steps of under a microsecond, such as a checksum.
@@ -103,7 +105,7 @@ pub async fn fold(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Fol
     } = folder;
     let is_possible = steps.last().is_none_or(|last| meta.is_possible_at(last.position));
     assert!(is_possible, "the records of {} lead to an impossible state", meta.disk);
-    Ok(Folded { meta, data, inode, pages, directories, suspects, retired })
+    Ok(Folded { meta, data, inode, pages, directories, suspects, retired, old_objects: Map::default() })
 }
 
 impl<'a, P: Pages> Folder<'a, P> {

@@ -181,17 +181,18 @@ impl Store<'_> {
             .flat_map(|pin| pin.blocks().filter_map(|(index, _)| self.newest(copy, index, pin.version)));
         let newer = if self.keeps(Rule::RetainSparesNewerBlocks) { !span(0, until) } else { 0 };
         let older = if self.keeps(Rule::RetainSparesOlderBlocks) { span(0, after) } else { 0 };
-        let kept = seen.fold(newer | older, |kept, position| kept | 1 << position);
+        let seen = seen.fold(0, |seen, position| seen | 1 << position);
+        let kept = seen | newer | older;
         for (position, block) in retained.blocks.iter_mut().enumerate() {
             if let Some(block) = block.as_mut().filter(|_| kept >> position & 1 == 0) {
                 block.content = Content::Discarded;
             }
         }
-        (0..INDICES).for_each(|index| self.fold_discarded(&mut retained, index, version));
+        (0..INDICES).for_each(|index| self.fold_discarded(&mut retained, index, version, seen));
         retained
     }
 
-    fn fold_discarded(&self, copy: &mut Replica, index: u8, version: u8) {
+    fn fold_discarded(&self, copy: &mut Replica, index: u8, version: u8, seen: u16) {
         let mut discarded: Option<(usize, u8)> = None;
         for position in self.history.writes_to(index).filter(|&at| at <= version).map(usize::from) {
             let Some(mut block) = copy.blocks[position] else { continue };
@@ -202,7 +203,8 @@ impl Store<'_> {
                 }
             }
             copy.blocks[position] = Some(block);
-            discarded = (block.content == Content::Discarded).then_some((position, block.floor));
+            let is_seen = seen >> position & 1 == 1;
+            discarded = (block.content == Content::Discarded && !is_seen).then_some((position, block.floor));
         }
     }
 

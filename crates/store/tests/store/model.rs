@@ -81,15 +81,13 @@ impl Copy {
 
     pub fn retain(&mut self, after: Position, as_of: Position, pins: &[Pin]) -> Result<u64, ReadError> {
         let version = self.coverage.version();
-        let (keys, mut freed) = (self.blocks.keys().copied().collect::<Vec<_>>(), 0);
+        let is_unseen = |&key: &(u16, Position)| {
+            !pins.iter().any(|pin| pin.blocks.contains(key.0) && self.newest(key.0, pin.version) == Some(key))
+        };
+        let (keys, mut freed) = (self.blocks.keys().copied().filter(is_unseen).collect::<Vec<_>>(), 0);
         for &key in keys.iter().filter(|key| after < key.1 && key.1 <= as_of) {
-            if !pins
-                .iter()
-                .any(|pin| pin.blocks.contains(key.0) && self.newest(key.0, pin.version) == Some(key))
-            {
-                let kind = &mut self.blocks.get_mut(&key).unwrap().1;
-                freed += u64::from(std::mem::replace(kind, Kind::Discarded) == Kind::Data);
-            }
+            let kind = &mut self.blocks.get_mut(&key).unwrap().1;
+            freed += u64::from(std::mem::replace(kind, Kind::Discarded) == Kind::Data);
         }
         for key in keys {
             let next = self.successor(key).filter(|next| next.1 <= version);

@@ -101,7 +101,7 @@ fn is_readable(seed: u64, loss: Loss, trouble: Trouble) -> Option<bool> {
         let guest = cluster.server(last).open("disk").await.unwrap();
         let outcome = guest.read(0, WIDE * BLOCK).await;
         assert!(outcome.iter().all(|bytes| *bytes == block(1).repeat(WIDE)), "wrong answer");
-        if matches!(trouble, Trouble::StillStaged { rots: true }) {
+        if matches!(trouble, Trouble::Rot | Trouble::StillStaged { rots: true }) {
             expect_one_block_to_be_lost(&cluster, &guest).await;
         }
         Some(outcome.is_ok())

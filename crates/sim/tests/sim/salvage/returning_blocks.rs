@@ -86,9 +86,7 @@ fn a_clone_of_a_lost_snapshot_is_whole_if_hosts_that_have_its_blocks_rejoin_firs
     expect_a_whole_clone_of_a_lost_snapshot(&[&[2, 3], &[BEHIND]]);
 }
 
-// Known issue: bug 390.
 #[test]
-#[should_panic(expected = "the clone's last copies were dropped")]
 fn a_clone_of_a_lost_snapshot_is_whole_in_whatever_order_its_hosts_rejoin() {
     ORDERS.into_iter().for_each(expect_a_whole_clone_of_a_lost_snapshot);
 }
@@ -125,10 +123,8 @@ fn a_snapshot_whose_deletion_was_lost_is_whole_if_one_of_the_hosts_that_rejoin_m
 }
 
 /// The record that points to a staged write survives. The three hosts had written it back, and that checkpoint is lost.
-// Known issue: bug 231.
-#[test]
-#[should_panic(expected = "a write that its hosts had written back stays lost")]
-fn a_staged_write_that_its_hosts_had_written_back_is_read_again_once_they_have_rejoined() {
+/// If one `is_behind`, it comes back without the write.
+fn expect_a_write_that_was_written_back(groups: &[&[usize]], is_behind: bool) {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(1, Layout { staging, ..Layout::of(5) }, async |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, LOST[0]).await;
@@ -139,14 +135,72 @@ fn a_staged_write_that_its_hosts_had_written_back_is_read_again_once_they_have_r
         LOST[1..].iter().for_each(|&node| cluster.machine(node).set_extra_latency(secs(1) / 2000));
         write_slots(&guest, 20, 1).await;
         cluster.sleep(4 * QUIET).await;
+        let earlier = is_behind.then(|| cluster.machine(BEHIND).drive().copy());
         guest.write(offset, block(2).repeat(32)).await.unwrap();
-        lose_records(&cluster, None, cluster.sleep(4 * QUIET)).await;
+        lose_records(&cluster, earlier, cluster.sleep(4 * QUIET)).await;
         assert_eq!(image(&cluster, 0, "disk", &[offset + BLOCK as u64]).await, [None], "the record was lost");
 
-        rejoin(&cluster, &LOST).await;
+        for group in groups {
+            rejoin(&cluster, group).await;
+        }
         cluster.sleep(RECOVERY).await;
         let read = open(&cluster, "disk").await.read(offset, 32 * BLOCK).await;
         let read = read.expect("a write that its hosts had written back stays lost");
         assert!(read == block(2).repeat(32), "wrong answer");
+        cluster.until_healthy(RECOVERY).await;
     });
+}
+
+#[test]
+fn a_staged_write_that_its_hosts_had_written_back_is_read_again_once_they_have_rejoined() {
+    expect_a_write_that_was_written_back(&[&LOST], false);
+}
+
+#[test]
+fn a_staged_write_that_was_written_back_returns_in_whatever_order_its_hosts_rejoin() {
+    ORDERS.into_iter().for_each(|groups| expect_a_write_that_was_written_back(groups, true));
+}
+
+/// The same hosts have a part of the inode, so no checkpoint lists the write before they rejoin. `BEHIND` comes first,
+/// without the write. Says whether that is so for the id that the disk gets after this many `namesakes`.
+fn expect_a_write_that_no_checkpoint_lists(namesakes: usize) -> bool {
+    let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
+    Cluster::simulate(1, Layout { staging, ..Layout::of(5) }, async |cluster| {
+        for _ in 0..namesakes {
+            execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })
+                .await;
+            execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: true }).await;
+        }
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, LOST[0]).await;
+        let offset = doomed_offset(&cluster).await;
+        write_block(&guest, offset, 1).await;
+        cluster.sleep(4 * QUIET).await;
+        LOST[1..].iter().for_each(|&node| cluster.machine(node).set_extra_latency(secs(1) / 2000));
+        write_slots(&guest, 20, 1).await;
+        snapshot(&cluster, "disk", "stored").await;
+        cluster.sleep(4 * QUIET).await;
+        let earlier = cluster.machine(BEHIND).drive().copy();
+        guest.write(offset, block(2).repeat(32)).await.unwrap();
+        write_block(&guest, 21 * SLOT, 3).await;
+        lose_records(&cluster, Some(earlier), cluster.sleep(4 * QUIET)).await;
+        // The record after the pointer shows that the salvage has that.
+        if image(&cluster, 0, "disk", &[20 * SLOT, 21 * SLOT]).await != [None, Some(3)] {
+            return false;
+        }
+        for group in ORDERS[0] {
+            rejoin(&cluster, group).await;
+        }
+        let read = open(&cluster, "disk").await.read(offset, 32 * BLOCK).await;
+        assert!(
+            read.expect("a write that no checkpoint listed stays lost") == block(2).repeat(32),
+            "wrong answer"
+        );
+        cluster.until_healthy(RECOVERY).await;
+        true
+    })
+}
+
+#[test]
+fn a_staged_write_that_was_written_back_returns_although_the_salvage_had_to_wait_for_the_inode() {
+    assert!((0..40).any(expect_a_write_that_no_checkpoint_lists));
 }
