@@ -102,6 +102,8 @@ struct Replaying<'a> {
     backlog: Backlog,
     /// The writer's last commit, if it has overwrites.
     overwriting: Vec<u8>,
+    /// The newest commit that it has taken is a staged write's, and was taken unread since another followed it.
+    is_on_trust: bool,
     breath: Breath,
 }
 
@@ -126,6 +128,7 @@ impl Replay for Replaying<'_> {
             self.overwriting.clear();
         }
         self.sum.is_unverified = is_unverified;
+        self.is_on_trust = is_unverified && !is_last;
         let (Replayed { index, spare, totals, cluster, .. }, backlog) = (&mut self.sum, &mut self.backlog);
         for (record, bytes) in records {
             match record {
@@ -153,10 +156,13 @@ impl Replay for Replaying<'_> {
 
 async fn replay(log: &Log, data: &Pages) -> Result<Replayed, OpenError> {
     let (sum, backlog, overwriting, breath) = Default::default();
-    let mut replaying = Replaying { log, data, sum, backlog, overwriting, breath };
+    let mut replaying = Replaying { log, data, sum, backlog, overwriting, is_on_trust: false, breath };
     replaying.sum.index.replaying = true;
     log.replay(&mut replaying).await?;
-    let Replaying { mut sum, mut backlog, overwriting, .. } = replaying;
+    let Replaying { mut sum, mut backlog, overwriting, is_on_trust, .. } = replaying;
+    if is_on_trust {
+        seal(log).await;
+    }
     backlog.apply(&mut sum.index).await;
     // Its memory is needed for sorting again.
     drop(backlog);
@@ -166,6 +172,16 @@ async fn replay(log: &Log, data: &Pages) -> Result<Replayed, OpenError> {
     sum.index.replaying = false;
     list_all(&mut sum.index).await;
     Ok(sum)
+}
+
+/// Follows the log's last commit with an empty one, in place of one that was cut off. Otherwise the next start would
+/// verify it, and take damage to its blocks for a write that never landed.
+async fn seal(log: &Log) {
+    let mut commit = Vec::new();
+    Record::Unverified.append_to(&mut commit);
+    if log.make_room(commit.len()).await.is_ok() {
+        log.append(&commit, true).await;
+    }
 }
 
 /// Tells the partitions of their copies, many at a time and in order, for the same reason.
