@@ -79,6 +79,14 @@ pub trait Volume: 'static {
     }
     /// While this is set, a client that would add to [`other_clients`](Self::other_clients) waits to begin.
     fn hold_other_clients(&self, _is_held: bool) {}
+    /// Set while a write waits for evidence that its client is still there, because the other node of a
+    /// migration may have served requests since it was sent. It begins only when a write is polled.
+    fn doubt(&self) -> Option<u64> {
+        None
+    }
+    /// The client has been seen since [`doubt`](Self::doubt) gave this number. No write waits for that unless
+    /// the front end has begun by dispelling 0.
+    fn dispel_doubt(&self, _doubt: u64) {}
     /// The front end has failed a request that queued for too long. It is logged and counted like any other.
     fn note_overdue(&self, _cause: IoError) {}
     /// The request that the front end makes next has queued there for this long.

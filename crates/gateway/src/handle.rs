@@ -220,6 +220,14 @@ impl Volume for Handle {
         self.shared_client().inspect(|client| client.hold_other_clients(is_held));
     }
 
+    fn doubt(&self) -> Option<u64> {
+        with_volume!(self, |volume| volume.doubt())
+    }
+
+    fn dispel_doubt(&self, doubt: u64) {
+        with_volume!(self, |volume| volume.dispel_doubt(doubt));
+    }
+
     fn note_overdue(&self, cause: IoError) {
         let _ = self.report::<()>("queued", Err(cause));
     }

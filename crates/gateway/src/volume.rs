@@ -1,6 +1,7 @@
 //! Requests to a disk that is attached to this node, or to a snapshot: bounds, time limits and counting.
 
 use std::cell::Cell;
+use std::future::ready;
 use std::ops::{Range, RangeInclusive};
 use std::pin::{Pin, pin};
 use std::rc::Rc;
@@ -94,7 +95,7 @@ impl Direct {
         if let Target::Live(client) = &self.target { Ok(client) } else { Err(IoError::ReadOnly) }
     }
 
-    /// `serials` is as for [`Client::write`].
+    /// `serials` is as for [`Client::write`]. It waits for `clearance` once it has its place in the order.
     pub async fn change(
         &self,
         offset: u64,
@@ -102,6 +103,7 @@ impl Direct {
         data: Data,
         fua: bool,
         serials: &Cell<Option<RangeInclusive<u64>>>,
+        clearance: impl Future<Output = ()>,
     ) -> Result<(), IoError> {
         let length_max = if matches!(data, Data::Zeros) { u64::MAX } else { REQUEST_SIZE_MAX as u64 };
         let bytes = self.range(offset, length, length_max)?;
@@ -110,7 +112,10 @@ impl Direct {
         let client = self.client()?;
         let demand = Demand { bytes: size, blocks: blocks_of(&bytes), is_write: true };
         let turn = client.take_turn(blocks_of(&bytes));
-        let write = pin!(client.write(turn, bytes, data, fua, serials));
+        let write = pin!(async {
+            clearance.await;
+            client.write(turn, bytes, data, fua, serials).await
+        });
         self.serve(demand, None, |traffic| &mut traffic.writes, write).await
     }
 
@@ -175,11 +180,11 @@ impl Volume for Direct {
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
-        self.change(offset, data.len() as u64, Data::Bytes(data), fua, &Cell::default()).await
+        self.change(offset, data.len() as u64, Data::Bytes(data), fua, &Cell::default(), ready(())).await
     }
 
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        self.change(offset, length, Data::Zeros, fua, &Cell::default()).await
+        self.change(offset, length, Data::Zeros, fua, &Cell::default(), ready(())).await
     }
 
     async fn flush(&self) -> Result<(), IoError> {

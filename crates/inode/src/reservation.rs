@@ -26,6 +26,9 @@ pub struct Reservation {
     pub has_served_device: bool,
     /// The part that the VM's newest write came through.
     pub last_writer: Option<Position>,
+    /// The part of the newest attachment, and how often that has passed from one part to another.
+    pub last_attached: Option<Position>,
+    pub moves: u64,
 }
 
 /// One node's right to serve the export.
@@ -124,6 +127,8 @@ impl Reservation {
         let part = self.parts.iter_mut().find(|part| part.id == id).expect("an attachment has its part");
         part.server = part.server.succeeded_by(life);
         part.served_in = part.served_in.max(epoch);
+        let has_moved = self.last_attached.replace(id).is_some_and(|last| last != id);
+        self.moves = self.moves.wrapping_add(has_moved.into());
     }
 
     pub(crate) fn note_write(&mut self, id: Position, write: LastWrite) {
@@ -184,6 +189,8 @@ impl ReservationChange {
                     writes_lost: false,
                     has_served_device: false,
                     last_writer: None,
+                    last_attached: None,
+                    moves: 0,
                 });
                 reservation.outage = application.outage.unwrap_or(reservation.outage);
                 reservation.serve_at(&application.node, &application.socket, position);

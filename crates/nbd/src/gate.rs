@@ -22,12 +22,12 @@ use crate::piece::Piece;
 use crate::request::{Failure, is_change};
 
 /// Sent one at a time. Linux acknowledges two small segments as soon as they are read, but one after 40 ms.
-const CHALLENGE_BYTES: usize = 2;
+pub const CHALLENGE_BYTES: usize = 2;
 /// Nothing wakes a task for an acknowledgment, so it looks this often, and less as time goes on.
 const LOOK_EVERY: Range<Duration> = Duration::from_millis(1)..Duration::from_millis(100);
 
 /// After this long, the client is challenged in the middle of its write.
-const TAKING_TIME_MAX: Duration = Duration::from_millis(250);
+pub const TAKING_TIME_MAX: Duration = Duration::from_millis(250);
 
 /// A piece with a write's payload, or with the reason to refuse it.
 pub type Arrival = (Piece, Result<Bytes, Failure>);
@@ -115,13 +115,16 @@ impl Gate {
             yield_turn(cx);
         }
         lane.note_last_challenge(outbox.is_out_of_early_bytes());
-        while wait.next_look.as_mut().poll(cx).is_ready() {
-            wait.next_look
-                .as_mut()
-                .reset(Instant::now() + (waited / 8).clamp(LOOK_EVERY.start, LOOK_EVERY.end));
-        }
+        look_again(cx, &mut wait.next_look, waited);
         if waited >= PATIENCE {
             self.refuse(IoError::TimedOut);
         }
+    }
+}
+
+/// Has the task woken in time for its next look at an acknowledgment that it has `waited` for.
+pub fn look_again(cx: &mut Context<'_>, next_look: &mut Pin<Box<Sleep>>, waited: Duration) {
+    while next_look.as_mut().poll(cx).is_ready() {
+        next_look.as_mut().reset(Instant::now() + (waited / 8).clamp(LOOK_EVERY.start, LOOK_EVERY.end));
     }
 }

@@ -27,7 +27,7 @@ const DRAINING_MAX: usize = 64;
 #[derive(Clone, Copy)]
 pub struct Load {
     pub running: usize,
-    /// The gate needs the rest of the present write, whether it fits or not.
+    /// The gate or the witness needs the rest of the present write, whether it fits or not.
     pub is_wanted: bool,
     /// The connection is draining its backlog.
     pub drain: Option<Refusal>,
@@ -90,6 +90,11 @@ impl Intake {
     /// Whether part of a write has yet to be read.
     pub fn is_midway(&self) -> bool {
         self.current.as_ref().is_some_and(|current| current.request.command == Command::Write)
+    }
+
+    /// Whether a write has some pieces that have been handed out, and some that haven't.
+    pub fn is_between_pieces(&self) -> bool {
+        self.is_midway() && self.current.as_ref().is_some_and(|current| current.done > 0)
     }
 
     /// The request that has begun to be read, if it has pieces yet to start.

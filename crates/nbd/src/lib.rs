@@ -29,6 +29,7 @@ mod tls;
 mod transmission;
 mod unseen;
 mod window;
+mod witness;
 
 pub use listener::{Audience, BindError, Endpoint, EndpointError, Listener};
 pub use server::{Departure, Options, Server};

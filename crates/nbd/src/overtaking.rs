@@ -158,6 +158,10 @@ impl Lane<'_> {
         self.awaited_mark().zip(self.own.last_seen()).is_some_and(|(mark, seen)| mark <= seen)
     }
 
+    pub fn was_seen_since(&self, mark: Mark) -> Result<bool, Hangup> {
+        Ok(mark < self.own.last_seen().ok_or(Hangup::Left)?)
+    }
+
     pub fn is_at_last_challenge(&self) -> bool {
         self.own.waiting.borrow().as_ref().is_some_and(|waiting| waiting.is_last_challenge)
     }

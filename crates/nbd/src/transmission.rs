@@ -26,6 +26,7 @@ use crate::read_ahead::ReadAhead;
 use crate::request::{Agreement, Failure};
 use crate::spool::Spool;
 use crate::window::Counts;
+use crate::witness::Witness;
 
 /// How long a closing connection waits for a client that isn't taking its replies.
 const LINGER: Duration = Duration::from_secs(5);
@@ -65,6 +66,7 @@ pub async fn transmit(
         next_look: Box::pin(sleep(LOOK_EVERY)),
         full_since: None,
         gate: Gate::default(),
+        witness: Witness::new(&workshop.volume),
         workshop: &workshop,
         intake: Intake::new(inbox, agreement),
         running: FuturesUnordered::new(),
@@ -94,6 +96,7 @@ struct Connection<'a, S, V, F> {
     /// Since when the next piece has had no room.
     full_since: Option<tokio::time::Instant>,
     gate: Gate,
+    witness: Witness,
     workshop: &'a Workshop<V>,
     intake: Intake,
     /// It first polls its futures in the order given, so requests start in the order received.
@@ -135,6 +138,8 @@ where
         if self.gate.is_holding() {
             self.gate.keep_waiting(cx, &self.lane, &mut self.outbox);
         }
+        let is_write_whole = !self.intake.is_between_pieces();
+        self.witness.attend(cx, &self.workshop.volume, (&self.lane, &mut self.outbox), is_write_whole)?;
         // Other lanes give way to it, and so must a newcomer that has none.
         self.workshop.volume.hold_other_clients(self.lane.is_at_last_challenge());
         let all_sent = self.send_replies(cx)?;
@@ -197,14 +202,13 @@ where
 
     /// Says whether all have been sent.
     fn send_replies(&mut self, cx: &mut Context<'_>) -> Result<bool, Hangup> {
-        let may_hold =
-            (!self.gate.is_holding() || self.outbox.can_challenge_alone()) && !self.intake.is_closed();
+        let may_challenge = self.gate.is_holding() || self.witness.is_waiting();
+        let may_hold = (!may_challenge || self.outbox.can_challenge_alone()) && !self.intake.is_closed();
         let holds_refusals = self.backlog.holds_refusals() && self.account.held() <= self.account.allowance();
         let is_holding = may_hold && (self.backlog.holds_replies() || holds_refusals);
         let is_flushed = if is_holding {
             self.outbox.detach();
-            self.gate.is_holding()
-                && self.outbox.poll_challenge(cx, self.input.stream, &mut self.account)?.is_ready()
+            may_challenge && self.outbox.poll_challenge(cx, self.input.stream, &mut self.account)?.is_ready()
         } else {
             self.answers = self.outbox.answers();
             self.outbox.poll_send(cx, self.input.stream, &mut self.account)?.is_ready()
@@ -247,7 +251,8 @@ where
                 && !self.gate.is_holding();
             let load = Load {
                 running: self.running.len(),
-                is_wanted: self.gate.wants_more(&self.lane),
+                is_wanted: self.gate.wants_more(&self.lane)
+                    || (self.witness.wants_whole_write() && self.intake.is_between_pieces()),
                 drain: self.backlog.refusal(self.input.queued_since()).filter(|_| may_refuse),
             };
             if self.gate.is_holding() && !load.is_wanted {

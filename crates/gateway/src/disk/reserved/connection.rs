@@ -94,7 +94,8 @@ impl Connection {
             {
                 return Ok(());
             }
-            local.change(offset, length, data.clone(), fua, &serials).await
+            let clearance = self.router.doubts.until_dispelled(offset..offset.saturating_add(length));
+            local.change(offset, length, data.clone(), fua, &serials, clearance).await
         };
         self.run(Need::Log, here, async |_| unreachable!("a write takes the log")).await
     }
@@ -141,6 +142,14 @@ impl Volume for Connection {
 
     fn outage(&self) -> OutagePolicy {
         self.router.outage
+    }
+
+    fn doubt(&self) -> Option<u64> {
+        self.router.doubts.pressing()
+    }
+
+    fn dispel_doubt(&self, doubt: u64) {
+        self.router.doubts.dispel(doubt);
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {

@@ -155,7 +155,10 @@ impl Gateway {
         let read = async {
             match length {
                 0 => local.flush().await.map(|()| Vec::new()),
-                _ => local.read_for(Asker::OtherNode, offset, length as usize).await,
+                _ => {
+                    router.doubts.raise(offset..offset.saturating_add(length));
+                    local.read_for(Asker::OtherNode, offset, length as usize).await
+                }
             }
         };
         // The read keeps the attachment, which mustn't outlive this node's own client.

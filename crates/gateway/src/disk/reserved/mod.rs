@@ -10,11 +10,13 @@
 //! | a VM's requests                                   | `connection` |
 //! | getting each of them to the writer                | `router`     |
 //! | what the two nodes of a migration ask each other  | `migration`  |
+//! | writes that the other node may have overtaken     | `doubts`     |
 //! | knowing that cached writes may have been lost     | `unflushed`  |
 //! | `attach`, `migrate` and `detach`, at the writer   | `commands`   |
 
 mod commands;
 mod connection;
+mod doubts;
 mod migration;
 mod router;
 mod unflushed;

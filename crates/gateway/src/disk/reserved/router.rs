@@ -13,6 +13,7 @@ use kelpie_inode::{Meta, Op};
 use kelpie_types::NodeId;
 
 use super::Pass;
+use super::doubts::Doubts;
 use crate::Settle;
 use crate::disk::attachment::{Attachment, Survivors};
 use crate::disk::{Client, Disk, RETRY};
@@ -43,6 +44,9 @@ pub(crate) struct Router {
     size: Cell<u64>,
     /// The client is known to have no unflushed write from before, and has made none since.
     is_flushed: Cell<bool>,
+    pub(super) doubts: Doubts,
+    /// [`kelpie_inode::Reservation::moves`], when the connection was opened or last attached.
+    moves: Cell<u64>,
 
     /// The way to this node's attachment, while it has one.
     direct: RefCell<Option<Rc<Direct>>>,
@@ -115,6 +119,8 @@ impl Router {
             outage: reservation.outage,
             size: Cell::new(meta.size),
             is_flushed: Cell::new(is_flushed),
+            doubts: Doubts::default(),
+            moves: Cell::new(reservation.moves),
             direct: RefCell::default(),
             attachment: RefCell::default(),
             writer: Cell::new(None),
@@ -293,6 +299,9 @@ impl Router {
                     serial: last_write.map_or(0, |write| write.serial),
                     are_overwritten: reservation.last_writer != Some(part.id),
                 }));
+            }
+            if self.moves.replace(reservation.moves) != reservation.moves {
+                self.doubts.raise(0..u64::MAX);
             }
             reservation.writes_lost
         };
