@@ -220,6 +220,11 @@ pub enum Refusal {
         "that would lose data or stop a VM, so nothing was done; `kelpie member remove` lists the disks, and takes --yes"
     )]
     Unconfirmed,
+    #[error(
+        "node {node} was detached by force, so its old QEMU may still be trying to reconnect, and would overwrite \
+         newer data; make sure that it has been stopped, and add --force"
+    )]
+    ForcedOut { node: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]

@@ -53,7 +53,13 @@ pub enum ReservationCommand {
         force: bool,
     },
     /// Lets the same export be opened at a second node too.
-    Migrate { to: String, socket: Option<GuestSocket> },
+    Migrate {
+        to: String,
+        socket: Option<GuestSocket>,
+        /// The QEMU that a forced detach left at that node has been stopped.
+        #[serde(default)]
+        force: bool,
+    },
     /// Ends this node's part, and the reservation with the last part.
     Detach {
         node: String,

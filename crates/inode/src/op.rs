@@ -175,7 +175,9 @@ impl Action {
             Self::Snapshot { name, .. } => format!("create @{name}"),
             Self::Rollback { name } => format!("rollback @{name}"),
             Self::Reservation(ReservationChange::Attach(it)) => format!("attach {} {}", it.node, it.force),
-            Self::Reservation(ReservationChange::Migrate { to, .. }) => format!("migrate {to}"),
+            Self::Reservation(ReservationChange::Migrate { to, force, .. }) => {
+                format!("migrate {to} {force}")
+            }
             Self::Reservation(ReservationChange::Detach { node, force }) => format!("detach {node} {force}"),
             Self::Refused { intent } => intent.clone(),
             _ => self.subject().unwrap_or_default(),

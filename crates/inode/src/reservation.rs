@@ -3,6 +3,8 @@
 //! It is in the disk's own log, so it holds whether or not any gateway runs, and a change to it is
 //! ordered with every write.
 
+use std::collections::BTreeSet;
+
 use kelpie_front::{GuestSocket, OutagePolicy, Refusal, ReservationInfo, ReservedNode, Token};
 use kelpie_types::{Life, Position};
 use serde::{Deserialize, Serialize};
@@ -29,6 +31,9 @@ pub struct Reservation {
     /// The part of the newest attachment, and how often that has passed from one part to another.
     pub last_attached: Option<Position>,
     pub moves: u64,
+    /// The nodes whose last part was ended by force. Their QEMUs may still be trying to reconnect, with writes to
+    /// repeat, and would look like a migration's destination.
+    pub forced_out: BTreeSet<String>,
 }
 
 /// One node's right to serve the export.
@@ -71,7 +76,7 @@ pub struct LastWrite {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReservationChange {
     Attach(Application),
-    Migrate { to: String, socket: Option<GuestSocket> },
+    Migrate { to: String, socket: Option<GuestSocket>, force: bool },
     Detach { node: String, force: bool },
 }
 
@@ -167,6 +172,9 @@ impl ReservationChange {
             (Self::Migrate { to, .. }, Some(held)) if held.is_migrating() && held.part_at(to).is_none() => {
                 Err(Refusal::Migrating { from: held.parts[0].node.clone(), to: held.parts[1].node.clone() })
             }
+            (Self::Migrate { to, force: false, .. }, Some(held)) if held.forced_out.contains(to) => {
+                Err(Refusal::ForcedOut { node: to.clone() })
+            }
             (Self::Detach { node, .. }, _) if reservation.and_then(|held| held.part_at(node)).is_none() => {
                 Ok(Verdict::AlreadyDone)
             }
@@ -191,19 +199,22 @@ impl ReservationChange {
                     last_writer: None,
                     last_attached: None,
                     moves: 0,
+                    forced_out: BTreeSet::new(),
                 });
                 reservation.outage = application.outage.unwrap_or(reservation.outage);
                 reservation.serve_at(&application.node, &application.socket, position);
                 Some(reservation)
             }
-            Self::Migrate { to, socket } => {
+            Self::Migrate { to, socket, .. } => {
                 let mut reservation = before.expect("a migration is vetted before it is appended");
+                reservation.forced_out.remove(to);
                 reservation.serve_at(to, socket, position);
                 Some(reservation)
             }
-            Self::Detach { node, .. } => {
+            Self::Detach { node, force } => {
                 let mut reservation = before.expect("a detach is vetted before it is appended");
                 reservation.parts.retain(|part| part.node != *node);
+                reservation.forced_out.extend(force.then(|| node.clone()));
                 Some(reservation).filter(|reservation| !reservation.parts.is_empty())
             }
         }

@@ -80,9 +80,9 @@ impl Node {
                     Application { token, ticket, disk_name, node, owner, socket, outage, force };
                 Ok(ReservationChange::Attach(application))
             }
-            ReservationCommand::Migrate { to, socket } => {
+            ReservationCommand::Migrate { to, socket, force } => {
                 check_form(&to, socket.as_ref())?;
-                Ok(ReservationChange::Migrate { to, socket })
+                Ok(ReservationChange::Migrate { to, socket, force })
             }
             ReservationCommand::Detach { node, force } => Ok(ReservationChange::Detach { node, force }),
         }
@@ -95,7 +95,7 @@ impl Node {
     /// The node needn't be running, unless it is to say whether it can serve a socket.
     async fn check_target(&self, disk: DiskId, change: &ReservationChange) -> Result<(), Refusal> {
         let (ReservationChange::Attach(Application { node, socket, .. })
-        | ReservationChange::Migrate { to: node, socket }) = change
+        | ReservationChange::Migrate { to: node, socket, .. }) = change
         else {
             return Ok(());
         };

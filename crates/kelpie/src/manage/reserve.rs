@@ -58,6 +58,9 @@ pub struct Migrate {
     to: String,
     #[command(flatten)]
     socket: Socket,
+    /// Even if that node was detached by force: the QEMU that it had then has been stopped
+    #[arg(long)]
+    force: bool,
 }
 
 #[derive(clap::Args)]
@@ -85,7 +88,8 @@ impl Attach {
 
 impl Migrate {
     pub async fn run(self, client: &Client, output: Output) -> Result {
-        let command = ReservationCommand::Migrate { to: self.to, socket: self.socket.chosen() };
+        let command =
+            ReservationCommand::Migrate { to: self.to, socket: self.socket.chosen(), force: self.force };
         show_grant(&self.name, client.reserve(&self.name, command).await?, output)
     }
 }

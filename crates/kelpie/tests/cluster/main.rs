@@ -25,6 +25,7 @@ mod operations;
 mod outages;
 mod package;
 mod power_cuts;
+mod predecessors;
 mod reservations;
 mod returning;
 mod sickness;

@@ -34,7 +34,8 @@ fn both_nodes_serve_the_export_until_one_is_detached() {
     cluster.try_run("disk detach vm --node n1").exits(1).says("client on node n1");
     cluster.run("disk detach vm --node n1 --force");
     assert_ended(&cluster, &[DESTINATION], &export);
-    cluster.run("disk migrate vm --to n1");
+    cluster.try_run("disk migrate vm --to n1").exits(1).says("add --force");
+    cluster.run("disk migrate vm --to n1 --force");
     assert_only_errors(&mut abandoned);
 
     let mut image = load.finish();

@@ -31,6 +31,10 @@ fn attach(node: usize, outage: OutagePolicy, path: Option<&str>) -> ReservationC
     ReservationCommand::Attach { node, owner, socket, outage: Some(outage), force: false }
 }
 
+fn migrate(node: usize) -> ReservationCommand {
+    ReservationCommand::Migrate { to: format!("n{node}"), socket: None, force: false }
+}
+
 fn detach(node: usize) -> ReservationCommand {
     ReservationCommand::Detach { node: format!("n{node}"), force: true }
 }
@@ -104,7 +108,7 @@ fn a_request_that_waits_out_an_outage_fails_once_its_vm_is_replaced() {
 pub fn write_lands_unanswered_at_the_source() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         let (export, source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
-        reserve(&cluster, "vm", ReservationCommand::Migrate { to: "n1".into(), socket: None }).await.unwrap();
+        reserve(&cluster, "vm", migrate(1)).await.unwrap();
         let destination = cluster.server(1).open(&export).await.unwrap();
         let links = || (1..cluster.size()).map(|node| (cluster.machine(node), cluster.machine(0)));
         links().for_each(|(from, to)| cluster.world.cut_one_way(&from, &to));
@@ -297,8 +301,7 @@ async fn expect_force_to_be_needed_for(cluster: &Cluster, disk: &'static str, no
 fn a_vhost_guests_loss_outlasts_a_migration_a_rollback_a_checkpoint_and_a_restart() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         lose_a_devices_write(&cluster).await;
-        let migrate = ReservationCommand::Migrate { to: "n1".into(), socket: None };
-        for command in [migrate, detach(0), detach(1)] {
+        for command in [migrate(1), detach(0), detach(1)] {
             reserve(&cluster, "vm", command).await.unwrap();
         }
         execute(&cluster, "vm", DiskCommand::Rollback { snapshot: "before".into() }).await;
@@ -460,7 +463,7 @@ fn no_unforced_command_costs_a_vm_that_is_cut_off_its_cached_writes() {
         };
         let held_back = Err(Error::Refused(Refusal::CachedWrites { node: "n0".into() }));
         assert_eq!(take().await, held_back);
-        assert_eq!(change(ReservationCommand::Migrate { to: "n1".into(), socket: None }).await, held_back);
+        assert_eq!(change(migrate(1)).await, held_back);
         let unforced = ReservationCommand::Detach { node: "n0".into(), force: false };
         assert_eq!(change(unforced).await, Err(Refusal::NodeSilent { node: "n0".into() }.into()));
         assert_eq!(change(attach(0, OutagePolicy::Wait, None)).await, Ok(()));
@@ -497,8 +500,7 @@ fn snapshot_and_migrate_without_its_node(flushes: usize, idleness: Duration) {
         cluster.machine(0).kill();
         let command = DiskCommand::CreateSnapshot { snapshot: "s".into() };
         let taken = cluster.server(1).execute("vm", command).await;
-        let moved =
-            reserve(&cluster, "vm", ReservationCommand::Migrate { to: "n1".into(), socket: None }).await;
+        let moved = reserve(&cluster, "vm", migrate(1)).await;
         let held_back = Some(Error::Refused(Refusal::CachedWrites { node: "n0".into() }));
         let errors = [taken.err(), moved.err()];
         assert!(!errors.contains(&held_back), "refused for the sake of a silent node's cached writes");
@@ -559,7 +561,7 @@ fn a_migrations_destination_knows_that_its_reads_wait_for_the_limits() {
         let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
         let limits = Limits { iops: Some(10), bytes_per_second: None, burst_seconds: 0 };
         execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
-        reserve(&cluster, "vm", ReservationCommand::Migrate { to: "n1".into(), socket: None }).await.unwrap();
+        reserve(&cluster, "vm", migrate(1)).await.unwrap();
         let destination = cluster.server(1).open(&export).await.unwrap();
         assert!(!destination.is_throttled().await);
         let reads = futures::future::join_all((0..50).map(|_| read_number(&destination, 0)));
@@ -574,7 +576,7 @@ fn a_migrations_destination_knows_that_its_reads_wait_for_the_limits() {
 /// A VM at n0, and the connection of its migration's destination, n1, which has read through n0.
 async fn begin_migration(cluster: &Cluster) -> (Guest, Guest) {
     let (export, source) = start_vm(cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
-    reserve(cluster, "vm", ReservationCommand::Migrate { to: "n1".into(), socket: None }).await.unwrap();
+    reserve(cluster, "vm", migrate(1)).await.unwrap();
     let destination = cluster.server(1).open(&export).await.unwrap();
     assert_eq!(read_number(&destination, 0).await, 1);
     (source, destination)
@@ -669,7 +671,7 @@ fn a_migration_that_has_begun_owes_nothing_to_its_source() {
             cluster.sleep(secs(1) / 100).await;
             // Then records that are appended together still leave one by one.
             cluster.machine(0).set_bandwidth(Some(200_000));
-            let command = ReservationCommand::Migrate { to: "n1".into(), socket: None };
+            let command = migrate(1);
             let migrate = server.call(async move |node| node.reserve("vm", command, ticket).await);
             let cut = async {
                 cluster.sleep(Duration::from_micros(500 * step)).await;

@@ -273,9 +273,10 @@ impl Tenant {
         if index == vm.hosts[0].index {
             return;
         }
+        // A QEMU that has been cast off keeps its connection, and never makes another.
         match self
             .commands
-            .reserve(ReservationCommand::Migrate { to: self.node_name(index), socket: None })
+            .reserve(ReservationCommand::Migrate { to: self.node_name(index), socket: None, force: true })
             .await
         {
             (_, Some(grant)) => {

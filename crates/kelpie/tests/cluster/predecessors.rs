@@ -1,0 +1,128 @@
+//! A VM that is started at the other node of a migration is safe from what its earlier QEMU left behind.
+
+use std::io::Write;
+use std::net::Shutdown;
+use std::thread;
+
+use kelpie_nbd_wire::transmission::Request;
+
+use crate::harness::nbd::{Client, Command};
+use crate::harness::*;
+use crate::reservations::assert_ended;
+
+const SIZE: usize = 8 * MIB;
+
+/// The export of a disk that is migrating from n0 to n1.
+fn begin_migration(cluster: &Cluster, flags: &str) -> (String, Image) {
+    let image = cluster.fill("vm", SIZE);
+    let export = cluster.attach("vm", 0, flags);
+    cluster.run("disk migrate vm --to n1");
+    (export, image)
+}
+
+/// Returns once n0 has done all that it will with its last connection.
+fn assert_unharmed(cluster: &Cluster, export: &str, mut new: Client, image: &Image) {
+    drop(eventually("n0 to close its connection", || cluster.try_connect(0, export)));
+    assert_same(&new.read_all(), image, "the disk after the old write came through");
+}
+
+#[test]
+fn a_write_left_in_a_paused_nodes_socket_never_lands_on_one_through_the_other_node() {
+    let (mut cluster, sockets) = (Cluster::plan(5, &[]), tempfile::tempdir().unwrap());
+    cluster.set_flag(0, "socket-dir", sockets.path().join("vms").display());
+    let (mut cluster, path) = (cluster.launch(), sockets.path().join("vms/vm"));
+    let (export, mut image) = begin_migration(&cluster, &format!("--socket {}", path.display()));
+    let mut old = Client::connect_unix(&path, "").unwrap();
+    image.scribble(&mut old, 0, BLOCK);
+    cluster.freeze(&[0]);
+    // More than run at once, so that the end of the stream stays out of sight.
+    let write = |sector| {
+        let (cookie, offset, length) = (sector, sector * SECTOR as u64, SECTOR as u32);
+        let header = Request { flags: 0, command: Command::Write, cookie, offset, length };
+        [&header.encode()[..], &[7; SECTOR]].concat()
+    };
+    old.stream.write_all(&(0..300).flat_map(write).collect::<Vec<_>>()).unwrap();
+    old.stream.shutdown(Shutdown::Both).unwrap();
+
+    let mut new = cluster.connect(1, &export);
+    image.scribble(&mut new, 0, BLOCK);
+    cluster.thaw(&[0]);
+    assert_unharmed(&cluster, &export, new, &image);
+}
+
+/// The network delivers a client's write to n0 after it has gone, and nothing else.
+fn delay_write(meanwhile: fn(&mut Client, &mut Image)) {
+    network::in_namespaces(|| {
+        let cluster = Cluster::plan(5, &[]);
+        cluster.shell("ip link set lo up");
+        let cluster = cluster.launch();
+        let (export, mut image) = begin_migration(&cluster, "");
+        let mut old = cluster.connect(0, &export);
+        image.scribble(&mut old, 0, BLOCK);
+        let mut new = cluster.connect(1, &export);
+        meanwhile(&mut new, &mut image);
+
+        // A client that hears nothing acknowledges nothing, and sends no reset.
+        let port = old.stream.local_addr().unwrap().port();
+        let chain = format!("chain c {{ type filter hook input priority 0; tcp dport {port} drop; }}");
+        cluster.shell(&format!("nft 'table ip t {{ {chain}; }}'"));
+        old.send(Command::Write, 0, BLOCK, &pattern(BLOCK)).unwrap();
+        assert_unharmed(&cluster, &export, new, &image);
+        // Or dropping it would wait to hear from the node.
+        old.stream.shutdown(Shutdown::Both).unwrap();
+    });
+}
+
+#[test]
+fn a_delayed_write_never_lands_on_one_through_the_other_node() {
+    delay_write(|new, image| image.scribble(new, 0, BLOCK));
+}
+
+#[test]
+fn a_delayed_write_never_changes_what_the_other_node_has_read_through_this_one() {
+    delay_write(|new, image| assert_same(&new.read_all(), image, "the disk"));
+}
+
+#[test]
+fn a_live_clients_long_writes_are_carried_out_though_the_other_node_keeps_reading() {
+    let cluster = Cluster::start(5);
+    cluster.run("disk create vm --size 32M");
+    let (export, mut image) = (cluster.attach("vm", 0, ""), Image::zeros(32 * MIB));
+    cluster.run("disk migrate vm --to n1");
+    let [mut source, mut destination] = [0, 1].map(|node| cluster.connect(node, &export));
+    thread::scope(|threads| {
+        let writing = threads.spawn(|| (0..3).for_each(|_| image.scribble(&mut source, 0, 32 * MIB)));
+        while !writing.is_finished() {
+            destination.read(0, BLOCK).unwrap();
+        }
+    });
+    assert_same(&destination.read_all(), &image, "the disk");
+}
+
+#[test]
+fn a_node_that_was_detached_by_force_serves_the_export_again_only_on_the_operators_word() {
+    let mut cluster = Cluster::start(5);
+    let (export, mut image) = begin_migration(&cluster, "--owner uuid");
+    cluster.kill(&[0]);
+    cluster.run("disk detach vm --node n0 --force");
+    let mut new = cluster.connect(1, &export);
+    image.scribble(&mut new, 0, BLOCK);
+    cluster.revive(&[0]);
+
+    // Neither a detach that changes nothing nor another migration shows that n0's QEMU has stopped.
+    for line in ["detach vm --node n0", "migrate vm --to n2", "detach vm --node n2"] {
+        cluster.run(&format!("disk {line}"));
+    }
+    let refusal = cluster.try_run("disk migrate vm --to n0").exits(1);
+    refusal.says("n0 was detached by force").says("has been stopped, and add --force");
+    cluster.try_run("disk attach vm --node n0 --owner uuid").exits(1);
+    assert_ended(&cluster, &[0], &export);
+    assert_same(&new.read_all(), &image, "the disk after the refusal");
+
+    for line in ["disk migrate vm --to n0 --force", "disk migrate vm --to n0"] {
+        assert_eq!(cluster.run(line)["export"], export);
+    }
+    let mut back = cluster.connect(0, &export);
+    image.scribble(&mut back, MIB, BLOCK);
+    assert_same(&back.read_all(), &image, "the disk after the advice");
+}
