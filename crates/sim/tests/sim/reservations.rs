@@ -169,16 +169,15 @@ fn a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_
                 let (server, export) = (cluster.server(node), export.to_owned());
                 server.call(async move |node| node.change_device(&export, change).await).await.unwrap()
             };
-            let migrate = || ReservationCommand::Migrate { to: "n1".into(), socket: None };
             let (export, _guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
             boot_device(&cluster, export.clone()).await;
             // Otherwise the VM is only being saved.
             if is_migrating {
-                reserve(&cluster, "vm", migrate()).await.unwrap();
+                reserve(&cluster, "vm", migrate(1)).await.unwrap();
             }
             change(0, &export, DeviceChange::Copy(DeviceRun { device: 1, number: 1 })).await.unwrap();
             restart(&cluster, 0).await;
-            reserve(&cluster, "vm", migrate()).await.unwrap();
+            reserve(&cluster, "vm", migrate(1)).await.unwrap();
             reserve(&cluster, "vm", detach(0)).await.unwrap();
             cluster.nodes().for_each(|node| cluster.start(node));
             cluster.sleep(secs(120)).await;

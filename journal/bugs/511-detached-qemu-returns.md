@@ -1,0 +1,33 @@
+# Bug 511: a later `migrate` lets in a QEMU that `detach --force` cut off
+
+Status: fixed.
+
+## How it showed
+
+A tester of the clients found it. A disk was migrating from n0 to n1 when n0 died, and its QEMU was left with a write to repeat. The operator ran `detach --node n0 --force`, and ran the VM at n1. n0 came back, and refused the old QEMU.
+Later the operator ran `migrate --to n0`. The old QEMU's next try was let in, and its write landed on saved data. It showed over TCP and over the reservation's socket, and broke R5 and P2.
+
+## Cause
+
+A part's id keeps its old *connections* dead. But a new connection shows only the export's name, which is the same for every part.
+
+## Fix
+
+The reservation remembers the nodes that were detached by force, and `migrate` to one is refused. The refusal says to make sure that the old QEMU there has been stopped, and to add `--force`, which is new. That clears the mark.
+
+Nothing less will do over TCP. `migrate` must give the same export, so the old QEMU and the new one send the same bytes from the same host. Nor can the refusal be kept for parts that have written: a destination's first write may be the one that is waiting.
+Binding a process to its part would serve only for sockets, and one rule for both is simpler.
+
+A `detach` without `--force` leaves no mark. It is the end of every migration, and is for a QEMU that has been stopped. The node checks only that it has no client, which is also so of a QEMU that is between two tries to reconnect.
+
+## Cost
+
+- Availability: after `detach --force`, migrating the same reservation back to that node needs `migrate --force`. Right data comes before service without an operator.
+- Format and protocol: a reservation has `forced_out`, a migration has `force`, and there is a new refusal, `ForcedOut`.
+
+## Tests
+
+`a_node_that_was_detached_by_force_serves_the_export_again_only_on_the_operators_word` fails without the fix. It checks the refusal, the advice, and every byte after following it.
+`both_nodes_serve_the_export_until_one_is_detached` migrates to such a node, and now checks the refusal and adds `--force`.
+
+The audit's scheduler already switched a node's earlier QEMUs off before migrating back, and now says so with `--force`. The swarm's VMs never reconnect once detached, so it always does.
