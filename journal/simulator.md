@@ -164,3 +164,9 @@ Every seed has these, with or without chores:
 - A node that went before the last healthy moment is removed only on advice, as before, and now only after harm to a data folder: harm to a drive of objects can't lose a keeper's seat.
 
 Nobody has yet undone old fixes to see whether the chores find them.
+
+## A new log of four keepers, with no fault
+
+In seed 4006495 at d18e3b93, one of five keepers didn't answer a disk's creation within 100 ms, under a loss of 1% of messages, and the log began without it. Two of the other four were destroyed 9 ms later, one of them for good.
+`status` advised `member remove`, as [the limits](../docs/promises.md#limits) say it will. But the simulator's operator never came, since it reckoned that only a fault can leave a keeper out.
+It now also comes if the seed loses messages, and a set of exactly four really has fewer than three members above doubt. A host must still be gone for good and named by `status`, and every saved write is still demanded.

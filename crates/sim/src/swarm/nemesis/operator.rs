@@ -72,19 +72,28 @@ impl Nemesis {
         cluster.nodes().filter(is_sound).map(|index| cluster.member(index).name.clone()).collect()
     }
 
-    /// Whether some set that a node knows of does have fewer than three members that are above doubt.
+    /// Whether some set that a node knows of does have fewer than three members that are above doubt, for a reason.
     async fn lacks_a_quorum(&self) -> bool {
         let (cluster, sound) = (&self.cluster, self.sound());
+        // A new log goes without its fifth keeper if a message to that is lost, though no fault has struck it.
+        let (is_lossy, is_disturbed) = (self.stage.plan.weather.loss > 0.0, self.may_lack_a_quorum());
+        if !is_lossy && !is_disturbed {
+            return false;
+        }
+        let lacks_one = |set: &Vec<String>| {
+            let is_explained = is_disturbed || set.len() == FULL_SET - 1;
+            is_explained && set.iter().filter(|&name| sound.contains(name)).count() < QUORUM
+        };
         for server in cluster.nodes().filter_map(|index| cluster.try_server(index)) {
             let sets = server.call(async |node| node.known_sets()).await.unwrap_or_default();
-            if sets.iter().any(|set| set.iter().filter(|&name| sound.contains(name)).count() < QUORUM) {
+            if sets.iter().any(lacks_one) {
                 return true;
             }
         }
         false
     }
 
-    /// Whether some set of keepers or voters may have fewer than three members that are above doubt.
+    /// Whether the faults alone may have left some set of keepers or voters with fewer than three members above doubt.
     fn may_lack_a_quorum(&self) -> bool {
         let is_disturbed = |index: &usize| self.budget.is_harmed(*index) || self.disturbed.0.contains(index);
         let disturbed = self.cluster.nodes().filter(is_disturbed);
@@ -124,7 +133,7 @@ impl Nemesis {
         // for only by a set that has lost a keeper since.
         let has_new_loss = self.budget.may_have_lost_seats();
         let may_be_awaited = |index| self.budget.is_gone(index) && has_new_loss;
-        if !cluster.nodes().any(may_be_awaited) || !self.may_lack_a_quorum() || !self.lacks_a_quorum().await {
+        if !cluster.nodes().any(may_be_awaited) || !self.lacks_a_quorum().await {
             return;
         }
         let server = cluster.any_server().await;
