@@ -22,4 +22,4 @@ Format: the label. Such a drive needs a new node, or `--rejoin` on its own host.
 ## Tests
 
 In `salvage::stray_drives`, `a_lost_hosts_drive_is_not_added_after_a_salvage_but_a_new_node_can_take_it` and `a_lost_hosts_drive_is_not_served_in_the_place_of_a_survivors_own` failed without the fix. Both follow the advice, and read every slot.
-`a_drive_that_has_served_since_a_salvage_can_be_added_to_another_node` is the control.
+`a_drive_that_has_served_since_a_salvage_can_be_added_to_another_node` is the control. The original case now has its `drive add` refused, and reads what it did before.

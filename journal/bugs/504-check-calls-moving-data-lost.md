@@ -20,4 +20,4 @@ A check that finds such objects asks every node about them.
 
 ## Tests
 
-`checking::data_that_has_yet_to_move_to_new_hosts_is_not_called_lost` failed without the fix.
+`checking::data_that_has_yet_to_move_to_new_hosts_is_not_called_lost` failed without the fix. The original case, with recovery paused, no longer shows it.

@@ -20,4 +20,4 @@ A tail that is only partly promoted makes a few more calls.
 
 ## Tests
 
-`staging::a_silent_gateways_successor_soon_reads_the_many_writes_that_it_had_promoted` failed without the fix.
+`staging::a_silent_gateways_successor_soon_reads_the_many_writes_that_it_had_promoted` failed without the fix. The original case passed all its 25 trials.

@@ -227,6 +227,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [504](504-check-calls-moving-data-lost.md) | While data moves to new hosts, `check` says that it is lost | fixed |
 | [505](505-silent-gateway-slows-its-successor.md) | After a gateway goes silent under large writes, its successor's reads fail | fixed |
 | [506](506-formats-changed-in-place.md) | Two builds with different records both call themselves format 8, and an upgrade between them ruins every log | fixed |
+| [507](507-patch-on-another-drive-is-hidden.md) | On full hosts with several drives, reads fail with two hosts down | fixed |
 | [510](510-closed-write-in-a-migration.md) | In a migration, a closed connection's write lands on data saved through the other node | fixed |
 | [511](511-detached-qemu-returns.md) | A later `migrate` lets in a QEMU that `detach --force` cut off | fixed |
 | [520](520-check-calls-trimmed-data-lost.md) | After a trim on full drives, `check` says that data is lost | fixed |

@@ -81,7 +81,19 @@ impl Drives {
         version: Position,
         blocks: &BlockMask,
     ) -> Result<(Position, BlockMask), ReadError> {
-        self.read_best(object, async |store| store.unwritten(object, version, blocks).await).await
+        // The best copy may end before a patch that there is no room to unite it with.
+        let reach = |volume: &Rc<Volume>| Some(volume.store.info(object)?.coverage.unbroken_since(version));
+        let copies = self.order(object).into_iter().filter_map(|volume| Some((reach(&volume)?, volume)));
+        let (_, volume) = copies.min_by_key(|&(since, _)| since).ok_or(ReadError::Unknown)?;
+        volume
+            .attempt(volume.store.unwritten(object, version, blocks))
+            .await
+            .unwrap_or(Err(ReadError::Unknown))
+    }
+
+    /// The coverage of each copy. It is for finding blocks to read, and proves nothing.
+    pub fn pieces(&self, object: ObjectId) -> Vec<Coverage> {
+        self.serving().iter().filter_map(|volume| Some(volume.store.info(object)?.coverage)).collect()
     }
 
     pub async fn export(

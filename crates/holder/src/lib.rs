@@ -165,6 +165,7 @@ impl Holder {
         self.serve_once_screened(Self::free);
         self.serve_once_screened(Self::take_doubts);
         self.serve_once_screened(Self::inspect);
+        self.serve_once_screened(Self::list_pieces);
         self.serve_once_screened(Self::list_slot);
         self.serve_once_screened(Self::verify);
         self.serve_once_screened(Self::outrun);

@@ -239,6 +239,11 @@ call!(Missed -> Option<Vec<BlockMask>>, Lane::Repair);
 pub(crate) struct Unwritten(pub Wanted);
 call!(Unwritten -> Option<(Position, BlockMask)>, Lane::for_holder(0));
 
+/// Asks for the coverage of each of a node's copies of an object. Full drives can leave it with several.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListPieces(pub ObjectId);
+call!(ListPieces -> Vec<Coverage>, Lane::Repair);
+
 /// Digests of partitions.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Compare(pub Vec<(Partition, u64)>);

@@ -7,11 +7,11 @@ use std::time::Duration;
 use kelpie_env::{Instant, yield_now};
 use kelpie_peers::Call;
 use kelpie_store::{CopyDamage, Space, WriteError};
-use kelpie_types::{BlockMask, COPIES, DiskId, NodeId, ObjectId, Position, Slot};
+use kelpie_types::{BlockMask, COPIES, Coverage, DiskId, NodeId, ObjectId, Position, Slot};
 
 use crate::messages::{
-    Doubt, FindDamage, Free, Garbage, Inspect, Inspected, ListSlot, Merge, Missed, NotStored, Outrun,
-    ProbeStore, Read, Stage, Unwritten,
+    Doubt, FindDamage, Free, Garbage, Inspect, Inspected, ListPieces, ListSlot, Merge, Missed, NotStored,
+    Outrun, ProbeStore, Read, Stage, Unwritten,
 };
 use crate::recovery::Cause;
 use crate::{Holder, STAGING_NODES};
@@ -154,6 +154,10 @@ impl Holder {
         Unwritten(wanted): Unwritten,
     ) -> Option<(Position, BlockMask)> {
         self.store.unwritten(wanted.object, wanted.version, &wanted.blocks).await.ok()
+    }
+
+    pub(crate) async fn list_pieces(self: Rc<Self>, _: NodeId, request: ListPieces) -> Vec<Coverage> {
+        self.store.pieces(request.0)
     }
 
     pub(crate) async fn inspect(self: Rc<Self>, _: NodeId, inspect: Inspect) -> Inspected {

@@ -51,6 +51,7 @@ pub enum Kind {
     Verify = 43,
     LiftShadows = 42,
     LacksBlocks = 90,
+    ListPieces = 95,
 
     Catalog = 50,
     Disk = 51,

@@ -9,7 +9,7 @@ use kelpie_types::{BlockData, BlockMask, Coverage, NodeId, ObjectId, Position};
 use super::reader::{READ_TIMEOUT, Sources};
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
-use crate::messages::{Fetch, Inspect, Unwritten, Wanted};
+use crate::messages::{Fetch, ListPieces, Unwritten, Wanted};
 
 const SEARCH_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -125,22 +125,22 @@ impl Objects {
     ) -> Result<Vec<BlockData>, ReadError> {
         copies.sort_by_key(|(_, coverage)| std::cmp::Reverse(coverage.version()));
         let (target, _) = copies.remove(0);
-        for (source, coverage) in copies {
+        for (source, coverage) in copies.into_iter().filter(|&(source, _)| source != target) {
             let fetch = Fetch { object: wanted.object, coverage, source, urgent: true };
             let _ = self.peers.call_while_alive(target, fetch, PATIENCE, SILENCE).await;
         }
         self.reader.read(wanted, Sources::InOrder([target].into_iter().collect())).await
     }
 
-    /// The coverage of each of these nodes that has a copy, and how many answered.
+    /// The coverage of each copy that these nodes have, and how many of them answered.
     pub(super) async fn copies(
         &self,
         object: ObjectId,
         nodes: &[NodeId],
     ) -> (Vec<(NodeId, Coverage)>, usize) {
         let calls = nodes.iter().map(async |&node| {
-            let reply = self.peers.call(node, Inspect::look_up(object), SEARCH_PATIENCE).await;
-            Some(reply.ok()?.held().next().map(|copy| (node, copy.coverage)))
+            let pieces = self.peers.call(node, ListPieces(object), SEARCH_PATIENCE).await.ok()?;
+            Some(pieces.into_iter().map(move |coverage| (node, coverage)))
         });
         let answers: Vec<_> = futures::future::join_all(calls).await.into_iter().flatten().collect();
         let answered = answers.len();

@@ -1,6 +1,6 @@
 //! Objects end up in many pieces, because ever different hosts have room. Then none has room to join them.
 
-use kelpie_front::{CacheMode, ClusterCommand, DiskCommand};
+use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, DriveAction};
 use kelpie_sim::{Cluster, Layout};
 
 use super::rollbacks::{BLOCKS, Image, change, expect};
@@ -60,4 +60,47 @@ fn run(seed: u64) {
 #[test]
 fn a_disk_and_its_snapshots_read_right_from_pieces_that_there_is_no_room_to_join() {
     (0..4).for_each(run);
+}
+
+/// One holder has an object's older part on one drive, and a patch on another. The other two holders are down.
+#[test]
+fn a_block_is_read_from_pieces_on_two_full_drives_of_one_node() {
+    Cluster::simulate(0, Layout { drives: 2, ..Layout::of(5) }, async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let (_, holders) = locate(&cluster, "disk").await;
+        let (split, gateway) = (holders[0], cluster.nodes().find(|node| !holders.contains(node)).unwrap());
+        let guest = cluster.server(gateway).open("disk").await.unwrap();
+        guest.write(0, block(1).repeat(2)).await.unwrap();
+        cluster.sleep(3 * QUIET).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+
+        let drive = |path: &str| cluster.machine(split).mounted(path).unwrap();
+        let has = |path: &str, number| {
+            drive(path)
+                .read_file("store-data-0")
+                .unwrap_or_default()
+                .chunks(BLOCK)
+                .any(|it| it == block(number))
+        };
+        let mut paths = ["/drives/0", "/drives/1"];
+        paths.sort_by_key(|path| !has(path, 1));
+        let removal = cluster.change_drive(split, paths[0], DriveAction::Remove { force: true }).await;
+        assert_eq!(removal, Some(Ok(())));
+        guest.write(BLOCK as u64, block(2)).await.unwrap();
+        cluster.sleep(3 * QUIET).await;
+        assert!(has(paths[1], 2) && !has(paths[1], 1), "the second drive should have only a patch");
+        cluster
+            .nodes()
+            .flat_map(|node| cluster.machine(node).drives().split_off(1))
+            .for_each(|it| fill(&it, 0));
+        assert_eq!(cluster.change_drive(split, paths[0], DriveAction::Add).await, Some(Ok(())));
+        drop(guest);
+        restart(&cluster, gateway).await;
+        cluster.sleep(secs(10)).await;
+
+        holders[1..].iter().for_each(|&node| cluster.machine(node).kill());
+        let guest = cluster.server(gateway).open("disk").await.unwrap();
+        let read = guest.read(0, 2 * BLOCK).await.expect("saved blocks are unreadable");
+        assert!(read == [block(1), block(2)].concat(), "wrong answer");
+    });
 }
