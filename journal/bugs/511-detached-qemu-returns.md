@@ -16,9 +16,9 @@ A part's id keeps its old *connections* dead. But a new connection shows only th
 The reservation remembers the nodes that were detached by force, and `migrate` to one is refused. The refusal says to make sure that the old QEMU there has been stopped, and to add `--force`, which is new. That clears the mark.
 
 Nothing less will do over TCP. `migrate` must give the same export, so the old QEMU and the new one send the same bytes from the same host. Nor can the refusal be kept for parts that have written: a destination's first write may be the one that is waiting.
-Binding a process to its part would serve only for sockets, and one rule for both is simpler.
+The refusal covers sockets too.
 
-A `detach` without `--force` leaves no mark. It is the end of every migration, and is for a QEMU that has been stopped. The node checks only that it has no client, which is also so of a QEMU that is between two tries to reconnect.
+A `detach` without `--force` leaves no mark. What that leaves open is [bug 512](512-qemu-away-for-a-detach.md).
 
 ## Cost
 

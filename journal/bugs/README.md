@@ -230,6 +230,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [507](507-patch-on-another-drive-is-hidden.md) | On full hosts with several drives, reads fail with two hosts down | fixed |
 | [510](510-closed-write-in-a-migration.md) | In a migration, a closed connection's write lands on data saved through the other node | fixed |
 | [511](511-detached-qemu-returns.md) | A later `migrate` lets in a QEMU that `detach --force` cut off | fixed |
+| [512](512-qemu-away-for-a-detach.md) | A later `migrate` lets in a QEMU that was away for an unforced `detach` | **partly fixed** |
 | [520](520-check-calls-trimmed-data-lost.md) | After a trim on full drives, `check` says that data is lost | fixed |
 | [521](521-deleting-snapshots-frees-nothing.md) | On full drives, deleting snapshots frees nothing if the guest made large writes | fixed |
 | [530](530-failed-import-keeps-the-cluster-full.md) | An import that doesn't fit leaves the cluster full, and its draft can't be deleted for another minute | fixed |

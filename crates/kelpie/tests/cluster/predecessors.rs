@@ -2,15 +2,24 @@
 
 use std::io::Write;
 use std::net::Shutdown;
+use std::path::PathBuf;
 use std::thread;
 
 use kelpie_nbd_wire::transmission::Request;
+use tempfile::TempDir;
 
 use crate::harness::nbd::{Client, Command};
 use crate::harness::*;
 use crate::reservations::assert_ended;
 
 const SIZE: usize = 8 * MIB;
+
+/// Gives a path that n0 can serve.
+fn start_with_socket() -> (Cluster, PathBuf, TempDir) {
+    let (mut cluster, sockets) = (Cluster::plan(5, &[]), tempfile::tempdir().unwrap());
+    cluster.set_flag(0, "socket-dir", sockets.path().join("vms").display());
+    (cluster.launch(), sockets.path().join("vms/vm"), sockets)
+}
 
 /// The export of a disk that is migrating from n0 to n1.
 fn begin_migration(cluster: &Cluster, flags: &str) -> (String, Image) {
@@ -28,9 +37,7 @@ fn assert_unharmed(cluster: &Cluster, export: &str, mut new: Client, image: &Ima
 
 #[test]
 fn a_write_left_in_a_paused_nodes_socket_never_lands_on_one_through_the_other_node() {
-    let (mut cluster, sockets) = (Cluster::plan(5, &[]), tempfile::tempdir().unwrap());
-    cluster.set_flag(0, "socket-dir", sockets.path().join("vms").display());
-    let (mut cluster, path) = (cluster.launch(), sockets.path().join("vms/vm"));
+    let (mut cluster, path, _sockets) = start_with_socket();
     let (export, mut image) = begin_migration(&cluster, &format!("--socket {}", path.display()));
     let mut old = Client::connect_unix(&path, "").unwrap();
     image.scribble(&mut old, 0, BLOCK);
@@ -125,4 +132,24 @@ fn a_node_that_was_detached_by_force_serves_the_export_again_only_on_the_operato
     let mut back = cluster.connect(0, &export);
     image.scribble(&mut back, MIB, BLOCK);
     assert_same(&back.read_all(), &image, "the disk after the advice");
+}
+
+#[test]
+fn a_process_that_was_away_from_its_socket_for_a_detach_is_not_let_in_by_a_later_migration() {
+    for has_finished in [false, true] {
+        let (mut cluster, path, _sockets) = start_with_socket();
+        let socket = format!("--socket {}", path.display());
+        let (_, mut image) = begin_migration(&cluster, &socket);
+        let mut old = Client::connect_unix(&path, "").unwrap();
+        image.scribble(&mut old, 0, BLOCK);
+        if !has_finished {
+            cluster.kill(&[0]);
+            cluster.revive(&[0]);
+            cluster.await_ok();
+        }
+        drop(old);
+        cluster.run("disk detach vm --node n0");
+        cluster.run(&format!("disk migrate vm --to n0 {socket}"));
+        assert_eq!(Client::connect_unix(&path, "").is_ok(), has_finished);
+    }
 }

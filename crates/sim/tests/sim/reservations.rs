@@ -1080,3 +1080,26 @@ fn a_forwarded_read_fails_on_time_in_an_outage_though_later_ones_wait_for_the_li
         });
     }
 }
+
+// Known issue: bug 512.
+#[test]
+#[should_panic(expected = "a detached QEMU overwrote saved data")]
+fn a_qemu_that_was_between_two_tries_for_a_detach_is_not_let_in_by_a_later_migration() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        reserve(&cluster, "vm", migrate(1)).await.unwrap();
+        cluster.machine(0).kill();
+        let new = cluster.server(1).open(&export).await.unwrap();
+        new.write_fua(0, block(3)).await.unwrap();
+        restart(&cluster, 0).await;
+        cluster.sleep(secs(10)).await;
+        reserve(&cluster, "vm", ReservationCommand::Detach { node: "n0".into(), force: false })
+            .await
+            .unwrap();
+        let _ = reserve(&cluster, "vm", migrate(0)).await;
+        if let Ok(old) = cluster.server(0).open(&export).await {
+            let _ = old.write(0, block(2)).await;
+        }
+        assert_eq!(read_number(&new, 0).await, 3, "a detached QEMU overwrote saved data");
+    });
+}

@@ -46,6 +46,7 @@ pub struct Service {
 pub struct Client {
     /// Unknown if the node can't see it, as from another container.
     pub process: Option<Process>,
+    /// Empty if it may not have even that export again.
     pub export: String,
     /// Unset if the connection has ended, or an earlier process of this node had it.
     #[serde(skip)]
@@ -94,6 +95,16 @@ impl Note {
     pub fn may_have_had_other(&self, process: Option<Process>, export: &str) -> bool {
         let mut others = self.clients.iter().filter(|client| client.export != export);
         others.any(|client| client.process.zip(process).is_none_or(|(bound, process)| bound.may_be(process)))
+    }
+
+    /// The export has been detached here without force. A process that hadn't finished with it may only have
+    /// been between two tries to reconnect, and mustn't get in if a migration brings the export back.
+    pub fn release(&mut self, export: &str) {
+        self.clients.retain(|client| !(client.has_finished && client.export == export));
+        let is_away = |client: &&mut Client| {
+            client.export == export && client.connection.is_none() && client.process.is_some()
+        };
+        self.clients.iter_mut().filter(is_away).for_each(|client| client.export.clear());
     }
 
     /// A process that connects has no tether. Another's is forgotten only if it may be the same process.

@@ -154,9 +154,7 @@ impl Socket {
 
     /// See [`kelpie_front::Listeners::release`].
     pub fn release(&self, export: &str) -> io::Result<()> {
-        self.change_note(|note| {
-            note.clients.retain(|client| !(client.has_finished && client.export == export))
-        })
+        self.change_note(|note| note.release(export))
     }
 
     fn change_note(&self, change: impl FnOnce(&mut Note)) -> io::Result<()> {
