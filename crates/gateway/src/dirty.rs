@@ -25,7 +25,7 @@ impl Run {
         if self.acknowledged { Position::ZERO } else { self.position }
     }
 
-    fn part(&self, blocks: Range<u64>) -> Self {
+    pub fn part(&self, blocks: Range<u64>) -> Self {
         let offset = |block: u64| (block - self.blocks.start) as usize * BLOCK_SIZE;
         let bytes = if self.bytes.is_empty() {
             Bytes::new()

@@ -75,8 +75,8 @@ impl Gateway {
         name: &str,
         deadline: Instant,
     ) -> Result<Handle, Error> {
-        let (_, snapshot) = self.stored_snapshot(disk, name, deadline).await?;
-        Ok(self.handle(disk, export, Export::Named(Direct::snapshot(self.clone(), disk, snapshot))))
+        let snapshot = self.readable_snapshot(disk, name, deadline).await?;
+        Ok(self.handle(disk, export, Export::Named(Direct::snapshot(self.clone(), snapshot))))
     }
 
     /// `is_flushed` is as for [`kelpie_front::Exports::open_flushed`].

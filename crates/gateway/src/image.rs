@@ -10,6 +10,7 @@ use kelpie_front::Extent;
 use kelpie_holder::ReadError;
 use kelpie_inode::{Inode, Layer, blocks_of_page, page_of, slot_runs};
 use kelpie_types::{BLOCK_SIZE, BlockMask, ObjectId, Position, Slot};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Gateway;
@@ -30,6 +31,7 @@ pub(crate) fn blocks_of(bytes: &Range<u64>) -> Range<u64> {
 }
 
 /// The answer to a look for data.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Mapped {
     /// The blocks that hold some, sorted by start.
     pub stretches: Vec<Range<u64>>,

@@ -117,6 +117,7 @@ impl Gateway {
         peers.serve(&gateway, Self::give_way);
         peers.serve(&gateway, Self::reclaim);
         peers.serve(&gateway, Self::read_for);
+        peers.serve(&gateway, Self::read_snapshot_for);
         peers.serve(&gateway, Self::is_throttled_for);
         peers.serve(&gateway, Self::hand_over);
         peers.serve(&gateway, Self::has_client);

@@ -10,6 +10,7 @@ use kelpie_types::DiskId;
 
 use crate::Gateway;
 use crate::messages::{Command, Description, Reply, Request, ReservationOutcome, Settle};
+use crate::snapshot::OpenSnapshot;
 
 /// How long a disk's writer is sought before the catalog is asked whether there still is such a disk.
 const SEARCH: Duration = Duration::from_secs(6);
@@ -81,12 +82,37 @@ impl Gateway {
         name: &str,
         deadline: Instant,
     ) -> Result<(Meta, Snapshot), Error> {
+        let (description, snapshot) = self.await_snapshot(disk, name, deadline, |_| false).await?;
+        Ok((description.meta, snapshot))
+    }
+
+    /// Finds a snapshot, and waits until it can be read, from objects or through the disk's writer.
+    pub(crate) async fn readable_snapshot(
+        &self,
+        disk: DiskId,
+        name: &str,
+        deadline: Instant,
+    ) -> Result<OpenSnapshot, Error> {
+        let (description, snapshot) =
+            self.await_snapshot(disk, name, deadline, |it| it.serves_tail_snapshots).await?;
+        let is_stored = snapshot.position <= description.settled;
+        Ok(OpenSnapshot::new(disk, snapshot, is_stored))
+    }
+
+    /// Waits until a snapshot is in objects, or the disk's description `suffices` without that.
+    async fn await_snapshot(
+        &self,
+        disk: DiskId,
+        name: &str,
+        deadline: Instant,
+        suffices: fn(&Description) -> bool,
+    ) -> Result<(Description, Snapshot), Error> {
         let mut settle = Settle::No;
         loop {
-            let Description { meta, settled, .. } = self.describe(disk, settle, deadline).await?;
-            let snapshot = meta.snapshot(name).ok_or(Refusal::NoSuchSnapshot)?.clone();
-            if snapshot.position <= settled {
-                return Ok((meta, snapshot));
+            let description = self.describe(disk, settle, deadline).await?;
+            let snapshot = description.meta.snapshot(name).ok_or(Refusal::NoSuchSnapshot)?.clone();
+            if snapshot.position <= description.settled || suffices(&description) {
+                return Ok((description, snapshot));
             }
             settle = Settle::IfPossible;
         }

@@ -1,4 +1,6 @@
 //! Reading a snapshot. Its objects never change, so any node can, without the disk's writer.
+//!
+//! One that has found no room in objects yet is read through that writer.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -7,24 +9,28 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_front::{IoError, Refusal};
 use kelpie_inode::{Inode, Snapshot};
-use kelpie_types::DiskId;
+use kelpie_types::{BLOCK_SIZE, DiskId};
 
+use crate::disk::tail_snapshot::{ReadSnapshot, SnapshotReply, Wanted};
 use crate::image::{Gathered, Mapped};
 use crate::{Gateway, Settle};
 
 const RETRY: Duration = Duration::from_millis(50);
 /// How long the disk's writer gets to say whether the snapshot still exists.
 const WRITER_PATIENCE: Duration = Duration::from_secs(1);
+/// And to read one that is only in its tail.
+const READ_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) struct OpenSnapshot {
     disk: DiskId,
     snapshot: Snapshot,
+    is_stored: Cell<bool>,
     deleted: Cell<bool>,
 }
 
 impl OpenSnapshot {
-    pub fn new(disk: DiskId, snapshot: Snapshot) -> Self {
-        Self { disk, snapshot, deleted: Cell::new(false) }
+    pub fn new(disk: DiskId, snapshot: Snapshot, is_stored: bool) -> Self {
+        Self { disk, snapshot, is_stored: Cell::new(is_stored), deleted: Cell::new(false) }
     }
 
     pub fn size(&self) -> u64 {
@@ -33,28 +39,69 @@ impl OpenSnapshot {
 
     pub async fn read(&self, gateway: &Gateway, blocks: Range<u64>) -> Result<Vec<Bytes>, IoError> {
         let attempt = async || {
-            let mut gathered = Gathered::new(blocks.clone());
-            gateway
-                .gather(&Inode::stored(self.snapshot.root), &mut gathered)
-                .await
-                .map(|()| gathered.finish())
+            let (mut parts, mut rest) = (Vec::new(), blocks.clone());
+            while !self.is_stored.get() && !rest.is_empty() {
+                if let SnapshotReply::Bytes(more) =
+                    Box::pin(self.ask_writer(gateway, &rest, Wanted::Bytes)).await?
+                {
+                    rest.start += more.len() as u64;
+                    parts.extend(more);
+                }
+            }
+            let mut gathered = Gathered::new(rest);
+            gateway.gather(&Inode::stored(self.snapshot.root), &mut gathered).await.ok()?;
+            parts.extend(gathered.finish());
+            Some(parts)
         };
         self.persist(gateway, attempt).await
     }
 
     pub async fn mapped(&self, gateway: &Gateway, blocks: Range<u64>) -> Result<Mapped, IoError> {
-        let inode = Inode::stored(self.snapshot.root);
-        self.persist(gateway, async || gateway.mapped(&inode, blocks.clone()).await).await
+        let attempt = async || {
+            if blocks.is_empty() {
+                return Some(Mapped { stretches: Vec::new(), end: blocks.end });
+            }
+            if !self.is_stored.get()
+                && let SnapshotReply::Extents(mapped) =
+                    self.ask_writer(gateway, &blocks, Wanted::Extents).await?
+            {
+                return Some(mapped);
+            }
+            gateway.mapped(&Inode::stored(self.snapshot.root), blocks.clone()).await.ok()
+        };
+        self.persist(gateway, attempt).await
+    }
+
+    /// Gives what is `wanted` of the first of `blocks`, or else says that the snapshot is stored.
+    async fn ask_writer(
+        &self,
+        gateway: &Gateway,
+        blocks: &Range<u64>,
+        wanted: Wanted,
+    ) -> Option<SnapshotReply> {
+        let blocks = blocks.start..blocks.end.min(blocks.start + wanted.blocks_max());
+        let request = ReadSnapshot { disk: self.disk, position: self.snapshot.position, blocks, wanted };
+        let deadline = gateway.rt().now() + READ_PATIENCE;
+        let reply = gateway.logs.call_owner(self.disk.into(), &request, deadline).await.ok()?;
+        match (&reply, wanted) {
+            (SnapshotReply::Stored, _) => self.is_stored.set(true),
+            (SnapshotReply::Bytes(parts), Wanted::Bytes)
+                if parts.len() == request.blocks.count() && parts.iter().all(|it| it.len() == BLOCK_SIZE) => {
+            }
+            (SnapshotReply::Extents(_), Wanted::Extents) => {}
+            _ => return None,
+        }
+        Some(reply)
     }
 
     /// Tries `attempt` until it works, or the snapshot turns out to have been deleted.
-    async fn persist<T, E>(
+    async fn persist<T>(
         &self,
         gateway: &Gateway,
-        attempt: impl AsyncFn() -> Result<T, E>,
+        attempt: impl AsyncFn() -> Option<T>,
     ) -> Result<T, IoError> {
         while !self.deleted.get() {
-            if let Ok(value) = attempt().await {
+            if let Some(value) = attempt().await {
                 return Ok(value);
             }
             self.deleted.set(Box::pin(self.is_deleted(gateway)).await);

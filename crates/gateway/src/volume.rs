@@ -14,8 +14,7 @@ use kelpie_front::{
     CacheMode, Extent, Histogram, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Traffic, Volume,
     VolumeInfo,
 };
-use kelpie_inode::Snapshot;
-use kelpie_types::{BLOCK_SIZE, DiskId};
+use kelpie_types::BLOCK_SIZE;
 
 use crate::Gateway;
 use crate::disk::{Asker, Client, Data};
@@ -43,9 +42,8 @@ impl Direct {
         Self { gateway, target: Target::Live(client), outage }
     }
 
-    pub fn snapshot(gateway: Rc<Gateway>, disk: DiskId, snapshot: Snapshot) -> Self {
-        let target = Target::Snapshot(OpenSnapshot::new(disk, snapshot));
-        Self { gateway, target, outage: OutagePolicy::Fail }
+    pub fn snapshot(gateway: Rc<Gateway>, snapshot: OpenSnapshot) -> Self {
+        Self { gateway, target: Target::Snapshot(snapshot), outage: OutagePolicy::Fail }
     }
 
     /// Gives `None` if the request has waited for as long as it may.

@@ -63,6 +63,7 @@ pub enum Kind {
     CheckSocket = 57,
     UpdateSocket = 58,
     IsThrottled = 59,
+    ReadSnapshot = 65,
 
     Report = 60,
     FindLeaks = 61,

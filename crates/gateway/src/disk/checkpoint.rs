@@ -127,7 +127,7 @@ impl Session {
     fn checkpoint_time(&self, gateway: &Gateway) -> Option<Instant> {
         let (head, through) = (self.head.borrow(), self.base.borrow().through);
         let is_wanted = self.schedule.wanted.get() > through;
-        // Nothing can be cloned from a snapshot, or read from it, until it is in objects.
+        // Nothing can be cloned from a snapshot, and only this writer can read it, until it is in objects.
         let has_new_snapshot = head.snapshots.last().is_some_and(|last| last.position > through);
         if head.is_dead() || (self.writer.is_trimmed() && !is_wanted) {
             None

@@ -102,13 +102,21 @@ impl Disk {
         meta.snapshot_lists.clone_from(&base.meta.snapshot_lists);
         let pending = session.last_in_tail();
         let dirty_slots = if settle == Settle::No { Vec::new() } else { session.dirty.borrow().slots() };
+        let serves_tail_snapshots = session.out_of_space.get() && session.serves_tail_snapshots();
         let attached_to = self.has_client().then(|| self.gateway.peers.me());
         session.commit_commands().await?;
         // Else the name would be listed, and taken, for a disk that is said not to exist.
         if meta.deleted {
             session.catalog_informed(meta.unlisted).await?;
         }
-        Ok(Description { meta, settled: base.through, pending, dirty_slots, attached_to })
+        Ok(Description {
+            meta,
+            settled: base.through,
+            pending,
+            dirty_slots,
+            serves_tail_snapshots,
+            attached_to,
+        })
     }
 
     async fn act(

@@ -14,6 +14,7 @@ use kelpie_types::{Block, Change, Content, Map, ObjectId, Position, Promoted, Sl
 
 use super::session::Session;
 use crate::Gateway;
+use crate::dirty::DirtyMap;
 
 const LOADS_AT_ONCE: usize = 8;
 
@@ -39,38 +40,15 @@ impl Session {
         let disk = self.head.borrow().disk;
         let inherited = steps.iter().filter_map(|step| Some((step, step.inherited_staging(disk)?)));
         let loads = stream::iter(inherited).map(async |(step, staged)| {
-            let mut blocks = self.absent_blocks(step, staged.slot);
+            let mut blocks = absent_blocks(&self.dirty.borrow(), step, staged.slot);
             gateway.objects.load_unplaced(staged, &mut blocks).await;
             self.supply(staged.slot, &blocks);
         });
         loads.buffer_unordered(LOADS_AT_ONCE).count().await;
     }
 
-    /// References to those blocks of a staged write that reads would wait for.
-    fn absent_blocks(&self, step: &Step, slot: Slot) -> Vec<Block> {
-        let (Op::Staged { birth, fingerprints, .. }, Some(blocks)) = (&step.op, step.blocks()) else {
-            return Vec::new();
-        };
-        let reference = |number: u64| Block {
-            index: (number - slot.block(0)) as u16,
-            position: step.position,
-            floor: Position::ZERO,
-            content: Content::Staged {
-                birth: *birth,
-                checksum: fingerprints[(number - blocks.start) as usize],
-            },
-        };
-        let dirty = self.dirty.borrow();
-        let runs = dirty.within(blocks.clone()).filter(|run| run.absent && run.position == step.position);
-        runs.flat_map(|run| run.blocks).map(reference).collect()
-    }
-
     fn supply(&self, slot: Slot, blocks: &[Block]) {
-        for block in blocks {
-            if let Content::Data(data) = &block.content {
-                self.dirty.borrow_mut().supply(slot.block(block.index), block.position, &data.bytes);
-            }
-        }
+        supply(&mut self.dirty.borrow_mut(), slot, blocks);
         self.checkpointed.notify();
     }
 
@@ -78,6 +56,29 @@ impl Session {
     pub(super) async fn until_present(&self, blocks: Range<u64>) -> Result<(), Deposed> {
         let is_present = || self.dirty.borrow().within(blocks.clone()).all(|run| !run.absent);
         self.while_writer(self.checkpointed.until(|| is_present().then_some(()))).await
+    }
+}
+
+/// References to those blocks of a staged write that reads would wait for.
+pub(super) fn absent_blocks(dirty: &DirtyMap, step: &Step, slot: Slot) -> Vec<Block> {
+    let (Op::Staged { birth, fingerprints, .. }, Some(blocks)) = (&step.op, step.blocks()) else {
+        return Vec::new();
+    };
+    let reference = |number: u64| Block {
+        index: (number - slot.block(0)) as u16,
+        position: step.position,
+        floor: Position::ZERO,
+        content: Content::Staged { birth: *birth, checksum: fingerprints[(number - blocks.start) as usize] },
+    };
+    let runs = dirty.within(blocks.clone()).filter(|run| run.absent && run.position == step.position);
+    runs.flat_map(|run| run.blocks).map(reference).collect()
+}
+
+pub(super) fn supply(dirty: &mut DirtyMap, slot: Slot, blocks: &[Block]) {
+    for block in blocks {
+        if let Content::Data(data) = &block.content {
+            dirty.supply(slot.block(block.index), block.position, &data.bytes);
+        }
     }
 }
 

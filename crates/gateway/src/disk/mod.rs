@@ -10,7 +10,7 @@
 //! | a log that is unusable  | `stopped`                                        |
 //! | guests                  | `client`, `read`, `write`, `staging`           |
 //! | bounding memory         | `brake`, `surcharge`                             |
-//! | drives that are full    | `shortage`, `rollback`                           |
+//! | drives that are full    | `shortage`, `rollback`, `tail_snapshot`          |
 //! | a VM that has reserved it | `reserved`                                     |
 //! | operators               | `commands`, `flatten`                            |
 //! | work in the background  | `checkpoint`, `patches`, `sweep`, `chores`       |
@@ -36,6 +36,7 @@ mod staging;
 mod stopped;
 mod surcharge;
 mod sweep;
+pub(crate) mod tail_snapshot;
 mod takeover;
 mod trickle;
 mod write;

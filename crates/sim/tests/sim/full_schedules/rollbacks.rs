@@ -63,7 +63,8 @@ async fn any_gateway(cluster: &Cluster, last: &Server) -> Server {
     }
 }
 
-fn run(seed: u64) {
+/// If it `reads_snapshots`, it does so after every step, through connections that stay open and through new ones.
+fn run(seed: u64, reads_snapshots: bool) {
     let mut layout = Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) };
     // Every write of 32 blocks or more is staged.
     layout.staging.bytes_min = 8 << 10;
@@ -83,7 +84,19 @@ fn run(seed: u64) {
             cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()).collect();
         let (mut gateway, mut snapshots) = (cluster.server(0), Vec::<(String, Image)>::new());
         let mut guest = gateway.open("disk").await.unwrap();
+        let mut reader: Option<(String, Guest)> = None;
         for step in 0..120 {
+            if reads_snapshots && !snapshots.is_empty() {
+                let is_open = |(name, _): &(String, Guest)| snapshots.iter().any(|(other, _)| other == name);
+                if !reader.as_ref().is_some_and(is_open) || random.chance(0.3) {
+                    let (name, server) = (random.pick(&snapshots).0.clone(), cluster.any_server().await);
+                    let opened =
+                        server.open(&format!("disk@{name}")).await.expect("a snapshot waits for room");
+                    reader = Some((name, opened));
+                }
+                let (name, opened) = reader.as_ref().unwrap();
+                expect(&cluster, opened, &snapshots.iter().find(|(other, _)| other == name).unwrap().1).await;
+            }
             let some = random.below(snapshots.len().max(1) as u64) as usize;
             match random.below(40) {
                 0..3 => drives.iter().for_each(|drive| fill(drive, *random.pick(&[0, 0, 256 << 10]))),
@@ -105,6 +118,8 @@ fn run(seed: u64) {
                         snapshots.remove(some);
                         execute(&cluster, "disk", DiskCommand::DeleteSnapshot { snapshot }).await;
                     }
+                    // Its node may restart.
+                    reader = None;
                     gateway = any_gateway(&cluster, &gateway).await;
                     guest = gateway.open("disk").await.unwrap();
                     expect(&cluster, &guest, &image).await;
@@ -137,5 +152,10 @@ fn run(seed: u64) {
 
 #[test]
 fn every_rollback_on_full_drives_shows_its_snapshot_and_what_was_written_since() {
-    (0..4).for_each(run);
+    (0..4).for_each(|seed| run(seed, false));
+}
+
+#[test]
+fn every_snapshot_reads_right_whether_or_not_it_has_found_room() {
+    (0..4).for_each(|seed| run(seed, true));
 }

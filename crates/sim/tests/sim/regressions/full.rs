@@ -2,7 +2,7 @@
 
 use kelpie_env::Bounds;
 use kelpie_front::{CacheMode, Control, DiskCommand, Error, IoError, Refusal};
-use kelpie_sim::{Cluster, Layout};
+use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
 
@@ -366,4 +366,70 @@ fn a_writer_that_missed_its_disks_deletion_stops_reporting_full_drives() {
         assert!(!is_reported().await, "a deleted disk's writes are said to be held up");
         cluster.until_empty(RECOVERY).await;
     });
+}
+
+/// The snapshot has a stored block, a logged one and a hole, and the disk has overwritten them all since.
+#[test]
+fn a_snapshot_that_is_taken_while_the_drives_are_full_can_be_read() {
+    Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_block(&guest, 0, 1).await;
+        cluster.sleep(QUIET).await;
+        let drives = || cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap());
+        drives().for_each(|drive| drive.set_capacity(drive.used_space()));
+        for nth in 0..512 {
+            guest.write(SLOT + nth * 4 * BLOCK as u64, block(9).repeat(4)).await.unwrap();
+        }
+        write_block(&guest, BLOCK as u64, 2).await;
+        snapshot(&cluster, "disk", "late").await;
+        guest.write(0, block(3).repeat(3)).await.unwrap();
+
+        let reader = cluster.server(1).open("disk@late").await.expect("a snapshot waits for room");
+        let expected = [block(1), block(2), block(0)].concat();
+        assert!(reader.read(0, 3 * BLOCK).await == Ok(expected.clone()));
+        drives().for_each(|drive| drive.mend());
+        cluster.until_healthy(RECOVERY).await;
+        assert!(reader.read(0, 3 * BLOCK).await == Ok(expected));
+    });
+}
+
+/// The next writer has only a pointer to the snapshot's staged write, which the disk has overwritten since.
+#[test]
+fn a_snapshot_that_has_found_no_room_is_read_across_a_takeover_until_it_is_deleted() {
+    Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let guest = snapshot_when_full(&cluster).await;
+        let reader = cluster.server(2).open("disk@late").await.expect("a snapshot waits for room");
+        guest.zero(0, SLOT).await.unwrap();
+        drop(guest);
+        cluster.start(0);
+        let expected = [block(1).repeat(256), block(0).repeat(256)].concat();
+        assert!(reader.read(0, expected.len()).await == Ok(expected));
+        execute(&cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "late".into() }).await;
+        assert_eq!(reader.read(0, BLOCK).await, Err(IoError::Fenced));
+    });
+}
+
+// Known issue: bug 523.
+#[test]
+#[should_panic(expected = "a clone waits for room")]
+fn a_snapshot_that_is_taken_while_the_drives_are_full_can_be_cloned() {
+    Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let _guest = snapshot_when_full(&cluster).await;
+        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "late".into(), cache: None };
+        let outcome = cluster.rt().timeout(secs(60), cluster.server(1).execute("clone", clone)).await;
+        assert!(outcome == Ok(Ok(())), "a clone waits for room: {outcome:?}");
+    });
+}
+
+/// Takes `disk@late`, which begins with a staged write of 1 MiB.
+async fn snapshot_when_full(cluster: &Cluster) -> Guest {
+    let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+    guest.write(0, block(1).repeat(256)).await.unwrap();
+    let drives = cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap());
+    drives.for_each(|drive| drive.set_capacity(drive.used_space()));
+    for nth in 0..512 {
+        guest.write(SLOT + nth * 4 * BLOCK as u64, block(9).repeat(4)).await.unwrap();
+    }
+    snapshot(cluster, "disk", "late").await;
+    guest
 }
