@@ -13,15 +13,16 @@ At its start a node opened its sockets as the list in its folder said, over the 
 
 ## Fix
 
-The list and the notes say only where to listen, and the list never overrides a note. Until the disk's log has confirmed what a path serves, the socket lets in only a process that has had that very export. Any other waits.
+The list and the notes say only where to listen, and the list never overrides a note. Until the disk's log has confirmed what a path serves, the socket lets in only a process that has had that very export. Any other is set aside, and a path that stays the disk's is never closed under it.
 The node asks the logs of the disks in the notes too, so that this needs no catalog.
 
 ## Cost
 
-After a node's restart, a new client gets no greeting until its disk's log has answered. It could not have opened the disk sooner, but it now waits without the limit of 25 s, and a VM that reconnects behind it waits too.
+After a node's restart, a new client gets no greeting until its disk's log has answered. It could not have opened the disk sooner, but it now waits without the limit of 25 s. Beyond sixteen such clients, a socket hangs up on more.
 
 ## Tests
 
 In `cluster/sockets.rs`, `a_stale_note_gives_no_new_client_the_disk_that_its_path_once_had` and `a_restored_node_does_not_take_a_running_vm_for_one_that_was_replaced` failed without the fix.
 `a_restored_node_serves_a_path_only_the_disk_that_has_it_now` passed without it, since its client came before the list was read.
+An attack on the first fix found that a waiting stranger held up the VM behind it, and that a VM which waited was hung up on when its note was stale too. On that build `a_stranger_that_waits_at_an_unconfirmed_socket_does_not_hold_up_its_vm` hung, and `a_vm_that_waits_at_a_restored_socket_is_served_once_the_log_has_answered` failed.
 The simulator's stand-in for the sockets learnt the new step. It still refuses a second opening of a path, and now also checks which export is closed, and that every path is confirmed.

@@ -159,8 +159,8 @@ pub trait Listeners: 'static {
         export: &str,
         outage: OutagePolicy,
     ) -> Result<(), String>;
-    /// The exports that it listens for although they haven't been opened.
-    fn expected(&self) -> Vec<String>;
+    /// Where it listens, and for which export, although that hasn't been opened.
+    fn expected(&self) -> Vec<(GuestSocket, String)>;
     /// Stops accepting there, if that is for `export`. Connections that are open stay so, and their volumes give
     /// only errors.
     fn close(&self, socket: &GuestSocket, export: &str);

@@ -108,9 +108,9 @@ impl Sockets {
 
     /// Listens for the disk as `wanted` says, or not at all.
     fn set(&self, disk: DiskId, wanted: Option<Served>) -> Result<(), String> {
-        self.unconfirmed.borrow_mut().remove(&disk);
-        // A socket that is only being confirmed may have clients waiting.
-        if let Some(old) = self.served.borrow_mut().remove(&disk).filter(|old| Some(old) != wanted.as_ref()) {
+        // One that is unconfirmed may have clients waiting, so it stays open in case it is wanted.
+        let was_confirmed = !self.unconfirmed.borrow_mut().remove(&disk);
+        if let Some(old) = self.served.borrow_mut().remove(&disk).filter(|_| was_confirmed) {
             self.listeners()?.close(&old.socket, &old.export(disk));
         }
         let Some(served) = wanted else { return Ok(()) };
@@ -124,6 +124,16 @@ impl Sockets {
         self.listeners()?.open(&served.socket, &served.disk_name, &served.export(disk), served.outage)?;
         self.served.borrow_mut().insert(disk, served);
         Ok(())
+    }
+
+    /// Closes the sockets that were only remembered as the disk's, once its log has had its say.
+    fn close_expected(&self, disk: DiskId) {
+        let Ok(listeners) = self.listeners() else { return };
+        for (socket, export) in listeners.expected() {
+            if ReservedExport::parse(&export).is_some_and(|export| export.disk == disk) {
+                listeners.close(&socket, &export);
+            }
+        }
     }
 
     async fn load(&self) -> Option<BTreeMap<DiskId, Served>> {
@@ -150,7 +160,7 @@ impl Node {
                 tracing::warn!(disk = served.disk_name, cause, "cannot serve a VM's socket");
             }
         }
-        let noted = listeners.expected().into_iter().filter_map(|export| ReservedExport::parse(&export));
+        let noted = listeners.expected().into_iter().filter_map(|(_, export)| ReservedExport::parse(&export));
         let disks = remembered.keys().copied().chain(noted.map(|export| export.disk)).collect();
         self.sockets.unconfirmed.replace(remembered.keys().copied().collect());
         self.sockets.served.replace(remembered);
@@ -210,10 +220,12 @@ impl Node {
         let Ok(wanted) = self.wanted_socket(disk).await else { return false };
         let is_unchanged = self.sockets.served.borrow().get(&disk) == wanted.as_ref();
         if is_unchanged && !self.sockets.unconfirmed.borrow().contains(&disk) {
+            self.sockets.close_expected(disk);
             return true;
         }
         let name = wanted.as_ref().map_or_else(|| disk.to_string(), |served| served.disk_name.clone());
         let outcome = self.sockets.set(disk, wanted);
+        self.sockets.close_expected(disk);
         if let Err(cause) = &outcome {
             tracing::warn!(disk = name, cause, "cannot serve a VM's socket");
         }

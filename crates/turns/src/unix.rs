@@ -165,6 +165,12 @@ impl AsyncWrite for GuardedStream {
     }
 }
 
+impl AsFd for GuardedStream {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.inner().as_fd()
+    }
+}
+
 impl AsRawFd for GuardedStream {
     fn as_raw_fd(&self) -> RawFd {
         self.inner().as_raw_fd()

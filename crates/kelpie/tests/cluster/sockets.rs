@@ -213,6 +213,43 @@ fn a_restored_node_does_not_take_a_running_vm_for_one_that_was_replaced() {
 }
 
 #[test]
+fn a_stranger_that_waits_at_an_unconfirmed_socket_does_not_hold_up_its_vm() {
+    let (mut cluster, top) = start();
+    let path = top.path().join("sockets/vm");
+    cluster.attach("vm", 0, &format!("--vhost {}", path.display()));
+    assert!(greet_vhost(&path).is_some());
+    cluster.stop(0);
+    cluster.freeze(&[1, 2, 3, 4]);
+    cluster.spawn(0);
+    let probe = format!("perl -MIO::Socket::UNIX -e 'IO::Socket::UNIX->new(q({})) or die'", path.display());
+    eventually("the socket", || cluster.try_shell(&probe).code.eq(&Some(0)).then_some(()).ok_or("refused"));
+    assert!(greet_vhost(&path).is_some(), "the VM was held up");
+}
+
+#[test]
+fn a_vm_that_waits_at_a_restored_socket_is_served_once_the_log_has_answered() {
+    let (mut cluster, top) = start();
+    let path = top.path().join("sockets/vm");
+    let note = kelpie_vhost::note_path(&path);
+    let attach = |cluster: &Cluster| cluster.attach("vm", 0, &format!("--vhost {}", path.display()));
+    attach(&cluster);
+    cluster.stop(0);
+    cluster.shell(&format!("cp -a n0 backup && cp -a {} note", note.display()));
+    cluster.revive(&[0]);
+    cluster.await_ok();
+    cluster.run("disk detach vm --node n0");
+    attach(&cluster);
+
+    cluster.stop(0);
+    cluster.shell(&format!("rm -r n0 && cp -a backup n0 && cp -a note {}", note.display()));
+    cluster.freeze(&[1, 2, 3, 4]);
+    cluster.spawn(0);
+    let stream = eventually("the socket", || UnixStream::connect(&path));
+    cluster.thaw(&[1, 2, 3, 4]);
+    assert!(ask_vhost(stream).is_some(), "the VM was hung up on");
+}
+
+#[test]
 fn a_path_can_be_given_to_a_new_vm_while_the_old_one_is_still_connected() {
     let (cluster, top) = start();
     let path = top.path().join("sockets/vm");
@@ -304,7 +341,12 @@ fn a_node_listens_for_its_vms_only_once_it_has_opened_its_folder() {
 
 /// A connection on which the node has answered vhost-user's first question.
 fn greet_vhost(path: &Path) -> Option<UnixStream> {
-    let (mut stream, get_features) = (UnixStream::connect(path).unwrap(), [1u32, 1, 0].map(u32::to_ne_bytes));
+    ask_vhost(UnixStream::connect(path).unwrap())
+}
+
+fn ask_vhost(mut stream: UnixStream) -> Option<UnixStream> {
+    let get_features = [1u32, 1, 0].map(u32::to_ne_bytes);
+    stream.set_read_timeout(Some(GIVE_UP)).unwrap();
     stream.write_all(get_features.as_flattened()).ok()?;
     stream.read_exact(&mut [0; 20]).ok().map(|()| stream)
 }

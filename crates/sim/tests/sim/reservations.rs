@@ -896,7 +896,7 @@ fn a_salvaged_log_keeps_no_reservation() {
 /// The export that is served at each path.
 /// And the paths that have yet to be confirmed.
 #[derive(Default)]
-struct Paths(RefCell<BTreeMap<String, String>>, RefCell<Vec<String>>);
+struct Paths(RefCell<BTreeMap<String, String>>, RefCell<Vec<GuestSocket>>);
 
 impl Listeners for Paths {
     fn check(&self, socket: &GuestSocket) -> Result<(), String> {
@@ -904,7 +904,7 @@ impl Listeners for Paths {
     }
 
     fn open(&self, socket: &GuestSocket, _: &str, export: &str, _: OutagePolicy) -> Result<(), String> {
-        let was_expected = self.1.borrow_mut().extract_if(.., |path| *path == socket.path).count() > 0;
+        let was_expected = self.1.borrow_mut().extract_if(.., |it| it.path == socket.path).count() > 0;
         assert_eq!(self.0.borrow_mut().insert(socket.path.clone(), export.into()).is_some(), was_expected);
         Ok(())
     }
@@ -916,15 +916,15 @@ impl Listeners for Paths {
         export: &str,
         outage: OutagePolicy,
     ) -> Result<(), String> {
-        self.open(socket, disk, export, outage).map(|()| self.1.borrow_mut().push(socket.path.clone()))
+        self.open(socket, disk, export, outage).map(|()| self.1.borrow_mut().push(socket.clone()))
     }
 
-    fn expected(&self) -> Vec<String> {
-        Vec::new()
+    fn expected(&self) -> Vec<(GuestSocket, String)> {
+        self.1.borrow().iter().map(|socket| (socket.clone(), self.0.borrow()[&socket.path].clone())).collect()
     }
 
     fn close(&self, socket: &GuestSocket, export: &str) {
-        self.1.borrow_mut().retain(|path| *path != socket.path);
+        self.1.borrow_mut().retain(|it| it.path != socket.path);
         assert_eq!(self.0.borrow_mut().remove(&socket.path).expect("it was open"), export);
     }
 

@@ -17,7 +17,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{
-    DeviceChange, DeviceRun, Error, Exports, GuestSocket, Listeners, OutagePolicy, Refusal, STRANDED_GUEST,
+    DeviceChange, DeviceRun, Error, Exports, GuestSocket, Listeners, OutagePolicy, STRANDED_GUEST,
 };
 use tokio::sync::watch;
 use tracing::{error, info, warn};
@@ -81,8 +81,7 @@ impl Sockets {
         let socket = self.at(path)?;
         let Some(service) = note.service else { return Ok(socket.close()?) };
         socket.listen(service, &self.servers)?;
-        tokio::task::spawn_local(self.clone().report_if_tethered(socket.clone()));
-        tokio::task::spawn_local(self.clone().close_if_ended(socket));
+        tokio::task::spawn_local(self.clone().report_if_tethered(socket));
         Ok(())
     }
 
@@ -102,18 +101,6 @@ impl Sockets {
                 Err(Error::Unavailable | Error::Unknown) => tokio::time::sleep(RECHECK_INTERVAL).await,
                 Ok(()) | Err(Error::Refused(_)) => return,
             }
-        }
-    }
-
-    /// A node that has lost its data folder won't know to close a socket whose reservation ended meanwhile.
-    async fn close_if_ended(self: Rc<Self>, socket: Rc<Socket>) {
-        let unconfirmed = || socket.service().filter(|_| !socket.is_confirmed());
-        while let Some(service) = unconfirmed() {
-            let found = self.servers.exports.describe(&service.export).await;
-            if found == Err(Error::Refused(Refusal::ExportEnded)) && unconfirmed().is_some() {
-                return self.close(&service.socket, &service.export);
-            }
-            tokio::time::sleep(RECHECK_INTERVAL).await;
         }
     }
 
@@ -206,10 +193,10 @@ impl Listeners for Sockets {
         self.try_expect(service).map_err(|cause| format!("{}: {cause}", socket.path))
     }
 
-    fn expected(&self) -> Vec<String> {
+    fn expected(&self) -> Vec<(GuestSocket, String)> {
         let by_path = self.by_path.borrow();
         let services = by_path.values().filter(|it| !it.is_confirmed()).filter_map(|it| it.service());
-        services.map(|service| service.export).collect()
+        services.map(|service| (service.socket, service.export)).collect()
     }
 
     fn close(&self, socket: &GuestSocket, export: &str) {

@@ -1,6 +1,7 @@
 //! One reservation's socket: making it, deciding whom to let in, and handing them to a front end.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::fs::{self, Permissions};
 use std::io;
 use std::os::fd::OwnedFd;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use kelpie_front::Protocol;
 use kelpie_nbd::Departure;
 use kelpie_turns::{GuardedListener, GuardedStream};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Access, Mode};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
@@ -164,18 +166,14 @@ impl Socket {
     }
 
     async fn accept(self: Rc<Self>, listener: GuardedListener, servers: Rc<Servers>) {
-        let mut stopping = servers.stopping.subscribe();
+        let (mut stopping, mut waiting) = (servers.stopping.subscribe(), VecDeque::new());
         loop {
             let clients = self.note.borrow().clients.len();
             let accepting = async {
                 if clients > CLIENTS_WITHOUT_REST {
                     tokio::time::sleep(REST_PER_CLIENT * clients as u32).await;
                 }
-                let stream = listener.accept().await?;
-                if !self.is_confirmed() && !self.is_returning(&stream)? {
-                    self.is_confirmed.subscribe().wait_for(|&it| it).await.expect("it has the sender");
-                }
-                Ok::<_, io::Error>(stream)
+                self.next_client(&listener, &mut waiting).await
             };
             let accepted = tokio::select! {
                 biased;
@@ -198,6 +196,37 @@ impl Socket {
             }
             // This also bounds what a client can add to the log.
             tokio::time::sleep(ACCEPT_RETRY).await;
+        }
+    }
+
+    /// Until the socket is confirmed, new clients are set aside, so that they don't hold up a VM that returns.
+    async fn next_client(
+        &self,
+        listener: &GuardedListener,
+        waiting: &mut VecDeque<GuardedStream>,
+    ) -> io::Result<GuardedStream> {
+        let mut confirmed = self.is_confirmed.subscribe();
+        loop {
+            // One that has left would take a vhost-user socket's only place from the next.
+            waiting.retain(|stream| !has_hung_up(stream));
+            if self.is_confirmed() {
+                return match waiting.pop_front() {
+                    Some(stream) => Ok(stream),
+                    None => listener.accept().await,
+                };
+            }
+            let stream = tokio::select! {
+                _ = confirmed.wait_for(|&is_confirmed| is_confirmed) => continue,
+                stream = listener.accept() => stream?,
+            };
+            if self.is_returning(&stream)? {
+                return Ok(stream);
+            }
+            waiting.retain(|stream| !has_hung_up(stream));
+            if waiting.len() < BACKLOG as usize {
+                waiting.push_back(stream);
+            }
+            tokio::time::sleep(REST_PER_CLIENT).await;
         }
     }
 
@@ -283,6 +312,11 @@ impl Socket {
             warn!(disk, %cause, "cannot note that a client has left a VM's socket");
         }
     }
+}
+
+fn has_hung_up(stream: &GuardedStream) -> bool {
+    let mut fds = [PollFd::new(stream, PollFlags::empty())];
+    poll(&mut fds, Some(&Timespec::default())).is_ok() && fds[0].revents().contains(PollFlags::HUP)
 }
 
 fn new_socket() -> io::Result<OwnedFd> {
