@@ -228,6 +228,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [505](505-silent-gateway-slows-its-successor.md) | After a gateway goes silent under large writes, its successor's reads fail | fixed |
 | [506](506-formats-changed-in-place.md) | Two builds with different records both call themselves format 8, and an upgrade between them ruins every log | fixed |
 | [507](507-patch-on-another-drive-is-hidden.md) | On full hosts with several drives, reads fail with two hosts down | fixed |
+| [508](508-survey-of-a-large-disk-never-ends.md) | After a restart of every node, health stays `degraded` while a guest writes all over a large disk | fixed |
 | [510](510-closed-write-in-a-migration.md) | In a migration, a closed connection's write lands on data saved through the other node | fixed |
 | [511](511-detached-qemu-returns.md) | A later `migrate` lets in a QEMU that `detach --force` cut off | fixed |
 | [512](512-qemu-away-for-a-detach.md) | A later `migrate` lets in a QEMU that was away for an unforced `detach` | **partly fixed** |

@@ -283,7 +283,7 @@ fn describe(view: &View, inspection: &Inspection) -> String {
     if elsewhere.is_empty() {
         format!("{} good copies: {faults}", inspection.good)
     } else {
-        format!("yet to reach its homes: {faults}; it is whole on {}", elsewhere.join(", "))
+        format!("yet to reach its homes: {faults}; it can be read from {}", elsewhere.join(", "))
     }
 }
 

@@ -151,17 +151,35 @@ impl Node {
         }
     }
 
+    /// It goes a region at a time. A walk starts again whenever a checkpoint frees a page that it was about to read,
+    /// so one of a large and busy disk might never end.
     async fn is_sound(&self, disk: DiskId) -> Result<bool, Error> {
-        let Inventory { meta, named, is_whole, is_behind, .. } = self.inventory(disk, &Region::ALL).await?;
+        let (mut is_sound, mut next) = (true, Some(Region::FIRST));
+        while let Some(region) = next {
+            let inventory = self.inventory(disk, &region).await?;
+            let meta = &inventory.meta;
+            next = region.next(meta.snapshots.iter().map(|it| it.size).fold(meta.size, u64::max));
+            // Each region would wait for write-back again, and without that no page is freed.
+            if inventory.is_behind && next.is_some() {
+                let inventory = self.inventory(disk, &Region::ALL).await?;
+                return self.has_copies(disk, &Region::ALL, inventory).await;
+            }
+            is_sound &= self.has_copies(disk, &region, inventory).await?;
+        }
+        Ok(is_sound)
+    }
+
+    async fn has_copies(&self, disk: DiskId, region: &Region, inventory: Inventory) -> Result<bool, Error> {
+        let Inventory { meta, named, is_whole, is_behind, .. } = inventory;
         let mut missing = self.gateway.objects().missing(named, &[]).await;
-        self.drop_unnamed(disk, &Region::ALL, &mut missing).await?;
-        let remains = self.remains(disk, &Region::ALL, missing.keys().copied().collect()).await?;
+        self.drop_unnamed(disk, region, &mut missing).await?;
+        let remains = self.remains(disk, region, missing.keys().copied().collect()).await?;
         missing.retain(|object, _| remains.get(object).is_none_or(|remains| remains.sufficient.is_empty()));
         // Writes then go to new objects, which can be whole.
         if missing.keys().any(|&object| !object.slot.is_inode() && meta.is_writable(object)) {
             self.gateway.act(disk, 0, 0, Action::Freeze, self.deadline()).await?;
         }
         let has_copies = is_whole && !is_behind && missing.is_empty();
-        Ok(has_copies && (meta.salvaged.is_none() || self.outrun(disk, &Region::ALL).await?.is_empty()))
+        Ok(has_copies && (meta.salvaged.is_none() || self.outrun(disk, region).await?.is_empty()))
     }
 }

@@ -1,6 +1,6 @@
 //! Asking all three homes about each of many objects, for `kelpie check`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use kelpie_drives::Presence;
 use kelpie_epoch::{State, View};
 use kelpie_peers::CallError;
-use kelpie_types::{COPIES, NodeId, ObjectId, Position};
+use kelpie_types::{COPIES, Coverage, NodeId, ObjectId, Position};
 
 use super::Objects;
 use super::inspect::Versions;
@@ -30,7 +30,7 @@ pub struct Inspection {
     pub good: usize,
     /// The others, and what is wrong with each.
     pub faults: Vec<(NodeId, Fault)>,
-    /// If no home had a good copy, the nodes that were then found to have one, such as its former homes.
+    /// If no home had a good copy, the nodes that were then found to have all of it between them.
     pub elsewhere: Vec<NodeId>,
 }
 
@@ -87,7 +87,7 @@ impl Inspection {
         }
     }
 
-    /// Whether no node was seen to have a good copy.
+    /// Whether no good copy was seen, even in pieces.
     pub fn has_no_copy(&self) -> bool {
         self.good == 0 && self.elsewhere.is_empty()
     }
@@ -127,29 +127,30 @@ impl Objects {
         all
     }
 
-    /// After hosts have been added, all three homes may be new ones that have yet to get their copies.
+    /// After hosts have been added, all three homes may be new ones, with nothing or only the latest writes.
     async fn look_elsewhere(&self, all: &mut Inspections, reading: Option<Reading>) {
-        let (view, all) = (self.peers.view(), RefCell::new(all));
+        let sought = all.faulty.iter().filter(|(_, inspection)| inspection.good == 0);
+        let sought: BTreeMap<_, _> = sought.map(|(&object, it)| (object, it.faults.clone())).collect();
+        let (view, bytes_read) = (self.peers.view(), Cell::new(0));
+        let pieces = RefCell::new(BTreeMap::<ObjectId, (Coverage, Vec<NodeId>)>::new());
         let ask = async |node: NodeId, of_homes: bool| {
-            let is_sought = |object: &ObjectId, inspection: &Inspection| {
-                let is_home = inspection.faults.iter().any(|&(home, _)| home == node);
-                let had_none = inspection.faults.contains(&(node, Fault::Absent));
-                let is_asked = if of_homes { had_none && inspection.elsewhere.is_empty() } else { !is_home };
-                (inspection.good == 0 && is_asked).then_some(*object)
+            let is_asked = |faults: &[(NodeId, Fault)]| match faults.iter().find(|&&(home, _)| home == node) {
+                Some((_, fault)) => of_homes && matches!(fault, Fault::Absent | Fault::Behind),
+                None => !of_homes,
             };
-            let sought: Vec<_> =
-                all.borrow().faulty.iter().filter_map(|(object, it)| is_sought(object, it)).collect();
-            let mut rest = &sought[..];
+            let asked: Vec<_> =
+                sought.iter().filter(|(_, faults)| is_asked(faults)).map(|it| *it.0).collect();
+            let mut rest = &asked[..];
             while !rest.is_empty() {
                 let Ok(reply) = self.ask_about(node, rest, reading).await else { break };
-                let mut all = all.borrow_mut();
-                all.bytes_read += reply.bytes_read;
+                bytes_read.update(|total| total + reply.bytes_read);
                 let answered = rest.split_off(..reply.copies.len().min(rest.len())).unwrap_or_default();
-                for (object, copy) in answered.iter().zip(reply.copies) {
-                    let inspection = all.faulty.get_mut(object).expect("it was sought");
-                    inspection
-                        .elsewhere
-                        .extend(Fault::of(copy, inspection.version).is_none().then_some(node));
+                for (&object, copy) in answered.iter().zip(reply.copies) {
+                    let Some(copy) = copy.held().filter(|copy| !copy.damaged) else { continue };
+                    let mut pieces = pieces.borrow_mut();
+                    let (joint, nodes) = pieces.entry(object).or_default();
+                    joint.merge(&copy.coverage);
+                    nodes.push(node);
                 }
             }
         };
@@ -157,6 +158,13 @@ impl Objects {
         for of_homes in [false, true] {
             let up = view.members.iter().filter(|member| member.state == State::Up);
             stream::iter(up).for_each_concurrent(HOMES_AT_ONCE, |member| ask(member.id, of_homes)).await;
+        }
+        all.bytes_read += bytes_read.get();
+        for (object, (joint, nodes)) in pieces.into_inner() {
+            let inspection = all.faulty.get_mut(&object).expect("it was sought");
+            if joint.version() >= inspection.version {
+                inspection.elsewhere = nodes;
+            }
         }
     }
 

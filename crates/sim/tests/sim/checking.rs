@@ -206,7 +206,31 @@ fn a_check_does_not_fail_because_its_own_write_back_went_round_a_holder() {
 }
 
 #[test]
-fn data_that_has_yet_to_move_to_new_hosts_is_not_called_lost() {
+fn health_returns_after_a_restart_of_every_node_while_a_guest_writes_all_over_a_large_disk() {
+    const GIBS: u64 = 4096;
+    Cluster::simulate(1, Layout { cache_size: 1 << 20, ..Layout::of(5) }, async |cluster| {
+        let create = DiskCommand::Create { size: GIBS << 30, cache: CacheMode::Writethrough };
+        execute(&cluster, "disk", create).await;
+        let guest = open(&cluster, "disk").await;
+        for gib in 0..GIBS {
+            guest.write(gib << 30, block(1)).await.unwrap();
+        }
+        cluster.sleep(4 * QUIET).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).kill());
+        let latency = Duration::from_millis(8);
+        cluster.nodes().for_each(|node| cluster.machine(node).drive().set_latency(latency..=latency));
+        cluster.nodes().for_each(|node| cluster.start(node));
+
+        let guest = open(&cluster, "disk").await;
+        let writer = async |_| loop {
+            guest.write(cluster.random().below(GIBS) << 30, block(2)).await.unwrap();
+        };
+        let writing = async { drop::<Vec<()>>(join_all((0..8).map(writer)).await) };
+        kelpie_env::race(writing, async { drop(cluster.until_healthy(secs(120)).await) }).await;
+    });
+}
+
+fn expect_moving_data_not_to_be_called_lost(is_written_meanwhile: bool) {
     const SLOTS: u64 = 20;
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
@@ -215,6 +239,9 @@ fn data_that_has_yet_to_move_to_new_hosts_is_not_called_lost() {
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
         (5..15).for_each(|host| cluster.start(cluster.add(host)));
         cluster.sleep(secs(30)).await;
+        for slot in (0..SLOTS).filter(|_| is_written_meanwhile) {
+            guest.write(slot * SLOT + SLOT / 2, block(2)).await.unwrap();
+        }
         for options in [QUICK, CheckOptions::PLAIN] {
             let report = check_all(&cluster, options).await;
             assert_eq!(report.lost, 0, "intact data is called lost: {:?}", report.findings);
@@ -228,4 +255,14 @@ fn data_that_has_yet_to_move_to_new_hosts_is_not_called_lost() {
         expect_three_copies(&cluster, "disk").await;
         expect_slots(&guest, SLOTS, 1).await;
     });
+}
+
+#[test]
+fn data_that_has_yet_to_move_to_new_hosts_is_not_called_lost() {
+    expect_moving_data_not_to_be_called_lost(false);
+}
+
+#[test]
+fn data_whose_new_hosts_have_only_its_latest_writes_is_not_called_lost() {
+    expect_moving_data_not_to_be_called_lost(true);
 }

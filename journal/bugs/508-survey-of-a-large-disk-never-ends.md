@@ -1,0 +1,23 @@
+# Bug 508: after a restart of every node, health stays `degraded` while a guest writes all over a large disk
+
+Status: fixed.
+
+## How it showed
+
+A tester of the core found it, on real processes. A guest wrote at random over a disk of 12 TiB, and all five nodes were killed and started. The disks were still being looked over three minutes later. Health was `ok` soon after the guest stopped.
+
+## Cause
+
+The survey walked the whole inode at once, and began again whenever a checkpoint freed a page that it had yet to read.
+
+## Fix
+
+It goes 256 GiB at a time, as `kelpie check` does.
+
+## Cost
+
+A survey has a large disk written back once for each region.
+
+## Tests
+
+`checking::health_returns_after_a_restart_of_every_node_while_a_guest_writes_all_over_a_large_disk` failed without the fix.
