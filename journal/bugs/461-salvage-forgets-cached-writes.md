@@ -13,14 +13,14 @@ A salvage noted a loss only if the records that were left showed one.
 
 ## Fix
 
-It now notes one whenever it ends a `writeback` reservation that has served a vhost-user device (`inode/meta.rs`).
+Every salvage of a `writeback` disk now notes one (`inode/meta.rs`). A disk's cache mode never changes, so no lost record bears on that.
 
-A salvage that loses the very record of the device's first start still can't know of that guest. `accept-loss` then gives up that guest's saved writes too.
+At first it did so only on ending a reservation that had served a vhost-user device. But the records of the device's first start, and of the reservation itself, can be lost too.
 
 ## Cost
 
-After a salvage, such a disk needs `attach --force` even if its guest had nothing cached.
+After a salvage, a `writeback` disk needs `--force` for its next `attach`, even if it never had a vhost-user guest or a reservation. So do the clones of snapshots that are taken before that `attach` ([bug 462](462-clone-forgets-a-loss.md)).
 
 ## Tests
 
-`reservations::a_vhost_guests_loss_outlasts_a_salvage_that_loses_every_sign_of_it` failed without the fix. It checks the refusal, and the data once its advice is followed.
+`reservations::a_vhost_guests_loss_outlasts_a_salvage_that_loses_every_sign_of_it` failed without the fix, and `..._every_sign_of_the_guest` with its first form. They check the refusal, and the data once its advice is followed.

@@ -41,8 +41,9 @@ pub struct Meta {
     pub reservation: Option<Reservation>,
     /// It outlasts a reservation, so that a saved VM can be restored on another host.
     pub device: DeviceState,
-    /// The last reservation ended after its vhost-user guest may have lost writes. That guest may have been saved,
-    /// and would look like one that boots. So only a forced `attach` makes another.
+    /// The last reservation ended after its vhost-user guest may have lost writes, or a salvage may have lost the records
+    /// of one that did. That guest may have been saved, and would look like one that boots.
+    /// So only a forced `attach` makes another.
     pub has_unconfirmed_loss: bool,
     pub recent: Recent,
     pub deleted: bool,
@@ -426,10 +427,9 @@ impl Meta {
                 self.salvaged = Some(Salvaged { position, leap, may_lack_holds, holds });
                 self.frozen = position;
                 // A lost record may have ended it, and its VM mustn't carry on over lost writes.
-                // Another may have been the only sign of cached writes.
-                let has_served_device = self.reservation.as_ref().is_some_and(|held| held.has_served_device);
+                // Others may have been the only sign of cached writes, of their guest, or of its reservation.
                 self.has_unconfirmed_loss |=
-                    self.may_owe_device_writes() || (has_served_device && self.cache == CacheMode::Writeback);
+                    self.may_owe_device_writes() || self.cache == CacheMode::Writeback;
                 self.set_reservation(None);
             }
             Action::RecoverHold { clone } => {

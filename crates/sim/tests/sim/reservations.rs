@@ -354,6 +354,37 @@ fn a_vhost_guests_loss_outlasts_a_salvage_that_loses_every_sign_of_it() {
     });
 }
 
+/// The records of the device's first start are lost too, and perhaps that of the reservation.
+#[test]
+fn a_vhost_guests_loss_outlasts_a_salvage_that_loses_every_sign_of_the_guest() {
+    for is_reservation_lost in [false, true] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let (lost, spared) = ([0, 1, 3], [2, 4]);
+            let (mut export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+            drop(guest);
+            if is_reservation_lost {
+                reserve(&cluster, "vm", detach(0)).await.unwrap();
+            }
+            cluster.sleep(4 * QUIET).await;
+            spared.iter().for_each(|&node| cluster.machine(node).kill());
+            if is_reservation_lost {
+                export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
+            }
+            let guest = cluster.server(0).open(&export).await.unwrap();
+            boot_device(&cluster, export).await;
+            guest.write(SLOT, block(1)).await.unwrap();
+            isolate_after(&cluster, 0, write_block(&guest, 0, 2)).await;
+            lost.iter().for_each(|&node| cluster.destroy(node));
+            spared.iter().for_each(|&node| cluster.start(node));
+            cluster.start(cluster.add(cluster.size()));
+            cluster.sleep(secs(10)).await;
+            let lost = lost.iter().map(|&node| cluster.member(node).name.clone()).collect();
+            administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
+            expect_force_to_be_needed_for(&cluster, "vm", spared[0]).await;
+        });
+    }
+}
+
 /// The guest may have been saved, and be restored on the clone.
 #[test]
 fn a_clone_needs_force_only_if_its_snapshot_was_taken_while_a_vhost_guests_loss_was_unconfirmed() {
