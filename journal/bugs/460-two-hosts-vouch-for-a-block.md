@@ -1,8 +1,8 @@
 # Bug 460: a block that two hosts vouch for stays an error if they rejoin in the wrong order
 
-Status: open.
+Status: partly fixed.
 
-Known issue: if three hosts were given up, and each of their copies of an object either lacks a write or has one that `accept-loss` gave up, a block that one has intact may stay an error after all have rejoined, depending on their order. Overwrite the range that `kelpie check` names.
+Known issue: if three hosts were given up, and each of their copies of an object either lacks a write or has one that `accept-loss` gave up, and the other hosts have only that object's latest writes, a block that one has intact may stay an error after all have rejoined, depending on their order. Overwrite the range that `kelpie check` names.
 
 ## How it showed
 
@@ -12,18 +12,29 @@ No read was wrong. It takes three hosts given up, and two of their copies behind
 
 ## Cause
 
-A node that rejoins offers evidence only of the blocks that it has (`Store::evidence`). A patch shows that a block was *not* written in its stretch, but that isn't passed on.
-So if the stretch is already covered, by a lost record's block or by a stand-in, the patch is dropped and the shadow stays.
+A node that rejoined offered evidence only of the blocks that it had (`Store::evidence`). A patch shows that a block was *not* written in its stretch, but that wasn't passed on.
+So if the stretch was already covered, by a lost record's block or by a stand-in, the patch was dropped and the shadow stayed.
+
+## Fix
+
+Evidence also names, for each block, the start of each patch up to where an entry may have replaced a write, and never beyond the salvage's mark. An entry that reaches across that stretch gives it up by raising its floor.
+If its floor was below the stretch, a discarded block stands in for that part, until a host brings the write ([bug 200](200-rejoin-discards-what-another-host-has.md)). An audit leaves it there, since [bug 390](390-rejoin-drops-a-clones-blocks.md)'s fix. The block now comes back in all six orders.
+
+This adds no bytes and no coverage, and drops no entry. Every write that an entry stood for still has one that does, so a read gives an error or the last write, as before.
 
 ## What was tried
 
-Nothing was built. Evidence could also name the stretches in which a copy has no write to a block. A lost record's block could give such a stretch up by raising its floor, over a discarded block for what came before.
-That wouldn't do for a stand-in, which can't be taken out of a map: the receiver would have to store the older block's bytes again at the stand-in's position.
+A *damaged* block in place of the discarded one was built too. It brought the block back as well, but left damage that no sender could mend, and the store's test of bug 200 failed. It was undone.
+
+What is left is a stand-in whose own position is in the patch. A node that rejoins leaves one at the end of a hole, below the survivors' patch. It now gives up all but that position, but a read from there on still fails.
+A map's edits can't take an entry out. Storing the older block's bytes again at that position would help only if they came before the patch. Neither was built. That case has been shown in the store, and not with whole nodes.
 
 ## Cost
 
-None.
+Protocol: `LiftShadows` has a second list. A node that rejoins with a patch makes at least one more call for each holder of the object, and may leave an entry with no page for each block, until an audit.
 
 ## Tests
 
-`salvage::two_witnesses::a_block_that_two_hosts_vouch_for_returns_if_the_lost_record_comes_before_the_patch` is expected to fail. `..._if_the_patch_comes_before_the_lost_record` is its control.
+In `salvage::two_witnesses`, `a_block_that_two_hosts_vouch_for_returns_if_the_patch_comes_last` and `..._if_the_patch_comes_between_the_lost_record_and_the_block` have the three orders that failed. `..._if_the_patch_comes_before_the_lost_record` is their control.
+In the store's `shadows`, `a_copy_that_several_others_vouch_for_serves_no_wrong_block_and_passes_none_on` compares every read of 600 copies with their history, after each of three random senders and after a fetch.
+`what_a_patch_has_shown_outlasts_an_audit` puts an audit between two senders. `a_stand_in_within_a_patch_gives_way` is expected to fail.

@@ -213,7 +213,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [440](440-voter-moves-twice.md) | A voter that moves twice is never found by a newcomer behind a broken link | fixed |
 | [450](450-salvage-waits-for-an-uncommitted-pointer.md) | After `accept-loss`, a disk takes no writes because of a large write that was never saved | fixed |
 | [451](451-each-start-drops-a-staged-write.md) | A store whose data is damaged forgets a staged copy that its last start had shown | fixed |
-| [460](460-two-hosts-vouch-for-a-block.md) | A block that two hosts vouch for stays an error if they rejoin in the wrong order | **open** |
+| [460](460-two-hosts-vouch-for-a-block.md) | A block that two hosts vouch for stays an error if they rejoin in the wrong order | **partly fixed** |
 | [461](461-salvage-forgets-cached-writes.md) | A salvage forgets that a vhost-user guest may have lost cached writes | fixed |
 | [462](462-clone-forgets-a-loss.md) | A clone forgets that its disk's vhost-user guest lost writes | fixed |
 | [470](470-kill-tears-a-long-note.md) | A kill tears a long note beside a socket, which could let a replaced VM reach its successor's disk | fixed |
@@ -242,3 +242,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [533](533-reconnecting-refills-the-burst.md) | Reconnecting refills a disk's burst, so its caps don't hold | **partly fixed** |
 | [534](534-requests-over-32-mib.md) | An NBD read or write of over 32 MiB is refused | **open** |
 | [535](535-racing-deletes.md) | A delete that loses a race may exit 3 on a healthy cluster | **partly fixed** |
+| [540](540-fetch-passes-a-lifted-shadow.md) | A fetch that is under way while a host rejoins can bring back an overwritten block | fixed |

@@ -351,7 +351,7 @@ call!(Screen -> Presence, Lane::Repair);
 
 pub(crate) const EVIDENCE_PER_MESSAGE: usize = 4096;
 
-/// From a node that rejoins. The answer says whether the copy shadowed any block that the sender's serves.
+/// From a node that rejoins. The answer says whether the copy shadowed anything that the sender's shows.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LiftShadows(pub ObjectId, pub Evidence);
 
@@ -364,6 +364,6 @@ impl Call for LiftShadows {
     }
 
     fn is_well_formed(&self) -> bool {
-        self.1.blocks.len() <= EVIDENCE_PER_MESSAGE && self.1.is_well_formed()
+        self.1.count() <= EVIDENCE_PER_MESSAGE && self.1.is_well_formed()
     }
 }

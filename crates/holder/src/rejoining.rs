@@ -28,7 +28,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kelpie_drives::Presence;
 use kelpie_env::{FileError, Folder, small_file};
-use kelpie_store::{CopyDamage, CopyInfo, Evidence, Export};
+use kelpie_store::{CopyDamage, CopyInfo, Export};
 use kelpie_types::{Block, Content, Coverage, NodeId, ObjectId, Position};
 
 use crate::damage::{joint_coverage, joint_damage};
@@ -261,14 +261,14 @@ impl Holder {
         }
     }
 
-    /// Has `nodes` lift their shadows from the blocks that this copy serves. Gives those that didn't say that they
+    /// Has `nodes` lift their shadows from what this copy serves or rules out. Gives those that didn't say that they
     /// had none, or `None` if its own map can't be read.
     async fn offer_evidence(&self, object: ObjectId, nodes: &[NodeId], part: &Part) -> Option<Vec<NodeId>> {
-        let Evidence { blocks } = self.store.evidence(object, part.intact_through).await.ok()?;
+        let evidence = self.store.evidence(object, part.intact_through).await.ok()?;
         let if_shadowed = async |&node| {
             let mut is_clear = true;
-            for blocks in blocks.chunks(EVIDENCE_PER_MESSAGE) {
-                let call = LiftShadows(object, Evidence { blocks: blocks.to_vec() });
+            for piece in evidence.pieces(EVIDENCE_PER_MESSAGE) {
+                let call = LiftShadows(object, piece);
                 is_clear &=
                     self.peers.call_while_alive(node, call, PATIENCE, SILENCE).await == Ok(Some(false));
             }

@@ -58,7 +58,7 @@ use serde::{Deserialize, Serialize};
 
 pub use head::{exists_in, peek_cluster};
 pub use options::Options;
-pub use shadows::{Evidence, Served};
+pub use shadows::{Evidence, Served, Unwritten};
 pub use store::{Store, Transfer};
 pub use verify::{CopyDamage, OnDamage, Verified, VerifyCursor};
 

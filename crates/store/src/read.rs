@@ -210,8 +210,9 @@ fn choose_export(
         // The asker has this write, but perhaps not with so low a floor. Damaged loses to what it has.
         let entry = if except.contains(entry.position) { entry.emptied(Kind::Damaged) } else { *entry };
         bytes += BLOCK_OVERHEAD + if entry.kind.has_page() { BLOCK_SIZE } else { 0 };
-        if bytes > bytes_max && !entries.is_empty() {
-            return (entries, Some(entry.key()));
+        if let Some(&Entry { index, position, .. }) = entries.last().filter(|_| bytes > bytes_max) {
+            // Not at this entry: if it is a shadow, it may leave a part of its stretch to a new one below it meanwhile.
+            return (entries, Some((index, Position(position.0.saturating_add(1)))));
         }
         entries.push(entry);
     }

@@ -4,7 +4,7 @@
 //! record replaced, or a block whose floor the lost deletion of a snapshot has lowered. Each **shadows** a write that the
 //! disk names. A merge can't bring that back, since the later block wins. But another copy may prove that nothing else
 //! was written there for a stretch of the log. The shadow then gives up that stretch, and the write is listed as
-//! damaged, to be mended like any other.
+//! damaged, to be mended like any other. A copy that lacks the write may still prove that nothing followed it.
 
 use kelpie_types::{Block, BlockData, Content, Coverage, ObjectId, Position};
 use serde::{Deserialize, Serialize};
@@ -24,11 +24,21 @@ pub struct Served {
     pub until: Position,
 }
 
-/// What another copy serves, up to the position after which records may have been lost.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A copy's patch shows that nothing was written to this index in (`after`, `until`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unwritten {
+    pub index: u16,
+    pub after: Position,
+    pub until: Position,
+}
+
+/// What another copy shows, up to the position after which records may have been lost.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Evidence {
     /// In order of index and position.
     pub blocks: Vec<Served>,
+    /// In the same order.
+    pub unwritten: Vec<Unwritten>,
 }
 
 impl Evidence {
@@ -38,14 +48,32 @@ impl Evidence {
         };
         self.blocks.iter().all(is_possible)
             && self.blocks.is_sorted_by(|one, next| (one.index, one.until) < (next.index, next.position))
+            && self.unwritten.iter().all(|it| root::ALL.contains(&it.index) && it.after < it.until)
+            && self.unwritten.is_sorted_by(|one, next| (one.index, one.until) <= (next.index, next.after))
+    }
+
+    pub fn count(&self) -> usize {
+        self.blocks.len() + self.unwritten.len()
+    }
+
+    /// Splits it into pieces whose count is at most `most`.
+    pub fn pieces(&self, most: usize) -> impl Iterator<Item = Self> {
+        let blocks = self.blocks.chunks(most).map(|it| Self { blocks: it.to_vec(), ..Self::default() });
+        blocks.chain(self.unwritten.chunks(most).map(|it| Self { unwritten: it.to_vec(), ..Self::default() }))
     }
 
     pub(crate) fn lift_shadows(&self, map: &Map) -> Difference {
         let mut difference = Difference::default();
-        for group in self.blocks.chunk_by(|one, next| one.index == next.index) {
-            let before = map.versions(group[0].index);
+        let (mut blocks, mut unwritten) = (self.blocks.iter().peekable(), self.unwritten.iter().peekable());
+        for index in root::ALL {
+            let before = map.versions(index);
             let mut after = before.to_vec();
-            group.iter().for_each(|served| lift(&mut after, served));
+            while let Some(served) = blocks.next_if(|it| it.index == index) {
+                lift(&mut after, served);
+            }
+            while let Some(stretch) = unwritten.next_if(|it| it.index == index) {
+                give_up(&mut after, stretch);
+            }
             difference.add(before, &after);
         }
         difference
@@ -77,6 +105,29 @@ fn lift(versions: &mut Vec<Entry>, served: &Served) {
     }
 }
 
+/// Takes the stretch out of what the entries replace. Every write that one stood for still has one that does.
+fn give_up(versions: &mut Vec<Entry>, &Unwritten { after, until, .. }: &Unwritten) {
+    if let Some(at) = versions.iter().position(|it| it.floor < after && until < it.position) {
+        // Discarded, so that nothing older gets past it until a copy shows what it stands in for.
+        let stand_in = Entry { position: after, ..versions[at].emptied(Kind::Discarded) };
+        versions[at].floor = after;
+        versions.insert(at, stand_in);
+    }
+    for entry in versions.iter_mut().filter(|it| (after..until).contains(&it.floor)) {
+        entry.floor = until.min(just_before(entry.position));
+    }
+}
+
+/// The start of each patch, up to where an entry may have replaced a write.
+fn unwritten_at(index: u16, map: &Map, coverage: &Coverage, through: Position) -> Vec<Unwritten> {
+    let unwritten = |&(after, to): &(Position, Position)| {
+        let next = map.versions(index).iter().find(|entry| entry.position > after);
+        let until = through.min(to).min(next.map_or(to, |next| next.floor));
+        (Position::ZERO < after && after < until).then_some(Unwritten { index, after, until })
+    };
+    coverage.spans().iter().filter_map(unwritten).collect()
+}
+
 fn just_before(position: Position) -> Position {
     Position(position.0 - 1)
 }
@@ -104,12 +155,13 @@ pub(crate) fn entry_as_of(
 }
 
 impl Store {
-    /// What the copy serves at versions up to `intact_through`.
+    /// What the copy shows of versions up to `intact_through`.
     pub async fn evidence(&self, object: ObjectId, intact_through: Position) -> Result<Evidence, ReadError> {
         let (info, map) = self.copy(object, &map::whole).await?;
         let indices = map.leaves().flat_map(|leaf| leaf.chunk_by(|one, next| one.index == next.index));
         let blocks = indices.flat_map(|it| served_among(it, &info.coverage, intact_through)).collect();
-        Ok(Evidence { blocks })
+        let unwritten = root::ALL.flat_map(|it| unwritten_at(it, &map, &info.coverage, intact_through));
+        Ok(Evidence { blocks, unwritten: unwritten.collect() })
     }
 
     /// Says whether the copy shadowed any of those blocks. It may still do so, if the drive is too full to log it.

@@ -105,7 +105,9 @@ fn a_thousand_snapshots_each_keep_their_block_until_unpinned() {
     let found = rig.run(rig.store.export_blocks(a, &wanted)).unwrap();
     assert_eq!(found, [block(a, 3, 500, 0), block(a, 4, 1000, 500)]);
     let newer = rig.run(rig.store.export(a, &Coverage::up_to(Position(500)), START, 0)).unwrap();
-    assert_eq!((newer.blocks, newer.next), (vec![block(a, 3, 1000, 500)], Some((4, Position(1000)))));
+    assert_eq!((newer.blocks, newer.next), (vec![block(a, 3, 1000, 500)], Some((3, Position(1001)))));
+    let rest = rig.run(rig.store.export(a, &Coverage::up_to(Position(500)), (3, Position(1001)), 0)).unwrap();
+    assert_eq!((rest.blocks, rest.next), (vec![block(a, 4, 1000, 500)], None));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Lifting shadows, on copies with random parts of one history.
 
 use kelpie_fake::Random;
-use kelpie_types::{Block, BlockData, BlockMask, Change, Content, Coverage, ObjectId, Position};
+use kelpie_types::{Block, BlockData, BlockMask, Change, Content, Coverage, ObjectId, Pin, Position};
 
 use crate::rig::{Rig, block, data, object};
 
@@ -75,4 +75,135 @@ fn a_copy_whose_shadows_are_lifted_loses_no_block_and_serves_no_wrong_one() {
     }
     assert!(regained > 100, "only {regained} reads have gained anything");
     ours.assert_empties();
+}
+
+/// No sender has the whole story, and what has been lifted is then fetched by a copy that has a part of its own.
+#[test]
+fn a_copy_that_several_others_vouch_for_serves_no_wrong_block_and_passes_none_on() {
+    let (ours, random, mut regained) = (Rig::new(1), Random::new(2), 0);
+    let (senders, target) = ([2, 3, 4].map(Rig::new), Rig::new(5));
+    for object in (0..600).map(object) {
+        let history = history(&random, object);
+        let expect_no_wrong_block = |rig| {
+            for ((index, version), now) in reads(rig, object) {
+                let last = history[..version as usize].iter().rfind(|block| block.index == index);
+                let due = last.map(|block| data(object, index, block.position.0));
+                assert!(now.is_none() || now == due, "wrong answer in {object}: block {index} at {version}");
+            }
+        };
+        let readable = || reads(&ours, object).iter().filter(|(_, block)| block.is_some()).count();
+        let whole = Coverage::up_to(Position(LAST));
+        ours.merge(Change { object, coverage: whole, blocks: history.clone() }).unwrap();
+        for theirs in &senders {
+            merge_some(theirs, &random, object, &history, false);
+            let evidence = theirs.run(theirs.store.evidence(object, Position(INTACT))).unwrap();
+            for piece in evidence.pieces(4096) {
+                let (before, is_of_patch) = (readable(), piece.blocks.is_empty());
+                ours.run(ours.store.lift_shadows(object, piece)).unwrap();
+                let damaged = ours.run(ours.store.damaged_blocks(object));
+                let blocks = theirs.run(theirs.store.export_as_of(object, &damaged)).unwrap();
+                ours.merge(Change { object, coverage: Coverage::default(), blocks }).unwrap();
+                expect_no_wrong_block(&ours);
+                let gain = readable().checked_sub(before).expect("a block was lost");
+                regained += if is_of_patch { gain } else { 0 };
+            }
+        }
+
+        merge_some(&target, &random, object, &history, false);
+        let except = target.store.info(object).unwrap().coverage;
+        let export = ours.run(ours.store.export(object, &except, Default::default(), 1 << 20)).unwrap();
+        target.merge(Change { object, coverage: export.coverage, blocks: export.blocks }).unwrap();
+        expect_no_wrong_block(&target);
+    }
+    assert!(regained > 20, "only {regained} reads have gained anything from a patch");
+}
+
+/// Merges a stretch that has these writes to block 0, each with its floor.
+fn merge_stretch(rig: &Rig, (from, to): (u64, u64), writes: &[(u64, u64)]) {
+    let blocks = writes.iter().map(|&(position, floor)| block(object(0), 0, position, floor)).collect();
+    let coverage = Coverage::span(Position(from), Position(to));
+    rig.merge(Change { object: object(0), coverage, blocks }).unwrap();
+}
+
+fn vouch(theirs: &Rig, ours: &Rig) {
+    let evidence = theirs.run(theirs.store.evidence(object(0), Position(INTACT))).unwrap();
+    ours.run(ours.store.lift_shadows(object(0), evidence)).unwrap();
+}
+
+fn last_intact_read(rig: &Rig) -> Option<BlockData> {
+    reads(rig, object(0)).into_iter().find(|&(key, _)| key == (0, INTACT)).unwrap().1
+}
+
+/// The lost record's block is the only sign of the write at 3.
+#[test]
+fn a_patch_hides_no_replaced_write_from_a_copy_that_fetches_the_rest() {
+    let [ours, theirs, target] = [0, 1, 2].map(Rig::new);
+    merge_stretch(&ours, (0, LAST), &[(1, 0), (3, 2), (10, 2)]);
+    merge_stretch(&theirs, (4, INTACT), &[]);
+    merge_stretch(&target, (3, INTACT), &[]);
+    vouch(&theirs, &ours);
+    let except = target.store.info(object(0)).unwrap().coverage;
+    let export = ours.run(ours.store.export(object(0), &except, Default::default(), 1 << 20)).unwrap();
+    target.merge(Change { object: object(0), coverage: export.coverage, blocks: export.blocks }).unwrap();
+    assert!(last_intact_read(&target).is_none(), "an overwritten block is served");
+}
+
+#[test]
+fn a_fetch_that_is_under_way_when_a_shadow_is_lifted_brings_back_no_overwritten_block() {
+    let [ours, theirs, target] = [0, 1, 2].map(Rig::new);
+    merge_stretch(&ours, (0, LAST), &[(1, 0), (3, 2), (10, 2)]);
+    merge_stretch(&theirs, (0, INTACT), &[(1, 0), (3, 2)]);
+    let mut next = Some(Default::default());
+    while let Some(from) = next {
+        let export = ours.run(ours.store.export(object(0), &Coverage::default(), from, 1)).unwrap();
+        next = export.next;
+        let coverage = if next.is_none() { export.coverage } else { Coverage::default() };
+        target.merge(Change { object: object(0), coverage, blocks: export.blocks }).unwrap();
+        vouch(&theirs, &ours);
+    }
+    let read = last_intact_read(&target);
+    assert!(read.is_none() || read == Some(data(object(0), 0, 3)), "an overwritten block is served");
+}
+
+fn expect_the_block_to_return_after_a_patch(is_audited: bool) {
+    let [ours, patch, behind] = [0, 1, 2].map(Rig::new);
+    merge_stretch(&ours, (0, LAST), &[(3, 0), (10, 0)]);
+    merge_stretch(&patch, (4, INTACT), &[]);
+    merge_stretch(&behind, (0, 4), &[(3, 0)]);
+    vouch(&patch, &ours);
+    if is_audited {
+        let mut blocks = BlockMask::default();
+        blocks.insert(0..1);
+        let pins = [Pin { version: Position(INTACT), blocks }];
+        ours.run(ours.store.retain(object(0), Position::ZERO, Position(INTACT), &pins)).unwrap();
+    }
+    vouch(&behind, &ours);
+    let damaged = ours.run(ours.store.damaged_blocks(object(0)));
+    let blocks = behind.run(behind.store.export_as_of(object(0), &damaged)).unwrap();
+    ours.merge(Change { object: object(0), coverage: Coverage::default(), blocks }).unwrap();
+    let read = last_intact_read(&ours).expect("a block that two copies vouch for stays lost");
+    assert!(read == data(object(0), 0, 3));
+}
+
+#[test]
+fn what_a_patch_has_shown_counts_when_the_block_comes() {
+    expect_the_block_to_return_after_a_patch(false);
+}
+
+#[test]
+fn what_a_patch_has_shown_outlasts_an_audit() {
+    expect_the_block_to_return_after_a_patch(true);
+}
+
+// Known issue: bug 460.
+#[test]
+#[should_panic(expected = "a block that two copies vouch for stays lost")]
+fn a_stand_in_within_a_patch_gives_way() {
+    let [ours, theirs] = [0, 1].map(Rig::new);
+    merge_stretch(&ours, (0, 4), &[(3, 0)]);
+    let blocks = vec![Block { content: Content::Discarded, ..block(object(0), 0, 6, 4) }];
+    ours.merge(Change { object: object(0), coverage: Coverage::up_to(Position(INTACT)), blocks }).unwrap();
+    merge_stretch(&theirs, (4, INTACT), &[]);
+    vouch(&theirs, &ours);
+    assert!(last_intact_read(&ours).is_some(), "a block that two copies vouch for stays lost");
 }

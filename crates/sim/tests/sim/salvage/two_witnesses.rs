@@ -67,10 +67,12 @@ fn a_block_that_two_hosts_vouch_for_returns_if_the_patch_comes_before_the_lost_r
     orders.into_iter().for_each(expect_the_block_to_return);
 }
 
-// Known issue: bug 460.
 #[test]
-#[should_panic(expected = "a block that two hosts vouch for stays lost")]
-fn a_block_that_two_hosts_vouch_for_returns_if_the_lost_record_comes_before_the_patch() {
-    let orders = [[AHEAD, BEHIND, PATCH], [AHEAD, PATCH, BEHIND], [BEHIND, AHEAD, PATCH]];
-    orders.into_iter().for_each(expect_the_block_to_return);
+fn a_block_that_two_hosts_vouch_for_returns_if_the_patch_comes_last() {
+    [[AHEAD, BEHIND, PATCH], [BEHIND, AHEAD, PATCH]].into_iter().for_each(expect_the_block_to_return);
+}
+
+#[test]
+fn a_block_that_two_hosts_vouch_for_returns_if_the_patch_comes_between_the_lost_record_and_the_block() {
+    expect_the_block_to_return([AHEAD, PATCH, BEHIND]);
 }
