@@ -26,3 +26,9 @@ None while the inode can be read. Otherwise each try at write-back also asks for
 ## Tests
 
 `losses::a_staged_write_to_a_disk_that_has_lost_its_inode_is_read_after_a_restart` was the expected failure. `a_staged_write_that_was_half_written_back_is_read_without_the_inode` fails without the search of the slot's objects.
+
+## Attack
+
+A review only read this fix: the search of a slot's objects takes only bytes with the pointer's position and fingerprint, and gives nothing up. Nothing was found. The old test lost only its mark.
+
+On real processes, `check --quick` took 130 s beside a disk that had lost its inode, and a clone of its new snapshot was refused with "too few nodes answer".

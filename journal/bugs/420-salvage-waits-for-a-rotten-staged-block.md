@@ -26,3 +26,10 @@ A writer whose inherited blocks can't be found makes more calls at each try. No 
 ## Tests
 
 `a_salvage_does_not_wait_for_a_staged_block_that_has_rotted` was the expected failure. It now also checks that the write's other blocks are read, and that health is ok once it has been overwritten, which failed without the change to the audit.
+
+## Attack
+
+A review lost three of five real hosts under large writes, five times. In four it also spoilt a block of each of several late writes in the survivors' files. No block that it sampled was wrong, or of another moment than the rest,
+and overwriting the disk brought health back to ok. Blocks beside a spoilt one were read, with two exceptions that weren't traced: the very last write of one run, and one slot of another, whose homes may all have been lost.
+
+The changed test asks for more than before.

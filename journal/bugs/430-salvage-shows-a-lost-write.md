@@ -29,3 +29,10 @@ The blocks of such a pointer are errors until they are overwritten.
 
 `salvage::uncommitted::a_salvage_takes_no_lost_write_for_that_of_an_uncommitted_pointer` is the original case, and failed without the fix. It now also checks that the disk takes writes again. Its control has no writes under way.
 Bug 325's tests, in `copies::promoted_writes`, pass unchanged.
+
+## Attack
+
+A review ran the case on twelve real processes, three times, with four large writes unanswered. No lost write showed: their blocks were errors, and could be overwritten. It didn't show that the old program fails those runs, which takes two writes at one position.
+Eighty seconds of checked use with kills, snapshots and clones, and 20 freezes of a gateway under large writes, lost nothing. With the comparison of fingerprints taken out, the simulator's test fails.
+
+The fix halved that test's seeds, and a later commit has put them back. By reading, a staged object needs no such comparison, since two writers never use one birth. Nothing was found.

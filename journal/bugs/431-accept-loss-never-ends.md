@@ -24,3 +24,10 @@ None.
 ## Tests
 
 `salvage::uncommitted::a_log_whose_newest_keepers_are_all_lost_can_be_salvaged_or_deleted` was the expected failure. It now requires the first `accept-loss` to succeed, and then reads, writes and deletes the disk.
+
+## Attack
+
+A review lost all the newest keepers of a log on twelve real processes, and brought two former ones back. In six runs the first `accept-loss` succeeded, and the disk took writes.
+A disk that had been deleted meanwhile stayed so, and a new one of its name kept its data, in one run each. Forks were only read for. The changed test is stricter: it no longer allows a second try.
+
+It found a like fault beside this one. If no node is left with a *catalog shard's* log, `accept-loss` succeeds, but health stays `unavailable`, and `disk list` fails. A repeat doesn't help.

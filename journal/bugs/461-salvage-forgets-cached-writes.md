@@ -24,3 +24,8 @@ After a salvage, a `writeback` disk needs `--force` for its next `attach`, even 
 ## Tests
 
 `reservations::a_vhost_guests_loss_outlasts_a_salvage_that_loses_every_sign_of_it` failed without the fix, and `..._every_sign_of_the_guest` with its first form. They check the refusal, and the data once its advice is followed.
+
+## Attack
+
+A review lost three of five real hosts, with the gateway, under a Linux guest that had cached writes. A plain `attach` was refused afterwards in all four runs that tried one, and so it was for a clone in the one whose inode survived.
+Those runs didn't keep the `Unflushed` record from the survivors, so that case was only read. Nothing was found.

@@ -23,3 +23,10 @@ Format: a flag in each snapshot. Every clone of such a snapshot needs `--force` 
 ## Tests
 
 `reservations::a_clone_needs_force_only_if_its_snapshot_was_taken_while_a_vhost_guests_loss_was_unconfirmed` failed without the fix, and without its second part. Snapshots from before the loss and after the forced `attach` are its controls.
+
+## Attack
+
+A review ran a Linux guest with cached writes on real processes, and took snapshots through every node, and while its gateway was paused for up to 9 s. The guest saw no error, and a clone from before any loss needed no force.
+With the gateway killed a snapshot was refused. After its return, a clone, a clone of that, and a flattened one all needed `--force`. Nothing was found.
+
+Only read: a rollback to a snapshot that has the flag doesn't bring the loss back, once a forced `attach` has confirmed it.

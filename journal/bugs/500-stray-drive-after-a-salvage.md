@@ -23,3 +23,14 @@ Format: the label. Such a drive needs a new node, or `--rejoin` on its own host.
 
 In `salvage::stray_drives`, `a_lost_hosts_drive_is_not_added_after_a_salvage_but_a_new_node_can_take_it` and `a_lost_hosts_drive_is_not_served_in_the_place_of_a_survivors_own` failed without the fix. Both follow the advice, and read every slot.
 `a_drive_that_has_served_since_a_salvage_can_be_added_to_another_node` is the control. The original case now has its `drive add` refused, and reads what it did before.
+
+## Attack
+
+A review ran the original case on real processes: `drive add` refuses the drive, and no block changes. It then **broke the fix** with a *survivor's* drive that had lost records' blocks, and was away during `accept-loss`.
+On eight hosts, blocks that had read well became errors when it came back, in two runs of two for each of three ways:
+
+- It stayed listed, as `missing`. `is_stray` assumes that a salvage waits for such a drive, but `accept-loss` waits only for nodes.
+- A blank drive stood at its path meanwhile. The list knows paths, and not drives.
+- It was the data directory's own store, removed by force and later added. That has no such label.
+
+No block changed if the drive stayed away, or was a `--drive` that had been removed, which is refused. Screening, and the refusal of other drives, were only read.

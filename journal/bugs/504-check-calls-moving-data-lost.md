@@ -22,3 +22,10 @@ A check that finds such objects asks every node about them.
 
 `checking::data_that_has_yet_to_move_to_new_hosts_is_not_called_lost` failed without the fix. The original case, with recovery paused, no longer shows it.
 The first fix looked only for whole copies, and an attack on it found that a write during the move brought the false report back. `data_whose_new_hosts_have_only_its_latest_writes_is_not_called_lost` has that case.
+
+## Attack
+
+A review ran the original case on real processes, and it held. It then **broke the fix** by writing 4 KiB to each object while the data was on its way. The new homes then have only a patch, and the former ones only the older part.
+The check judges each copy alone, so it called 8 of 96 objects lost and named their bytes, although all read right. That was so in all four runs, with recovery paused or limited, and after a drain. It passed once recovery had ended.
+
+No run passed while copies were away from their homes.

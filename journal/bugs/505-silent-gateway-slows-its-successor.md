@@ -21,3 +21,8 @@ A tail that is only partly promoted makes a few more calls.
 ## Tests
 
 `staging::a_silent_gateways_successor_soon_reads_the_many_writes_that_it_had_promoted` failed without the fix. The original case passed all its 25 trials.
+
+## Attack
+
+A review ran the original case on real processes: 8 freezes under writes of 64 KiB, and 12 under 32 KiB. No read failed, and the slowest took 3.8 s.
+By reading, the shortcut takes only bytes that match the pointer, and falls back on the full search. Nothing was found.

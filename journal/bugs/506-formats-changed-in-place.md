@@ -21,3 +21,8 @@ Every earlier folder and peer is refused.
 ## Tests
 
 `a_folder_of_another_format_is_refused_and_left_alone` now refuses format 8, which it couldn't before. No test notices a record that changes without a new number.
+
+## Attack
+
+A review ran the original case on real processes: all five nodes at once from 4121f45's format, and one node from 9bc4f76. None started, the one whose log was read named both formats, and with the old program back every block read right.
+The changed tests differ only in their numbers. Two wire versions were not run side by side.
