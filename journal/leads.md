@@ -24,6 +24,21 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - On full drives, a removal may be said to take the last copies of what `free_early` has freed, since the records of a writer that still runs don't count (bug 204).
 - After an interrupted `accept-loss`, `confirm-voter` may first finish a decision that seats another voter. It then ends with an unknown outcome, and `status` asks for it again. That was seen in 2 of 440 random schedules.
 
+## From testers' reading
+
+None of these was run to a result.
+
+- A plain `detach` under a paused vhost-user VM, after its node's restart, may go through without `--force`. Bug 510 may have a vhost-user side.
+- A keeper's entry that can't be decoded is taken for damage, and a survey turns any error into "data is lost".
+- A folder that is started under a stopped member's name replaces that member.
+- `Resend` and the check may be blind to a patch on a node's second drive, and `Objects::free` may miss stand-ins.
+- If a socket's path has changed hands while both its note and the list are stale, a waiting vhost-user QEMU may be hung up on. A repeated `attach` doesn't make a removed socket again.
+- A flatten may clear the record of a vhost-user device (bug 207).
+- An export over an old image may lose that file's owner and mode.
+- A node that starts itself again after its package was upgraded may run the new program.
+- `kelpie up` gives up after 90 s if the cluster needs `accept-loss`.
+- The index may take much memory on huge thin disks, and repair on starved cores made only some 4 MB/s.
+
 ## The checks
 
 - The hand-over of a vhost-user guest has no model.
