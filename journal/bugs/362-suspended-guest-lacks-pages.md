@@ -34,3 +34,13 @@ A VM that is *saved* as it runs has no destination to hold. That is [left of bug
 
 With the test driver, `a_guest_that_reads_and_resets_its_device_while_it_migrates_does_not_run_if_its_node_was_lost` and `a_migrating_guest_is_given_no_data_until_the_log_knows_and_is_answered_in_time` fail without the record.
 The driver can now take a tether. `a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_replaced` is in the simulator, and a unit test has each way in which a doubt ends or doesn't.
+
+## Attack
+
+A tester reran the case with a real guest under QEMU 7.2, once in each way. It was held and reported when the source's node was killed, stopped with SIGTERM, back only after the guest had suspended, or detached by force.
+It woke with the right bytes when that node was back before it suspended, or never left. A guest that unbinds its driver was already known to get round the fix, and wasn't tried.
+
+The cost is wider than is said above. A migration was cancelled in QEMU after the guest had read, and the source's node was restarted cleanly. The guest was later paused, its QEMU ended, and the source detached without `--force`.
+A VM that then booted at the destination was held, in two runs of two, although nothing had died. Without the restart it booted.
+
+The changed test, which was only read, is stricter: the guest may not run at all, where only its write had to fail. The changes to the test driver and the RAM disk loosen nothing.

@@ -26,3 +26,11 @@ Deleting a stopped disk that is reserved takes a `detach --force` for each part.
 
 `a_reserved_disk_that_is_stopped_is_not_deleted_while_its_vm_is_away` was the expected failure. `a_stopped_disk_is_deleted_once_each_part_of_its_reservation_is_detached_by_force` follows the advice.
 `a_part_that_was_detached_while_its_disk_was_stopped_stays_ended` goes back to the first release, and `a_forced_detach_of_no_part_can_be_replayed_and_forgets_no_loss` has the listing that is behind.
+
+## Attack
+
+A tester stopped disks on real processes, by emptying every drive of objects and running `accept-loss`, which lost their lists of older snapshots. In that one run, a reserved disk couldn't be deleted, before or after a kill of every node.
+An unforced `detach`, a forced one of another node and `attach --force` were refused. A migrating disk was deleted only after both parts had been detached by force, and its socket's path could be used again.
+A repeat of a forced detach exits 1 there, where an ordinary disk's exits 0. Going back to a release that can replay the log was only read.
+
+The changed test is stricter: it was an expected failure.

@@ -22,3 +22,8 @@ On a full filesystem, a socket that has over twenty or so bound processes refuse
 ## Tests
 
 `no_write_that_a_kill_could_cut_short_goes_to_the_note_itself` fails without the fix.
+
+## Attack
+
+A tester bound 90 living processes to a real node's socket, which made a note of 16 KB, and killed the node 25 times while the new file existed. The note was never torn, a replaced process was never let in,
+and no such file was left after the last restart. A full filesystem wasn't tried.

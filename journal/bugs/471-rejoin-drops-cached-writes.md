@@ -24,3 +24,8 @@ Such a node rejoins later, by as long as its stop takes.
 ## Tests
 
 `a_removed_node_tries_to_save_cached_writes_before_it_rejoins` fails without the fix. Its keepers stay frozen, since thawing them within the 10 s would depend on timing. So it checks the report of the loss, the rejoining and the VM's errors.
+
+## Attack
+
+A tester reran the case on seven real processes, with a cached write of 16 MiB, once in each way. With the keepers back after 1 s, the node rejoined and the write was read. With a SIGTERM meanwhile it exited 0, and the write was read after its next start.
+With the keepers back after 14 s, it logged the loss and rejoined, and the VM's read failed. Nothing was found. The change to the tests' helper, which was only read, loosens nothing.

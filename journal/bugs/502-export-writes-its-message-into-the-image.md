@@ -21,3 +21,8 @@ None.
 ## Tests
 
 `an_export_to_standard_output_is_only_the_image_by_any_name` failed without the fix.
+
+## Attack
+
+A tester exported to ten names of standard output, links among them, into a file and a pipe, with and without `--json`. Each gave exactly the image. One oddity is harmless: an export to a link, with standard output
+appended to the file that it leads to, is appended too.

@@ -21,3 +21,8 @@ If the folder is renamed under a running cluster, `down` on the new name finds n
 ## Tests
 
 `down_on_a_copy_of_a_folder_spares_the_original` failed without the fix.
+
+## Attack
+
+A tester ran `down` on a copy and on a copy made of hard links, and `up` and then `down` on the copy. The original kept serving. `down` through a symbolic link stopped it, as it should.
+The cost also applies to a bind mount of the folder: `down` there says that it stopped 0 nodes, and exits 0.

@@ -32,3 +32,11 @@ As for bare names, a proxy acknowledges for its client. The vhost-user front end
 
 In `cluster/predecessors.rs`, these fail without the fix: `a_write_left_in_a_paused_nodes_socket_never_lands_on_one_through_the_other_node`, `a_delayed_write_never_lands_on_one_through_the_other_node` and
 `a_delayed_write_never_changes_what_the_other_node_has_read_through_this_one`. `a_live_clients_long_writes_are_carried_out_though_the_other_node_keeps_reading` checks that a live client isn't starved.
+
+## Attack
+
+A tester reran the case on real processes with a client of their own, in 18 ways: both cache modes, TCP with either kind of reply and the socket, and old writes or trims against a new write, or old writes against a read. No old request landed.
+Nor did the write of a real vhost-user guest whose QEMU was killed, in one run. Two live clients that wrote the same bytes through both nodes got no error. TLS and a network that delays the write weren't run.
+
+The cost above is real, with no fault. `qemu-io` wrote 32 MiB over a link of 100 Mbit/s while the other node read those bytes. Its connection was closed after 10 s, despite `--outage wait`, and a read at the other node waited as long.
+That breaks S5. It passed at 300 Mbit/s, and when other bytes were read.

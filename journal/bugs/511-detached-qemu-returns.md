@@ -31,3 +31,11 @@ A `detach` without `--force` leaves no mark. What that leaves open is [bug 512](
 `both_nodes_serve_the_export_until_one_is_detached` migrates to such a node, and now checks the refusal and adds `--force`.
 
 The audit's scheduler already switched a node's earlier QEMUs off before migrating back, and now says so with `--force`. The swarm's VMs never reconnect once detached, so it always does.
+
+## Attack
+
+A tester reran the case on real processes, over TCP and the socket, with a client of their own. The mark outlasted some 90 MiB of writes, a kill of every node, an emptied folder at n0, an unforced `detach`, and a migration to a third node.
+Every `migrate` to n0 without `--force` was refused, and the old client stayed out. A host that returns under another name was already known to get round it, and wasn't tried.
+
+The changed tests were only read. The cluster's test is stricter. The audit adds `--force` only after a forced detach, and still counts any other refusal in a calm cluster against Kelpie.
+The swarm is a little less strict: it always forces, so no seed would notice a plain `migrate` that is wrongly refused.

@@ -24,3 +24,8 @@ None: after an error a session was already good only for closing.
 `a_transfer_that_has_failed_leaves_the_disk_without_trying_what_was_sent_ahead` fails without the fix.
 
 An image that fits once but not twice is another matter, and is among [the leads](../leads.md).
+
+## Attack
+
+A tester twice imported 900 MiB into five real nodes with 400 MiB each. It exited 1 after 35 s and 30 s, left no draft, and another disk took a write within a second.
+A transfer that is interrupted while it waits for a disk's limits still keeps the disk: see [bug 531](531-a-low-limit-fails-an-export.md#attack).

@@ -23,3 +23,9 @@ At each stop, a disk can exceed its caps by the requests that the node had alrea
 ## Tests
 
 `a_stopping_node_answers_what_the_limits_hold_back_instead_of_waiting_for_them`, with real processes, fails without the fix.
+
+## Attack
+
+A tester queued 200 writes to one block at 5 a second, on real processes. The node stopped in 1.7 s and answered all, and the last one's bytes were on the disk.
+
+The case that wasn't tried does show. With 200 such reads at a migration's destination, a neighbour was cut off at once, and that node took 30 s to stop and left 44 unanswered, in two runs of two. With no limit it took 0.7 s.

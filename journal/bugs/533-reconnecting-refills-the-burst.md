@@ -27,3 +27,8 @@ A client that comes back also inherits the wait for requests that it had queued 
 ## Tests
 
 `limits::reconnecting_does_not_refill_the_burst` fails without the fix. `moving_to_another_gateway_does_not_refill_the_burst` is expected to fail.
+
+## Attack
+
+A tester reran the case on real processes, with a snapshot, a repeat of the same `disk limit` and another capped disk's client between the batches. The client made 1,037 requests, where the cap allowed 1,108.
+After a client had abandoned 512 MiB of reads at 1 MiB/s, the next reservation's first read waited 3 s. Nothing new was found. Moving between nodes wasn't tried.
