@@ -53,3 +53,8 @@ A review ran the original case on real processes three times. Every block was re
 It showed that the case which the first fix left breaks O10, since the hosts had the bytes.
 
 Bug 64's test is as strict with its rotten block: it still has one object that stays damaged on every copy, and all its assertions.
+
+A tester ran the second case on real processes: three of five hosts were given up some seconds after large writes to 16 slots, whose pointers had reached the other two. `check` found all 16 damaged. After the rejoin all read right, and it passed.
+So it did when one host came back first without the writes, after a clone, overwrites, trims, `dismiss-loss` and the snapshot's deletion. The hosts had had time to write back, but their files weren't inspected.
+
+By reading, the tests that were changed are as strict or stricter.

@@ -32,3 +32,10 @@ A rejoin also sends the lost records' blocks that its audit hasn't freed, and wa
 ## Tests
 
 In `salvage::returning_blocks`, `a_clone_of_a_lost_snapshot_is_whole_in_whatever_order_its_hosts_rejoin` is the original case, and failed without the fix. `..._if_hosts_that_have_its_blocks_rejoin_first` is its control.
+
+## Attack
+
+A tester ran the original case once on seven real hosts. The snapshot was lost, `check` named the clones' blocks as lost, and the host that had missed the records rejoined first. Two clones then read right.
+A third never opened, and `status` named it as harmed. It had been made while two hosts were down, and `accept-loss` had listed its log, which was probably only on the three. That wasn't traced.
+
+By reading, the store's test model follows the new Retain and still compares exactly, and the original test has lost only its expected failure.

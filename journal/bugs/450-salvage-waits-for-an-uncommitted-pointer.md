@@ -23,3 +23,8 @@ The pointer's blocks are errors until they are overwritten.
 ## Tests
 
 `salvage::uncommitted::a_salvage_does_not_wait_for_a_pointer_whose_position_went_to_other_blocks` failed without the fix.
+
+## Attack
+
+A tester only read this fix, and didn't make the case on real processes. Two real salvages with committed pointers ended, and their disks took writes.
+A node with several drives answers from its best copy alone, as it did before. The test that was changed has twice the seeds, and the same assertions.

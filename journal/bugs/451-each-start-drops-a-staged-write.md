@@ -22,3 +22,8 @@ One more synced write at such a start.
 ## Tests
 
 `faults::wrecked_files_never_give_a_wrong_answer` failed without the fix, and passes with it. It has no test of its own that is independent of that seed.
+
+## Attack
+
+A tester only read this fix. `seal` does nothing if the log has no room, so on a full drive the old behaviour may remain. That wasn't shown.
+Nodes whose drives were mostly full were killed and started 49 times, under large and small writes, with no wrong read, but no block was damaged. No existing test was changed.

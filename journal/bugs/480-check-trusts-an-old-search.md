@@ -22,3 +22,8 @@ Such a call to a dead node that isn't yet marked down fails up to 1 s later. One
 ## Tests
 
 `a_check_reaches_a_home_beyond_a_cut_although_the_last_search_for_a_detour_was_in_vain` fails without the fix, in one of its eight seeds. With the fix alone added, seed 4002278 passes.
+
+## Attack
+
+A tester cut one link for good, on real processes, and ten times made one end deaf to all for 2 to 9 s. A `check` through it passed each time, as soon as health was `ok`.
+That wasn't repeated without the fix, and may not have met a stale search. No existing test was changed.

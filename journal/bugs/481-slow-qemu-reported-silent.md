@@ -22,3 +22,8 @@ One more record in the disk's log, in that case only.
 ## Tests
 
 `a_qemu_that_was_only_slow_to_start_is_no_longer_reported_once_it_has_spoken` fails without the fix.
+
+## Attack
+
+A tester held a real QEMU for 5 s between its connection and its handshake. It was reported as `silent_at`, and no longer 2 s after the handshake.
+A script then made 66 handshakes at or just after the 3 s, half of them while three of five nodes were paused. None stayed reported. No existing test was changed.

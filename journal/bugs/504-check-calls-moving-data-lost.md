@@ -29,3 +29,8 @@ A review ran the original case on real processes, and it held. It then **broke t
 The check judges each copy alone, so it called 8 of 96 objects lost and named their bytes, although all read right. That was so in all four runs, with recovery paused or limited, and after a drain. It passed once recovery had ended.
 
 No run passed while copies were away from their homes.
+
+A tester ran that case against the second fix, on real processes, adding five hosts to five and eight to eight. Nothing was called lost. The first fix's test asserts what it did.
+
+**It still fails if an object's three former homes are paused.** `check` then says that the disk has lost its bytes, and `status` that data may have no copy, although all read right once they resume. That was so in three runs, with and without a write
+during the move, and not with two paused. Only nodes that are up are asked, and only present homes count as silent. It breaks D20.

@@ -21,3 +21,10 @@ Protocol: one more call.
 ## Tests
 
 `full_schedules::pieces::a_block_is_read_from_pieces_on_two_full_drives_of_one_node` failed without the fix.
+
+## Attack
+
+A tester filled five real hosts, of three or four drives each, with small writes, and paused two at a time. In three runs, with 15 pairs, all 9,000 reads were right. `check` called nothing lost in two runs, and had not ended after 150 s in the third.
+The runs weren't repeated without the fix, so it isn't known how many of those reads needed it. No existing test was changed.
+
+By reading, `check` and a salvage's `LacksBlocks` still see only a node's best copy.

@@ -21,3 +21,10 @@ A survey has a large disk written back once for each region.
 ## Tests
 
 `checking::health_returns_after_a_restart_of_every_node_while_a_guest_writes_all_over_a_large_disk` failed without the fix.
+
+## Attack
+
+A tester ran the original case on real processes, with disks of 12 and 64 TiB. Health was `ok` 12 and 13 s after the restart, while the guest wrote a few hundred times a second.
+With three drives emptied, the survey still named a 12 TiB disk whose only block was its last. No existing test was weakened.
+
+The survey calls a disk harmed whose write-back has no room: see the attack on [bug 520](520-check-calls-trimmed-data-lost.md).

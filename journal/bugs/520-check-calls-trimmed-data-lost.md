@@ -23,3 +23,13 @@ A description has one more field (wire 9). A check of a disk that is behind stil
 ## Tests
 
 In `regressions::freeing_early`, `what_a_trim_has_freed_on_full_drives_is_not_called_lost`, `what_a_rollback_has_freed_on_full_drives_is_not_called_lost` and `a_check_on_full_drives_still_finds_a_block_that_is_lost` failed without the fix.
+
+## Attack
+
+A tester trimmed 8 MiB on full drives, on real processes, and in another run rolled back. `check` called nothing lost, and after the trim said that two objects may have been freed. Every block read right.
+A real loss on full drives wasn't tried. No existing test was changed.
+
+**The survey still makes a false report.** On full drives, with no trim, all five nodes were killed and started. In both runs `status` then said "data is lost or out of reach in: d", and advised overwriting or deleting it, until room was made.
+Nothing was lost, and with room health was `ok`. `has_copies` takes a disk whose write-back is behind for a harmed one, as it did before this fix.
+
+A check of a 1 GiB disk that was behind, and had incomplete copies, took three minutes.

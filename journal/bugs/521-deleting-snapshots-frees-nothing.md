@@ -22,3 +22,10 @@ None. A proof has a pin more for each staged write to its slot.
 
 In `regressions::freeing_early`, `deleting_snapshots_on_full_drives_frees_slots_that_have_staged_writes_in_the_log` failed without the fix.
 `the_next_writer_finds_a_staged_write_whose_slot_was_trimmed_on_full_drives` fails if the pins are left out. Its sibling, whose object lives on, passes even then, since a discarded block tells the next writer that nothing needs it.
+
+## Attack
+
+A tester ran the original case on real processes, and ten variants: sequential writes of 1 and 4 MiB, a trim before each overwrite, no reserve left on the drives, and the gateway killed 1.5 s after the deletes.
+Each time write-back had stopped, the space came back, writes went on, and every block read right. In the original case 946 MiB fell to 211 within 7 s.
+
+By reading, a pin goes on every older object of its slot, so large writes to all slots could still hold back much. Runs aimed at that didn't stay stuck. No existing test was changed.

@@ -27,3 +27,11 @@ A new call, `ReadSnapshot`, and a field in a disk's description (wire 9). Until 
 
 `a_snapshot_that_is_taken_while_the_drives_are_full_can_be_read` failed without the fix. `a_snapshot_that_has_found_no_room_is_read_across_a_takeover_until_it_is_deleted` has an inherited staged write.
 `every_snapshot_reads_right_whether_or_not_it_has_found_room` checks a snapshot's blocks and extents after each step of a random schedule, and 125 more seeds passed.
+
+## Attack
+
+A tester ran four random schedules on real processes with full drives, and compared every block of snapshots with a model, through new connections, old ones and `disk export`.
+They had 170 snapshots, 75 rollbacks, 49 kills of the gateway and 26 pauses of two hosts, with trims, deletes, growth, and room that came and went. No read was wrong or failed.
+
+Such a snapshot was also read while a reserved disk's node and another were paused, and while a `writeback` gateway was cut off. Both guests' flushes then succeeded, with their data intact. One of 8 TiB, nearly empty, was exported in 33 s.
+A salvage wasn't tried. The random schedule's test that was changed runs the same seeds and assertions.
