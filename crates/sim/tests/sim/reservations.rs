@@ -160,6 +160,18 @@ async fn boot_device(cluster: &Cluster, export: String) {
     cluster.server(0).call(async move |node| node.change_device(&export, boot).await).await.unwrap().unwrap();
 }
 
+#[test]
+fn a_device_with_a_bare_name_may_read_while_its_pages_are_logged() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+        reserve(&cluster, "vm", detach(0)).await.unwrap();
+        boot_device(&cluster, "vm".into()).await;
+        let copy = DeviceChange::Copy(DeviceRun { device: 1, number: 1 });
+        let outcome = cluster.server(0).call(async move |node| node.change_device("vm", copy).await).await;
+        assert_eq!(outcome, Some(Ok(())));
+    });
+}
+
 /// The source's node dies once it has given data to a guest that is being copied.
 #[test]
 fn a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_replaced() {
