@@ -183,6 +183,7 @@ fn two_copies_at_a_time_need_no_operator_and_three_need_one_word() {
 }
 
 // Known issue: bug 136.
+// Known issue: bug 2. This case is all that is left of it.
 #[test]
 #[should_panic(expected = "five voters made a second epoch")]
 fn a_removed_voter_on_an_older_copy_makes_no_epoch_with_two_that_are_lost() {
@@ -190,6 +191,7 @@ fn a_removed_voter_on_an_older_copy_makes_no_epoch_with_two_that_are_lost() {
 }
 
 // Known issue: bug 136.
+// Known issue: bug 2. This case is all that is left of it.
 #[test]
 #[should_panic(expected = "five voters made a second epoch")]
 fn an_empty_folder_under_a_removed_voters_name_makes_no_epoch_with_two_that_are_lost() {
