@@ -29,7 +29,7 @@ A read at version *v* of such a block gives an error, or the last write to it at
   In bug 251's case the sender's coverage ends before the 5, so the disk's version is after *u*, and the read still fails.
 - Lifting adds no coverage, and drops no entry that has bytes. So nothing that could be read is replaced.
 
-The block comes back if some one host could have served that read. If it takes one host's block and another's patch to show that nothing followed it, it can still depend on their order in one case ([bug 460](460-two-hosts-vouch-for-a-block.md)).
+The block comes back if some one host could have served that read. It may also take one host's block and another's patch to show that nothing followed it ([bug 460](460-two-hosts-vouch-for-a-block.md)).
 
 ## Cost
 

@@ -213,7 +213,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [440](440-voter-moves-twice.md) | A voter that moves twice is never found by a newcomer behind a broken link | fixed |
 | [450](450-salvage-waits-for-an-uncommitted-pointer.md) | After `accept-loss`, a disk takes no writes because of a large write that was never saved | fixed |
 | [451](451-each-start-drops-a-staged-write.md) | A store whose data is damaged forgets a staged copy that its last start had shown | fixed |
-| [460](460-two-hosts-vouch-for-a-block.md) | A block that two hosts vouch for stays an error if they rejoin in the wrong order | **partly fixed** |
+| [460](460-two-hosts-vouch-for-a-block.md) | A block that two hosts vouch for stays an error if they rejoin in the wrong order | fixed |
 | [461](461-salvage-forgets-cached-writes.md) | A salvage forgets that a vhost-user guest may have lost cached writes | fixed |
 | [462](462-clone-forgets-a-loss.md) | A clone forgets that its disk's vhost-user guest lost writes | fixed |
 | [470](470-kill-tears-a-long-note.md) | A kill tears a long note beside a socket, which could let a replaced VM reach its successor's disk | fixed |

@@ -1,7 +1,8 @@
 //! The entries of a block map, edits to them, and their encoding.
 //!
 //! Entries are sorted by index and position. An edit is an entry too: it takes the place of those with its
-//! index in its span (floor, position]. Encoded lists of edits can be laid end to end.
+//! index in its span (floor, position]. One whose span is empty is a **removal**: it takes out the entry at its position.
+//! Encoded lists of edits can be laid end to end.
 
 use std::ops::Range;
 
@@ -74,6 +75,11 @@ impl Entry {
         Self { kind, page: 0, checksum: 0, local_checksum: 0, ..self }
     }
 
+    /// The edit that takes it out of its map.
+    pub fn removal(self) -> Self {
+        Self { floor: self.position, ..self.emptied(Kind::Discarded) }
+    }
+
     /// The block, if `page` holds it.
     pub fn verified(&self, object: ObjectId, page: &Bytes) -> Option<BlockData> {
         let data = BlockData { bytes: page.clone(), checksum: self.checksum };
@@ -126,7 +132,10 @@ pub fn apply(entries: &mut Vec<Entry>, edits: &[Entry]) {
         for edit in group {
             let end = first + new[first..].partition_point(|entry| entry.position <= edit.position);
             let start = first + new[first..end].partition_point(|entry| entry.position <= edit.floor);
-            if start == new.len() {
+            if edit.floor == edit.position {
+                let start = first + new[first..end].partition_point(|entry| entry.position < edit.position);
+                new.drain(start..end);
+            } else if start == new.len() {
                 new.push(*edit);
             } else {
                 new.splice(start..end, [*edit]);

@@ -174,7 +174,7 @@ impl Retain {
             kept.clear();
             for (at, &(mut entry)) in before.iter().enumerate() {
                 let is_judged = self.after < entry.position && entry.position <= self.as_of;
-                if is_judged && !self.sees(&entry, before.get(at + 1)) {
+                if is_judged && !self.sees(&entry, &before[at + 1..]) {
                     entry = entry.emptied(Kind::Discarded);
                 }
                 // One that a pin sees stands in for a write that another copy may yet bring back. Its successor's floor
@@ -182,7 +182,7 @@ impl Retain {
                 let may_fold = |last: &mut Entry| {
                     last.kind == Kind::Discarded
                         && entry.position <= version
-                        && !self.sees(last, Some(&entry))
+                        && !self.sees(last, &before[at..])
                 };
                 if let Some(folded) = kept.pop_if(may_fold) {
                     entry.floor = folded.floor;
@@ -195,7 +195,9 @@ impl Retain {
         }
     }
 
-    fn sees(&self, entry: &Entry, next: Option<&Entry>) -> bool {
+    /// A pin sees through discarded blocks, since another copy may yet show that those stand in for nothing.
+    fn sees(&self, entry: &Entry, later: &[Entry]) -> bool {
+        let next = later.iter().find(|next| next.kind != Kind::Discarded);
         self.pins[self.pins.partition_point(|pin| pin.version < entry.position)..]
             .iter()
             .take_while(|pin| next.is_none_or(|next| pin.version < next.position))

@@ -9,7 +9,7 @@
 use kelpie_types::{Block, BlockData, Content, Coverage, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{Entry, Kind};
+use crate::entry::{self, Entry, Kind};
 use crate::fetch::Prefetched;
 use crate::map::{self, Map};
 use crate::rules::{self, Difference};
@@ -75,7 +75,10 @@ impl Evidence {
                 give_up(&mut after, stretch);
             }
             difference.add(before, &after);
+            let dropped = before.iter().filter(|old| entry::find(&after, old.key()).is_none());
+            difference.edits.extend(dropped.map(|old| old.removal()));
         }
+        difference.edits.sort_by_key(Entry::key);
         difference
     }
 }
@@ -95,7 +98,7 @@ fn lift(versions: &mut Vec<Entry>, served: &Served) {
         *entry = if entry.position > served.until {
             Entry { floor: served.until, ..*entry }
         } else {
-            // A stand-in. An entry can't be taken out, so it will have the same bytes once more.
+            // A stand-in. It will have the same bytes once more.
             Entry { floor: just_before(entry.position), ..entry.emptied(Kind::Damaged) }
         };
     }
@@ -107,12 +110,16 @@ fn lift(versions: &mut Vec<Entry>, served: &Served) {
 
 /// Takes the stretch out of what the entries replace. Every write that one stood for still has one that does.
 fn give_up(versions: &mut Vec<Entry>, &Unwritten { after, until, .. }: &Unwritten) {
-    if let Some(at) = versions.iter().position(|it| it.floor < after && until < it.position) {
+    // Nothing was written there, so a discarded block in the stretch is only a stand-in.
+    let is_stand_in = |it: &Entry| it.kind == Kind::Discarded && after < it.position && it.position <= until;
+    let reaches_below = |it: &Entry| it.floor < after && (until < it.position || is_stand_in(it));
+    if let Some(at) = versions.iter().position(reaches_below) {
         // Discarded, so that nothing older gets past it until a copy shows what it stands in for.
         let stand_in = Entry { position: after, ..versions[at].emptied(Kind::Discarded) };
         versions[at].floor = after;
         versions.insert(at, stand_in);
     }
+    versions.retain(|it| !is_stand_in(it));
     for entry in versions.iter_mut().filter(|it| (after..until).contains(&it.floor)) {
         entry.floor = until.min(just_before(entry.position));
     }

@@ -6,13 +6,14 @@ use std::ops::Range;
 use kelpie_types::{BLOCK_SIZE, ObjectId};
 
 use crate::batch::{Batch, WINDOW};
-use crate::entry;
+use crate::entry::{self, Entry};
 use crate::load::Loader;
 use crate::log::Mark;
 use crate::map::{self, Map};
 use crate::pages::PAGE;
 use crate::record::Record;
 use crate::root::{self, Root};
+use crate::rules;
 use crate::shared::Shared;
 
 /// How many copies a pass looks at between pauses.
@@ -106,6 +107,14 @@ fn compacted(root: Root) -> Vec<u8> {
     };
     let (mut entries, mut bytes) = (Vec::new(), Root { edits: &[], ..root }.encode());
     entry::apply(&mut entries, &edits);
+    // Lifting a shadow raises floors and removes entries. What those edits took out of a leaf mustn't come back.
+    let is_replaced = |edit: &Entry| {
+        let versions = &entries[entry::range_of(&entries, edit.index)];
+        rules::standing_for(versions, edit.position).is_some_and(|it| it.floor <= edit.floor)
+    };
+    if !edits.iter().all(is_replaced) {
+        return root.encode();
+    }
     entry::encode(&entries, &mut bytes);
     bytes
 }
@@ -129,4 +138,29 @@ async fn salvage(shared: &Shared, object: ObjectId) -> Map {
         );
     }
     salvaged
+}
+
+#[cfg(test)]
+mod tests {
+    use kelpie_types::Position;
+
+    use super::*;
+    use crate::entry::Kind;
+
+    fn discarded(floor: u64, position: u64) -> Entry {
+        let (floor, position) = (Position(floor), Position(position));
+        Entry { index: 0, position, floor, kind: Kind::Discarded, page: 0, checksum: 0, local_checksum: 0 }
+    }
+
+    #[test]
+    fn compacting_edits_brings_nothing_back_from_a_leaf() {
+        let stored = discarded(4, 6);
+        for edits in [[stored.removal(), discarded(8, 10)], [discarded(4, 10), discarded(8, 10)]] {
+            let (mut bytes, mut leaf) = (Vec::new(), vec![stored]);
+            edits.iter().for_each(|edit| entry::encode(&[*edit], &mut bytes));
+            let root = compacted(Root { directory: &[], edits: &bytes });
+            entry::apply(&mut leaf, &entry::decode(Root::of(&root).edits, &root::ALL).unwrap());
+            assert_eq!(leaf, [discarded(8, 10)]);
+        }
+    }
 }

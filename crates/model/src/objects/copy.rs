@@ -177,8 +177,15 @@ impl Store<'_> {
             return *copy;
         }
         let mut retained = *copy;
-        let seen = pins()
-            .flat_map(|pin| pin.blocks().filter_map(|(index, _)| self.newest(copy, index, pin.version)));
+        // A pin sees through discarded blocks.
+        let seen_at = |index, version| {
+            std::iter::successors(self.newest(copy, index, version), move |&at| {
+                let is_discarded = copy.block(at).is_some_and(|block| block.content == Content::Discarded);
+                self.newest(copy, index, at - 1).filter(|_| is_discarded)
+            })
+        };
+        let seen =
+            pins().flat_map(|pin| pin.blocks().flat_map(move |(index, _)| seen_at(index, pin.version)));
         let newer = if self.keeps(Rule::RetainSparesNewerBlocks) { !span(0, until) } else { 0 };
         let older = if self.keeps(Rule::RetainSparesOlderBlocks) { span(0, after) } else { 0 };
         let seen = seen.fold(0, |seen, position| seen | 1 << position);

@@ -81,9 +81,12 @@ impl Copy {
 
     pub fn retain(&mut self, after: Position, as_of: Position, pins: &[Pin]) -> Result<u64, ReadError> {
         let version = self.coverage.version();
-        let is_unseen = |&key: &(u16, Position)| {
-            !pins.iter().any(|pin| pin.blocks.contains(key.0) && self.newest(key.0, pin.version) == Some(key))
+        let sees = |pin: &Pin, key: (u16, Position)| {
+            let mut later = self.blocks.range(key..=(key.0, pin.version)).skip(1);
+            pin.blocks.contains(key.0) && later.all(|(_, &(_, kind))| kind == Kind::Discarded)
         };
+        let is_unseen =
+            |&key: &(u16, Position)| !pins.iter().any(|pin| key.1 <= pin.version && sees(pin, key));
         let (keys, mut freed) = (self.blocks.keys().copied().filter(is_unseen).collect::<Vec<_>>(), 0);
         for &key in keys.iter().filter(|key| after < key.1 && key.1 <= as_of) {
             let kind = &mut self.blocks.get_mut(&key).unwrap().1;

@@ -130,6 +130,13 @@ fn vouch(theirs: &Rig, ours: &Rig) {
     ours.run(ours.store.lift_shadows(object(0), evidence)).unwrap();
 }
 
+fn audit(rig: &Rig) {
+    let mut blocks = BlockMask::default();
+    blocks.insert(0..1);
+    let pins = [Pin { version: Position(INTACT), blocks }];
+    rig.run(rig.store.retain(object(0), Position::ZERO, Position(INTACT), &pins)).unwrap();
+}
+
 fn last_intact_read(rig: &Rig) -> Option<BlockData> {
     reads(rig, object(0)).into_iter().find(|&(key, _)| key == (0, INTACT)).unwrap().1
 }
@@ -172,10 +179,7 @@ fn expect_the_block_to_return_after_a_patch(is_audited: bool) {
     merge_stretch(&behind, (0, 4), &[(3, 0)]);
     vouch(&patch, &ours);
     if is_audited {
-        let mut blocks = BlockMask::default();
-        blocks.insert(0..1);
-        let pins = [Pin { version: Position(INTACT), blocks }];
-        ours.run(ours.store.retain(object(0), Position::ZERO, Position(INTACT), &pins)).unwrap();
+        audit(&ours);
     }
     vouch(&behind, &ours);
     let damaged = ours.run(ours.store.damaged_blocks(object(0)));
@@ -195,14 +199,80 @@ fn what_a_patch_has_shown_outlasts_an_audit() {
     expect_the_block_to_return_after_a_patch(true);
 }
 
-// Known issue: bug 460.
 #[test]
-#[should_panic(expected = "a block that two copies vouch for stays lost")]
 fn a_stand_in_within_a_patch_gives_way() {
     let [ours, theirs] = [0, 1].map(Rig::new);
     merge_stretch(&ours, (0, 4), &[(3, 0)]);
     let blocks = vec![Block { content: Content::Discarded, ..block(object(0), 0, 6, 4) }];
     ours.merge(Change { object: object(0), coverage: Coverage::up_to(Position(INTACT)), blocks }).unwrap();
+    merge_stretch(&theirs, (4, INTACT), &[]);
+    vouch(&theirs, &ours);
+    assert!(last_intact_read(&ours).is_some(), "a block that two copies vouch for stays lost");
+}
+
+/// Whether the copy has the write at `position` to this index, and the positions at which it shows that there was none.
+fn testimony(rig: &Rig, object: ObjectId, index: u16, position: u64) -> (bool, Vec<u64>) {
+    let export =
+        rig.run(rig.store.export(object, &Coverage::default(), Default::default(), 1 << 20)).unwrap();
+    let blocks = || export.blocks.iter().filter(|block| block.index == index);
+    let is_unwritten = |at: &u64| {
+        export.coverage.contains(Position(*at))
+            && !blocks().any(|it| it.floor.0 < *at && *at <= it.position.0)
+    };
+    (blocks().any(|it| it.position.0 == position), (1..=INTACT).filter(is_unwritten).collect())
+}
+
+#[test]
+fn whatever_several_copies_vouch_for_together_is_served_in_the_end_and_nothing_wrong() {
+    let (mut ours, senders, random, mut vouched) = (Rig::new(1), [2, 3, 4].map(Rig::new), Random::new(3), 0);
+    for object in (0..600).map(object) {
+        let history = history(&random, object);
+        let mut blocks = history.clone();
+        for index in 0..INDICES {
+            let from = random.below(INTACT);
+            let to = from + 1 + random.below(INTACT - from);
+            blocks.push(Block { content: Content::Discarded, ..block(object, index, to, from) });
+        }
+        ours.merge(Change { object, coverage: Coverage::up_to(Position(LAST)), blocks }).unwrap();
+        for theirs in &senders {
+            merge_some(theirs, &random, object, &history, false);
+            let evidence = theirs.run(theirs.store.evidence(object, Position(INTACT))).unwrap();
+            ours.run(ours.store.lift_shadows(object, evidence.clone())).unwrap();
+            let damaged = ours.run(ours.store.damaged_blocks(object));
+            let blocks = theirs.run(theirs.store.export_as_of(object, &damaged)).unwrap();
+            ours.merge(Change { object, coverage: Coverage::default(), blocks }).unwrap();
+            assert_eq!(ours.run(ours.store.lift_shadows(object, evidence)), Ok(false));
+        }
+        if random.chance(0.05) {
+            ours.power_cycle();
+        }
+        for ((index, version), now) in reads(&ours, object) {
+            let last = history[..version as usize].iter().rfind(|block| block.index == index);
+            let due = last.map(|block| data(object, index, block.position.0));
+            assert!(now.is_none() || now == due, "wrong answer in {object}: block {index} at {version}");
+            let Some(written) = last.map(|block| block.position.0) else { continue };
+            let shown = senders.each_ref().map(|theirs| testimony(theirs, object, index, written));
+            let is_unwritten = |at| shown.iter().any(|(_, unwritten)| unwritten.contains(&at));
+            if shown.iter().any(|&(has_it, _)| has_it) && (written + 1..=version).all(is_unwritten) {
+                assert!(
+                    now.is_some(),
+                    "block {index} of {object} at {version} is vouched for, and stays lost"
+                );
+                vouched += 1;
+            }
+        }
+    }
+    assert!(vouched > 1000, "only {vouched} reads were vouched for");
+    ours.assert_empties();
+}
+
+#[test]
+fn an_audit_spares_the_block_below_a_stand_in() {
+    let [ours, theirs] = [0, 1].map(Rig::new);
+    merge_stretch(&ours, (0, 4), &[(3, 0)]);
+    let blocks = vec![Block { content: Content::Discarded, ..block(object(0), 0, 6, 4) }];
+    ours.merge(Change { object: object(0), coverage: Coverage::up_to(Position(INTACT)), blocks }).unwrap();
+    audit(&ours);
     merge_stretch(&theirs, (4, INTACT), &[]);
     vouch(&theirs, &ours);
     assert!(last_intact_read(&ours).is_some(), "a block that two copies vouch for stays lost");

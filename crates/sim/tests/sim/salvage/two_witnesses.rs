@@ -17,6 +17,10 @@ const PATCH: usize = 4;
 const LOST: [usize; 3] = [AHEAD, BEHIND, PATCH];
 
 fn expect_the_block_to_return(order: [usize; 3]) {
+    lose_and_rejoin(order, false);
+}
+
+fn lose_and_rejoin(order: [usize; 3], a_survivor_has_a_patch: bool) {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, AHEAD).await;
         let mut slot = 0;
@@ -37,6 +41,13 @@ fn expect_the_block_to_return(order: [usize; 3]) {
         write_block(&guest, offsets[1], 2).await;
         cluster.sleep(4 * QUIET).await;
         let patch = drive(PATCH).copy();
+        if a_survivor_has_a_patch {
+            cluster.machine(BEHIND).kill();
+            write_block(&guest, offsets[1] + BLOCK as u64, 4).await;
+            cluster.sleep(4 * QUIET).await;
+            cluster.start(BEHIND);
+            cluster.sleep(secs(20)).await;
+        }
 
         SPARED.iter().for_each(|&node| cluster.machine(node).kill());
         write_block(&guest, offsets[0], 3).await;
@@ -75,4 +86,12 @@ fn a_block_that_two_hosts_vouch_for_returns_if_the_patch_comes_last() {
 #[test]
 fn a_block_that_two_hosts_vouch_for_returns_if_the_patch_comes_between_the_lost_record_and_the_block() {
     expect_the_block_to_return([AHEAD, PATCH, BEHIND]);
+}
+
+/// The lost record's host then leaves a stand-in for the block, at the end of the stretch that the patch vouches for.
+#[test]
+fn a_block_that_two_hosts_vouch_for_returns_from_below_a_survivors_patch() {
+    for order in [[AHEAD, PATCH, BEHIND], [AHEAD, BEHIND, PATCH], [BEHIND, AHEAD, PATCH]] {
+        lose_and_rejoin(order, true);
+    }
 }
