@@ -1,8 +1,8 @@
 # Bug 534: an NBD read or write of over 32 MiB is refused
 
-Status: open.
+Status: partly fixed.
 
-Known issue: an NBD read or write of over 32 MiB is refused, and such a write also closes the connection. QEMU and other clients that heed the size which the node announces never send one.
+Known issue: an NBD read or write of over 32 MiB is refused with `EINVAL`. QEMU and other clients that heed the size which the node announces never send one.
 
 ## How it showed
 
@@ -10,11 +10,16 @@ A tester of the clients sent requests of 32 MiB and 512 bytes. Promise D15 says 
 
 ## Cause
 
-`is_oversized` in `nbd/src/request.rs` refuses them on purpose. 32 MiB is the protocol's customary bound, and the handshake announces it. A write that claims more is taken for garbage, so the connection is closed.
+`is_oversized` in `nbd/src/request.rs` refuses them on purpose. 32 MiB is the protocol's customary bound, and the handshake announces it. A write that claimed more was taken for garbage, so the connection was closed.
 
-## What was tried
+## Fix
 
-Nothing. Long requests are already cut into pieces, but the spool's shares and the time limits of long requests were worked out for 32 MiB, and a length can be 4 GiB. Lifting the bound needs all of those checked again.
+Such a write's payload is read and thrown away, like that of any refused write, and the connection lives. Only one that is also longer than the whole disk is still taken for garbage.
+
+## What is left, and why
+
+Serving them wasn't built. A write that waits for evidence of its client is taken into memory whole (`nbd/gate.rs`), so 32 MiB is what bounds that, and a length can be 4 GiB.
+A read that has begun is seen through when its node stops, and one with DF is padded to its end if it fails. Those rest on the same bound.
 
 ## Cost
 
@@ -22,4 +27,4 @@ None.
 
 ## Tests
 
-`a_read_may_be_of_any_size` and `a_write_may_be_of_any_size` are expected to fail.
+`a_connection_outlives_a_write_that_is_too_long` fails without the fix. `a_read_may_be_of_any_size` and `a_write_may_be_of_any_size` are expected to fail.

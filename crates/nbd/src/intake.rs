@@ -161,7 +161,8 @@ impl Intake {
             self.agreement.check(&request, volume.info()).err()
         };
         let mut to_skip = 0;
-        if request.command == Command::Write && is_oversized(&request) {
+        let outsizes_disk = is_oversized(&request) && u64::from(request.length) > volume.info().size;
+        if request.command == Command::Write && outsizes_disk {
             // More likely garbage than the start of gigabytes worth waiting for.
             self.closed = true;
         } else if request.command == Command::Write && refusal.is_some() {

@@ -251,6 +251,20 @@ fn bad_requests_are_refused_whole_and_the_connection_lives() {
 }
 
 #[test]
+fn a_connection_outlives_a_write_that_is_too_long() {
+    for structured in [false, true] {
+        run(Options { memory: 0, ..Options::default() }, async |rig| {
+            let mut client = rig.open("disk", structured).await;
+            let is_taken = client.stream.write_all(&write(0, 32 * MIB + 512)).await.is_ok();
+            assert!(is_taken, "the server hung up");
+            assert_eq!(client.reply(0).await.errno, EINVAL);
+            assert_eq!(rig.disk.calls(), []);
+            assert_eq!(client.ask(WRITE, 0, 0, 512).await.errno, 0);
+        });
+    }
+}
+
+#[test]
 fn garbage_ends_the_connection() {
     run(Options::default(), async |rig| {
         let mut client = rig.open("disk", false).await;
@@ -366,7 +380,7 @@ fn a_read_may_be_of_any_size() {
 fn a_write_may_be_of_any_size() {
     run(Options::default(), async |rig| {
         let mut client = rig.open("disk", true).await;
-        let is_taken = client.stream.write_all(&write(0, 32 * MIB + 512)).await.is_ok();
-        assert!(is_taken && client.reply(0).await.errno == 0, "a write of over 32 MiB was refused");
+        client.send(&write(0, 32 * MIB + 512)).await;
+        assert_eq!(client.reply(0).await.errno, 0, "a write of over 32 MiB was refused");
     });
 }
