@@ -4,7 +4,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 ## Stops and needless errors
 
-- An image that fits once but not twice was imported with exit 0, and its flatten then filled every drive until the disk was deleted. That was seen once, and the advice blamed silent nodes.
 - After an `accept-loss` of six hosts of twelve, a catalog shard had no log on any node, and `status` kept saying so. It wasn't traced: see seeds 1 and 2 of `Sequel::HoldersRejoin` in `salvage::uncommitted`.
 - While a newcomer reaches the voters only by a relay, the advice to confirm them comes and goes for a few seconds at a time (bug 440).
 - A plain `detach` of the source, just after a migration whose guest stays paused, may come before the hand-over and strand the guest.

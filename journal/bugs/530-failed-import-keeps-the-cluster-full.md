@@ -23,7 +23,7 @@ None: after an error a session was already good only for closing.
 
 `a_transfer_that_has_failed_leaves_the_disk_without_trying_what_was_sent_ahead` fails without the fix.
 
-An image that fits once but not twice is another matter, and is among [the leads](../leads.md).
+An image that fits once but not twice is [bug 580](580-flatten-fills-the-cluster.md).
 
 ## Attack
 

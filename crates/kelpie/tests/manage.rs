@@ -247,6 +247,28 @@ fn a_flatten_that_has_begun_never_says_that_nothing_changed() {
 }
 
 #[test]
+fn an_import_that_fits_only_once_is_not_flattened_until_there_is_room() {
+    let rig = Rig::new();
+    fs::write(rig.path("in"), [7; 4096]).unwrap();
+    let set_free_bytes = |free: [u64; 3]| {
+        let host = |(name, free_bytes): (&str, u64)| NodeStatus {
+            host: name.into(),
+            free_bytes,
+            ..node(name, NodeState::Up, true)
+        };
+        rig.node.state().status.nodes = ["a", "b", "c"].into_iter().zip(free).map(host).collect();
+    };
+    rig.node.state().shared_bytes = 4096;
+    set_free_bytes([1 << 30, 1 << 30, 1000]);
+    rig.run(0, "disk import in vm");
+    assert_ne!(rig.json("disk show vm --json")["parent"], Value::Null, "it was flattened into full drives");
+    assert!(rig.run(1, "disk flatten vm").contains("make room"));
+    set_free_bytes([4096; 3]);
+    rig.run(0, "disk flatten vm");
+    assert_eq!(rig.json("disk show vm --json")["parent"], Value::Null);
+}
+
+#[test]
 fn changing_one_limit_keeps_the_others() {
     let rig = Rig::new();
     rig.run(0, "disk create a --size 1M");

@@ -53,6 +53,7 @@ impl Control for Pretend {
         if self.state().unavailable_from.is_some_and(|from| executed >= from) {
             return Err(Error::Unavailable);
         }
+        let shared = self.state().shared_bytes;
         self.with(disk, |disk| {
             let DiskSummary { name, id, size, cache, parent, .. } = disk.summary.clone();
             DiskDetails {
@@ -62,7 +63,7 @@ impl Control for Pretend {
                 cache,
                 parent,
                 allocated: disk.sectors.len() as u64 * SECTOR_SIZE,
-                shared: 0,
+                shared,
                 attached_to: (disk.clients > 0).then(|| "n0".into()),
                 reservation: None,
                 stranded_at: None,

@@ -47,6 +47,8 @@ pub struct State {
     pub executed: u64,
     /// How often a transfer has asked where a disk has data.
     pub extent_requests: u64,
+    /// What every disk says that it reads from its ancestors.
+    pub shared_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -81,6 +83,7 @@ impl Pretend {
             unavailable_from: None,
             executed: 0,
             extent_requests: 0,
+            shared_bytes: 0,
         })));
         let listener = TcpListener::bind(address).expect("the address is free");
         let address = listener.local_addr().expect("it is bound").to_string();

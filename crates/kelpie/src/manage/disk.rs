@@ -1,11 +1,14 @@
 //! `kelpie disk`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use kelpie_api::Client;
 use kelpie_front::{
-    CacheMode, DiskCommand, DiskDetails, DiskSummary, Parent, SILENT_QEMU, STRANDED_GUEST, check_size,
+    CacheMode, DiskCommand, DiskDetails, DiskSummary, NodeState, NodeStatus, Parent, SILENT_QEMU,
+    STRANDED_GUEST, check_size,
 };
+use kelpie_types::COPIES;
 
 use super::snapshot::SnapshotName;
 use super::{export, import, limit, reserve, tree};
@@ -163,14 +166,35 @@ pub async fn flatten(client: &Client, name: &str) -> Result {
     let total = disk.shared;
     let bar = bytes_bar("Flattening", total);
     let unfinished =
-        |error| Error::Unfinished(format!("{error}\nFlattening was begun, and is safe to repeat."));
+        |error: Error| Error::Unfinished(format!("{error}\nFlattening was begun, and is safe to repeat."));
     let mut has_begun = false;
     while disk.parent.is_some() {
-        let step = client.change(name, DiskCommand::Flatten).await;
-        step.map_err(|error| if has_begun { unfinished(error) } else { error.into() })?;
+        // At every step, since others take room too, and nodes that share a drive each report all of its room.
+        let step = async {
+            check_room(&client.status().await?.nodes, disk.shared)?;
+            Ok(client.change(name, DiskCommand::Flatten).await?)
+        };
+        step.await.map_err(|error| if has_begun { unfinished(error) } else { error })?;
         has_begun = true;
-        disk = client.disk(name).await.map_err(unfinished)?;
+        disk = client.disk(name).await.map_err(|error| unfinished(error.into()))?;
         bar.set_position(total.saturating_sub(disk.shared));
+    }
+    Ok(())
+}
+
+/// A flatten frees nothing until its end, so one that can't end would leave the drives full for every guest.
+fn check_room(nodes: &[NodeStatus], bytes: u64) -> Result {
+    let mut free_by_host = BTreeMap::<&str, u64>::new();
+    for node in nodes.iter().filter(|node| node.state != NodeState::Out && !node.draining) {
+        *free_by_host.entry(&node.host).or_default() += if node.reporting { node.free_bytes } else { bytes };
+    }
+    // No host takes more than one of the copies.
+    let room = free_by_host.values().map(|&free| free.min(bytes)).sum::<u64>() / COPIES as u64;
+    if room < bytes {
+        let (bytes, room) = (Size(bytes), Size(room));
+        return Err(Error::failed(format!(
+            "{bytes} is to be copied, and the drives have room for {room}; make room"
+        )));
     }
     Ok(())
 }
