@@ -1,8 +1,6 @@
 # Bug 535: a delete that loses a race may exit 3 on a healthy cluster
 
-Status: partly fixed.
-
-Known issue: a `kelpie disk delete` that loses a race with another may exit 3, with an unknown outcome, where it should exit 1. The disk is gone, and repeating the command says so.
+Status: fixed.
 
 ## How it showed
 
@@ -11,20 +9,17 @@ The check of the promises ran five deletes of one disk at once, on an idle clust
 ## Cause
 
 The loser has its ticket, and sends its command to the disk's writer, which has meanwhile cleared the log away and says "not me". A writer that is deposed halfway through a command says the same, so `Logs::call_owner` reports that the command may have been carried out.
-The catalog then says that the disk is dead, but the record of who deleted it went with the log. So `Gateway::command` can't rule out that this very command did it.
+The catalog then says that the disk is dead, but the record of who deleted it went with the log. So `Gateway::command` couldn't rule out that this very command did it.
 
 ## Fix
 
-Only the message, which now names the other reason: "too few nodes answer or other commands came in between".
-
-## What is left, and why
-
-Exit 1 says that the command changed nothing, so it can't be given on a guess. The catalog would have to remember the ticket that deleted each disk, for a bounded time. That wasn't tried.
+A burial names the ticket that deleted the disk, and each shard of the catalog remembers its last 64. A delete that finds the log gone asks for that: it is done if the ticket is its own, and finds no such disk if it is another's.
+If the shard doesn't know, the outcome is unknown as before, as it is for any command that is repeated too late.
 
 ## Cost
 
-None.
+Format and protocol: a field in a burial, a list in a shard's checkpoint of about 1 KiB, and a new query. The versions had been raised already.
 
 ## Tests
 
-`a_delete_that_loses_a_race_finds_no_such_disk` is expected to fail.
+`a_delete_that_loses_a_race_finds_no_such_disk` and `a_delete_that_is_repeated_after_the_log_has_gone_is_known_to_be_done` fail without the fix. `only_the_last_deletions_are_remembered_and_a_repeat_changes_none` checks the bound.

@@ -241,6 +241,6 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [532](532-throttled-client-delays-a-stop.md) | One throttled client makes its node take 30 s to stop, while the other guests are already cut off | fixed |
 | [533](533-reconnecting-refills-the-burst.md) | Reconnecting refills a disk's burst, so its caps don't hold | **partly fixed** |
 | [534](534-requests-over-32-mib.md) | An NBD read or write of over 32 MiB is refused | **partly fixed** |
-| [535](535-racing-deletes.md) | A delete that loses a race may exit 3 on a healthy cluster | **partly fixed** |
+| [535](535-racing-deletes.md) | A delete that loses a race may exit 3 on a healthy cluster | fixed |
 | [540](540-fetch-passes-a-lifted-shadow.md) | A fetch that is under way while a host rejoins can bring back an overwritten block | fixed |
 | [580](580-flatten-fills-the-cluster.md) | An import that fits only once fills every drive with its flatten | fixed |

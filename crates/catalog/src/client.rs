@@ -138,6 +138,14 @@ impl Catalog {
         }
     }
 
+    /// The ticket of the command that deleted a dead disk, if that is still remembered.
+    pub async fn deleted_by(&self, disk: DiskId, deadline: Instant) -> Result<Option<u64>, Unanswered> {
+        match self.ask(shard_of_disk(disk), Query::DeletedBy(disk), deadline).await? {
+            Answer::DeletedBy(ticket) => Ok(ticket),
+            _ => Err(MISMATCH),
+        }
+    }
+
     /// The ids that salvages have left unaccounted for. See [`is_among`](crate::is_among).
     pub async fn ids_in_doubt(&self, deadline: Instant) -> Result<Vec<Range<DiskId>>, Unanswered> {
         let shards =
@@ -227,8 +235,13 @@ impl Catalog {
     }
 
     /// Sets the tombstone of a disk whose log says that nothing of it is needed.
-    pub async fn bury(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
-        self.change(disk, Change::Bury(disk), deadline).await
+    pub async fn bury(
+        &self,
+        disk: DiskId,
+        deleted_by: Option<u64>,
+        deadline: Instant,
+    ) -> Result<(), Unanswered> {
+        self.change(disk, Change::Bury(disk, deleted_by), deadline).await
     }
 
     /// Forgets a dead clone, whose parent has lifted its hold.

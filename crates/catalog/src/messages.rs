@@ -50,6 +50,7 @@ pub(crate) enum Query {
     ReservedAt(String),
     /// The disks that were cloned from this one, and may still read its objects.
     Clones(DiskId),
+    DeletedBy(DiskId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,7 +66,8 @@ pub(crate) enum Change {
     /// The reserved id turns out to be another disk's, which the shard has forgotten.
     Doubt(DiskId),
     Update(DiskId, Listing),
-    Bury(DiskId),
+    /// With the ticket of the command that deleted it, if that is known.
+    Bury(DiskId, Option<u64>),
     Forget(DiskId),
     Relist {
         summary: DiskSummary,
@@ -106,6 +108,7 @@ pub(crate) enum Answer {
     Published(Result<bool, Error>),
     Changed,
     InDoubt(Vec<Range<DiskId>>),
+    DeletedBy(Option<u64>),
 }
 
 /// What the catalog shows of a disk's own state, as of a position in that disk's log.

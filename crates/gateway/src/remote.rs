@@ -21,7 +21,10 @@ const RETRY: Duration = Duration::from_millis(100);
 impl Gateway {
     async fn command(&self, disk: DiskId, command: Command, deadline: Instant) -> Result<Reply, Error> {
         let changes = !matches!(command, Command::Describe(_) | Command::CountCommands);
-        let deletes = matches!(command, Command::Act { action: Action::Delete { .. }, .. });
+        let delete_ticket = match command {
+            Command::Act { ticket, action: Action::Delete { .. }, .. } => Some(ticket),
+            _ => None,
+        };
         let (request, rt) = (Request { disk, command }, self.rt());
         let mut maybe_done = false;
         while rt.now() < deadline {
@@ -32,8 +35,14 @@ impl Gateway {
                 Err(unanswered) => maybe_done |= unanswered.maybe_done && changes,
             }
             match self.catalog.fate(disk, deadline.min(rt.now() + CATALOG_TIMEOUT)).await {
-                // Its log, and with it the record of who deleted it, is gone.
-                Ok(Fate::Dead) if deletes && maybe_done => return Err(Error::Unknown),
+                // Its log is gone, so only the catalog can tell whether this very command deleted it.
+                Ok(Fate::Dead) if delete_ticket.is_some() && maybe_done => {
+                    return match self.catalog.deleted_by(disk, deadline).await {
+                        Ok(ticket) if ticket == delete_ticket => Ok(Reply::Done),
+                        Ok(Some(_)) => Err(Refusal::NoSuchDisk.into()),
+                        Ok(None) | Err(_) => Err(Error::Unknown),
+                    };
+                }
                 Ok(Fate::Dead) => return Err(Refusal::NoSuchDisk.into()),
                 // Anybody can ask about such an id, by making up an export's name.
                 Ok(Fate::Unissued) if !changes => return Err(Refusal::NoSuchDisk.into()),

@@ -210,6 +210,11 @@ impl Meta {
         self.deleted && self.snapshots.is_empty() && !self.is_held_since_salvage()
     }
 
+    /// The ticket of the command that deleted it, if that is remembered.
+    pub fn deleted_by(&self) -> Option<u64> {
+        self.recent.last_on(&Action::Delete { with_snapshots: false }.subject()?)
+    }
+
     /// Whether the catalog has yet to hear of a change to it, or to bury it.
     pub fn has_news(&self) -> bool {
         self.unlisted.is_some() || self.is_dead()

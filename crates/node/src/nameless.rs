@@ -99,7 +99,7 @@ impl Node {
             return Err(Refusal::Unsafe { why }.into());
         }
         tracing::warn!(disk = name, "deleting a disk whose log no node has");
-        self.catalog.bury(disk, self.deadline()).await.map_err(|_| Error::Unknown)
+        self.catalog.bury(disk, None, self.deadline()).await.map_err(|_| Error::Unknown)
     }
 
     pub(crate) async fn find_nameless(self: Rc<Self>, _: NodeId, request: FindNameless) -> Vec<DiskId> {

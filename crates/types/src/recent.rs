@@ -57,6 +57,12 @@ impl Recent {
         }
     }
 
+    /// The id of the last command on this subject, if that is remembered.
+    pub fn last_on(&self, subject: &str) -> Option<u64> {
+        let subject = hash(subject);
+        self.last.iter().rfind(|&&(_, other)| other == subject).map(|&(id, _)| id)
+    }
+
     pub fn record(&mut self, id: u64, subject: &str) {
         self.count += 1;
         self.last.push_back((id, hash(subject)));

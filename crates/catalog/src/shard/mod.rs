@@ -8,7 +8,7 @@ mod recall;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use kelpie_front::{DiskSummary, Error, Refusal};
@@ -23,6 +23,7 @@ use crate::messages::{Answer, Change, Fate, Listing, Query};
 pub(crate) const ID_STRIDE: u64 = DiskId::FIRST.0;
 /// How many ids a first salvage skips: more than lost records can have handed out.
 const IDS_SKIPPED: u64 = 1 << 24;
+const DELETIONS_REMEMBERED: usize = 64;
 
 /// The subject under which a refusal to create a disk is remembered among the removals. No disk has this name.
 fn refusal_of(name: &str) -> String {
@@ -72,6 +73,8 @@ pub(crate) struct Shard {
     removals: Recent,
     /// Ids that records lost in a salvage may have handed out. Nothing is freed on their account.
     in_doubt: Vec<Range<DiskId>>,
+    /// The last disks to be buried, each with the ticket that deleted it. Their logs can no longer tell.
+    deletions: VecDeque<(DiskId, u64)>,
 }
 
 impl Entry {
@@ -89,6 +92,7 @@ impl Shard {
             names: BTreeMap::new(),
             removals: Recent::default(),
             in_doubt: Vec::new(),
+            deletions: VecDeque::new(),
         }
     }
 
@@ -125,6 +129,9 @@ impl Shard {
                 Answer::List(self.names.values().filter(is_there).map(summary).collect())
             }
             Query::Fate(disk) => Answer::Fate(self.fate(*disk)),
+            Query::DeletedBy(disk) => Answer::DeletedBy(
+                self.deletions.iter().find(|(dead, _)| dead == disk).map(|&(_, ticket)| ticket),
+            ),
             Query::Change(change) => self.apply(change),
             Query::InDoubt => Answer::InDoubt(self.in_doubt.clone()),
             Query::Clones(parent) => {
@@ -166,7 +173,10 @@ impl Shard {
             Change::Doubt(disk) => self.doubt(disk),
             Change::Update(disk, ref listing) => self.update(disk, listing),
             Change::Detach { disk, ref node, position } => self.detach(disk, node, position),
-            Change::Bury(disk) => self.bury(disk),
+            Change::Bury(disk, deleted_by) => {
+                self.note_deletion(disk, deleted_by);
+                self.bury(disk);
+            }
             Change::Forget(disk) => self.forget(disk),
             Change::Relist { ref summary, ref listing } => self.relist(summary, listing),
             Change::Unlist(disk) => self.unlist(disk),
@@ -282,6 +292,15 @@ impl Shard {
             let named = self.names.remove(&entry.summary.name);
             assert_eq!(named, Some(disk), "a listed disk has its name");
             self.removals.record(entry.ticket.unwrap_or_default(), &entry.summary.name);
+        }
+    }
+
+    fn note_deletion(&mut self, disk: DiskId, ticket: Option<u64>) {
+        if let Some(ticket) = ticket.filter(|_| self.fate(disk) == Fate::Alive) {
+            self.deletions.push_back((disk, ticket));
+        }
+        if self.deletions.len() > DELETIONS_REMEMBERED {
+            self.deletions.pop_front();
         }
     }
 

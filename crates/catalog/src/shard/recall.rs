@@ -25,7 +25,7 @@ impl Shard {
     /// so that counts even if it was never committed.
     pub fn recalls_death_of(&self, disk: DiskId, changes: &[Change]) -> bool {
         self.fate(disk) == Fate::Dead
-            || changes.iter().any(|it| matches!(*it, Change::Bury(dead) if dead == disk))
+            || changes.iter().any(|it| matches!(*it, Change::Bury(dead, _) if dead == disk))
     }
 
     /// `changes` may be in any order, older than this state, or never committed. An update is true all the

@@ -30,7 +30,7 @@ fn change() -> impl Strategy<Value = Change> {
             .prop_map(|(disk, name, ticket, seen)| Change::Publish { disk, name, ticket, seen }),
         1 => disk().prop_map(Change::Abandon),
         2 => (disk(), (1..5u64, any::<bool>()).prop_map(listing)).prop_map(|(d, l)| Change::Update(d, l)),
-        1 => disk().prop_map(Change::Bury),
+        1 => disk().prop_map(|disk| Change::Bury(disk, Some(1))),
         1 => disk().prop_map(Change::Forget),
     ]
 }
@@ -57,7 +57,7 @@ proptest! {
                 match before {
                     Fate::Unissued => {}
                     Fate::Creating => prop_assert_ne!(after, Fate::Unissued),
-                    Fate::Alive if matches!(change, Change::Bury(buried) if buried == disk) => {
+                    Fate::Alive if matches!(change, Change::Bury(buried, _) if buried == disk) => {
                         prop_assert_eq!(after, Fate::Dead)
                     }
                     Fate::Alive | Fate::Dead => prop_assert_eq!(after, before),
@@ -78,7 +78,7 @@ fn a_late_create_cannot_bring_a_deleted_name_back() {
     shard.apply(&reserve("a", false));
     shard.apply(&reserve("a", false));
     assert_eq!(shard.publish(repeat, "a", 2, 0), Ok(true));
-    shard.apply(&Change::Bury(repeat));
+    shard.apply(&Change::Bury(repeat, None));
     assert_eq!(shard.publish(late, "a", 1, 0), Err(Refusal::Superseded.into()));
     assert_eq!(shard.fate(late), Fate::Dead);
 }
@@ -91,7 +91,7 @@ fn a_create_that_took_effect_is_never_refused_nor_done_again() {
         shard.apply(&reserve(name, false));
         let outcome = shard.publish(disk, name, ticket, seen);
         let is_listed = shard.names.contains_key(name);
-        shard.apply(&Change::Bury(disk));
+        shard.apply(&Change::Bury(disk, None));
         (outcome, is_listed)
     };
     assert_eq!(make_and_delete(&mut shard, "a", 1, 0), (Ok(true), true));
@@ -134,7 +134,7 @@ fn only_a_disk_in_doubt_is_listed_again_and_only_once() {
     assert_eq!(fates, [Fate::Dead, Fate::Alive, Fate::Creating, Fate::Alive, Fate::Creating]);
     assert_eq!(shard.fate(shard.next), Fate::Unissued);
 
-    shard.apply(&Change::Bury(unheard_of));
+    shard.apply(&Change::Bury(unheard_of, None));
     relist(&mut shard, unheard_of);
     assert_eq!((shard.fate(unheard_of), shard.names.len()), (Fate::Dead, 1));
 }
@@ -199,4 +199,19 @@ fn a_salvage_that_missed_an_earlier_one_hands_out_none_of_its_ids_again() {
     let Answer::Reserved(lost) = first.apply(&reserve("a", false)) else { panic!("it is a reservation") };
     second.apply(&Change::Salvaged { number: 2 });
     assert!(second.in_doubt.iter().any(|ids| is_among(lost, ids)));
+}
+
+#[test]
+fn only_the_last_deletions_are_remembered_and_a_repeat_changes_none() {
+    let mut shard = Shard::new(LogId(0));
+    let Change::Reserve(draft) = reserve("a", false) else { unreachable!() };
+    let mut deletions = Vec::new();
+    for ticket in 0..=DELETIONS_REMEMBERED as u64 {
+        let disk = shard.reserve(&draft);
+        assert_eq!(shard.publish(disk, "a", ticket, shard.removals.count()), Ok(true));
+        shard.apply(&Change::Bury(disk, Some(ticket)));
+        shard.apply(&Change::Bury(disk, Some(u64::MAX)));
+        deletions.push((disk, ticket));
+    }
+    assert_eq!(shard.deletions, deletions[1..].to_vec());
 }

@@ -42,7 +42,7 @@ impl Disk {
                 return;
             }
             if meta.is_dead() {
-                if catalog.bury(self.id, rt.now() + PATIENCE).await.is_ok() {
+                if catalog.bury(self.id, meta.deleted_by(), rt.now() + PATIENCE).await.is_ok() {
                     session.told.buried.set(true);
                     session.commanded.notify();
                     return;

@@ -379,9 +379,7 @@ mod stopped {
     }
 }
 
-// Known issue: bug 535.
 #[test]
-#[should_panic(expected = "the loser wasn't told that the disk is gone")]
 fn a_delete_that_loses_a_race_finds_no_such_disk() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let delete = DiskCommand::Delete { with_snapshots: false };
@@ -392,5 +390,18 @@ fn a_delete_that_loses_a_race_finds_no_such_disk() {
         cluster.sleep(secs(1)).await;
         let gone = Some(Err(Refusal::NoSuchDisk.into()));
         assert_eq!(late.send(&loser).await, gone, "the loser wasn't told that the disk is gone");
+    });
+}
+
+/// The repeat's node still takes the disk's old writer for the right one to ask.
+#[test]
+fn a_delete_that_is_repeated_after_the_log_has_gone_is_known_to_be_done() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        execute(&cluster, "disk", CREATE).await;
+        let delete = DiskCommand::Delete { with_snapshots: false };
+        let delete = Repeatable::new(&cluster.server(1), "disk", delete).await;
+        assert_eq!(delete.send(&cluster.server(0)).await, Some(Ok(())));
+        cluster.sleep(secs(1)).await;
+        assert_eq!(delete.send(&cluster.server(1)).await, Some(Ok(())));
     });
 }
