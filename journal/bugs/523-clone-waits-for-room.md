@@ -1,8 +1,8 @@
 # Bug 523: a snapshot that is taken on full drives can't be cloned, and the error blames missing nodes
 
-Status: open.
+Status: partly fixed.
 
-Known issue: A snapshot that was taken while the drives were too full for its disk's write-back can be read, but not cloned until room is made. The command waits, and then wrongly says that too few nodes answer.
+Known issue: a snapshot that was taken while the drives were too full for its disk's write-back can be read, but not cloned until room is made. The command waits for about 20 s, and is then refused with that reason.
 
 ## How it showed
 
@@ -10,12 +10,21 @@ A tester of the core saw in the code that a clone waits as a reader did in [bug 
 
 ## Cause
 
-A clone's inode begins as its snapshot's stored one. That is written by the parent's checkpoint, which needs room. `stored_snapshot` waits for it until the command's deadline.
+A clone's inode begins as its snapshot's stored one. That is written by the parent's checkpoint, which needs room. `stored_snapshot` waited for it until the command's deadline, and then said that too few nodes answer.
 
-## What was tried
+## Fix
 
-Nothing was built. A clone would have to read through its parent's writer, and couldn't make a checkpoint of its own until the parent had. A refusal that names the lack of room would be truer, but has to be made final against other tries of the same command.
+Only the answer. If the parent's write-back still lacks room near the deadline, the clone is refused with `NoRoomForSnapshot`. The catalog makes that final against other tries of the same command, as it does other refusals of a clone.
+
+## What is left, and why
+
+A clone would have to read through its parent's writer, and couldn't make a checkpoint of its own until the parent had. That wasn't built.
+
+## Cost
+
+Protocol: a new refusal, and a flag in a disk's description.
 
 ## Tests
 
-`a_snapshot_that_is_taken_while_the_drives_are_full_can_be_cloned` is expected to fail.
+`a_clone_that_finds_no_room_says_so_and_is_made_once_there_is_some` fails without the fix. `a_snapshot_that_is_taken_while_the_drives_are_full_can_be_cloned` is expected to fail.
+The swarm accepts the refusal only if the drives were full during the command.

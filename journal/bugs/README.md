@@ -235,7 +235,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [520](520-check-calls-trimmed-data-lost.md) | After a trim on full drives, `check` says that data is lost | fixed |
 | [521](521-deleting-snapshots-frees-nothing.md) | On full drives, deleting snapshots frees nothing if the guest made large writes | fixed |
 | [522](522-snapshot-on-full-drives-cannot-be-read.md) | A snapshot that is taken on full drives can't be opened | fixed |
-| [523](523-clone-waits-for-room.md) | A snapshot that is taken on full drives can't be cloned, and the error blames missing nodes | **open** |
+| [523](523-clone-waits-for-room.md) | A snapshot that is taken on full drives can't be cloned, and the error blames missing nodes | **partly fixed** |
 | [530](530-failed-import-keeps-the-cluster-full.md) | An import that doesn't fit leaves the cluster full, and its draft can't be deleted for another minute | fixed |
 | [531](531-a-low-limit-fails-an-export.md) | `disk export` fails on a healthy cluster if the disk has a low limit | fixed |
 | [532](532-throttled-client-delays-a-stop.md) | One throttled client makes its node take 30 s to stop, while the other guests are already cut off | fixed |

@@ -186,6 +186,8 @@ pub enum Refusal {
         "node {node} has cached writes that the drives have no room for; make room, or give them up with `kelpie disk detach --force`"
     )]
     NoRoomForCachedWrites { node: String },
+    #[error("the drives are too full to store that snapshot, and until then it can only be read; make room")]
+    NoRoomForSnapshot,
     #[error("the socket can't be served: {why}")]
     BadSocket { why: String },
     #[error("an owner is 1 to 256 bytes long, with no control characters")]

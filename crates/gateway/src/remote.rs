@@ -84,14 +84,19 @@ impl Gateway {
         }
     }
 
-    /// Finds a snapshot, and waits until it can be read from objects.
+    /// Finds a snapshot, and waits until it can be read from objects. Room may have been made a moment ago, so it is
+    /// refused for lack of that only near the deadline.
     pub async fn stored_snapshot(
         &self,
         disk: DiskId,
         name: &str,
         deadline: Instant,
     ) -> Result<(Meta, Snapshot), Error> {
-        let (description, snapshot) = self.await_snapshot(disk, name, deadline, |_| false).await?;
+        let gives_up = |it: &Description| it.is_out_of_space && self.rt().now() + SEARCH >= deadline;
+        let (description, snapshot) = self.await_snapshot(disk, name, deadline, gives_up).await?;
+        if snapshot.position > description.settled {
+            return Err(Refusal::NoRoomForSnapshot.into());
+        }
         Ok((description.meta, snapshot))
     }
 
@@ -108,19 +113,19 @@ impl Gateway {
         Ok(OpenSnapshot::new(disk, snapshot, is_stored))
     }
 
-    /// Waits until a snapshot is in objects, or the disk's description `suffices` without that.
+    /// Waits until a snapshot is in objects, or the disk's description `ends_wait` without that.
     async fn await_snapshot(
         &self,
         disk: DiskId,
         name: &str,
         deadline: Instant,
-        suffices: fn(&Description) -> bool,
+        ends_wait: impl Fn(&Description) -> bool,
     ) -> Result<(Description, Snapshot), Error> {
         let mut settle = Settle::No;
         loop {
             let description = self.describe(disk, settle, deadline).await?;
             let snapshot = description.meta.snapshot(name).ok_or(Refusal::NoSuchSnapshot)?.clone();
-            if snapshot.position <= description.settled || suffices(&description) {
+            if snapshot.position <= description.settled || ends_wait(&description) {
                 return Ok((description, snapshot));
             }
             settle = Settle::IfPossible;

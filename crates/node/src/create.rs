@@ -91,6 +91,7 @@ impl Node {
                     | Refusal::TooManyClones { .. }
                     | Refusal::NoSuchDisk
                     | Refusal::NoSuchSnapshot
+                    | Refusal::NoRoomForSnapshot
                     | Refusal::Stopped { .. }
             ))
         );

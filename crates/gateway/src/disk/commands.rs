@@ -102,7 +102,8 @@ impl Disk {
         meta.snapshot_lists.clone_from(&base.meta.snapshot_lists);
         let pending = session.last_in_tail();
         let dirty_slots = if settle == Settle::No { Vec::new() } else { session.dirty.borrow().slots() };
-        let serves_tail_snapshots = session.out_of_space.get() && session.serves_tail_snapshots();
+        let is_out_of_space = session.out_of_space.get();
+        let serves_tail_snapshots = is_out_of_space && session.serves_tail_snapshots();
         let attached_to = self.has_client().then(|| self.gateway.peers.me());
         session.commit_commands().await?;
         // Else the name would be listed, and taken, for a disk that is said not to exist.
@@ -114,6 +115,7 @@ impl Disk {
             settled: base.through,
             pending,
             dirty_slots,
+            is_out_of_space,
             serves_tail_snapshots,
             attached_to,
         })

@@ -55,8 +55,15 @@ impl Tenant {
     async fn clone_disk(&self, parent: &Snapshot, cache: CacheMode) -> Option<Disk> {
         let snapshot = parent.name.clone();
         let command = DiskCommand::Clone { parent: parent.disk.clone(), snapshot, cache: Some(cache) };
+        let began = self.stage.tick();
         match self.commands.run(command).await {
             Outcome::Done => Some(Disk::clone_of(parent, cache)),
+            Outcome::Refused(Refusal::NoRoomForSnapshot)
+            | Outcome::RefusedOnRepeat(Refusal::NoRoomForSnapshot | Refusal::Superseded)
+                if self.stage.full_until.get() > began =>
+            {
+                None
+            }
             Outcome::Unavailable => None,
             Outcome::Refused(refusal) | Outcome::RefusedOnRepeat(refusal) if self.is_at_a_limit(&refusal) => {
                 None

@@ -421,6 +421,20 @@ fn a_snapshot_that_is_taken_while_the_drives_are_full_can_be_cloned() {
     });
 }
 
+#[test]
+fn a_clone_that_finds_no_room_says_so_and_is_made_once_there_is_some() {
+    Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let _guest = snapshot_when_full(&cluster).await;
+        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "late".into(), cache: None };
+        let error = cluster.server(1).execute("clone", clone.clone()).await.unwrap_err();
+        assert!(matches!(error, Error::Refused(_)) && error.to_string().contains("make room"), "{error}");
+
+        cluster.nodes().for_each(|node| cluster.machine(node).mounted("/drives/0").unwrap().mend());
+        execute(&cluster, "clone", clone).await;
+        assert!(open(&cluster, "clone").await.read(0, BLOCK).await == Ok(block(1)));
+    });
+}
+
 /// Takes `disk@late`, which begins with a staged write of 1 MiB.
 async fn snapshot_when_full(cluster: &Cluster) -> Guest {
     let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
