@@ -37,6 +37,7 @@ None of these was run to a result.
 - A node that starts itself again after its package was upgraded may run the new program.
 - `kelpie up` gives up after 90 s if the cluster needs `accept-loss`.
 - The index may take much memory on huge thin disks, and repair on starved cores made only some 4 MB/s.
+- Bug 500's guard doesn't cover a data directory's store that is `stalled` during a salvage, a drive that leaves between `accept-loss`'s epoch and its salvages, or a new node that starts with a stray and a survivor's drive together. These were only read.
 
 ## The checks
 

@@ -10,27 +10,32 @@ A tester of the operator's tools found it, on real processes. Three of five host
 
 It is [bug 18](18-returning-hosts-replace-blocks.md) by another door. Only a data directory could be marked for screening. A drive was served at once, and recovery merged the lost records' blocks over those that the disk named.
 
+## What was tried
+
+The first fix let a node serve any drive that it had listed all along. A review **broke** that with a *survivor's* drive that had lost records' blocks, and was away during `accept-loss`. On eight hosts, blocks that had read well became errors when it came back:
+
+- It stayed listed, as `missing`. `accept-loss` waits for nodes, and not for their drives.
+- A blank drive stood at its path meanwhile. The list knows paths, and not drives.
+- It was the data directory's own store, removed by force and later added. That has no label.
+
+The second set aside every drive that had missed a loss, and screened it at its node's next start. It failed twice in the simulator, and was dropped. A saved write on a stalled drive was lost to an `accept-loss` of two hosts, which salvages nothing.
+And when three survivors each took a lost host's drive and restarted, 17 of 20 slots became errors, since the mover unites a node's copies before they are screened.
+
 ## Fix
 
-A drive's label says which node served it last, and how many losses had been accepted by then (`drives/strays.rs`). One that has missed a loss is served only by a node that has listed it all along, since the salvage waited for that,
-or by one that starts with it and screens its copies. `drive add` refuses it, and in a node's settings it is `missing`. Both say how to bring it back.
+A drive's label says how many losses had been accepted when it last served, and the list of drives says that of a data directory's store that was removed. Before a drive that has missed one serves, whether it was opened or had stalled,
+the keepers of each disk that it has copies of are asked for their salvages. If one came later, only a node that starts with the drive and screens its copies may serve it (`drives/strays.rs`). `drive add` and `drive list` point to the runbook.
+
+A hanging drive must answer a write before its label moves on. A node that hears of its own removal leaves its labels alone. A screening brings the labels up to date before it removes its marker.
 
 ## Cost
 
-Format: the label. Such a drive needs a new node, or `--rejoin` on its own host. One that was drained and removed before the loss has to be emptied before it is added again.
+Format: the label and the list of drives. A drive that missed a loss stays out until its disks' logs answer. One that missed a salvage of any of its disks needs a new node, or `--rejoin` on a host that was given up, even if it has no lost record's block.
+So do the drives of a survivor that dies after the loss is accepted, and before it has written their labels. Such a drive is listed by `drive add`, which then fails, and must be removed before the new node's screening can end.
 
 ## Tests
 
-In `salvage::stray_drives`, `a_lost_hosts_drive_is_not_added_after_a_salvage_but_a_new_node_can_take_it` and `a_lost_hosts_drive_is_not_served_in_the_place_of_a_survivors_own` failed without the fix. Both follow the advice, and read every slot.
-`a_drive_that_has_served_since_a_salvage_can_be_added_to_another_node` is the control. The original case now has its `drive add` refused, and reads what it did before.
+In `salvage::stray_drives`, the four tests `a_survivors_drive_…_is_refused` lost blocks with the first fix, and `a_data_directorys_store_that_missed_a_loss_is_not_added_again` failed too. The two of `a_lost_hosts_drive_…` are the original case.
+All that use a `--drive` follow the advice, and read every slot. The controls are `a_drive_that_has_served_since_a_salvage_can_be_added_to_another_node`, `a_new_node_that_is_killed_as_its_screening_ends_still_serves_its_drive`, and those in `copies::hidden_drives`.
 
-## Attack
-
-A review ran the original case on real processes: `drive add` refuses the drive, and no block changes. It then **broke the fix** with a *survivor's* drive that had lost records' blocks, and was away during `accept-loss`.
-On eight hosts, blocks that had read well became errors when it came back, in two runs of two for each of three ways:
-
-- It stayed listed, as `missing`. `is_stray` assumes that a salvage waits for such a drive, but `accept-loss` waits only for nodes.
-- A blank drive stood at its path meanwhile. The list knows paths, and not drives.
-- It was the data directory's own store, removed by force and later added. That has no such label.
-
-No block changed if the drive stayed away, or was a `--drive` that had been removed, which is refused. Screening, and the refusal of other drives, were only read.
+On eight real processes, each of the review's three ways turned every block that had read well into an error with the first fix. With this one no block changed, before or after the advice was followed.

@@ -26,6 +26,8 @@ pub enum CommandError {
     TooMany,
     #[error("it doesn't answer")]
     Silent,
+    #[error("it was away when `accept-loss` was run, and some of its disks' logs can't be asked about that")]
+    Unjudged,
     #[error(transparent)]
     Unusable(#[from] Unusable),
     #[error("the node's other drives have no room for its data; add one first, or drain the whole node")]
@@ -80,13 +82,15 @@ impl Drives {
             None if drive.volume().is_some() => None,
             None => self.open_data_directory(&drive).await.map(|()| None).map_err(Unusable::Store)?,
         };
-        let label = claimed.as_ref().and_then(|claimed| claimed.label);
-        if label.is_some_and(|label| self.is_stray(&drive, label)) {
-            return Err(Unusable::Stray.into());
-        }
         let data_store = drive.volume().filter(|_| claimed.is_none()).zip(self.cluster.get());
         if let Some(other) = data_store.and_then(|(volume, ours)| volume.other_cluster(ours)) {
             return Err(Unusable::OtherCluster(other).into());
+        }
+        if let Some(volume) = drive.volume().filter(|_| claimed.is_none()) {
+            let is_stray = self.is_stray(&volume, drive.entry().losses_seen);
+            if self.rt.timeout(ADD_TIMEOUT, is_stray).await.map_err(|_| CommandError::Unjudged)? {
+                return Err(Unusable::Stray.into());
+            }
         }
         entry.mount_point = claimed.as_ref().map(|claimed| claimed.mount_point.clone());
         self.save_registry(&entry, true).await?;
@@ -139,7 +143,8 @@ impl Drives {
         if !(force || is_drained || drive.is_given_up.get()) {
             return Err(CommandError::NotDrained);
         }
-        let entry = Entry { mode: Mode::Removed, ..drive.entry() };
+        let losses_seen = if drive.state() == DriveState::Ok { self.losses_seen_after(0) } else { 0 };
+        let entry = Entry { mode: Mode::Removed, losses_seen, ..drive.entry() };
         // The settings would bring it back at the next start, unless it is remembered.
         let is_remembered = entry.is_configured || entry.path.is_none();
         self.save_registry(&entry, is_remembered).await?;

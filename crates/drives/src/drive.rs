@@ -36,6 +36,8 @@ pub struct Volume {
     pub folder: Rc<Tracked<dyn Folder>>,
     pub scope: Rc<Scope>,
     pub share: Cell<Share>,
+    /// What its label is known to say, if it has one.
+    pub losses_seen: Cell<Option<u64>>,
     pub is_draining: Cell<bool>,
     pub fullness: Cell<Fullness>,
     /// When it last refused a write for want of room.
@@ -139,6 +141,7 @@ impl Volume {
             seen_damage,
             folder,
             scope,
+            losses_seen: Cell::default(),
             is_draining: Cell::default(),
             fullness: Cell::default(),
             refused_at: Cell::default(),

@@ -12,6 +12,7 @@ use kelpie_front::DriveState;
 
 use crate::Drives;
 use crate::drive::{Drive, Volume};
+use crate::opening::Unusable;
 use crate::timeouts::{
     BATCH_MAX, LOOK_INTERVAL, OVERDUE, PROBE_INTERVAL_BUSY, PROBE_INTERVAL_IDLE, PROBES_TO_RETURN, STALL,
     STALLED_LOOKS,
@@ -149,6 +150,12 @@ impl Drives {
             // If all have stalled, the first to answer is better than none.
             let is_needed = self.serving().iter().all(|other| other.store.stall() >= STALL);
             if probes.good.get() >= if is_needed { 1 } else { PROBES_TO_RETURN } {
+                if let Some(losses_seen) = volume.losses_seen.get().filter(|_| !self.is_being_screened.get())
+                    && self.is_stray(volume, losses_seen).await
+                {
+                    volume.scope.halt(&Unusable::Stray.to_string());
+                    continue;
+                }
                 tracing::info!(drive = self.path_of(drive), "a drive works again");
                 self.set_state(drive, DriveState::Ok, None);
                 has_late_merges = !batch_time.is_zero();

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::mirrored;
 use crate::placement::Share;
-use crate::strays::Service;
 
 const STEM: &str = "label";
 /// A data directory's label has other names than a drive's, so that one isn't taken for a drive.
@@ -37,8 +36,8 @@ pub struct Label {
     /// Unset on a drive that has never been served.
     pub cluster: Option<ClusterId>,
     pub share: Share,
-    /// As of when it was last served.
-    pub service: Service,
+    /// How many losses its cluster had accepted when it was last served.
+    pub losses_seen: u64,
 }
 
 impl Label {

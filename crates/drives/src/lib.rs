@@ -21,7 +21,7 @@ mod strays;
 mod timeouts;
 mod writes;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -36,6 +36,7 @@ use kelpie_types::{ClusterId, Partition};
 pub use label::{cluster_of, has_store, label_data_directory};
 pub use opening::Unusable;
 pub use seen_damage::Finding;
+pub use strays::Salvages;
 pub use writes::Transfer;
 
 /// The most drives that one node may list.
@@ -86,7 +87,8 @@ pub struct Drives {
     mounts: Rc<dyn Mounts>,
     /// No drive but the data directory is served until this is known, since it may be another cluster's.
     cluster: Cell<Option<ClusterId>>,
-    service: Cell<strays::Service>,
+    losses_accepted: Cell<u64>,
+    salvages: OnceCell<Box<dyn Salvages>>,
     is_being_screened: Cell<bool>,
     listed: RefCell<Vec<Rc<Drive>>>,
     /// The volumes of the listed drives that are serving. It is replaced whole, so it can be held across a wait.
@@ -118,7 +120,8 @@ impl Drives {
             data_folder,
             mounts,
             cluster: Cell::default(),
-            service: Cell::default(),
+            losses_accepted: Cell::default(),
+            salvages: OnceCell::new(),
             is_being_screened: Cell::default(),
             listed: RefCell::new(entries.into_iter().map(Drive::new).collect()),
             serving: RefCell::default(),

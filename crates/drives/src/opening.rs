@@ -18,7 +18,6 @@ use crate::progress::Tracked;
 use crate::registry::Entry;
 use crate::scope::Scope;
 use crate::seen_damage::SeenDamage;
-use crate::strays::Service;
 use crate::timeouts::{OPEN_INTERVAL, START_GRACE, START_TIMEOUT};
 
 #[derive(Debug, thiserror::Error)]
@@ -30,7 +29,7 @@ pub enum Unusable {
     #[error("it holds the objects of another cluster, {0}")]
     OtherCluster(ClusterId),
     #[error(
-        "it was away when `accept-loss` was run, and its copies could destroy what survived; to bring them back, start a new node with it as a --drive and an empty --data, or else empty it"
+        "it was away when `accept-loss` was run, and its copies could destroy what survived; to bring them back, remove it and start a new node with it, as the runbook says under \"Drives that missed a loss\", or else empty it"
     )]
     Stray,
     #[error("{0}")]
@@ -156,7 +155,7 @@ impl Drives {
         let label = match label {
             Some(label) => label,
             None => {
-                let label = Label { cluster: None, share: Share::default(), service: Service::default() };
+                let label = Label { cluster: None, share: Share::default(), losses_seen: 0 };
                 label.save(&*folder).await?;
                 label
             }
@@ -169,9 +168,10 @@ impl Drives {
         self.changed.notify();
 
         let cluster = self.changed.until(|| self.cluster.get()).await;
-        let label = self.adopt(&volume, label, cluster, self.is_stray(drive, label)).await?;
+        let label = self.adopt(drive, &volume, label, cluster).await?;
         drive.will_be_screened.set(false);
         volume.share.set(label.share);
+        volume.losses_seen.set(Some(label.losses_seen));
         self.set_state(drive, DriveState::Ok, None);
         tracing::info!(
             drive = self.path_of(drive),
@@ -188,13 +188,27 @@ impl Drives {
 
     async fn keep_label(&self, volume: &Volume, mut label: Label) {
         loop {
-            let current =
-                || Label { cluster: self.cluster.get(), service: self.service_after(label.service), ..label };
-            label = self.changed.until(|| Some(current()).filter(|&current| current != label)).await;
-            // The next start tries again.
-            if let Err(error) = label.save(&*volume.folder).await {
-                tracing::warn!(%error, "can't bring a drive's label up to date");
+            let current = || Label {
+                cluster: self.cluster.get(),
+                losses_seen: self.losses_seen_after(label.losses_seen),
+                ..label
+            };
+            let next = self.changed.until(|| Some(current()).filter(|&current| current != label)).await;
+            // The old label tests the drive. If that hangs unnoticed, the new one would land when it returns.
+            if next.losses_seen != label.losses_seen
+                && volume.attempt(label.save(&*volume.folder)).await.is_none()
+            {
+                self.changed.until(|| volume.is_serving().then_some(())).await;
+                continue;
             }
+            if let Err(error) = next.save(&*volume.folder).await {
+                tracing::warn!(%error, "can't bring a drive's label up to date");
+                self.rt.sleep(OPEN_INTERVAL).await;
+                continue;
+            }
+            label = next;
+            volume.losses_seen.set(Some(label.losses_seen));
+            self.changed.notify();
         }
     }
 
@@ -243,10 +257,10 @@ impl Drives {
     /// Labels the drive as this cluster's, unless it is already, or holds objects that mustn't be served.
     async fn adopt(
         &self,
+        drive: &Drive,
         volume: &Volume,
         old: Label,
         cluster: ClusterId,
-        is_stray: bool,
     ) -> Result<Label, Unusable> {
         let usage = volume.store.usage();
         // The store may have been copied in beside a good label.
@@ -255,7 +269,7 @@ impl Drives {
         {
             return Err(Unusable::OtherCluster(other));
         }
-        if is_stray && usage.objects > 0 {
+        if !drive.will_be_screened.get() && self.is_stray(volume, old.losses_seen).await {
             return Err(Unusable::Stray);
         }
         if volume.other_cluster(cluster).is_some() {
@@ -265,7 +279,8 @@ impl Drives {
         let is_twin = self.serving().iter().any(|other| other.share.get() == old.share);
         let share =
             if old.cluster.is_none() || is_twin { Share::of(self.rt.random(), usage) } else { old.share };
-        let label = Label { cluster: Some(cluster), share, service: self.service_after(old.service) };
+        let label =
+            Label { cluster: Some(cluster), share, losses_seen: self.losses_seen_after(old.losses_seen) };
         if label != old {
             label.save(&*volume.folder).await?;
         }

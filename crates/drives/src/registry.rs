@@ -18,6 +18,8 @@ pub struct Entry {
     pub is_configured: bool,
     /// Where its file system was mounted when it was last opened.
     pub mount_point: Option<String>,
+    /// What its label would have said when it was removed. The data directory's store has none.
+    pub losses_seen: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +31,7 @@ pub enum Mode {
 
 impl Entry {
     pub fn new(path: Option<String>, is_configured: bool) -> Self {
-        Self { path, mode: Mode::Active, is_configured, mount_point: None }
+        Self { path, mode: Mode::Active, is_configured, mount_point: None, losses_seen: 0 }
     }
 }
 

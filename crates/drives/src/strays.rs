@@ -1,29 +1,38 @@
 //! Keeping out a drive that a salvage didn't see.
 //!
 //! Say that n2 is given up, and a disk's log is salvaged without its last records. n2's drives may have those
-//! records' blocks, which recovery would merge over the ones that the disk still names. A node that rejoins screens
-//! its copies first, but only those on the drives that it started with. Any other node refuses such a **stray**.
+//! records' blocks, which recovery would merge over the ones that the disk still names. So may any drive that wasn't
+//! serving when the loss was accepted. A node that rejoins screens its copies first, but only those on the drives that
+//! it started with. Any other node refuses such a **stray**. It mustn't screen one beside its own drives either: the
+//! mover unites their copies first, and its own may be the last good ones.
 
+use futures::{StreamExt, stream};
+use kelpie_env::Local;
 use kelpie_front::DriveState;
-use kelpie_types::NodeId;
-use serde::{Deserialize, Serialize};
+use kelpie_types::{DiskId, ObjectId};
 
 use crate::Drives;
-use crate::drive::Drive;
-use crate::label::Label;
+use crate::drive::{Drive, Volume};
+use crate::timeouts::SALVAGES_RETRY;
 
-/// A node, and how many losses its cluster has accepted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Service {
-    pub node: Option<NodeId>,
-    pub losses_accepted: u64,
+const DISKS_AT_ONCE: usize = 16;
+
+pub trait Salvages {
+    /// The number of the last salvage of the disk's log, or 0. It is no less than the count of accepted losses was
+    /// then. `None` if too few keepers answer.
+    fn last(&self, disk: DiskId) -> Local<'_, Option<u64>>;
 }
 
 impl Drives {
+    /// A drive that has missed a loss waits for this.
+    pub fn set_salvages(&self, salvages: impl Salvages + 'static) {
+        self.salvages.get_or_init(|| Box::new(salvages));
+        self.changed.notify();
+    }
+
     /// Must come before each [`set_cluster`](Self::set_cluster), which lets drives in.
-    pub fn set_losses_accepted(&self, node: NodeId, losses_accepted: u64) {
-        let service = Service { node: Some(node), losses_accepted };
-        if self.service.replace(service) != service {
+    pub fn set_losses_accepted(&self, losses_accepted: u64) {
+        if self.losses_accepted.replace(losses_accepted) != losses_accepted {
             self.changed.notify();
         }
     }
@@ -42,19 +51,47 @@ impl Drives {
         self.changed.notify();
     }
 
-    /// A salvage waits for every drive that a remaining node lists. So it has seen one that this node served last,
-    /// and has listed ever since.
-    pub(crate) fn is_stray(&self, drive: &Drive, label: Label) -> bool {
-        let (then, now) = (label.service, self.service.get());
-        let has_missed_a_loss = then.node.is_some() && then.losses_accepted < now.losses_accepted;
-        let stayed_listed = drive.state() != DriveState::Removed && drive.entry().mount_point.is_some();
-        let was_in_sight = stayed_listed && then.node == now.node;
-        has_missed_a_loss && !was_in_sight && !drive.will_be_screened.get()
+    /// Waits until no drive that is open would be a stray at the next start.
+    pub async fn until_labels_are_current(&self) {
+        let is_current = |drive: &Drive| {
+            let losses_seen = drive.volume().and_then(|volume| volume.losses_seen.get());
+            losses_seen.is_none_or(|seen| seen >= self.losses_accepted.get())
+        };
+        self.changed.until(|| self.listed().iter().all(|drive| is_current(drive)).then_some(())).await
+    }
+
+    /// Whether it has copies of a disk that was salvaged after the drive had last served. A loss that took no salvage
+    /// is no reason to keep it out, and it may have the last copy of a saved write.
+    pub(crate) async fn is_stray(&self, volume: &Volume, losses_seen: u64) -> bool {
+        let first_from =
+            |disk| Some(volume.store.scan(ObjectId { disk, ..ObjectId::default() }, 1).first()?.object.disk);
+        let mut judged_as_of = losses_seen;
+        while judged_as_of < self.losses_accepted.get() {
+            judged_as_of = self.losses_accepted.get();
+            let disks = std::iter::successors(first_from(DiskId(0)), |disk| {
+                first_from(DiskId(disk.0.checked_add(1)?))
+            });
+            let salvages =
+                stream::iter(disks).map(|disk| self.last_salvage(disk)).buffer_unordered(DISKS_AT_ONCE);
+            if salvages.any(async |number| number > losses_seen).await {
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn last_salvage(&self, disk: DiskId) -> u64 {
+        let salvages = self.changed.until(|| self.salvages.get()).await;
+        loop {
+            match salvages.last(disk).await {
+                Some(number) => return number,
+                None => self.rt.sleep(SALVAGES_RETRY).await,
+            }
+        }
     }
 
     /// What the label of a drive that is serving should say. An unscreened one must stay a stray to other nodes.
-    pub(crate) fn service_after(&self, then: Service) -> Service {
-        let now = self.service.get();
-        if self.is_being_screened.get() { Service { node: now.node, ..then } } else { now }
+    pub(crate) fn losses_seen_after(&self, before: u64) -> u64 {
+        if self.is_being_screened.get() { before } else { self.losses_accepted.get().max(before) }
     }
 }

@@ -25,6 +25,8 @@ pub const FULL_MEMORY: Duration = Duration::from_secs(5);
 
 /// Between tries at opening a drive.
 pub const OPEN_INTERVAL: Duration = Duration::from_secs(5);
+/// Between questions to a log's keepers about its salvages.
+pub const SALVAGES_RETRY: Duration = Duration::from_secs(1);
 /// Once one drive is loaded, a start waits as long again for the others, and at least this.
 pub const START_GRACE: Duration = Duration::from_secs(2);
 /// How long a start waits for the first, and health for any.

@@ -138,12 +138,15 @@ impl Holder {
         while self.store.has_unsaved_removals() {
             rt.sleep(REMOVAL_POLL).await;
         }
+        self.store.end_screening();
+        // With an old label and no marker, a drive would be refused at the next start.
         let folder = &self.rejoining.folder;
-        if let Err(error) = async { folder.remove(MARKER).await.and(folder.sync().await) }.await {
+        if rt.timeout(PATIENCE, self.store.until_labels_are_current()).await.is_ok()
+            && let Err(error) = async { folder.remove(MARKER).await.and(folder.sync().await) }.await
+        {
             tracing::warn!(%error, "this node's copies will be screened again at its next start");
         }
         self.rejoining.is_under_way.set(false);
-        self.store.end_screening();
         self.rejoining.kept.take();
     }
 

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_drives::{Config, Drives, StartError};
+use kelpie_drives::{Config, Drives, Salvages, StartError};
 use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service, Thread};
 use kelpie_epoch::{Epoch, View, Views};
 use kelpie_front::DriveStatus;
@@ -89,6 +89,17 @@ impl Auditor for HolderThread {
     }
 }
 
+/// The disks' logs, as the drives see them.
+struct DiskLogs(Remote<Node>);
+
+impl Salvages for DiskLogs {
+    fn last(&self, disk: DiskId) -> Local<'_, Option<u64>> {
+        Box::pin(self.0.ask(async move |node| {
+            Some(node.logs.salvages(disk.into()).await.ok()?.last().map_or(0, |it| it.number.into()))
+        }))
+    }
+}
+
 impl HolderThread {
     /// Opens the drives there. Also gives what the node's [`Peers`] needs to reach the holder.
     pub async fn start(
@@ -140,7 +151,10 @@ impl HolderThread {
     }
 
     fn adopt(&self, epoch: Epoch) {
-        self.holder.store().set_losses_accepted(self.peers.me(), epoch.losses_accepted);
+        // A node that hears of its own removal wasn't among those that the salvage saw.
+        if !epoch.is_former(self.peers.me()) {
+            self.holder.store().set_losses_accepted(epoch.losses_accepted);
+        }
         self.holder.store().set_cluster(epoch.cluster);
         self.views.send_replace(View::new(epoch));
     }
@@ -156,6 +170,7 @@ impl HolderThread {
     /// Starts the background work. `epoch` is the node's own, which may not have been passed on yet.
     pub fn run(self: &Rc<Self>, node: Remote<Node>, epoch: Epoch) {
         self.adopt(epoch);
+        self.holder.store().set_salvages(DiskLogs(node.clone()));
         self.node.get_or_init(|| node);
         self.holder.run(self.clone());
         self.rt().spawn(self.clone().time_drive());

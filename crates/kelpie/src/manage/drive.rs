@@ -64,7 +64,7 @@ impl Command {
             Self::List { node } => output.show(&list(client, node).await?, |rows| table(rows)),
             Self::Add(drive) => {
                 drive.change(client, DriveAction::Add).await?;
-                drive.await_opened(client).await.map_err(|error| unfinished(error, "The drive was added"))?;
+                drive.await_opened(client).await?;
                 output.done(format!(
                     "{drive} is in use. Put it in the node's settings too, in case its data directory is ever lost."
                 ))
@@ -114,19 +114,30 @@ impl Drive {
         Ok(client.change_drive(&self.node, &self.name()?, action).await?)
     }
 
+    async fn status(&self, client: &Client) -> Result<DriveStatus> {
+        let (name, drives) = (self.name()?, client.drives(&self.node).await?.drives);
+        Ok(drives.into_iter().find(|drive| drive.path == name).ok_or(Refusal::NoSuchDrive)?)
+    }
+
     /// Fails if the drive is out of use for a reason.
     async fn look(&self, client: &Client) -> Result<DriveStatus> {
-        let (name, drives) = (self.name()?, client.drives(&self.node).await?.drives);
-        let drive = drives.into_iter().find(|drive| drive.path == name).ok_or(Refusal::NoSuchDrive)?;
+        let drive = self.status(client).await?;
         let is_out_of_use = drive.given_up && drive.state != DriveState::Opening;
         if is_out_of_use { Err(Error::failed(format!("{self} is {}", standing(&drive)))) } else { Ok(drive) }
     }
 
     async fn await_opened(&self, client: &Client) -> Result {
-        while self.look(client).await?.state == DriveState::Opening {
-            tokio::time::sleep(POLL / 10).await;
+        loop {
+            let drive =
+                self.status(client).await.map_err(|error| unfinished(error, "The drive was added"))?;
+            match drive.state {
+                DriveState::Opening => tokio::time::sleep(POLL / 10).await,
+                _ if drive.given_up => {
+                    return Err(Error::failed(format!("{self} is listed, but is {}", standing(&drive))));
+                }
+                _ => return Ok(()),
+            }
         }
-        Ok(())
     }
 
     async fn await_drained(&self, client: &Client) -> Result {

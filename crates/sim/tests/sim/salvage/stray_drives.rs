@@ -1,6 +1,9 @@
 //! A drive that a salvage didn't see brings its copies back only through a node that screens them.
 
-use kelpie_front::{CacheMode, DriveAction, DriveState};
+use std::rc::Rc;
+
+use kelpie_front::{CacheMode, ClusterCommand, Control, DriveAction, DriveCommand, DriveState, Error};
+use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
 use super::accept_loss;
@@ -25,9 +28,9 @@ async fn slots(cluster: &Cluster) -> Vec<Option<u64>> {
     image(cluster, 1, "disk", &Vec::from_iter((0..SLOTS).map(|slot| slot * SLOT))).await
 }
 
-/// Every slot saves a 1. Those that the spared hosts hold save a 2 behind their backs, and the others are given up.
-/// Gives what the slots read as then.
-async fn salvage(cluster: &Cluster) -> Vec<Option<u64>> {
+/// Every slot saves a 1. Those that the spared hosts hold save a 2 behind their backs, and the others are lost.
+/// Gives what is left of each slot.
+async fn lose_three_hosts(cluster: &Cluster, before_the_loss: impl AsyncFnOnce()) -> Vec<Option<u64>> {
     let guest = create(cluster, "disk", CacheMode::Writethrough, LOST[0]).await;
     write_slots(&guest, SLOTS, 1).await;
     cluster.sleep(4 * QUIET).await;
@@ -36,6 +39,7 @@ async fn salvage(cluster: &Cluster) -> Vec<Option<u64>> {
         left.push(holders_of(cluster, slot).await.iter().any(|it| SPARED.contains(it)).then_some(1));
     }
     assert!(left.contains(&None), "some slot has its only copies on the three");
+    before_the_loss().await;
     SPARED.iter().for_each(|&index| cluster.machine(index).kill());
     for slot in (0..SLOTS).filter(|&slot| left[slot as usize].is_some()) {
         guest.write(slot * SLOT, block(2)).await.unwrap();
@@ -45,6 +49,12 @@ async fn salvage(cluster: &Cluster) -> Vec<Option<u64>> {
     SPARED.iter().for_each(|&index| cluster.start(index));
     cluster.start(cluster.add(cluster.size()));
     cluster.sleep(secs(10)).await;
+    left
+}
+
+/// Gives what the slots read as then.
+async fn salvage(cluster: &Cluster) -> Vec<Option<u64>> {
+    let left = lose_three_hosts(cluster, async || ()).await;
     assert_eq!(cluster.server(0).administer(accept_loss(cluster, &LOST)).await, Some(Ok(())));
     assert_eq!(slots(cluster).await, left);
     left
@@ -64,14 +74,15 @@ async fn expect_a_new_node_to_bring_everything_back(cluster: &Cluster, drive: (u
 }
 
 #[test]
-fn a_lost_hosts_drive_is_not_added_after_a_salvage_but_a_new_node_can_take_it() {
+fn a_lost_hosts_drive_is_not_served_after_a_salvage_but_a_new_node_can_take_it() {
     Cluster::simulate(1, layout(), async |cluster| {
         let left = salvage(&cluster).await;
         move_drive(&cluster, (LOST[0], PATH), (0, SPARE));
-        let outcome = cluster.change_drive(0, SPARE, DriveAction::Add).await.unwrap();
+        command(&cluster, 0, SPARE, DriveAction::Add).await.unwrap();
         assert_eq!(slots(&cluster).await, left, "blocks were destroyed");
-        assert!(outcome.is_err_and(|error| error.to_string().contains("start a new node with it")));
+        expect_to_be_set_aside(&cluster, SPARE).await;
 
+        command(&cluster, 0, SPARE, DriveAction::Remove { force: false }).await.unwrap();
         expect_a_new_node_to_bring_everything_back(&cluster, (0, SPARE)).await;
         cluster.until_healthy(RECOVERY).await;
         expect_three_copies(&cluster, "disk").await;
@@ -106,8 +117,160 @@ fn a_drive_that_has_served_since_a_salvage_can_be_added_to_another_node() {
         cluster.machine(0).kill();
         move_drive(&cluster, (0, PATH), (1, SPARE));
         assert_eq!(cluster.change_drive(1, SPARE, DriveAction::Add).await, Some(Ok(())));
+        cluster.sleep(secs(10)).await;
+        let drives = cluster.server(1).status().await.unwrap().nodes.remove(1).drives;
+        assert!(drives.iter().all(|drive| drive.state == DriveState::Ok), "{drives:?}");
         cluster.machine(0).mount_new(PATH);
         cluster.start(0);
         assert_eq!(slots(&cluster).await, left);
+    });
+}
+
+/// Through the node itself, since the others may be unable to answer.
+async fn command(cluster: &Cluster, index: usize, path: &str, action: DriveAction) -> Result<(), Error> {
+    let (name, path) = (cluster.member(index).name.clone(), path.to_owned());
+    let change = async move |node: Rc<Node>| {
+        let revision = node.drives(&name).await?.revision;
+        node.change_drive(&name, DriveCommand { path, action, revision }).await
+    };
+    cluster.server(index).call(change).await.unwrap()
+}
+
+async fn expect_to_be_set_aside(cluster: &Cluster, path: &str) {
+    let drives = cluster.server(1).status().await.unwrap().nodes.remove(0).drives;
+    let drive = drives.into_iter().find(|drive| drive.path == path).unwrap();
+    assert!(drive.given_up && drive.state != DriveState::Ok, "{drive:?}");
+    assert!(drive.cause.is_some_and(|cause| cause.contains("start a new node with it")));
+}
+
+#[derive(PartialEq)]
+enum Absence {
+    Missing,
+    /// A blank drive stands at its path.
+    Replaced,
+    Stalled,
+    /// It hangs, and its node has yet to notice.
+    Hanging,
+}
+
+/// A survivor has the lost records' blocks on one drive, which is out of service while the loss is accepted.
+fn miss_the_salvage(absence: Absence) {
+    Cluster::simulate(1, layout(), async |cluster| {
+        // With no recovery, and the node's other drive blank and draining, those blocks stay where they are.
+        let pause = async || {
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+            cluster.sleep(secs(2)).await;
+        };
+        let left = lose_three_hosts(&cluster, pause).await;
+        let machine = cluster.machine(0);
+        machine.kill();
+        move_drive(&cluster, (0, PATH), (1, SPARE));
+        machine.mount_new(PATH);
+        move_drive(&cluster, (LOST[0], PATH), (0, SPARE));
+        let drive = machine.mounted(SPARE).unwrap();
+        cluster.start(0);
+        cluster.sleep(secs(10)).await;
+        for node in SPARED {
+            command(&cluster, node, SPARE, DriveAction::Add).await.unwrap();
+        }
+        cluster.sleep(secs(1)).await;
+        command(&cluster, 0, PATH, DriveAction::Drain { on: true }).await.unwrap();
+        cluster.sleep(secs(10)).await;
+        let stays_mounted = matches!(absence, Absence::Stalled | Absence::Hanging);
+        if stays_mounted {
+            drive.freeze();
+        } else {
+            machine.kill();
+            machine.unmount(SPARE);
+            if absence == Absence::Replaced {
+                machine.mount_new(SPARE);
+            }
+            cluster.start(0);
+        }
+        if absence != Absence::Hanging {
+            cluster.sleep(secs(20)).await;
+        }
+        command(&cluster, 0, PATH, DriveAction::Drain { on: false }).await.unwrap();
+        assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &LOST)).await, Some(Ok(())));
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        assert_eq!(slots(&cluster).await, left);
+
+        if stays_mounted {
+            drive.mend();
+        } else {
+            machine.kill();
+            machine.unmount(SPARE);
+            machine.mount(SPARE, drive);
+            cluster.start(0);
+        }
+        assert_eq!(slots(&cluster).await, left, "blocks were destroyed");
+        expect_to_be_set_aside(&cluster, SPARE).await;
+        command(&cluster, 0, SPARE, DriveAction::Remove { force: false }).await.unwrap();
+        expect_a_new_node_to_bring_everything_back(&cluster, (0, SPARE)).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+#[test]
+fn a_survivors_drive_that_was_missing_during_a_salvage_is_refused() {
+    miss_the_salvage(Absence::Missing);
+}
+
+#[test]
+fn a_survivors_drive_that_another_stood_in_for_during_a_salvage_is_refused() {
+    miss_the_salvage(Absence::Replaced);
+}
+
+#[test]
+fn a_survivors_drive_that_was_stalled_during_a_salvage_is_refused() {
+    miss_the_salvage(Absence::Stalled);
+}
+
+#[test]
+fn a_survivors_drive_that_hung_just_before_a_salvage_is_refused() {
+    miss_the_salvage(Absence::Hanging);
+}
+
+#[test]
+fn a_data_directorys_store_that_missed_a_loss_is_not_added_again() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let fill_and_remove = async |node| {
+            command(&cluster, node, "/data", DriveAction::Add).await.unwrap();
+            cluster.sleep(secs(30)).await;
+            command(&cluster, node, "/data", DriveAction::Remove { force: true }).await.unwrap();
+            cluster.sleep(secs(30)).await;
+        };
+        let left = lose_three_hosts(&cluster, async || fill_and_remove(0).await).await;
+        assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &LOST)).await, Some(Ok(())));
+        assert_eq!(slots(&cluster).await, left);
+        let outcome = command(&cluster, 0, "/data", DriveAction::Add).await;
+        assert!(outcome.is_err_and(|it| it.to_string().contains("start a new node with it")), "it was added");
+
+        // The control has copies too, and has missed nothing.
+        fill_and_remove(1).await;
+        command(&cluster, 1, "/data", DriveAction::Add).await.unwrap();
+    });
+}
+
+#[test]
+fn a_new_node_that_is_killed_as_its_screening_ends_still_serves_its_drive() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        salvage(&cluster).await;
+        let newcomer = cluster.add(cluster.size());
+        let machine = cluster.machine(newcomer);
+        move_drive(&cluster, (LOST[0], PATH), (newcomer, PATH));
+        machine.mounted(PATH).unwrap().set_latency(secs(1) / 20..=secs(1) / 20);
+        cluster.start(newcomer);
+        for is_marked in [true, false] {
+            let began = cluster.rt().now();
+            while machine.drive().files().iter().any(|name| name == "rejoining") != is_marked {
+                assert!(cluster.rt().now() - began < RECOVERY);
+                cluster.sleep(secs(1) / 1000).await;
+            }
+        }
+        cluster.start(newcomer);
+        assert_eq!(slots(&cluster).await, [Some(1); SLOTS as usize]);
+        cluster.until_healthy(RECOVERY).await;
     });
 }
