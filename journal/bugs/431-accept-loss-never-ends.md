@@ -30,4 +30,4 @@ None.
 A review lost all the newest keepers of a log on twelve real processes, and brought two former ones back. In six runs the first `accept-loss` succeeded, and the disk took writes.
 A disk that had been deleted meanwhile stayed so, and a new one of its name kept its data, in one run each. Forks were only read for. The changed test is stricter: it no longer allows a second try. A tester who read it later agreed.
 
-It found a like fault beside this one. If no node is left with a *catalog shard's* log, `accept-loss` succeeds, but health stays `unavailable`, and `disk list` fails. A repeat doesn't help.
+It found a like fault beside this one. If no node is left with a *catalog shard's* log, `accept-loss` succeeds, but health stays `unavailable`, and `disk list` fails. A repeat doesn't help. That is [bug 560](560-shard-with-no-keeper-left.md).

@@ -244,3 +244,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [535](535-racing-deletes.md) | A delete that loses a race may exit 3 on a healthy cluster | fixed |
 | [540](540-fetch-passes-a-lifted-shadow.md) | A fetch that is under way while a host rejoins can bring back an overwritten block | fixed |
 | [580](580-flatten-fills-the-cluster.md) | An import that fits only once fills every drive with its flatten | fixed |
+| [560](560-shard-with-no-keeper-left.md) | A catalog shard whose keepers are all lost never comes back | fixed |

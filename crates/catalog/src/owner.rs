@@ -98,6 +98,20 @@ impl Catalog {
         self.own(shard, Claim::Salvage).await.is_some()
     }
 
+    /// Starts again the shards of which no node has anything left. Says whether there is sure to be no other.
+    pub async fn replace_lost_shards(&self) -> bool {
+        let losses_accepted = self.peers.view().losses_accepted;
+        let replace = async |log: LogId| {
+            let state = codec::encode(&Shard::after_total_loss(log, losses_accepted));
+            let outcome = self.logs.recreate_if_gone(log, state).await;
+            if outcome == Ok(true) {
+                tracing::warn!("no node had catalog shard {}, so it starts again without its names", log.0);
+            }
+            outcome.is_ok()
+        };
+        !futures::future::join_all((0..SHARDS).map(LogId).map(replace)).await.contains(&false)
+    }
+
     /// The shard, if this node owns it or can with one attempt.
     async fn own(self: &Rc<Self>, log: LogId, claim: Claim) -> Option<Rc<Owned>> {
         let current = || self.owned.borrow().get(&log).filter(|owned| !owned.writer.is_deposed()).cloned();

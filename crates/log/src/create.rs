@@ -4,14 +4,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use kelpie_peers::{Call, CallError};
-use kelpie_types::{COPIES, LogId, NodeId};
+use kelpie_types::{COPIES, LogId, NodeId, Position};
 
-use crate::messages::{Authority, Brief, Dismiss, Install, Refusal};
+use crate::messages::{Ask, Authority, Brief, Dismiss, Install, Refusal};
 use crate::record::{Mark, MarkHead};
 use crate::roster::{Roster, Stamp};
-use crate::{Logs, PATIENCE};
+use crate::salvage::LOST_TAIL_MAX;
+use crate::{Logs, PATIENCE, Unavailable};
 
 /// Longer than usual, because there can be no second try.
 const CREATE_PATIENCE: Duration = PATIENCE.saturating_mul(3);
@@ -32,6 +34,44 @@ impl Logs {
     /// This must be called at most once for an id, even after a failure: two tries could seat two
     /// sets of keepers that know nothing of each other.
     pub async fn create(&self, log: LogId, state: Bytes) -> Result<(), CreateError> {
+        self.create_from(log, Mark { head: MarkHead::default(), state }).await
+    }
+
+    /// Starts a shard's log again from `state`, if no member has anything to salvage it from. Says whether it did.
+    ///
+    /// This may be repeated. A try that fails has either left a mark, and so a log like any other, or nothing that
+    /// could commit. Two at once go to the same homes, which refuse the later or fence the earlier.
+    pub async fn recreate_if_gone(&self, log: LogId, state: Bytes) -> Result<bool, Unavailable> {
+        assert!(log.disk().is_none(), "a disk can't start again without its state");
+        let view = self.peers().view();
+        // Twice, since the log may move from nodes that are asked late to nodes that were asked early.
+        for _ in 0..2 {
+            let ask =
+                |node| self.peers().call_reliably(node, Ask { log, fence: None, durable: false }, PATIENCE);
+            let asks = view.members.iter().map(|member| ask(member.id));
+            for standing in try_join_all(asks).await.map_err(|_| Unavailable)? {
+                if standing.has_mark {
+                    return Ok(false);
+                }
+                if !standing.is_possible() || standing.epoch > view.number {
+                    return Err(Unavailable);
+                }
+                // The new roster must outrank every pointer to the lost keepers.
+                self.saw(standing.promised);
+                standing.roster.inspect(|roster| self.saw(roster.stamp.generation));
+            }
+        }
+        if self.peers().view().number != view.number {
+            return Err(Unavailable);
+        }
+        // Beyond all positions of the old log, so that nothing of it counts if some turns up.
+        let through = Position(LOST_TAIL_MAX * view.losses_accepted.clamp(1, u16::MAX.into()));
+        // The chores have a keeper adopt it.
+        let head = MarkHead { through, chores: true, ..MarkHead::default() };
+        self.create_from(log, Mark { head, state }).await.map(|()| true).map_err(|_| Unavailable)
+    }
+
+    async fn create_from(&self, log: LogId, mark: Mark) -> Result<(), CreateError> {
         let (peers, generation) = (self.peers(), self.next_generation());
         let nodes = peers.view().keepers(log.partition());
         let installs = nodes.iter().map(|&node| {
@@ -44,7 +84,6 @@ impl Logs {
         seats.sort();
         let roster =
             Roster { epoch: peers.view().number, ..Roster::new(Stamp { generation, serial: 1 }, seats) };
-        let mark = Mark { head: MarkHead::default(), state };
         let briefs = roster.seats.iter().map(|&seat| {
             let authority = Authority { log, generation, seat };
             self.call_once(

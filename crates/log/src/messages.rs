@@ -69,6 +69,8 @@ pub(crate) struct Standing {
     pub roster: Option<Roster>,
     /// Absent on an ex-keeper.
     pub seat: Option<Seat>,
+    /// Whether it has a checkpoint, without which no takeover or salvage can start from it.
+    pub has_mark: bool,
     /// The number of the newest epoch that it knows.
     pub epoch: u64,
     /// That epoch doesn't list it in its present incarnation.

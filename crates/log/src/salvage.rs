@@ -11,7 +11,7 @@ use crate::roster::Roster;
 use crate::{Logs, Unavailable};
 
 /// More positions than any lost tail can have taken.
-const LOST_TAIL_MAX: u64 = 1 << 32;
+pub(crate) const LOST_TAIL_MAX: u64 = 1 << 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salvage {

@@ -121,6 +121,8 @@ impl Node {
                 let reply = self.peers.call_while_alive(member.id, salvage, SALVAGE_PATIENCE, SILENCE).await;
                 left += reply.unwrap_or(1);
             }
+            // Keepers speak only for the logs that they have.
+            left += u64::from(!self.catalog.replace_lost_shards().await);
             if left == 0 {
                 return Ok(());
             }

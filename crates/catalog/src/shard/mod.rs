@@ -24,6 +24,8 @@ pub(crate) const ID_STRIDE: u64 = DiskId::FIRST.0;
 /// How many ids a first salvage skips: more than lost records can have handed out.
 const IDS_SKIPPED: u64 = 1 << 24;
 const DELETIONS_REMEMBERED: usize = 64;
+/// How many a shard that starts again skips for each loss: more than ninety salvages do together.
+const IDS_SKIPPED_WITHOUT_STATE: u64 = 1 << 36;
 
 /// The subject under which a refusal to create a disk is remembered among the removals. No disk has this name.
 fn refusal_of(name: &str) -> String {
@@ -94,6 +96,14 @@ impl Shard {
             in_doubt: Vec::new(),
             deletions: VecDeque::new(),
         }
+    }
+
+    /// In place of one of which nothing is left. Every id that it can have handed out is in doubt, even if it had
+    /// itself started again after an earlier loss.
+    pub fn after_total_loss(log: LogId, losses_accepted: u64) -> Self {
+        let mut shard = Self::new(log);
+        shard.put_in_doubt(IDS_SKIPPED_WITHOUT_STATE * losses_accepted.clamp(1, u16::MAX.into()));
+        shard
     }
 
     /// Whether changes could have made this of the new shard of `log`. The assertions here rely on that.
@@ -322,13 +332,16 @@ impl Shard {
     /// Moves on past any id that lost records may have handed out. They may include an earlier salvage's skip, so
     /// each goes further than the one before.
     fn skip_ids(&mut self, salvage: u16) {
-        let count = IDS_SKIPPED * u64::from(salvage.max(1));
-        let skipped = self.next..DiskId(self.next.0 + count * ID_STRIDE);
-        self.next = skipped.end;
-        self.in_doubt.push(skipped);
+        self.put_in_doubt(IDS_SKIPPED * u64::from(salvage.max(1)));
         // A lost record may have published any of these, so they mustn't be abandoned and freed.
         let reserved = self.entries.extract_if(.., |_, entry| entry.phase == Phase::Creating);
         self.in_doubt.extend(reserved.map(|(disk, _)| disk..DiskId(disk.0 + 1)));
+    }
+
+    fn put_in_doubt(&mut self, count: u64) {
+        let skipped = self.next..DiskId(self.next.0 + count * ID_STRIDE);
+        self.next = skipped.end;
+        self.in_doubt.push(skipped);
     }
 
     /// The id is then no longer in doubt, so a repeat does nothing, even after the disk's deletion.

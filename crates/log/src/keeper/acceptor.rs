@@ -52,6 +52,7 @@ impl Keeper {
             promised: kept.duty.promised,
             roster: kept.duty.roster.clone(),
             seat: kept.duty.tenure.map(|tenure| self.seat(tenure)),
+            has_mark: kept.mark.is_some(),
             epoch,
             is_unlisted,
             started_on_copy: self.started_on_copy,
@@ -68,7 +69,10 @@ impl Keeper {
                 return Err(Refusal::NoRoom);
             }
             let kept = logs.entry(install.log).or_insert_with(|| Kept::new(install.log));
-            if install.is_creation && kept.duty.roster.is_some() {
+            // A shard starts again under its old id, so a pointer to its lost keepers isn't in the way.
+            let exists =
+                if install.log.disk().is_some() { kept.duty.roster.is_some() } else { kept.mark.is_some() };
+            if install.is_creation && exists {
                 return Err(Refusal::Exists);
             }
             if install.stamp.generation < kept.duty.promised {
