@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if a vhost-user VM is saved to a file without being paused first, and its node is away both when that save ends and when a restore of it ends, the guest runs. It has no disk, but some of its memory may be stale. If it suspended while its node was away during that save, it is run and served with such memory in any case. Pause a VM before you save it, as `virsh save` does.
+Known issue: if a vhost-user VM is saved to a file without being paused first, its node is away when that save ends, and it is restored after `kelpie disk attach --force`, the guest may run with stale memory: if it had suspended, or if its node is away when the restore ends too. Pause a VM before you save it, as `virsh save` does, and discard a saved state when `disk show` or `disk attach` advises it.
 
 ## How it showed
 
@@ -23,6 +23,9 @@ On a hang-up QEMU drops the log of written pages unread, and gives the next sess
   QEMU drops that when it is sent the in-flight records, so a second copy waits on its socket for notices until the start is over. Every QEMU that makes its device at a destination gets one, even if the guest is paused, rebooting or yet to use its disk, since it may run before it leaves. A guest that has been let in never has one.
   If the device is still stopped when the source is detached, the node hangs up, so that a VM that stays paused isn't lost to a later restart.
 - A bare name or a snapshot [can't be tethered](#what-was-tried), so it isn't offered the log of pages, and QEMU refuses to migrate or save its VM (`vhost/config.rs`).
+- A QEMU that restores a saved VM looks like one that boots. So [bug 362](362-suspended-guest-lacks-pages.md)'s record is also made when a guest reads while it is *saved*, which is when its reservation has one part.
+  Until a hand-over shows that QEMU has had those pages, every new QEMU is then tethered and held, at the same node too. The QEMU that was being saved may carry on, and reboot.
+  If the reservation ends meanwhile, `attach` is refused without `--force`, and says to discard the saved state, as after [lost writes](112-suspended-guest-moves.md). So is a clone's, if its snapshot was taken meanwhile.
 - An idle guest's rings would look the same at a later hand-over. So each start and stop puts a random number in each used ring, which the hand-over covers.
 
 ## Cost
@@ -35,6 +38,10 @@ A device that is stopped when its guest arrives, as a paused guest's is, is expo
 A VM with a bare name ([bug 295](295-bare-name-blocks-migration.md)) or a snapshot ([bug 113](113-snapshot-blocks-migration.md)) over vhost-user can't be migrated or saved, and none can migrate to a QEMU before 7.2.
 The note beside a socket has a new field.
 
+A guest's first read in a live save waits for one commit, and a doubt has a new field. If such a save is cancelled or cut short, and that run of the device ends without a hand-over, as when its node restarts or its QEMU is killed,
+the VM's next boot in a new QEMU is held and reported, and needs `attach --force`. A migration whose destination is detached while QEMU is still copying counts as a save.
+A clone of a snapshot that was taken during a live save needs `attach --force` once, even if that save ended well.
+
 ## Tests
 
 `a_page_that_was_written_before_a_restart_is_in_the_log_that_follows`, `a_guest_is_handed_over_only_once_qemu_has_read_the_log_of_pages` and `a_guest_that_left_while_its_node_was_away_does_not_fit_a_later_hand_over` fail without the fix.
@@ -46,6 +53,10 @@ The note beside a socket has a new field.
 `a_guest_that_was_paused_when_its_destination_started_does_not_run_there_while_both_nodes_are_away` and `a_bare_names_guest_has_every_answered_write_after_a_crash_and_cannot_migrate` have real guests, and fail without their fixes.
 `migration_is_offered_neither_under_a_bare_name_nor_with_a_snapshot` and `a_qemu_that_cannot_be_held_is_refused_only_at_a_migrations_destination` use the test driver. No real QEMU before 7.2 was tried.
 The audit's own client now asks for the status, as QEMU 7.2 does, or it would be refused too.
+
+`a_guest_that_is_saved_as_it_runs_and_suspends_while_its_node_is_away_is_not_served` (the test driver; found by a review of bug 362's fix) and `a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_does_not_run` (a real guest) were expected failures.
+The second now reads during the save, since a guest that was given no data lacks none. It checks the report, and boots the VM as advised. A unit test has the rules for a save.
+`after_a_save_that_may_lack_pages_only_a_forced_attach_reserves_the_disk_or_its_clone` is in the simulator, with a save that is seen through as its control. All four fail if a save raises no doubt at its own node.
 
 In the original case the file is right at the destination if the node is back. If it is away, the guest never runs there, and the file is right when the guest is resumed at the source.
 
@@ -72,10 +83,12 @@ The same holds for a snapshot, whose log knows even less.
 
 ## What is left
 
-A QEMU that restores a saved VM looks like one that boots, even with a reservation. A tether for every such QEMU would lose a restored VM that stays paused, just as above. A VM that was paused for its save lacks no pages, so this matters only for one that was saved as it ran.
-If that guest also suspends or unloads its driver while its node is away, it is run and served even if the node is back for the restore: [bug 362](362-suspended-guest-lacks-pages.md)'s fix holds only a migration's destination. A restore at the same node looks like the boot that follows a crash of its host.
-`a_guest_that_is_saved_as_it_runs_and_suspends_while_its_node_is_away_is_not_served`, with the test driver, is expected to fail.
-`a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_does_not_run` is expected to fail. Once in 44 runs, the restored QEMU ended without a word before it could be asked whether its guest ran.
+The doubt about a save ends with `attach --force`, which is the operator's word that the saved state has been discarded. Something must end it, or the disk could never boot a VM again. After that, a QEMU that restores a suspended guest sends just what one that boots does,
+[as in bug 112](112-suspended-guest-moves.md), and so does any other until its guest has arrived.
+By reading, the same goes for a VM that is saved while its reservation has two parts and is restored at the source, for a bad save that is restored after a later good one, and for a `writethrough` disk whose salvage has lost the record. A guest that has unloaded its driver is [bug 550](550-unbound-guest-lacks-pages.md).
+What was tried for that was aimed at all of these, and failed. A VM that was paused for its save lacks no pages.
+
+`a_guest_that_is_saved_without_its_pages_does_not_run_under_a_new_reservation` is expected to fail. Once in 44 runs of its forerunner, the restored QEMU ended without a word before it could be asked whether its guest ran.
 The likeliest cause, though it wasn't shown, is that the guest lacked pages and crashed at once. So it is now restored paused, and judged by QEMU's answer to `cont`.
 
 By reading, a QEMU that was let go within 2 s of its node's crash, and takes over 3 s to reconnect, is wrongly reported as stranded until it has.

@@ -25,7 +25,7 @@ So a client that only boots at the destination is served as before, as R9 requir
 - A tethered QEMU's first start of unused rings waits for the disk's log, and so for an outage.
 - Format and protocol: two more changes of a device, a field in a hand-over, and one in checkpoints.
 
-A VM that is *saved* as it runs has no destination to hold. That is [left of bug 25](25-migration-forgets-reads.md#what-is-left).
+A VM that is *saved* as it runs is [bug 25](25-migration-forgets-reads.md). An attack on this fix found that it doesn't hold a guest which has unbound its driver, and so runs before it starts its disk: [bug 550](550-unbound-guest-lacks-pages.md).
 
 ## Tests
 

@@ -154,8 +154,8 @@ pub enum Refusal {
     #[error("the disk is not reserved; `kelpie disk attach` reserves it")]
     NotReserved,
     #[error(
-        "the disk's last VM may have lost cached writes, and wouldn't know if it were restored; discard any saved \
-         state of it, and add --force"
+        "the disk's last VM may have lost cached writes or been saved without data that it had read, and wouldn't \
+         know if it were restored; discard any saved state of it, and add --force"
     )]
     UnconfirmedLoss,
     #[error("the disk is already migrating from node {from} to node {to}; detach one of them first")]

@@ -7,13 +7,14 @@
 //!
 //! A guest that has reset its device arrives with unused rings, like one that boots. So the source's node also commits
 //! a record before it gives data to a guest that is being copied. From then on, those too need a hand-over.
+//! If it is being saved, they need one even at that node, since it may be restored there.
 
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
 
 /// What [`DeviceState::stranded_at`] means, and what helps.
-pub const STRANDED_GUEST: &str = "a node was away during its migration, so it could arrive without pages or answers; \
+pub const STRANDED_GUEST: &str = "a node was away during its migration or save, so it could arrive without pages or answers; \
                                   kill its QEMU there, detach that node, and resume the guest at its source once the \
                                   node there is running; if its source has gone, boot it after `attach --force`";
 
@@ -107,6 +108,8 @@ struct Doubt {
     run: DeviceRun,
     /// The node that has the original, until it is detached.
     source: Option<String>,
+    /// It had no destination, so the copy may turn up in a new QEMU at any node, and at any time.
+    is_saved: bool,
 }
 
 impl DeviceState {
@@ -120,8 +123,18 @@ impl DeviceState {
         self.served.as_ref().is_some_and(|served| served.node == node)
     }
 
-    /// Whether a guest that comes to this node with unused rings may lack pages.
+    /// Whether a guest that comes to this node in a new QEMU, with unused rings, may lack pages.
     pub fn doubts_guest_at(&self, node: &str) -> bool {
+        self.doubts_saved_guest() || self.doubts_reset_at(node)
+    }
+
+    /// Whether there may be a saved state of the VM that lacks pages.
+    pub fn doubts_saved_guest(&self) -> bool {
+        self.doubt.as_ref().is_some_and(|doubt| doubt.is_saved)
+    }
+
+    /// Whether a guest that resets its device here may lack pages. At the source that is the original, which lacks none.
+    fn doubts_reset_at(&self, node: &str) -> bool {
         self.doubt.as_ref().is_some_and(|doubt| doubt.source.as_deref() != Some(node))
     }
 
@@ -143,7 +156,7 @@ impl DeviceState {
         self.stranded_at.take_if(|node| !nodes.contains(node));
         self.silent_at.take_if(|node| !nodes.contains(node));
         // The copy is given up with the destination, but outlasts the source.
-        self.doubt.take_if(|doubt| nodes == doubt.source.as_slice());
+        self.doubt.take_if(|doubt| !doubt.is_saved && nodes == doubt.source.as_slice());
         if let Some(doubt) = &mut self.doubt {
             doubt.source.take_if(|node| !nodes.contains(node));
         }
@@ -168,7 +181,8 @@ impl DeviceState {
             DeviceChange::Start(run, origin) => match (same_device(run), origin) {
                 (Some(served), _) => Ok(run.number > served.run.number),
                 (None, Origin::Resume) => Err(Refusal::DeviceReplaced),
-                (None, Origin::Boot | Origin::Reset) if is_doubted => Err(Refusal::NotHandedOver),
+                (None, Origin::Boot) if is_doubted => Err(Refusal::NotHandedOver),
+                (None, Origin::Reset) if self.doubts_reset_at(&record.node) => Err(Refusal::NotHandedOver),
                 // It is a migration's old QEMU, or a guest that was stranded here and may not have rebooted.
                 (None, Origin::Reset) if served.is_some_and(|served| served.node != record.node) => {
                     Err(Refusal::DeviceReplaced)
@@ -201,7 +215,7 @@ impl DeviceState {
     }
 
     /// For a record that [`Self::vet`] has found to change something.
-    pub fn apply(&mut self, record: &DeviceRecord) {
+    pub fn apply(&mut self, record: &DeviceRecord, is_migrating: bool) {
         let node = record.node.clone();
         match record.change {
             DeviceChange::Start(run, origin) => {
@@ -214,7 +228,9 @@ impl DeviceState {
                     self.source = last.filter(|_| matches!(origin, Origin::Arrival { .. }));
                 }
             }
-            DeviceChange::Copy(run) => self.doubt = Some(Doubt { run, source: Some(node) }),
+            DeviceChange::Copy(run) => {
+                self.doubt = Some(Doubt { run, source: Some(node), is_saved: !is_migrating })
+            }
             DeviceChange::Wake => self.stranded_at = None,
             DeviceChange::HandOver(run, parting) => {
                 // Otherwise a log of pages was dropped, and the copy may have left before this run began.
@@ -240,7 +256,7 @@ mod tests {
 
     fn change(state: &mut DeviceState, node: &str, change: DeviceChange) -> Result<(), Refusal> {
         let record = DeviceRecord { change, node: node.into(), seen: state.run() };
-        state.vet(&record).map(|is_news| is_news.then(|| state.apply(&record))).map(drop)
+        state.vet(&record).map(|is_news| is_news.then(|| state.apply(&record, true))).map(drop)
     }
 
     fn booted() -> DeviceState {
@@ -339,6 +355,23 @@ mod tests {
             change(state, "a", HandOver(run(1, 1), WHOLE)).unwrap();
             change(state, "a", Copy(run(1, 1))).unwrap();
         }));
+    }
+
+    #[test]
+    fn a_read_during_a_save_is_doubted_in_every_new_qemu_until_its_pages_are_known_to_be_saved() {
+        let mut state = booted();
+        state.apply(&DeviceRecord { change: Copy(run(1, 1)), node: "a".into(), seen: state.run() }, false);
+        let mut whole = state.clone();
+        change(&mut whole, "a", HandOver(run(1, 1), WHOLE)).unwrap();
+        assert_eq!(change(&mut whole, "a", Start(run(9, 1), Origin::Boot)), Ok(()));
+
+        state.note_parts(&["a".into()], false);
+        assert_eq!(change(&mut state, "a", Start(run(2, 1), Origin::Reset)), Ok(()), "the original reboots");
+        for node in ["a", "b"] {
+            for first in [Wake, Start(run(9, 1), Origin::Boot)] {
+                assert_eq!(change(&mut state, node, first), Err(Refusal::NotHandedOver));
+            }
+        }
     }
 
     #[test]

@@ -42,7 +42,7 @@ pub struct Meta {
     /// It outlasts a reservation, so that a saved VM can be restored on another host.
     pub device: DeviceState,
     /// The last reservation ended after its vhost-user guest may have lost writes, or a salvage may have lost the records
-    /// of one that did. That guest may have been saved, and would look like one that boots.
+    /// of one that did, or it was saved without some pages. If it were restored, it would look like one that boots.
     /// So only a forced `attach` makes another.
     pub has_unconfirmed_loss: bool,
     pub recent: Recent,
@@ -67,7 +67,8 @@ pub struct Snapshot {
     pub root: Option<ObjectId>,
     pub ancestry: Ancestry,
     pub inherits: bool,
-    /// It may lack writes that a vhost-user guest still believed in. Its clones begin with that loss unconfirmed.
+    /// It may lack writes that a vhost-user guest still believed in, or a save of that guest may lack pages. Its clones
+    /// begin with that loss unconfirmed.
     pub has_unconfirmed_loss: bool,
     /// The clones that need it: a set of names, so that any message about them can be repeated.
     pub holds: BTreeSet<DiskId>,
@@ -199,12 +200,6 @@ impl Meta {
         self.reservation.iter().flat_map(|held| &held.parts).map(|part| part.node.clone()).collect()
     }
 
-    /// If the node has the only part, its VM is being saved. If it has none, it may serve nothing.
-    fn is_migrating_from(&self, node: &str) -> Result<bool, Refusal> {
-        let held = self.reservation.as_ref().filter(|held| held.part_at(node).is_some());
-        held.map(Reservation::is_migrating).ok_or(Refusal::ExportEnded)
-    }
-
     /// Nothing is left of it that anybody needs.
     pub fn is_dead(&self) -> bool {
         self.deleted && self.snapshots.is_empty() && !self.is_held_since_salvage()
@@ -251,9 +246,9 @@ impl Meta {
                 return Ok(Verdict::AlreadyDone);
             }
             Action::Device(DeviceRecord { change: DeviceChange::Copy(_), node, .. })
-                if !self.is_migrating_from(node)? =>
+                if self.reservation.as_ref().is_none_or(|held| held.part_at(node).is_none()) =>
             {
-                return Ok(Verdict::AlreadyDone);
+                return Err(Refusal::ExportEnded);
             }
             Action::Device(record) if !self.device.vet(record)? => return Ok(Verdict::AlreadyDone),
             Action::Resize { size } if *size < self.size => {
@@ -341,12 +336,12 @@ impl Meta {
         }
     }
 
-    /// Whether a vhost-user guest might be left believing in lost writes, if the reservation ended now.
-    fn may_owe_device_writes(&self) -> bool {
+    /// Whether a vhost-user guest might be left believing in lost writes or lost pages, if the reservation ended now.
+    fn may_deceive_guest(&self) -> bool {
         let may_owe_writes = self.attached.is_some_and(|attached| attached.unflushed_since.is_some());
-        self.reservation
-            .as_ref()
-            .is_some_and(|held| held.has_served_device && (held.writes_lost || may_owe_writes))
+        let may_lack_writes =
+            |held: &Reservation| held.has_served_device && (held.writes_lost || may_owe_writes);
+        self.reservation.as_ref().is_some_and(may_lack_writes) || self.device.doubts_saved_guest()
     }
 
     /// Ends the attachment unless it has the right to the disk under `reservation`.
@@ -386,6 +381,7 @@ impl Meta {
                 root: self.root,
                 inherits: self.inherits,
                 has_unconfirmed_loss: self.has_unconfirmed_loss
+                    || self.device.doubts_saved_guest()
                     || self
                         .reservation
                         .as_ref()
@@ -433,8 +429,7 @@ impl Meta {
                 self.frozen = position;
                 // A lost record may have ended it, and its VM mustn't carry on over lost writes.
                 // Others may have been the only sign of cached writes, of their guest, or of its reservation.
-                self.has_unconfirmed_loss |=
-                    self.may_owe_device_writes() || self.cache == CacheMode::Writeback;
+                self.has_unconfirmed_loss |= self.may_deceive_guest() || self.cache == CacheMode::Writeback;
                 self.set_reservation(None);
             }
             Action::RecoverHold { clone } => {
@@ -445,13 +440,13 @@ impl Meta {
                 if change.vet(self.reservation.as_ref()) == Ok(Verdict::AlreadyDone) => {}
             Action::Reservation(change) => {
                 let reservation = change.apply(self.reservation.clone(), position);
-                self.has_unconfirmed_loss = reservation.is_none() && self.may_owe_device_writes();
+                self.has_unconfirmed_loss = reservation.is_none() && self.may_deceive_guest();
                 self.set_reservation(reservation);
                 self.device
                     .note_parts(&self.reserved_at(), matches!(change, ReservationChange::Detach { .. }));
             }
             Action::Device(record) => {
-                self.device.apply(record);
+                self.device.apply(record, self.reservation.as_ref().is_some_and(Reservation::is_migrating));
                 if let (Some(reservation), DeviceChange::Start(..)) = (&mut self.reservation, record.change) {
                     reservation.has_served_device = true;
                 }

@@ -89,7 +89,7 @@ impl Exports for RamDisks {
         let mut device = disk.device.borrow_mut();
         let record = DeviceRecord { change, node: format!("ram{}", disk.moves.get()), seen: device.run() };
         if device.vet(&record)? {
-            device.apply(&record);
+            device.apply(&record, disk.awaits_guest.get());
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kelpie_front::{
     CacheMode, ClusterCommand, Control, DeviceChange, DeviceRun, DiskCommand, Error, Exports, GuestSocket,
-    IoError, Limits, Listeners, Origin, OutagePolicy, Protocol, Refusal, ReservationCommand, Volume,
+    IoError, Limits, Listeners, Origin, OutagePolicy, Parting, Protocol, Refusal, ReservationCommand, Volume,
 };
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -196,11 +196,10 @@ fn a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_
 
             let (server, name) = (cluster.server(1), export.clone());
             let is_tethered = server.call(async move |node| node.awaits_guest(&name).await).await.unwrap();
-            assert_eq!(is_tethered, Ok(is_migrating));
+            assert_eq!(is_tethered, Ok(true));
             let boot = |device| DeviceChange::Start(DeviceRun { device, number: 1 }, Origin::Boot);
             for first in [DeviceChange::Wake, boot(2)] {
-                let refusal = is_migrating.then_some(Refusal::NotHandedOver.into());
-                assert_eq!(change(1, &export, first).await.err(), refusal);
+                assert_eq!(change(1, &export, first).await, Err(Refusal::NotHandedOver.into()));
             }
 
             let (node, owner, socket, outage) = ("n1".into(), None, None, None);
@@ -209,6 +208,41 @@ fn a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_
             change(1, &export, boot(3)).await.unwrap();
             let guest = cluster.server(1).open(&export).await.unwrap();
             assert_eq!(guest.read(0, block(1).len()).await.unwrap(), block(1));
+        });
+    }
+}
+
+#[test]
+fn after_a_save_that_may_lack_pages_only_a_forced_attach_reserves_the_disk_or_its_clone() {
+    for is_seen_through in [true, false] {
+        Cluster::simulate(1, Layout::of(7), async |cluster| {
+            let (export, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+            boot_device(&cluster, export.clone()).await;
+            let run = DeviceRun { device: 1, number: 1 };
+            let parting = Parting { rings: 0, has_lost_writes: false, is_copied: true };
+            let hand_over = is_seen_through.then_some(DeviceChange::HandOver(run, parting));
+            for change in [DeviceChange::Copy(run)].into_iter().chain(hand_over) {
+                let (server, export) = (cluster.server(0), export.clone());
+                server
+                    .call(async move |node| node.change_device(&export, change).await)
+                    .await
+                    .unwrap()
+                    .unwrap();
+            }
+            drop(guest);
+            execute(&cluster, "vm", DiskCommand::CreateSnapshot { snapshot: "saved".into() }).await;
+            let clone = DiskCommand::Clone { parent: "vm".into(), snapshot: "saved".into(), cache: None };
+            execute(&cluster, "copy", clone).await;
+            reserve(&cluster, "vm", detach(0)).await.unwrap();
+
+            for disk in ["vm", "copy"] {
+                let refusal = reserve(&cluster, disk, attach(1, OutagePolicy::Fail, None)).await.err();
+                assert_eq!(refusal, (!is_seen_through).then_some(Refusal::UnconfirmedLoss.into()), "{disk}");
+                let (node, owner, socket, outage) = ("n1".into(), None, None, None);
+                let replace = ReservationCommand::Attach { node, owner, socket, outage, force: true };
+                let export = reserve(&cluster, disk, replace).await.unwrap();
+                assert_eq!(read_number(&cluster.server(1).open(&export).await.unwrap(), 0).await, 1);
+            }
         });
     }
 }

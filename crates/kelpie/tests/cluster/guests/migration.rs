@@ -552,12 +552,9 @@ fn a_guest_that_has_written_at_the_destination_gets_only_errors_at_the_source() 
     call_off_after_the_arrival(&mut cluster, write).run(&format!("! {READ} && ! {write}"));
 }
 
-// Known issue: bug 25.
-#[test]
-#[should_panic(expected = "the guest runs, though its node was there neither to save it nor to restore it")]
-fn a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_does_not_run() {
-    let (mut cluster, _sockets) = start("writethrough");
-    let (disk, saved) = (Vhost.attach(&cluster, 0, ""), cluster.path("saved"));
+/// Saves a guest that reads meanwhile, and restores it, paused. Its node is away at the end of each.
+fn save_and_restore_without_the_node(cluster: &mut Cluster, between: impl FnOnce(&Cluster)) -> Vm {
+    let (disk, saved) = (Vhost.attach(cluster, 0, ""), cluster.path("saved"));
     let source = Vm::boot(&disk);
     files::start_load(&source);
     source.command("migrate-set-parameters", json!({"max-bandwidth": 100_000, "downtime-limit": 1}));
@@ -570,12 +567,14 @@ fn a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_tim
         || source.command("query-migrate", json!({})),
         |state| state["status"] == "active",
     );
+    source.run(&format!("{READ} >/dev/null"));
     cluster.kill(&[0]);
     source.finish_sending();
     let mut saved = eventually("the save to end", || File::open(&saved));
     drop(source);
 
     cluster.revive(&[0]);
+    between(cluster);
     // A guest that lacks pages may crash as soon as it runs, and QEMU would end before it could be asked.
     let restored = Vm::await_migration(&format!("{disk} -S"));
     cluster.kill(&[0]);
@@ -583,6 +582,29 @@ fn a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_tim
     // QEMU may hang up before the description of the devices, which comes last.
     let _ = std::io::copy(&mut saved, &mut UnixStream::connect(address.as_str().unwrap()).unwrap());
     restored.await_completion();
+    restored
+}
+
+#[test]
+fn a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_does_not_run() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let restored = save_and_restore_without_the_node(&mut cluster, |_| {});
+    let began = Instant::now();
+    assert!(!restored.resumes_unless(|| began.elapsed() > Duration::from_secs(2)), "the guest runs");
+    cluster.revive(&[0]);
+    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n0");
+    drop(restored);
+    Vm::boot(&Vhost.attach(&cluster, 0, "--force")).run(&format!("{READ} >/dev/null"));
+}
+
+// Known issue: bug 25.
+#[test]
+#[should_panic(expected = "the guest runs, though its node was there neither to save it nor to restore it")]
+fn a_guest_that_is_saved_without_its_pages_does_not_run_under_a_new_reservation() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let restored = save_and_restore_without_the_node(&mut cluster, |cluster| {
+        Vhost.attach(cluster, 0, "--force");
+    });
     let began = Instant::now();
     let is_running = restored.resumes_unless(|| began.elapsed() > GIVE_UP / 2);
     assert!(!is_running, "the guest runs, though its node was there neither to save it nor to restore it");
