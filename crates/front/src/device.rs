@@ -64,6 +64,8 @@ pub enum DeviceChange {
     Copy(DeviceRun),
     /// Must be accepted before a guest with unused rings runs at a migration's destination. It displaces nobody.
     Wake,
+    /// Changes nothing. It is refused if any guest that arrives may lack pages, and its source was detached without a hand-over.
+    Expect,
     /// The run's requests are all answered, and QEMU knows of every page that it wrote.
     HandOver(DeviceRun, Parting),
     /// Tells the operator that this arrival has found no hand-over.
@@ -202,6 +204,10 @@ impl DeviceState {
             DeviceChange::Copy(run) => Ok(is_running(run) && self.doubt.is_none()),
             DeviceChange::Wake if is_doubted => Err(Refusal::NotHandedOver),
             DeviceChange::Wake => Ok(self.stranded_at.as_ref() == Some(&record.node)),
+            DeviceChange::Expect => {
+                let is_source_gone = self.doubt.as_ref().is_some_and(|doubt| doubt.source.is_none());
+                if is_source_gone && parting.is_none() { Err(Refusal::NotHandedOver) } else { Ok(false) }
+            }
             DeviceChange::HandOver(run, _) => Ok(is_running(run)),
             DeviceChange::Strand(run) => {
                 Ok(same_device(run).is_none() && self.stranded_at.as_ref() != Some(&record.node))
@@ -223,6 +229,10 @@ impl DeviceState {
                 self.stranded_at.take_if(|stranded| origin != Origin::Resume || *stranded == node);
                 self.silent_at.take_if(|silent| *silent == node);
                 self.doubt.take_if(|_| matches!(origin, Origin::Arrival { .. }));
+                // Only the original gets in, so a source that was detached has a part again.
+                if let Some(doubt) = &mut self.doubt {
+                    doubt.source.get_or_insert_with(|| node.clone());
+                }
                 let last = self.served.replace(Served { run, node, handed_over: None });
                 if last.as_ref().is_none_or(|last| last.run.device != run.device) {
                     self.source = last.filter(|_| matches!(origin, Origin::Arrival { .. }));
@@ -232,6 +242,7 @@ impl DeviceState {
                 self.doubt = Some(Doubt { run, source: Some(node), is_saved: !is_migrating })
             }
             DeviceChange::Wake => self.stranded_at = None,
+            DeviceChange::Expect => unreachable!("it changes nothing"),
             DeviceChange::HandOver(run, parting) => {
                 // Otherwise a log of pages was dropped, and the copy may have left before this run began.
                 self.doubt.take_if(|doubt| doubt.run == run || parting.is_copied);
@@ -372,6 +383,24 @@ mod tests {
                 assert_eq!(change(&mut state, node, first), Err(Refusal::NotHandedOver));
             }
         }
+    }
+
+    #[test]
+    fn a_guest_that_may_lack_pages_is_expected_only_while_its_source_can_still_hand_it_over() {
+        let mut state = booted();
+        change(&mut state, "a", Copy(run(1, 1))).unwrap();
+        assert_eq!(change(&mut state, "b", Expect), Ok(()));
+
+        let mut paused = state.clone();
+        change(&mut paused, "a", Start(run(1, 2), Origin::Resume)).unwrap();
+        change(&mut paused, "a", HandOver(run(1, 2), Parting { is_copied: false, ..WHOLE })).unwrap();
+        paused.note_parts(&["b".into()], true);
+        assert_eq!(change(&mut paused, "b", Expect), Ok(()), "its rings may fit");
+
+        state.note_parts(&["b".into()], true);
+        assert_eq!(change(&mut state, "b", Expect), Err(Refusal::NotHandedOver));
+        change(&mut state, "a", Start(run(1, 2), Origin::Resume)).unwrap();
+        assert_eq!(change(&mut state, "b", Expect), Ok(()), "the original is served again");
     }
 
     #[test]

@@ -2,13 +2,14 @@
 
 use std::os::unix::net::UnixStream;
 use std::pin::pin;
-use std::task::Context;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
-use kelpie_front::{DeviceChange, Exports, Origin};
+use kelpie_front::{DeviceChange, Error, Exports, Origin, Refusal};
 use tokio::time::{Instant, sleep};
+use tracing::error;
 
 use super::Session;
 use crate::attachment::Earlier;
@@ -19,6 +20,8 @@ use crate::{Hangup, tether};
 /// The answer that lets the guest run is sent by another thread, and QEMU drops its tether only after that.
 const NOTE_FOR: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A hand-over may have been on its way when the source was detached, and a QEMU that is blocked stays so.
+const REFUSALS_BEFORE_BLOCKING: u32 = 3;
 
 pub(super) struct Tether {
     state: State,
@@ -30,8 +33,13 @@ pub(super) struct Tether {
 
 enum State {
     /// This ends once the operator has finished the migration, by detaching its source.
-    Tied(LocalBoxFuture<'static, ()>),
+    Tied(LocalBoxFuture<'static, Ending>),
     Cut(Instant),
+}
+
+enum Ending {
+    Whole,
+    PagesInDoubt,
 }
 
 impl<E: Exports> Session<E> {
@@ -53,12 +61,16 @@ impl<E: Exports> Session<E> {
         }
         note(true)?;
         let finished = async move {
-            loop {
+            let mut refusals = 0;
+            while refusals < REFUSALS_BEFORE_BLOCKING {
                 sleep(LOOK_EVERY).await;
                 if exports.awaits_guest(&export).await == Ok(false) {
-                    return;
+                    return Ending::Whole;
                 }
+                let answer = exports.change_device(&export, DeviceChange::Expect).await;
+                refusals = if answer == Err(Refusal::NotHandedOver.into()) { refusals + 1 } else { 0 };
             }
+            Ending::PagesInDoubt
         };
         let state = State::Tied(finished.boxed_local());
         self.tether = Some(Tether { state, waking: None, _moving: Moving::begin() });
@@ -69,7 +81,7 @@ impl<E: Exports> Session<E> {
         matches!(self.tether, Some(Tether { state: State::Tied(_), .. }))
     }
 
-    /// A guest that was suspended, or had unloaded its driver, starts its device before it uses what it has cached.
+    /// A guest that was suspended starts its device before it uses what it has cached.
     /// Its first request would be too late to keep it from that.
     pub(super) fn may_wake(&mut self) -> bool {
         let is_due = self.is_tethered() && self.is_undecided() && self.rings.iter().any(Ring::is_started);
@@ -97,8 +109,33 @@ impl<E: Exports> Session<E> {
             return Ok(());
         };
         let _ = waking.as_mut().map(|waking| waking.poll_unpin(cx));
-        let is_needless = !self.history.has_started_rings && finished.poll_unpin(cx).is_ready();
-        if is_needless { Err(Hangup::ArrivedStopped) } else { Ok(()) }
+        if self.history.has_started_rings {
+            return Ok(());
+        }
+        match finished.poll_unpin(cx) {
+            Poll::Pending => Ok(()),
+            Poll::Ready(Ending::Whole) => Err(Hangup::ArrivedStopped),
+            Poll::Ready(Ending::PagesInDoubt) => {
+                self.block_guest();
+                self.check_tether(cx)
+            }
+        }
+    }
+
+    /// A guest that has unbound its driver runs without its QEMU asking anything, so there is no answer to hold back.
+    fn block_guest(&mut self) {
+        error!(disk = &*self.target.name, cause = %Refusal::NotHandedOver, "blocking a QEMU whose guest may lack pages");
+        self.stall_migration();
+        let (exports, export) = (self.exports.clone(), self.target.export.clone());
+        let strand = DeviceChange::Strand(self.mark.run());
+        let report = async move {
+            while let Err(Error::Unavailable | Error::Unknown) = exports.change_device(&export, strand).await
+            {
+                sleep(LOOK_EVERY).await;
+            }
+            std::future::pending().await
+        };
+        self.tether.as_mut().expect("it is tethered").state = State::Tied(report.boxed_local());
     }
 
     pub(super) fn extend_tether(&self, stream: &UnixStream) -> Result<(), Hangup> {
@@ -106,7 +143,7 @@ impl<E: Exports> Session<E> {
         Ok(tether::extend(notices, stream).map_err(std::io::Error::from)?)
     }
 
-    /// The node is stopping, so the migration can't finish. If this fails, QEMU only blocks later.
+    /// For a migration that can't finish, as when the node is stopping. If this fails, QEMU only blocks later.
     pub(super) fn stall_migration(&self) {
         let _ = self.size.notices().map(tether::stall);
     }

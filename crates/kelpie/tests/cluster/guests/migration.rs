@@ -413,6 +413,40 @@ fn a_guest_that_suspends_and_leaves_while_its_node_is_away_is_not_served() {
     source.run("dd if=/dev/zero of=/dev/vda count=1 conv=fsync status=none");
 }
 
+/// Returns the destination's QEMU. It is paused, since a guest that lacks pages may crash as soon as it runs.
+fn unbind_and_leave_without_the_node(cluster: &mut Cluster) -> Vm {
+    let source = Vm::boot(&Vhost.attach(cluster, 0, ""));
+    let destination = Vm::await_migration(&format!("{} -S", Vhost.migrate(cluster, 1)));
+    source.begin_migration(&destination);
+    source.run(&format!("{READ} >/dev/null"));
+    cluster.kill(&[0]);
+    source.run("rmmod virtio_blk");
+    source.finish_migration(&destination);
+    destination
+}
+
+// Known issue: bug 550.
+#[test]
+#[should_panic(expected = "the guest runs without its pages")]
+fn a_guest_that_unbinds_its_driver_and_leaves_while_its_node_is_away_does_not_run() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let destination = unbind_and_leave_without_the_node(&mut cluster);
+    let is_held = || cluster.run("disk show vm")["stranded_at"] == "n1";
+    assert!(!destination.resumes_unless(is_held), "the guest runs without its pages");
+}
+
+#[test]
+fn a_guest_that_has_left_without_its_driver_or_its_pages_is_blocked_once_its_source_is_detached() {
+    let (mut cluster, _sockets) = start("writethrough");
+    let destination = unbind_and_leave_without_the_node(&mut cluster);
+    cluster.run("disk detach vm --node n0 --force");
+    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
+    let began = Instant::now();
+    assert!(!destination.resumes_unless(|| began.elapsed() > Duration::from_secs(2)), "the guest runs");
+    drop(destination);
+    Vm::boot(&Vhost.attach(&cluster, 1, "--force")).run(&format!("{READ} >/dev/null"));
+}
+
 #[test]
 fn a_guest_that_suspends_while_it_migrates_wakes_at_the_destination_with_all_that_it_read() {
     let (cluster, _sockets) = start("writethrough");
