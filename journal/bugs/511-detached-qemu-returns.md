@@ -18,7 +18,7 @@ The reservation remembers the nodes that were detached by force, and `migrate` t
 Nothing less will do over TCP. `migrate` must give the same export, so the old QEMU and the new one send the same bytes from the same host. Nor can the refusal be kept for parts that have written: a destination's first write may be the one that is waiting.
 The refusal covers sockets too.
 
-A `detach` without `--force` leaves no mark. What that leaves open is [bug 512](512-qemu-away-for-a-detach.md).
+A `detach` without `--force` is [bug 512](512-qemu-away-for-a-detach.md). An attack on this fix got round it with another name for the same host, which is [bug 570](570-forced-out-host-renamed.md).
 
 ## Cost
 

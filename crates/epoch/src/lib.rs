@@ -54,6 +54,8 @@ pub struct Member {
     /// Unique, and what placement hashes: an empty folder under an old name takes the old place.
     pub name: String,
     pub address: Address,
+    /// The epoch since which its name has had that address. Before that, its host may have been another member's.
+    pub placed_in: u64,
     pub host: String,
     pub rack: String,
     /// The operator's factor on its share of the data. Placement goes by the product of this and the next.

@@ -223,10 +223,11 @@ pub enum Refusal {
     )]
     Unconfirmed,
     #[error(
-        "node {node} was detached by force, so its old QEMU may still be trying to reconnect, and would overwrite \
-         newer data; make sure that it has been stopped, and add --force"
+        "node {} was detached by force, so its old QEMU may still be trying to reconnect on the destination's host, \
+         and would overwrite newer data; make sure that it has been stopped, and add --force",
+        nodes.join(" and node ")
     )]
-    ForcedOut { node: String },
+    ForcedOut { nodes: Vec<String> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]

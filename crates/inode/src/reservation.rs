@@ -3,7 +3,7 @@
 //! It is in the disk's own log, so it holds whether or not any gateway runs, and a change to it is
 //! ordered with every write.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use kelpie_front::{GuestSocket, OutagePolicy, Refusal, ReservationInfo, ReservedNode, Token};
 use kelpie_types::{Life, Position};
@@ -32,8 +32,8 @@ pub struct Reservation {
     pub last_attached: Option<Position>,
     pub moves: u64,
     /// The nodes whose last part was ended by force. Their QEMUs may still be trying to reconnect, with writes to
-    /// repeat, and would look like a migration's destination.
-    pub forced_out: BTreeSet<String>,
+    /// repeat, and would look like a migration's destination. Each has the epoch in which that part was granted.
+    pub forced_out: BTreeMap<String, u64>,
 }
 
 /// One node's right to serve the export.
@@ -50,6 +50,23 @@ pub struct Part {
     pub server: Server,
     /// The newest epoch in which it has been served. In an older one, its name may be another node's.
     pub served_in: u64,
+    /// Its node, when it was granted.
+    pub listing: Listing,
+}
+
+/// What the epoch said of a node when a command named it. The log's records are judged without any epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub epoch: u64,
+    /// The epoch since which its name has had its address.
+    pub placed_in: u64,
+}
+
+impl Listing {
+    /// Whether the node may have the host, and so the NBD address or socket, that another had in that epoch.
+    fn is_newer_than(self, epoch: u64) -> bool {
+        self.placed_in > epoch
+    }
 }
 
 /// The process that last attached through a part. Two can run under one name, if the first was only paused.
@@ -76,7 +93,7 @@ pub struct LastWrite {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReservationChange {
     Attach(Application),
-    Migrate { to: String, socket: Option<GuestSocket>, force: bool },
+    Migrate { to: String, listing: Listing, socket: Option<GuestSocket>, force: bool },
     Detach { node: String, force: bool },
 }
 
@@ -87,6 +104,7 @@ pub struct Application {
     pub ticket: u64,
     pub disk_name: String,
     pub node: String,
+    pub listing: Listing,
     pub owner: Option<String>,
     pub socket: Option<GuestSocket>,
     pub outage: Option<OutagePolicy>,
@@ -142,8 +160,16 @@ impl Reservation {
         self.last_writer = Some(id);
     }
 
+    /// Those of [`Self::forced_out`] whose QEMUs a new part at this node might let back in.
+    fn forced_out_at(&self, node: &str, listing: Listing) -> Vec<String> {
+        let is_new_part = self.part_at(node).is_none();
+        let may_be_there =
+            self.forced_out.iter().filter(|&(name, &epoch)| name == node || listing.is_newer_than(epoch));
+        may_be_there.filter(|_| is_new_part).map(|(name, _)| name.clone()).collect()
+    }
+
     /// Gives the node a part if it has none. A socket that isn't given stays as it was.
-    fn serve_at(&mut self, node: &str, socket: &Option<GuestSocket>, position: Position) {
+    fn serve_at(&mut self, node: &str, listing: Listing, socket: &Option<GuestSocket>, position: Position) {
         let socket = socket.clone();
         match self.parts.iter_mut().find(|part| part.node == node) {
             Some(part) => part.socket = socket.or(part.socket.take()),
@@ -154,6 +180,7 @@ impl Reservation {
                 last_write: None,
                 server: Server::default(),
                 served_in: 0,
+                listing,
             }),
         }
         assert!(self.parts.len() <= 2, "a third part is refused before it is appended");
@@ -172,8 +199,9 @@ impl ReservationChange {
             (Self::Migrate { to, .. }, Some(held)) if held.is_migrating() && held.part_at(to).is_none() => {
                 Err(Refusal::Migrating { from: held.parts[0].node.clone(), to: held.parts[1].node.clone() })
             }
-            (Self::Migrate { to, force: false, .. }, Some(held)) if held.forced_out.contains(to) => {
-                Err(Refusal::ForcedOut { node: to.clone() })
+            (Self::Migrate { to, listing, force: false, .. }, Some(held)) => {
+                let nodes = held.forced_out_at(to, *listing);
+                if nodes.is_empty() { Ok(Verdict::Append) } else { Err(Refusal::ForcedOut { nodes }) }
             }
             (Self::Detach { node, .. }, _) if reservation.and_then(|held| held.part_at(node)).is_none() => {
                 Ok(Verdict::AlreadyDone)
@@ -199,22 +227,26 @@ impl ReservationChange {
                     last_writer: None,
                     last_attached: None,
                     moves: 0,
-                    forced_out: BTreeSet::new(),
+                    forced_out: BTreeMap::new(),
                 });
                 reservation.outage = application.outage.unwrap_or(reservation.outage);
-                reservation.serve_at(&application.node, &application.socket, position);
+                reservation.serve_at(&application.node, application.listing, &application.socket, position);
                 Some(reservation)
             }
-            Self::Migrate { to, socket, .. } => {
+            Self::Migrate { to, listing, socket, .. } => {
                 let mut reservation = before.expect("a migration is vetted before it is appended");
-                reservation.forced_out.remove(to);
-                reservation.serve_at(to, socket, position);
+                for node in reservation.forced_out_at(to, *listing) {
+                    reservation.forced_out.remove(&node);
+                }
+                reservation.serve_at(to, *listing, socket, position);
                 Some(reservation)
             }
             Self::Detach { node, force } => {
                 let mut reservation = before.expect("a detach is vetted before it is appended");
-                reservation.parts.retain(|part| part.node != *node);
-                reservation.forced_out.extend(force.then(|| node.clone()));
+                let ended = reservation.parts.extract_if(.., |part| part.node == *node).next();
+                reservation
+                    .forced_out
+                    .extend(ended.filter(|_| *force).map(|part| (part.node, part.listing.epoch)));
                 Some(reservation).filter(|reservation| !reservation.parts.is_empty())
             }
         }

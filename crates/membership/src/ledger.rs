@@ -229,6 +229,7 @@ impl Ledger {
                 maintenance: false,
                 sickness: None,
                 damage_reports: 0,
+                placed_in: 0,
             });
         }
         blank.apply(&draft.finish(|_| false))

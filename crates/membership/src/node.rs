@@ -121,6 +121,7 @@ impl Node {
             maintenance: false,
             sickness: None,
             damage_reports: 0,
+            placed_in: 0,
         }
     }
 

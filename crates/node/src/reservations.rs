@@ -8,7 +8,7 @@ use kelpie_front::{
     Error, Grant, GuestSocket, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name,
 };
 use kelpie_gateway::ReservationOutcome;
-use kelpie_inode::{Application, Reservation, ReservationChange};
+use kelpie_inode::{Application, Listing, Reservation, ReservationChange};
 use kelpie_types::{DiskId, NodeId};
 
 use crate::Node;
@@ -75,17 +75,24 @@ impl Node {
                 check_form(&node, socket.as_ref())?;
                 let token =
                     Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
-                let (ticket, disk_name) = (ticket.id, name.into());
+                let (ticket, disk_name, listing) = (ticket.id, name.into(), self.listing_of(&node));
                 let application =
-                    Application { token, ticket, disk_name, node, owner, socket, outage, force };
+                    Application { token, ticket, disk_name, node, listing, owner, socket, outage, force };
                 Ok(ReservationChange::Attach(application))
             }
             ReservationCommand::Migrate { to, socket, force } => {
                 check_form(&to, socket.as_ref())?;
-                Ok(ReservationChange::Migrate { to, socket, force })
+                Ok(ReservationChange::Migrate { listing: self.listing_of(&to), to, socket, force })
             }
             ReservationCommand::Detach { node, force } => Ok(ReservationChange::Detach { node, force }),
         }
+    }
+
+    /// A name that isn't listed is objected to later.
+    fn listing_of(&self, name: &str) -> Listing {
+        let view = self.peers.view();
+        let listing = view.named(name).map(|it| Listing { epoch: view.number, placed_in: it.placed_in });
+        listing.unwrap_or_default()
     }
 
     fn node_named(&self, name: &str) -> Result<NodeId, Refusal> {

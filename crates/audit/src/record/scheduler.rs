@@ -1,7 +1,6 @@
 //! What a cloud's scheduler does with a lane's disk: reserves it for a VM, migrates the VM, and replaces it
 //! when it fails or goes quiet. Replaced VMs are left running. In between it tries what a reservation forbids.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
@@ -32,8 +31,8 @@ struct Scheduler<'scope, 'env> {
     entitled: Vec<Arc<Vm>>,
     /// Those that may still be on.
     started: Vec<Arc<Vm>>,
-    /// The nodes that the newest reservation may have been detached from by force.
-    forced_out: BTreeSet<String>,
+    /// The newest reservation may have been detached from a node by force.
+    has_cut_off: bool,
 }
 
 pub fn run(lane: &Lane, mut rng: Rng) {
@@ -41,8 +40,9 @@ pub fn run(lane: &Lane, mut rng: Rng) {
     let workload =
         &Mutex::new(Workload::new(rng.fork(), recorder.first_sectors(), recorder.load.large_share));
     thread::scope(|scope| {
-        let (entitled, started, forced_out) = Default::default();
-        let mut scheduler = Scheduler { scope, lane, recorder, workload, rng, entitled, started, forced_out };
+        let (entitled, started, has_cut_off) = Default::default();
+        let mut scheduler =
+            Scheduler { scope, lane, recorder, workload, rng, entitled, started, has_cut_off };
         while !recorder.stopping() {
             let Some(volume) = lane.volume(&mut scheduler.rng) else { continue };
             scheduler.serve(&volume);
@@ -69,7 +69,7 @@ impl Scheduler<'_, '_> {
     }
 
     fn reserve(&mut self, volume: &Volume, force: bool) -> Option<Arc<Vm>> {
-        self.forced_out.clear();
+        self.has_cut_off = false;
         let (node, front) = self.recorder.pick_gateway(&mut self.rng, None);
         let (id, socket, flag) = self.new_part(&node, front == Front::Vhost);
         let (reservation, waits) = (self.recorder.journal.new_id(), self.lane.index % 4 < 2);
@@ -140,7 +140,7 @@ impl Scheduler<'_, '_> {
         // The export is about to be good at that node again, so no earlier source may be left there.
         let is_there = |vm: &&Arc<Vm>| vm.export == source.export && vm.node.name == node.name;
         self.started.iter().filter(is_there).for_each(|vm| self.switch_off(vm));
-        let force = if self.forced_out.contains(&node.name) { " --force" } else { "" };
+        let force = if self.has_cut_off { " --force" } else { "" };
         let (verdict, span, _) =
             self.command(&format!("disk migrate {} --to {}{flag}{force}", volume.name, node.name), &node);
         match verdict {
@@ -188,9 +188,7 @@ impl Scheduler<'_, '_> {
         }
         let lines = is_gentle.then(|| line.clone()).into_iter().chain([format!("{line} --force")]);
         for line in lines {
-            if line.ends_with("--force") {
-                self.forced_out.insert(vm.node.name.clone());
-            }
+            self.has_cut_off |= line.ends_with("--force");
             let (verdict, span, _) = self.command(&line, &vm.node);
             self.note_end(&verdict, span, |other| other.part.id == vm.part.id);
             if let Verdict::Done(_) = verdict {

@@ -58,7 +58,7 @@ pub struct Migrate {
     to: String,
     #[command(flatten)]
     socket: Socket,
-    /// Even if that node was detached by force: the QEMU that it had then has been stopped
+    /// Even if a detach may have cut a QEMU off on that host: it has been stopped
     #[arg(long)]
     force: bool,
 }

@@ -134,6 +134,46 @@ fn a_node_that_was_detached_by_force_serves_the_export_again_only_on_the_operato
     assert_same(&back.read_all(), &image, "the disk after the advice");
 }
 
+/// Only its NBD address stays the same, which no epoch has.
+#[test]
+fn a_host_that_was_detached_by_force_gets_no_part_unasked_under_another_name() {
+    for (is_new, is_removed) in [(true, true), (true, false), (false, false)] {
+        let mut cluster = Cluster::start(6);
+        let (export, mut image) = begin_migration(&cluster, "");
+        cluster.kill(&[0]);
+        cluster.run("disk detach vm --node n0 --force");
+        let mut new = cluster.connect(1, &export);
+        image.scribble(&mut new, 0, BLOCK);
+        if is_removed {
+            cluster.run("member remove n0");
+        }
+        let heir = if is_new { cluster.plan_node() } else { 5 };
+        if !is_new {
+            cluster.stop(heir);
+            cluster.readdress(heir);
+        }
+        cluster.set_flag(heir, "nbd", cluster.flag(0, "nbd").to_owned());
+        cluster.revive(&[heir]);
+        // It opens disks only once it has an epoch with its address.
+        cluster.via(heir, "disk create probe --size 1M");
+        drop(eventually("the node to serve", || cluster.try_connect(heir, "probe")));
+
+        let migrate = format!("disk migrate vm --to n{heir}");
+        let outcome = cluster.try_via(heir, &migrate);
+        if let Ok(mut old) = cluster.try_connect(0, &export) {
+            old.write(0, &[7; BLOCK]).unwrap();
+        }
+        assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
+        outcome.exits(1).says("n0 was detached by force").says("has been stopped, and add --force");
+
+        // The operator's word is needed once.
+        for line in [format!("{migrate} --force"), format!("disk detach vm --node n{heir}"), migrate] {
+            cluster.via(heir, &line);
+        }
+        cluster.assert_holds(heir, &export, &image);
+    }
+}
+
 #[test]
 fn a_process_that_was_away_from_its_socket_for_a_detach_is_not_let_in_by_a_later_migration() {
     for has_finished in [false, true] {
