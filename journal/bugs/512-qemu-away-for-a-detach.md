@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: If an NBD QEMU that gives the export's name is left running, and is between two tries to reconnect when its node is detached without `--force`, a later `disk migrate` to that node lets it back in, and it can overwrite newer data. Stop a node's QEMU before you detach that node, or use the reservation's socket.
+Known issue: If an NBD QEMU is left running, its connection is closed or reset from its own side, as by a firewall, and its node is detached without `--force` before it reconnects, a later `disk migrate` to that node lets it back in, and it can overwrite newer data. Stop a node's QEMU before you detach that node, or use the reservation's socket.
 
 ## How it showed
 
@@ -17,13 +17,30 @@ An unforced `detach` checks only that the node has no client. That is also so wh
 
 At a reservation's socket, that `detach` now shuts out any living process that hadn't given the disk up in good order, even from the same export.
 
-It isn't fixed for a client that gives the export's name, as over TCP, nor for one that the node can't identify, nor if the command's message to the node is lost. Such a client looks just like the new destination, so only a refusal of the `migrate` could keep it out.
-That wasn't tried. It would have to follow every `detach` of a node that didn't see its last client leave, as after any restart, and so would ask for `--force` in ordinary work.
+A client that gives the export's name, as over TCP, looks just like the new destination, so only a refusal of the `migrate` can keep it out. A node now remembers whether each part's last client ended its connection itself (`gateway/disk/reserved/last_clients.rs`).
+If it didn't, or the node has restarted since the part was granted and has had no client since, the `detach` goes ahead but is logged as forced. A later `migrate` there then needs `--force`, as in bug 511.
+A reservation that has served a vhost-user device is left out, since its log refuses an old device.
+
+## What is left
+
+A client that closes or resets its connection without NBD's disconnect request is taken to have left. That is how a QEMU that is killed looks, but also one that will reconnect.
+
+Taking only that request as a goodbye was tried. A migration that was called off by killing the destination's QEMU could then not be repeated without `--force`, with no fault of any node, and `a_migration_over_nbd_can_be_abandoned_at_each_step_or_finished` failed.
+That refuses ordinary work, for which the interface has no `--force`, so it was taken out. The node sees the same bytes in both cases, so it can't serve the one and refuse the other.
+
+By reading, the same is left if another client with the export's name comes and goes between two tries, and for an NBD QEMU in a reservation that has also served a vhost-user device.
 
 ## Cost
 
-Such a process needs a new path, or the export's name.
+- A process that is shut out of a socket needs a new path, or the export's name.
+- Availability: if a node restarts during a migration, and is detached before a client has come and gone there, migrating to it again needs `--force`, even if it never had a client.
+- A node keeps a few dozen bytes for each reserved disk that it has served since it started.
+- Format and protocol: a part has its node's life, and `HasClient` has four answers.
 
 ## Tests
 
-`a_process_that_was_away_from_its_socket_for_a_detach_is_not_let_in_by_a_later_migration` fails without the fix. `a_qemu_that_was_between_two_tries_for_a_detach_is_not_let_in_by_a_later_migration` shows what is left, and is expected to fail.
+`a_qemu_that_was_between_two_tries_for_a_detach_is_not_let_in_by_a_later_migration` was the expected failure. It and `a_migration_needs_force_only_if_that_node_was_detached_without_seeing_its_client_leave` fail without the fix.
+`a_process_that_was_away_from_its_socket_for_a_detach_is_not_let_in_by_a_later_migration` now checks the refusal too, and that the socket shuts the process out even after `--force`.
+The audit's scheduler adds `--force` to every migration that follows a `detach`.
+
+`a_qemu_that_closed_its_connection_to_make_another_is_not_let_in_by_a_later_migration` shows what is left, and is expected to fail.

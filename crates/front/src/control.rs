@@ -223,8 +223,9 @@ pub enum Refusal {
     )]
     Unconfirmed,
     #[error(
-        "node {} was detached by force, so its old QEMU may still be trying to reconnect on the destination's host, \
-         and would overwrite newer data; make sure that it has been stopped, and add --force",
+        "node {} was detached by force or without having seen its client leave, so its old QEMU may still be trying \
+         to reconnect on the destination's host, and would overwrite newer data; make sure that it has been stopped, \
+         and add --force",
         nodes.join(" and node ")
     )]
     ForcedOut { nodes: Vec<String> },

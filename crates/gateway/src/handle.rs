@@ -228,6 +228,10 @@ impl Volume for Handle {
         with_volume!(self, |volume| volume.dispel_doubt(doubt));
     }
 
+    fn note_goodbye(&self) {
+        with_volume!(self, |volume| volume.note_goodbye());
+    }
+
     fn note_overdue(&self, cause: IoError) {
         let _ = self.report::<()>("queued", Err(cause));
     }

@@ -31,8 +31,9 @@ pub struct Reservation {
     /// The part of the newest attachment, and how often that has passed from one part to another.
     pub last_attached: Option<Position>,
     pub moves: u64,
-    /// The nodes whose last part was ended by force. Their QEMUs may still be trying to reconnect, with writes to
-    /// repeat, and would look like a migration's destination. Each has the epoch in which that part was granted.
+    /// The nodes whose last part was ended by force, or while its client was away. Their QEMUs may still be trying to
+    /// reconnect, with writes to repeat, and would look like a migration's destination. Each has the epoch in which
+    /// that part was granted.
     pub forced_out: BTreeMap<String, u64>,
 }
 
@@ -60,6 +61,8 @@ pub struct Listing {
     pub epoch: u64,
     /// The epoch since which its name has had its address.
     pub placed_in: u64,
+    /// Any other process of that node doesn't know of every client that it has had since.
+    pub life: Life,
 }
 
 impl Listing {

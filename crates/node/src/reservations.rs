@@ -91,7 +91,8 @@ impl Node {
     /// A name that isn't listed is objected to later.
     fn listing_of(&self, name: &str) -> Listing {
         let view = self.peers.view();
-        let listing = view.named(name).map(|it| Listing { epoch: view.number, placed_in: it.placed_in });
+        let listing =
+            view.named(name).map(|it| Listing { epoch: view.number, placed_in: it.placed_in, life: it.life });
         listing.unwrap_or_default()
     }
 

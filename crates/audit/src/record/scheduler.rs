@@ -31,7 +31,7 @@ struct Scheduler<'scope, 'env> {
     entitled: Vec<Arc<Vm>>,
     /// Those that may still be on.
     started: Vec<Arc<Vm>>,
-    /// The newest reservation may have been detached from a node by force.
+    /// The newest reservation may have been detached from a node by force, or from one that didn't see its VM leave.
     has_cut_off: bool,
 }
 
@@ -186,9 +186,9 @@ impl Scheduler<'_, '_> {
         if is_gentle {
             self.switch_off(vm);
         }
+        self.has_cut_off = true;
         let lines = is_gentle.then(|| line.clone()).into_iter().chain([format!("{line} --force")]);
         for line in lines {
-            self.has_cut_off |= line.ends_with("--force");
             let (verdict, span, _) = self.command(&line, &vm.node);
             self.note_end(&verdict, span, |other| other.part.id == vm.part.id);
             if let Verdict::Done(_) = verdict {

@@ -137,6 +137,7 @@ impl Disk {
             _ => false,
         };
         let vet = || session.vet(ticket, seen, &action);
+        let mut record = action.clone();
         // These can't be repeated without end, and may be what lets write-back go on.
         let deletes = matches!(
             action,
@@ -175,7 +176,7 @@ impl Disk {
                     session.until_none_withheld().await?;
                     self.wait_for_cached_writes(session).await?
                 }
-                _ => self.object_to_detach(session, &action).await,
+                _ => self.object_to_detach(session, &mut record).await,
             };
         }
         // A refusal is logged too, and that of a delete can be repeated without end.
@@ -212,7 +213,7 @@ impl Disk {
             if matches!(action, Action::Snapshot { .. }) {
                 self.record_lost_writes(session);
             }
-            let position = session.append_command(Op::act(ticket, action));
+            let position = session.append_command(Op::act(ticket, record));
             // Keepers' checkpoints tell what a node's loss would stop, even when the disk has no writer.
             if frees || is_about_reservation {
                 session.ask_for_checkpoint(position);

@@ -1158,9 +1158,7 @@ fn a_forwarded_read_fails_on_time_in_an_outage_though_later_ones_wait_for_the_li
     }
 }
 
-// Known issue: bug 512.
 #[test]
-#[should_panic(expected = "a detached QEMU overwrote saved data")]
 fn a_qemu_that_was_between_two_tries_for_a_detach_is_not_let_in_by_a_later_migration() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
@@ -1179,4 +1177,51 @@ fn a_qemu_that_was_between_two_tries_for_a_detach_is_not_let_in_by_a_later_migra
         }
         assert_eq!(read_number(&new, 0).await, 3, "a detached QEMU overwrote saved data");
     });
+}
+
+/// A destination's first write may be the one that is waiting, and the log then has no sign of its QEMU.
+#[test]
+fn a_migration_needs_force_only_if_that_node_was_detached_without_seeing_its_client_leave() {
+    use Event::*;
+    #[derive(Debug)]
+    enum Event {
+        IsCutOff,
+        Leaves,
+        NodeRestarts,
+    }
+    let cases: [(&[Event], bool); 6] = [
+        (&[], false),
+        (&[Leaves], false),
+        (&[IsCutOff, NodeRestarts, Leaves], false),
+        (&[IsCutOff], true),
+        (&[Leaves, IsCutOff], true),
+        (&[IsCutOff, NodeRestarts], true),
+    ];
+    for (events, needs_force) in cases {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+            reserve(&cluster, "vm", migrate(1)).await.unwrap();
+            for event in events {
+                let (server, export) = (cluster.server(1), export.clone());
+                match event {
+                    IsCutOff => drop(server.open(&export).await.unwrap()),
+                    Leaves => {
+                        let leave = async move |node: Rc<kelpie_node::Node>| {
+                            node.open(&export).await.unwrap().note_goodbye()
+                        };
+                        server.call(leave).await.unwrap();
+                    }
+                    NodeRestarts => restart(&cluster, 1).await,
+                }
+                cluster.sleep(secs(10)).await;
+            }
+            reserve(&cluster, "vm", ReservationCommand::Detach { node: "n1".into(), force: false })
+                .await
+                .unwrap();
+            let refusal = needs_force.then(|| Refusal::ForcedOut { nodes: vec!["n1".into()] }.into());
+            assert_eq!(reserve(&cluster, "vm", migrate(1)).await.err(), refusal, "{events:?}");
+            let forced = ReservationCommand::Migrate { to: "n1".into(), socket: None, force: true };
+            assert_eq!(reserve(&cluster, "vm", forced).await, Ok(export));
+        });
+    }
 }

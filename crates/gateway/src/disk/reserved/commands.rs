@@ -7,7 +7,7 @@ use futures::future::join_all;
 use kelpie_front::Refusal;
 use kelpie_inode::{Action, ReservationChange};
 use kelpie_peers::{Call, Kind};
-use kelpie_types::{DiskId, NodeId, Position};
+use kelpie_types::{DiskId, Life, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::Gateway;
@@ -29,11 +29,32 @@ pub(crate) struct HasClient {
 
 impl Call for HasClient {
     const KIND: Kind = Kind::HasClient;
-    type Reply = bool;
+    type Reply = Presence;
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Presence {
+    Connected,
+    /// Its last connection was cut, so it may be between two tries for another.
+    Away,
+    Left,
+    /// This process knows of no client. An earlier one may have had one.
+    Unseen(Life),
 }
 
 impl Gateway {
-    pub(crate) async fn has_client(self: Rc<Self>, _: NodeId, request: HasClient) -> bool {
+    pub(crate) async fn has_client(self: Rc<Self>, _: NodeId, request: HasClient) -> Presence {
+        if self.is_connected(&request).await {
+            return Presence::Connected;
+        }
+        match request.part.and_then(|part| self.last_clients.has_left(request.disk, part)) {
+            Some(true) => Presence::Left,
+            Some(false) => Presence::Away,
+            None => Presence::Unseen(self.logs.life()),
+        }
+    }
+
+    async fn is_connected(self: &Rc<Self>, request: &HasClient) -> bool {
         let disk = self.disk(request.disk);
         let Some(part) = request.part else { return disk.has_client() };
         let has_left = || disk.connection(|pass| pass.part == part).is_none().then_some(());
@@ -48,25 +69,34 @@ impl Gateway {
 
 impl Disk {
     /// Why the action may not go ahead, if it is a detach that would need `--force`.
+    ///
+    /// One that may leave a client trying to reconnect goes ahead, but is logged as forced, so that no migration
+    /// lets that client back in.
     pub(in crate::disk) async fn object_to_detach(
         &self,
         session: &Session,
-        action: &Action,
+        action: &mut Action,
     ) -> Option<Refusal> {
-        let Action::Reservation(ReservationChange::Detach { node, force: false }) = action else {
+        let Action::Reservation(ReservationChange::Detach { node, force: force @ false }) = action else {
             return None;
         };
-        let part = session.head.borrow().reservation.as_ref()?.part_at(node)?.id;
+        let held = session.head.borrow().reservation.clone()?;
+        let part = held.part_at(node)?;
         let (peers, node) = (&self.gateway.peers, node.clone());
         let Some(id) = peers.view().named(&node).map(|member| member.id) else {
             return Some(Refusal::NodeSilent { node });
         };
-        let question = HasClient { disk: self.id, part: Some(part) };
-        match peers.call_by_any_way(id, question, ANSWER_TIMEOUT, SILENCE).await {
-            Ok(false) => None,
-            Ok(true) => Some(Refusal::InUse { node }),
-            Err(_) => Some(Refusal::NodeSilent { node }),
-        }
+        let question = HasClient { disk: self.id, part: Some(part.id) };
+        let may_come_back = match peers.call_by_any_way(id, question, ANSWER_TIMEOUT, SILENCE).await {
+            Ok(Presence::Left) => false,
+            Ok(Presence::Away) => true,
+            Ok(Presence::Unseen(life)) => life != part.listing.life,
+            Ok(Presence::Connected) => return Some(Refusal::InUse { node }),
+            Err(_) => return Some(Refusal::NodeSilent { node }),
+        };
+        // The log knows an old vhost-user device, and refuses it.
+        *force = may_come_back && !held.has_served_device;
+        None
     }
 
     /// Why a disk may not be deleted whose log can't say where it is attached. That may be at any member.
@@ -78,8 +108,8 @@ impl Disk {
         let mut silent = Vec::new();
         for (member, reply) in view.members.iter().zip(join_all(calls).await) {
             match reply {
-                Ok(false) => {}
-                Ok(true) => return Some(Refusal::InUse { node: member.name.clone() }),
+                Ok(Presence::Connected) => return Some(Refusal::InUse { node: member.name.clone() }),
+                Ok(Presence::Away | Presence::Left | Presence::Unseen(_)) => {}
                 Err(_) => silent.push(member.name.as_str()),
             }
         }

@@ -30,6 +30,7 @@ impl Connection {
             disk.connection(|other| other.part == pass.part).is_none(),
             "an export has one connection at a node"
         );
+        disk.gateway.last_clients.note(disk.id, pass.part, false);
         let router = Rc::new(Router::new(disk.clone(), pass, meta, is_flushed));
         disk.connections.borrow_mut().push(Rc::downgrade(&router));
         Self { router, cache: meta.cache }
@@ -150,6 +151,11 @@ impl Volume for Connection {
 
     fn dispel_doubt(&self, doubt: u64) {
         self.router.doubts.dispel(doubt);
+    }
+
+    fn note_goodbye(&self) {
+        let disk = &self.router.disk;
+        disk.gateway.last_clients.note(disk.id, self.router.pass.part, true);
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {

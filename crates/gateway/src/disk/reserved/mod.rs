@@ -13,10 +13,12 @@
 //! | writes that the other node may have overtaken     | `doubts`     |
 //! | knowing that cached writes may have been lost     | `unflushed`  |
 //! | `attach`, `migrate` and `detach`, at the writer   | `commands`   |
+//! | whether a client that is gone may come back       | `last_clients` |
 
 mod commands;
 mod connection;
 mod doubts;
+mod last_clients;
 mod migration;
 mod router;
 mod unflushed;
@@ -29,6 +31,7 @@ use kelpie_env::Instant;
 use kelpie_front::{Error, Refusal, ReservedExport, Token};
 use kelpie_inode::{Meta, Part, Reservation, Server};
 use kelpie_types::{Life, Position};
+pub(crate) use last_clients::LastClients;
 use serde::{Deserialize, Serialize};
 
 use self::router::Router;

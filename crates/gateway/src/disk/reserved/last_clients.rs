@@ -1,0 +1,33 @@
+//! Whether a part's client has left for good, which having no connection doesn't show.
+//!
+//! A QEMU that has lost its connection waits between its tries for another, with its writes ready to repeat.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use kelpie_types::{DiskId, Position};
+
+/// For each reserved disk that this process has served. It outlasts the disk's other state here.
+#[derive(Default)]
+pub(crate) struct LastClients(RefCell<BTreeMap<DiskId, LastClient>>);
+
+#[derive(Clone, Copy)]
+struct LastClient {
+    part: Position,
+    has_left: bool,
+}
+
+impl LastClients {
+    /// A client of an older part may be late, both to come and to go.
+    pub(super) fn note(&self, disk: DiskId, part: Position, has_left: bool) {
+        let mut all = self.0.borrow_mut();
+        if all.get(&disk).is_none_or(|last| last.part <= part) {
+            all.insert(disk, LastClient { part, has_left });
+        }
+    }
+
+    /// `None` if the part has had no client in this process.
+    pub(super) fn has_left(&self, disk: DiskId, part: Position) -> Option<bool> {
+        self.0.borrow().get(&disk).filter(|last| last.part == part).map(|last| last.has_left)
+    }
+}
