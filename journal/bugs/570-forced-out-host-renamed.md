@@ -1,6 +1,8 @@
 # Bug 570: a host that was detached by force gets its old QEMU back in under another name
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address is then given to another member, that QEMU can get back in and overwrite newer data: if that member has a part in the reservation already, or gets one while the cluster still lists it at its old `--listen` address. Stop a host's QEMUs before you reuse its address.
 
 ## How it showed
 
@@ -18,7 +20,12 @@ So if that part was ended by force, `migrate` to such a node is refused too. The
 
 Refusing only while the old name is no member wouldn't do: the host can join under a new name while its old one is still listed, as the test does.
 
-The cluster can't see an NBD address pass to a node that keeps its own name and address, by `--nbd` alone or as a floating IP address. Stop the old QEMUs before you do that.
+## What is left
+
+The rule is applied at the `migrate`, by the epoch of the node that is asked. So it misses a member that moves later, or so shortly before that no epoch says so yet. An early form of the test met that moment once.
+Applying it again when the export is opened would cover both, but would stop a VM whose own node has moved until an operator vouched for it. That hasn't been tried.
+
+Nor can the cluster see an NBD address pass to a member that keeps its own name and `--listen` address, by `--nbd` alone or as a floating IP address.
 
 ## Cost
 
@@ -28,6 +35,6 @@ The cluster can't see an NBD address pass to a node that keeps its own name and 
 ## Tests
 
 `a_host_that_was_detached_by_force_gets_no_part_unasked_under_another_name` fails without the fix, with the old write on the disk. It has a new node with the old one removed, the same with the old one listed, and a member that moves there.
-Bug 511's test is its control: an older node needs no `--force`.
+Bug 511's test is its control: an older node needs no `--force`. `a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in` is expected to fail.
 
 The audit's scheduler now adds `--force` to every migration that follows a forced `detach`, since it may have added nodes.

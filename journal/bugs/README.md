@@ -247,4 +247,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [560](560-shard-with-no-keeper-left.md) | A catalog shard whose keepers are all lost never comes back | fixed |
 | [550](550-unbound-guest-lacks-pages.md) | A guest that unbinds its driver during a migration, while its node is away, runs with stale memory | **open** |
 | [550](550-unbound-guest-lacks-pages.md) | A guest that unbinds its driver during a migration, while its node is away, runs with stale memory | **partly fixed** |
-| [570](570-forced-out-host-renamed.md) | A host that was detached by force gets its old QEMU back in under another name | fixed |
+| [570](570-forced-out-host-renamed.md) | A host that was detached by force gets its old QEMU back in under another name | **partly fixed** |

@@ -154,9 +154,9 @@ fn a_host_that_was_detached_by_force_gets_no_part_unasked_under_another_name() {
         }
         cluster.set_flag(heir, "nbd", cluster.flag(0, "nbd").to_owned());
         cluster.revive(&[heir]);
-        // It opens disks only once it has an epoch with its address.
-        cluster.via(heir, "disk create probe --size 1M");
-        drop(eventually("the node to serve", || cluster.try_connect(heir, "probe")));
+        let address = format!("{:?}", cluster.flag(heir, "listen"));
+        let status = || cluster.try_via(heir, "status").stdout;
+        until("its epoch to have its address", status, |status| status.contains(&address));
 
         let migrate = format!("disk migrate vm --to n{heir}");
         let outcome = cluster.try_via(heir, &migrate);
@@ -172,6 +172,25 @@ fn a_host_that_was_detached_by_force_gets_no_part_unasked_under_another_name() {
         }
         cluster.assert_holds(heir, &export, &image);
     }
+}
+
+// Known issue: bug 570.
+#[test]
+#[should_panic(expected = "the disk after the old QEMU's next try")]
+fn a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in() {
+    let mut cluster = Cluster::start(6);
+    let (export, mut image) = begin_migration(&cluster, "");
+    cluster.kill(&[0]);
+    cluster.run("disk detach vm --node n0 --force");
+    let mut new = cluster.connect(1, &export);
+    image.scribble(&mut new, 0, BLOCK);
+    cluster.run("disk migrate vm --to n5");
+    cluster.stop(5);
+    cluster.set_flag(5, "nbd", cluster.flag(0, "nbd").to_owned());
+    cluster.revive(&[5]);
+    let mut old = eventually("the old QEMU to get in", || cluster.try_connect(0, &export));
+    old.write(0, &[7; BLOCK]).unwrap();
+    assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
 }
 
 #[test]
