@@ -22,4 +22,4 @@ Format and protocol: a field in a burial, a list in a shard's checkpoint of abou
 
 ## Tests
 
-`a_delete_that_loses_a_race_finds_no_such_disk` and `a_delete_that_is_repeated_after_the_log_has_gone_is_known_to_be_done` fail without the fix. `only_the_last_deletions_are_remembered_and_a_repeat_changes_none` checks the bound.
+`a_delete_that_loses_a_race_finds_no_such_disk` fails without the fix, and `a_delete_that_is_repeated_after_the_log_has_gone_is_known_to_be_done` has the winner's side. `only_the_last_deletions_are_remembered_and_a_repeat_changes_none` checks the bound.

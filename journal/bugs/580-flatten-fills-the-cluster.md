@@ -24,3 +24,4 @@ Each step of a flatten, which copies for a second, also asks every node for its 
 ## Tests
 
 `an_import_that_fits_only_once_is_not_flattened_until_there_is_room` fails without the fix.
+The original case was run again at two fifths of its size. The import ended in 3 s with health `ok`, and its note and a later flatten both named the lack of room.
