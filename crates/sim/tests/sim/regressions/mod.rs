@@ -162,7 +162,7 @@ fn check_while_inode_is_away(seed: u64) -> bool {
         holders.iter().for_each(|&holder| cluster.machine(holder).kill());
         let has_returned = Cell::new(false);
         let outage = async {
-            while calls(&cluster, others[1], "inspect").await == 0 {
+            while calls(&cluster, others[1], "listpieces").await == 0 {
                 cluster.sleep(Duration::from_millis(10)).await;
             }
             holders.iter().for_each(|&holder| cluster.start(holder));
