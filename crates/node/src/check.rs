@@ -139,7 +139,10 @@ impl Node {
         }
         for (object, inspection) in faulty {
             count_fault(&mut report, &inspection);
-            let lost = lost_blocks.get(&object).filter(|_| inspection.is_lacking_everywhere());
+            // The operator is told to overwrite what is named, and a former home that is away may have it.
+            let is_awaited = |&node| view.member(node).is_some_and(|member| member.state != State::Out);
+            let is_gone = inspection.is_lacking_everywhere() && !inspection.unheard.iter().any(is_awaited);
+            let lost = lost_blocks.get(&object).filter(|_| is_gone);
             let lost = lost.map(|blocks| describe_lost(object, blocks)).unwrap_or_default();
             note(&mut report, || {
                 format!("{name}: object {object} has {}{lost}", describe(&view, &inspection))
@@ -280,11 +283,15 @@ fn describe(view: &View, inspection: &Inspection) -> String {
     let faults = inspection.faults.iter().map(|&(node, fault)| format!("{} {fault}", view.name_of(node)));
     let faults = faults.collect::<Vec<_>>().join(", ");
     let elsewhere: Vec<_> = inspection.elsewhere.iter().map(|&node| view.name_of(node)).collect();
-    if elsewhere.is_empty() {
-        format!("{} good copies: {faults}", inspection.good)
-    } else {
-        format!("yet to reach its homes: {faults}; it can be read from {}", elsewhere.join(", "))
+    if !elsewhere.is_empty() {
+        return format!("yet to reach its homes: {faults}; it can be read from {}", elsewhere.join(", "));
     }
+    let hope = match inspection.unheard[..] {
+        [] => String::new(),
+        [node] => format!("; {} may have it, but can't say", view.name_of(node)),
+        ref nodes => format!("; one of {} other nodes may have it, but they can't say", nodes.len()),
+    };
+    format!("{} good copies: {faults}{hope}", inspection.good)
 }
 
 /// Exact, since an operator who overwrote the whole slot would destroy the blocks that are left.

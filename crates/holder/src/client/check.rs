@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_drives::Presence;
-use kelpie_epoch::{State, View};
+use kelpie_epoch::{Member, State, View};
 use kelpie_peers::CallError;
 use kelpie_types::{COPIES, Coverage, NodeId, ObjectId, Position};
 
@@ -32,6 +32,8 @@ pub struct Inspection {
     pub faults: Vec<(NodeId, Fault)>,
     /// If no home had a good copy, the nodes that were then found to have all of it between them.
     pub elsewhere: Vec<NodeId>,
+    /// If it was sought elsewhere, the members besides its homes that couldn't say whether they have it.
+    pub unheard: Vec<NodeId>,
 }
 
 /// The objects that have fewer than three good copies, and what it took to find them.
@@ -84,6 +86,7 @@ impl Inspection {
             good: view.homes(object.partition()).len(),
             faults: Vec::new(),
             elsewhere: Vec::new(),
+            unheard: Vec::new(),
         }
     }
 
@@ -133,7 +136,14 @@ impl Objects {
         let sought: BTreeMap<_, _> = sought.map(|(&object, it)| (object, it.faults.clone())).collect();
         let (view, bytes_read) = (self.peers.view(), Cell::new(0));
         let pieces = RefCell::new(BTreeMap::<ObjectId, (Coverage, Vec<NodeId>)>::new());
-        let ask = async |node: NodeId, of_homes: bool| {
+        let unheard = RefCell::new(BTreeMap::<ObjectId, Vec<NodeId>>::new());
+        let ask = async |member: &Member, of_homes: bool| {
+            let node = member.id;
+            let note_unheard = |object| {
+                if !of_homes {
+                    unheard.borrow_mut().entry(object).or_default().push(node);
+                }
+            };
             let is_asked = |faults: &[(NodeId, Fault)]| match faults.iter().find(|&&(home, _)| home == node) {
                 Some((_, fault)) => of_homes && matches!(fault, Fault::Absent | Fault::Behind),
                 None => !of_homes,
@@ -141,11 +151,14 @@ impl Objects {
             let asked: Vec<_> =
                 sought.iter().filter(|(_, faults)| is_asked(faults)).map(|it| *it.0).collect();
             let mut rest = &asked[..];
-            while !rest.is_empty() {
+            while member.state == State::Up && !rest.is_empty() {
                 let Ok(reply) = self.ask_about(node, rest, reading).await else { break };
                 bytes_read.update(|total| total + reply.bytes_read);
                 let answered = rest.split_off(..reply.copies.len().min(rest.len())).unwrap_or_default();
                 for (&object, copy) in answered.iter().zip(reply.copies) {
+                    if matches!(copy, Presence::Unknown) {
+                        note_unheard(object);
+                    }
                     let Some(copy) = copy.held().filter(|copy| !copy.damaged) else { continue };
                     let mut pieces = pieces.borrow_mut();
                     let (joint, nodes) = pieces.entry(object).or_default();
@@ -153,11 +166,16 @@ impl Objects {
                     nodes.push(node);
                 }
             }
+            rest.iter().copied().for_each(note_unheard);
         };
         // The homes come last, since a copy that has just left the others has gone there.
         for of_homes in [false, true] {
-            let up = view.members.iter().filter(|member| member.state == State::Up);
-            stream::iter(up).for_each_concurrent(HOMES_AT_ONCE, |member| ask(member.id, of_homes)).await;
+            stream::iter(view.members.iter())
+                .for_each_concurrent(HOMES_AT_ONCE, |it| ask(it, of_homes))
+                .await;
+        }
+        for (object, nodes) in unheard.into_inner() {
+            all.faulty.get_mut(&object).expect("it was sought").unheard = nodes;
         }
         all.bytes_read += bytes_read.get();
         for (object, (joint, nodes)) in pieces.into_inner() {

@@ -266,3 +266,52 @@ fn data_that_has_yet_to_move_to_new_hosts_is_not_called_lost() {
 fn data_whose_new_hosts_have_only_its_latest_writes_is_not_called_lost() {
     expect_moving_data_not_to_be_called_lost(true);
 }
+
+#[test]
+fn data_whose_former_homes_are_paused_is_not_called_lost() {
+    const SLOTS: u64 = 60;
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_slots(&guest, SLOTS, 1).await;
+        cluster.sleep(4 * QUIET).await;
+        (5..15).for_each(|host| cluster.start(cluster.add(host)));
+        cluster.sleep(secs(30)).await;
+        cluster.until_healthy(RECOVERY).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        let homes_of = async |slot: u64| {
+            let locate =
+                async move |node: std::rc::Rc<kelpie_node::Node>| node.locate("disk", slot * SLOT).await;
+            let names = cluster.server(0).call(locate).await.unwrap().unwrap().holders;
+            names.iter().map(|name| cluster.index_of(name)).collect::<Vec<_>>()
+        };
+        let before = join_all((0..SLOTS).map(homes_of)).await;
+        (15..32).for_each(|host| cluster.start(cluster.add(host)));
+        cluster.sleep(secs(30)).await;
+        let after = join_all((0..SLOTS).map(homes_of)).await;
+        // The gateway and the voters are among the first five.
+        let has_moved = |&slot: &usize| before[slot].iter().all(|it| *it >= 5 && !after[slot].contains(it));
+        let slot = (0..before.len()).find(has_moved).expect("no object has three new homes");
+        let (former, offset) = (&before[slot], slot as u64 * SLOT);
+        // A check lists only its first few findings.
+        for other in (0..SLOTS).filter(|other| other * SLOT != offset) {
+            guest.zero(other * SLOT, SLOT).await.unwrap();
+        }
+        cluster.sleep(4 * QUIET).await;
+        let expected = read_number(&guest, offset).await;
+
+        former.iter().for_each(|&node| cluster.server(node).process.pause());
+        cluster.sleep(secs(10)).await;
+        let findings = check_all(&cluster, QUICK).await.findings;
+        assert!(
+            !findings.iter().any(|it| it.contains("has lost")),
+            "intact data is called lost: {findings:?}"
+        );
+        assert!(findings.iter().any(|it| it.contains("one of 3 other nodes may have it")), "{findings:?}");
+
+        former.iter().for_each(|&node| cluster.server(node).process.resume());
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+        assert_eq!(read_number(&guest, offset).await, expected);
+    });
+}
