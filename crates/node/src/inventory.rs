@@ -27,6 +27,8 @@ pub(crate) struct Inventory {
     pub is_whole: bool,
     /// Some changes are only in the log, or in staged objects, and write-back isn't getting them out.
     pub is_behind: bool,
+    /// It is behind because the drives are full, and so not for want of anything that was lost.
+    pub lacks_room: bool,
     dirty_slots: Vec<RangeInclusive<Slot>>,
 }
 
@@ -61,6 +63,7 @@ impl Node {
             if is_behind && self.rt().now() < give_up {
                 continue;
             }
+            let lacks_room = is_behind && description.is_out_of_space;
             let dirty_slots = std::mem::take(&mut description.dirty_slots);
             let meta = description.stored();
             let (named, is_whole) =
@@ -70,7 +73,7 @@ impl Node {
                     Err(page) if unreadable.replace(page.0) != Some(page.0) => continue,
                     Err(page) => (Named::from([(page.0, page.0.birth)]), false),
                 };
-            return Ok(Inventory { meta, as_of, named, is_whole, is_behind, dirty_slots });
+            return Ok(Inventory { meta, as_of, named, is_whole, is_behind, lacks_room, dirty_slots });
         }
     }
 

@@ -40,10 +40,13 @@ impl Call for Survey {
     type Reply = Verdict;
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+/// In rising order, so that a disk's verdict is the greatest of its regions'.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Verdict {
     /// Everything in it has a copy.
     Sound,
+    /// Nothing was found to be lost, but its latest changes can't be looked over until there is room for them.
+    Unfinished,
     Harmed,
     /// What it had may live on in a clone that is newer than the list of disks.
     Deleted,
@@ -131,7 +134,7 @@ impl Node {
             match verdict {
                 Ok(Verdict::Sound) => drop(findings.sound.insert(disk.id)),
                 Ok(Verdict::Harmed) => harmed.push(disk.name),
-                Ok(Verdict::Deleted) | Err(_) => {}
+                Ok(Verdict::Unfinished | Verdict::Deleted) | Err(_) => {}
             }
         }
         harmed.truncate(NAMES_MAX);
@@ -140,21 +143,21 @@ impl Node {
     }
 
     pub(crate) async fn survey(self: Rc<Self>, _: NodeId, Survey(disk): Survey) -> Verdict {
-        match self.is_sound(disk).await {
-            Ok(true) => Verdict::Sound,
+        match self.judge_disk(disk).await {
+            Ok(verdict) => verdict,
             Err(Error::Refused(Refusal::NoSuchDisk)) => {
                 // If this fails, the disk is on the next list again.
                 let _ = self.catalog.unlist(disk, self.deadline()).await;
                 Verdict::Deleted
             }
-            Ok(false) | Err(_) => Verdict::Harmed,
+            Err(_) => Verdict::Harmed,
         }
     }
 
     /// It goes a region at a time. A walk starts again whenever a checkpoint frees a page that it was about to read,
     /// so one of a large and busy disk might never end.
-    async fn is_sound(&self, disk: DiskId) -> Result<bool, Error> {
-        let (mut is_sound, mut next) = (true, Some(Region::FIRST));
+    async fn judge_disk(&self, disk: DiskId) -> Result<Verdict, Error> {
+        let (mut verdict, mut next) = (Verdict::Sound, Some(Region::FIRST));
         while let Some(region) = next {
             let inventory = self.inventory(disk, &region).await?;
             let meta = &inventory.meta;
@@ -162,24 +165,40 @@ impl Node {
             // Each region would wait for write-back again, and without that no page is freed.
             if inventory.is_behind && next.is_some() {
                 let inventory = self.inventory(disk, &Region::ALL).await?;
-                return self.has_copies(disk, &Region::ALL, inventory).await;
+                return self.judge_region(disk, &Region::ALL, inventory).await;
             }
-            is_sound &= self.has_copies(disk, &region, inventory).await?;
+            verdict = verdict.max(self.judge_region(disk, &region, inventory).await?);
         }
-        Ok(is_sound)
+        Ok(verdict)
     }
 
-    async fn has_copies(&self, disk: DiskId, region: &Region, inventory: Inventory) -> Result<bool, Error> {
-        let Inventory { meta, named, is_whole, is_behind, .. } = inventory;
+    async fn judge_region(
+        &self,
+        disk: DiskId,
+        region: &Region,
+        inventory: Inventory,
+    ) -> Result<Verdict, Error> {
+        let Inventory { meta, named, is_whole, is_behind, lacks_room, .. } = inventory;
         let mut missing = self.gateway.objects().missing(named, &[]).await;
         self.drop_unnamed(disk, region, &mut missing).await?;
         let remains = self.remains(disk, region, missing.keys().copied().collect()).await?;
         missing.retain(|object, _| remains.get(object).is_none_or(|remains| remains.sufficient.is_empty()));
+        if lacks_room && !missing.is_empty() {
+            let later = self.inventory(disk, region).await?;
+            for object in Vec::from_iter(missing.keys().copied()) {
+                if later.is_whole && later.may_have_freed(object, &*self.gateway).await {
+                    missing.remove(&object);
+                }
+            }
+        }
         // Writes then go to new objects, which can be whole.
         if missing.keys().any(|&object| !object.slot.is_inode() && meta.is_writable(object)) {
             self.gateway.act(disk, 0, 0, Action::Freeze, self.deadline()).await?;
         }
-        let has_copies = is_whole && !is_behind && missing.is_empty();
-        Ok(has_copies && (meta.salvaged.is_none() || self.outrun(disk, region).await?.is_empty()))
+        let has_copies = is_whole && (!is_behind || lacks_room) && missing.is_empty();
+        if !has_copies || (meta.salvaged.is_some() && !self.outrun(disk, region).await?.is_empty()) {
+            return Ok(Verdict::Harmed);
+        }
+        Ok(if is_behind { Verdict::Unfinished } else { Verdict::Sound })
     }
 }

@@ -26,6 +26,14 @@ async fn stall_write_back(cluster: &Cluster, guest: &Guest, mebibytes: u64) {
     }
 }
 
+fn rot_everywhere(cluster: &Cluster, number: u64) {
+    for drive in drives(cluster) {
+        let pages = drive.read_file("store-data-0").unwrap();
+        let page = pages.chunks(BLOCK).rposition(|page| page == block(number)).unwrap();
+        drive.flip_bit_at("store-data-0", (page * BLOCK) as u64);
+    }
+}
+
 async fn check(cluster: &Cluster) -> CheckReport {
     let check =
         async |node: std::rc::Rc<kelpie_node::Node>| node.check_disk("disk", CheckOptions::PLAIN).await;
@@ -74,6 +82,52 @@ fn what_a_rollback_has_freed_on_full_drives_is_not_called_lost() {
     check_after_freeing(true);
 }
 
+/// What `status` says once a lost block, or else a restart of all the nodes, has had the disk looked over. A slot has
+/// been freed ahead of the checkpoint.
+fn problems_on_full_drives(is_block_lost: bool) -> Vec<String> {
+    Cluster::simulate(0, layout(), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_block(&guest, 0, 1).await;
+        write_block(&guest, SLOT, 2).await;
+        cluster.sleep(QUIET).await;
+        if is_block_lost {
+            rot_everywhere(&cluster, 1);
+            assert_eq!(check(&cluster).await.lost, 1);
+        }
+        stall_write_back(&cluster, &guest, 24).await;
+        guest.zero(SLOT, SLOT).await.unwrap();
+        cluster.sleep(2 * QUIET).await;
+        drop(guest);
+        if !is_block_lost {
+            cluster.nodes().for_each(|node| cluster.start(node));
+        }
+        cluster.sleep(secs(180)).await;
+        let problems = cluster.server(0).status().await.unwrap().problems;
+        if !is_block_lost {
+            drives(&cluster).iter().for_each(|drive| drive.mend());
+            cluster.until_healthy(RECOVERY).await;
+            assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 1);
+        }
+        problems
+    })
+}
+
+#[test]
+fn a_restart_on_full_drives_is_not_said_to_have_lost_data() {
+    let problems = problems_on_full_drives(false);
+    assert!(
+        !problems.iter().any(|it| it.contains("data is lost")),
+        "intact data is called lost: {problems:?}"
+    );
+    assert!(problems.iter().any(|it| it.contains("looked over")), "{problems:?}");
+}
+
+#[test]
+fn a_disk_that_has_lost_a_block_is_named_on_full_drives_too() {
+    let problems = problems_on_full_drives(true);
+    assert!(problems.iter().any(|it| it.contains("lost or out of reach in: disk;")), "{problems:?}");
+}
+
 #[test]
 fn a_check_on_full_drives_still_finds_a_block_that_is_lost() {
     Cluster::simulate(0, layout(), async |cluster| {
@@ -81,11 +135,7 @@ fn a_check_on_full_drives_still_finds_a_block_that_is_lost() {
         write_block(&guest, 0, 1).await;
         write_block(&guest, SLOT, 2).await;
         cluster.sleep(QUIET).await;
-        for drive in drives(&cluster) {
-            let pages = drive.read_file("store-data-0").unwrap();
-            let page = pages.chunks(BLOCK).rposition(|page| page == block(1)).unwrap();
-            drive.flip_bit_at("store-data-0", (page * BLOCK) as u64);
-        }
+        rot_everywhere(&cluster, 1);
         stall_write_back(&cluster, &guest, 24).await;
         write_block(&guest, BLOCK as u64, 3).await;
         guest.zero(SLOT, SLOT).await.unwrap();
