@@ -248,3 +248,6 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [550](550-unbound-guest-lacks-pages.md) | A guest that unbinds its driver during a migration, while its node is away, runs with stale memory | **open** |
 | [550](550-unbound-guest-lacks-pages.md) | A guest that unbinds its driver during a migration, while its node is away, runs with stale memory | **partly fixed** |
 | [570](570-forced-out-host-renamed.md) | A host that was detached by force gets its old QEMU back in under another name | **partly fixed** |
+| [610](610-check-names-bytes-of-paused-hosts.md) | `check` names bytes as lost while their former homes are paused | fixed |
+| [611](611-survey-calls-a-full-disk-harmed.md) | After a restart on full drives, `status` says that data is lost | fixed |
+| [612](612-creates-take-the-keepers-reserve.md) | Creating disks on full drives uses up the room for opening and deleting others | fixed |

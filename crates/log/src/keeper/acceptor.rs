@@ -17,7 +17,7 @@ use crate::messages::{
 use crate::record::{Generation, Record};
 use crate::roster::{Roster, Seat};
 
-/// What inherited writes must leave of the drive's reserve, so that logs can still be fenced, moved and deleted.
+/// What inherited writes and new logs must leave of the drive's reserve, so that logs can still be fenced, moved and deleted.
 const RESERVE_FOR_CONTROL: usize = 512 << 10;
 
 impl Keeper {
@@ -65,7 +65,8 @@ impl Keeper {
     pub(super) async fn install(self: Rc<Self>, from: NodeId, install: Install) -> Result<Seat, Refusal> {
         let tenure = {
             let mut logs = self.logs.borrow_mut();
-            if !logs.contains_key(&install.log) && self.wal.room(0) == Room::None {
+            let to_leave = if install.is_creation { RESERVE_FOR_CONTROL } else { 0 };
+            if !logs.contains_key(&install.log) && self.wal.room(to_leave) == Room::None {
                 return Err(Refusal::NoRoom);
             }
             let kept = logs.entry(install.log).or_insert_with(|| Kept::new(install.log));
