@@ -2,6 +2,32 @@
 
 Each of [the 92 promises](../docs/promise-list.md) is checked from outside, without reading the source. Every node is its own process, in its own network namespace, on one machine.
 
+## Commit 8ced6af
+
+A new recorder and judge, with NBD and vhost-user guests, and probes aimed at listed bugs. This time the source was read too, to aim more probes. The random runs lost no saved write, and gave no wrong read or snapshot.
+**One aimed probe did lose a saved write.** The runs had eight cores.
+
+| Checker | Runs | Passed | Requests | Faults | Violations |
+|---|--:|--:|--:|--:|---|
+| The recorder, on 5 to 7 hosts (seeds from 1060700, 1060800, 1061000 and 1061100) | 44 | 41 | 6,900,559, with the probes' | 626, likewise | two mistakes of the judge's; in the third run a guest was stranded (finding 5) |
+| Probes, 19 kinds | 68 | 16 | | | findings 1 to 4, and bugs 30, 78, 80, 111, 135, 205, 230, 284, 296, 306, 512, 523 and 533 to 535 |
+| `kelpie-audit`: 37 scenarios (seeds 1060640, 1060650, 1060900, 1060910) | 45 | 35 | 11,230,046 | 257 | `EarlyError` in ten, for one reason (below) |
+| `scripts/power-cuts`: all five trials (seed 1060660) | 5 | 5 | | 56 | none |
+
+The recorder's guests made 5,000 snapshots and 1,733 migrations. Its judge caught six kinds of forgery, in a bare and a `writeback` disk's history.
+The audit migrated bare names over vhost-user, which the node doesn't offer, and reads then failed. All 18 of its trials without vhost-user passed.
+
+These were new. Each repeats, and passes without its trigger.
+
+1. **In a migration, a destroyed vhost-user QEMU's write lands on data that was saved through the other node** (D4, D12, D14). The source's node is paused or cut off, and its QEMU gets SIGTERM and then SIGKILL. The node doesn't see a hang-up while it stops a ring. Shown with QEMU 7.2.
+2. If another program fills roomy drives at once, a guest's writes in the next second spend the keepers' reserve. No disk can then be opened or deleted (S18).
+3. On full drives, a dead client with `--outage wait` keeps its export if it had a deep queue, or was stopping its ring, and `detach` needs `--force` (R11, S18).
+4. In a migration, a gateway hangs up on a live NBD client that hears nothing for 10 s (S5). Bug 510 had that as a cost, but no known issue did.
+5. A vhost-user guest that has lost cached writes is stranded by its second migration, with every node up (R9).
+
+In all, 18 promises were seen broken: D4, D12, D14, D15, D23, S5, S6, S7, S10, S13, S18, R2, R5, R9, R11, C3, C11 and O6. The other open bugs weren't aimed at, and still break theirs.
+No clock was stopped, and no salvage lost more than two hosts. X2, X3, X7, L4, L5, O11 and O12 weren't checked, nor S14, S15, X8, C2, C9, C10, O2, O7 and O10 beyond what the audit does.
+
 ## Commit 4121f45
 
 A new recorder and judge, written from the documents alone. No run lost a saved write, or gave a wrong read or a wrong snapshot. One small bug was new. The runs shared six cores.
