@@ -32,7 +32,7 @@ and every byte is read through every node. Then the test makes ext4 find out, an
 That test and the expected failures of bugs 25 and 360 each passed 12 runs in which the test or its QEMU was stopped at random for up to 4 s. Reading bug 25's found no race.
 
 A tester read these last three changes. The waits for a silent QEMU are stricter, and the limits on memory are the same. The test of rubbish has gained a stage, but is looser at one step: if the drive fails,
-any failure of the `check` before that is excused, even a bad copy on another drive, which the next repair could hide. Every byte must still be right.
+any failure of the `check` before that is excused, even a bad copy on another drive, which the next repair could hide. Every byte must still be right. So that `check` may now find bad copies only on that drive's node.
 
 ## Not mended
 

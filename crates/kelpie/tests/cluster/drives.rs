@@ -285,6 +285,10 @@ fn a_device_that_returns_rubbish_gives_no_wrong_answer() {
     if check.code == Some(0) {
         assert!(number(&check.json()["objects"]) > 0, "{check:#?}");
     } else {
+        let (report, only_the_victim) = (check.json(), format!("has 2 good copies: n{VICTIM} "));
+        let findings = report["findings"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+        let mut bad_copies = findings.filter(|it| it.contains(": object "));
+        assert!(bad_copies.all(|it| it.contains(&only_the_victim)), "{check:#?}");
         let what = format!("the drive to fail, as nothing else explains {check:#?}");
         until(&what, || drive(&rig.cluster, &rig.path), |drive| drive["state"] == "failed");
     }
