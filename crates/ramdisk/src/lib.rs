@@ -122,6 +122,10 @@ pub struct RamDisk {
     latency: Cell<Option<Duration>>,
     /// Each [`Lent`] has a clone.
     loans: Arc<()>,
+    doubts_per_write: Cell<u32>,
+    doubts_raised: Cell<u64>,
+    /// Unset until a front end looks for evidence.
+    doubts_dispelled: watch::Sender<Option<u64>>,
 }
 
 /// The buffer behind a read's data.
@@ -189,6 +193,12 @@ impl RamDisk {
     /// From now on, each request takes this long, and one that is held for too long times out.
     pub fn behave_like_a_gateway(&self, latency: Duration) {
         self.latency.set(Some(latency));
+    }
+
+    /// From now on, each write needs evidence of its client this many times over, as when another node keeps
+    /// taking the log. That comes after any [`Self::hold`].
+    pub fn doubt_writes(&self, times: u32) {
+        self.doubts_per_write.set(times);
     }
 
     /// While that is [`Error::Unavailable`], the disk can't be described either.
@@ -356,6 +366,15 @@ impl Volume for RamVolume {
         self.0.outage.get()
     }
 
+    fn doubt(&self) -> Option<u64> {
+        let newest = self.0.doubts_raised.get();
+        self.0.doubts_dispelled.borrow().filter(|&dispelled| dispelled < newest).map(|_| newest)
+    }
+
+    fn dispel_doubt(&self, doubt: u64) {
+        self.0.doubts_dispelled.send_modify(|dispelled| *dispelled = (*dispelled).max(Some(doubt)));
+    }
+
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
         self.admit(Call::Read { offset, length: length as u64 }, offset, length as u64).await?;
         // In uneven parts, since a front end mustn't count on their sizes.
@@ -367,6 +386,11 @@ impl Volume for RamVolume {
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
         let length = data.len() as u64;
         self.admit(Call::Write { offset, length, fua }, offset, length).await?;
+        for _ in 0..self.0.doubts_per_write.get() {
+            self.0.doubts_raised.update(|count| count + 1);
+            let (doubt, mut dispelled) = (self.0.doubts_raised.get(), self.0.doubts_dispelled.subscribe());
+            drop(dispelled.wait_for(|dispelled| dispelled.is_none_or(|dispelled| dispelled >= doubt)).await);
+        }
         self.0.store(offset, &data);
         Ok(())
     }

@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use kelpie_front::{DeviceChange, Error, Exports, Origin, Refusal, is_snapshot};
+use kelpie_front::{DeviceChange, Error, Exports, Origin, Refusal, Volume, is_snapshot};
 use tokio::time::{Instant, sleep};
 use tracing::{error, warn};
 
@@ -146,7 +146,11 @@ impl<E: Exports> Application<E> {
                 Earlier::Unknown => self.exports.open(&self.target.export).await,
             };
             match opened {
-                Ok(volume) => return Ok(volume),
+                Ok(volume) => {
+                    // From now on, a write that another node may have overtaken waits for the session's evidence.
+                    volume.dispel_doubt(0);
+                    return Ok(volume);
+                }
                 Err(Error::Refused(Refusal::InUse { .. }))
                     if is_heir
                         || first_in_use.get_or_insert_with(Instant::now).elapsed() < IN_USE_WAIT_MAX => {}

@@ -7,6 +7,7 @@ use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
@@ -81,7 +82,7 @@ pub type Message = (Command, oneshot::Sender<u64>);
 /// Dropping it ends the thread.
 pub struct Control {
     messages: mpsc::Receiver<Message>,
-    stream: Guarded<UnixStream>,
+    stream: Rc<Guarded<UnixStream>>,
     /// Set until it is dropped.
     thread: Option<JoinHandle<()>>,
     closing: Shutdown,
@@ -114,7 +115,18 @@ impl Control {
             wait_until_read(&peeked);
             drop(notices);
         })?;
-        Ok(Self { messages, stream, closing: Shutdown::Both, is_left_tethered, thread: Some(thread) })
+        Ok(Self {
+            messages,
+            stream: stream.into(),
+            closing: Shutdown::Both,
+            is_left_tethered,
+            thread: Some(thread),
+        })
+    }
+
+    /// Only for asking whether QEMU has hung up. The thread can't tell while it awaits an answer.
+    pub fn stream(&self) -> Rc<Guarded<UnixStream>> {
+        self.stream.clone()
     }
 
     /// A command may replace what an earlier one brought, so it waits until all that was replaced has been closed.

@@ -83,6 +83,8 @@ enum Hangup {
         "it awaits a migrating guest, and could run that without all its pages; use QEMU 7.2 or later there"
     )]
     CannotBeHeld,
+    #[error("it has gone, and left requests unanswered")]
+    Left,
     #[error("the node is shutting down")]
     ShuttingDown,
     #[error(transparent)]

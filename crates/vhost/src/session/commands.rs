@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::pin::pin;
-use std::task::Poll;
 
 use kelpie_front::Exports;
 use vhost::vhost_user::message::VhostUserVirtioFeatures;
@@ -127,8 +126,7 @@ impl<E: Exports> Session<E> {
             return Err(Hangup::Protocol("a ring was stopped with requests that wait for the log"));
         }
         self.rings[index].enabled = false;
-        self.serve_until(|this, _| if this.rings[index].is_idle() { Poll::Ready(()) } else { Poll::Pending })
-            .await?;
+        self.serve_until_idle(index).await?;
         let needs_stamp = !self.is_undecided();
         let ring = &mut self.rings[index];
         if needs_stamp && ring.has_been_used(&self.memory.borrow()) {

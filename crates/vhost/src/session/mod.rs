@@ -3,11 +3,13 @@
 mod commands;
 mod handover;
 mod history;
+mod presence;
 mod silence;
 mod tethering;
 
 use std::cell::RefCell;
 use std::future::poll_fn;
+use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -16,7 +18,7 @@ use futures::FutureExt;
 use futures::future::{Fuse, FusedFuture, LocalBoxFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use kelpie_front::{Exports, IoError, OutagePolicy, PATIENCE, Volume, is_snapshot};
-use kelpie_turns::{Account, Budget, GuardedStream, Outage, yield_turn};
+use kelpie_turns::{Account, Budget, Guarded, GuardedStream, Outage, yield_turn};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 use tracing::warn;
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
@@ -61,6 +63,7 @@ struct Finished {
 struct Session<E: Exports> {
     exports: Rc<E>,
     target: Target,
+    stream: Rc<Guarded<UnixStream>>,
     attachment: Attachment<E::Volume>,
     features: u64,
     memory: Rc<RefCell<Memory>>,
@@ -112,6 +115,7 @@ pub async fn run<E: Exports>(
         silence: Some(Silence::begin(exports.clone(), target.clone())),
         exports,
         target,
+        stream: control.stream(),
         attachment: Attachment::new(),
         features: 0,
         memory: Rc::default(),
@@ -226,6 +230,7 @@ impl<E: Exports> Session<E> {
             self.rings[finished.ring].answer(&self.memory.borrow(), finished.head, finished.written?);
         }
         self.rings.iter_mut().for_each(|ring| ring.tell_guest(&self.memory.borrow()));
+        self.dispel_doubt()?;
         if !drained && self.cost.held() < self.cost.allowance() {
             yield_turn(cx);
         }
