@@ -23,10 +23,10 @@ The gate couldn't do this: a write that has passed it can wait for the log for a
 
 - Format: a reservation has `last_attached` and `moves`.
 - Over TCP, the first write after the log has moved waits for a round trip to the client, and so does one to bytes that the other node has just read.
-- If there is no evidence within 10 s the connection is closed, since the other node's requests may be waiting behind that write. A live client then has to reconnect. That takes a network that is out or a receive buffer that is full at that moment, or four
-  challenges with no reply between them. A dead client's host that sends no reset can thus stall the VM at the other node for 10 s.
+- At first ([bug 591](591-live-client-is-hung-up-on.md) changed this), if there was no evidence within 10 s the connection was closed, since the other node's requests might be waiting behind that write. A live client then had to reconnect. That took a network that is out or a receive buffer that is full at that moment, or four
+  challenges with no reply between them. A dead client's host that sends no reset could thus stall the VM at the other node for 10 s.
 
-As for bare names, a proxy acknowledges for its client. The vhost-user front end gives no evidence, so its writes don't wait.
+As for bare names, a proxy acknowledges for its client. The vhost-user front end gave no evidence, so its writes didn't wait, which was [bug 590](590-destroyed-vhost-qemu-writes.md).
 
 ## Tests
 
@@ -39,4 +39,4 @@ A tester reran the case on real processes with a client of their own, in 18 ways
 Nor did the write of a real vhost-user guest whose QEMU was killed, in one run. Two live clients that wrote the same bytes through both nodes got no error. TLS and a network that delays the write weren't run.
 
 The cost above is real, with no fault. `qemu-io` wrote 32 MiB over a link of 100 Mbit/s while the other node read those bytes. Its connection was closed after 10 s, despite `--outage wait`, and a read at the other node waited as long.
-That breaks S5. It passed at 300 Mbit/s, and when other bytes were read.
+That broke S5, and is bug 591. It passed at 300 Mbit/s, and when other bytes were read.

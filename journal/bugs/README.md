@@ -251,3 +251,5 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [610](610-check-names-bytes-of-paused-hosts.md) | `check` names bytes as lost while their former homes are paused | fixed |
 | [611](611-survey-calls-a-full-disk-harmed.md) | After a restart on full drives, `status` says that data is lost | fixed |
 | [612](612-creates-take-the-keepers-reserve.md) | Creating disks on full drives uses up the room for opening and deleting others | fixed |
+| [590](590-destroyed-vhost-qemu-writes.md) | In a migration, a destroyed vhost-user QEMU's write lands on data saved through the other node | fixed |
+| [591](591-live-client-is-hung-up-on.md) | In a migration, a running gateway hangs up on a live NBD client | **partly fixed** |

@@ -45,6 +45,8 @@ enum Hangup {
     TooSlow,
     #[error("the client's host has stopped answering")]
     Silent,
+    #[error("a write needs evidence that the client is still there, and there is no way left to get any")]
+    Unproven,
     #[error("the client broke the protocol: {0}")]
     Protocol(&'static str),
     #[error("the client was refused: {0}")]

@@ -159,7 +159,11 @@ impl Outbox {
 
     /// Whether nothing more can be sent until there is a reply.
     pub fn is_out_of_early_bytes(&self) -> bool {
-        self.early_bytes == size_of_val(&SIMPLE_REPLY_MAGIC)
+        self.early_bytes_left() == 0
+    }
+
+    pub fn early_bytes_left(&self) -> usize {
+        size_of_val(&SIMPLE_REPLY_MAGIC) - self.early_bytes
     }
 
     fn push_success_head(&mut self, piece: &Piece, data: &[Bytes], last: bool) {

@@ -26,7 +26,7 @@ use crate::read_ahead::ReadAhead;
 use crate::request::{Agreement, Failure};
 use crate::spool::Spool;
 use crate::window::Counts;
-use crate::witness::Witness;
+use crate::witness::{Payload, Witness};
 
 /// How long a closing connection waits for a client that isn't taking its replies.
 const LINGER: Duration = Duration::from_secs(5);
@@ -142,8 +142,12 @@ where
         if self.gate.is_holding() {
             self.gate.keep_waiting(cx, &self.lane, &mut self.outbox);
         }
-        let is_write_whole = !self.intake.is_between_pieces();
-        self.witness.attend(cx, &self.workshop.volume, (&self.lane, &mut self.outbox), is_write_whole)?;
+        let payload = match stopped_at {
+            _ if !self.intake.is_between_pieces() => Payload::Whole,
+            Poll::Ready(Next::Full) => Payload::Blocked,
+            _ => Payload::Arriving,
+        };
+        self.witness.attend(cx, &self.workshop.volume, (&self.lane, &mut self.outbox), payload)?;
         // Other lanes give way to it, and so must a newcomer that has none.
         self.workshop.volume.hold_other_clients(self.lane.is_at_last_challenge());
         let all_sent = self.send_replies(cx)?;

@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::task::Context;
 use std::time::Duration;
 
-use kelpie_front::Volume;
+use kelpie_front::{OutagePolicy, Volume};
 use kelpie_turns::yield_turn;
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -16,9 +16,18 @@ use crate::gate::{CHALLENGE_BYTES, TAKING_TIME_MAX, look_again};
 use crate::outbox::Outbox;
 use crate::overtaking::{Lane, Mark};
 
-/// The other node's requests may be behind the write, and must be served in time. A client that is still
-/// there connects again, and repeats it.
-const WAIT_MAX: Duration = Duration::from_secs(10);
+/// How long a write that has no time limit waits for some reply, once there is no byte left to challenge with.
+/// Nothing else would end its wait. A client that is still there connects again, and repeats it.
+const UNCHALLENGED_MAX: Duration = Duration::from_secs(10);
+
+/// How far the connection has got with taking in its latest write.
+#[derive(Clone, Copy)]
+pub enum Payload {
+    Whole,
+    Arriving,
+    /// There is no room for the rest.
+    Blocked,
+}
 
 pub struct Witness(Option<Wait>);
 
@@ -51,7 +60,7 @@ impl Witness {
         cx: &mut Context<'_>,
         volume: &impl Volume,
         (lane, outbox): (&Lane, &mut Outbox),
-        is_write_whole: bool,
+        payload: Payload,
     ) -> Result<(), Hangup> {
         let Some(newest) = volume.doubt() else {
             self.0 = None;
@@ -71,10 +80,18 @@ impl Witness {
             self.0 = None;
             return Ok(());
         }
-        if waited >= WAIT_MAX {
-            return Err(Hangup::Silent);
+        let is_unchallenged = wait.challenge_bytes == 0 && outbox.bytes_sent() == mark;
+        let is_stuck = wait.challenge.is_some() && is_unchallenged && outbox.is_out_of_early_bytes();
+        if is_stuck && waited >= UNCHALLENGED_MAX && volume.outage() == OutagePolicy::Wait {
+            return Err(Hangup::Unproven);
         }
-        if is_write_whole || waited >= TAKING_TIME_MAX {
+        let may_challenge = match payload {
+            Payload::Whole => true,
+            // Its later pieces may be doubted too, so the last bytes are kept until all have come.
+            Payload::Arriving => waited >= TAKING_TIME_MAX && outbox.early_bytes_left() > CHALLENGE_BYTES,
+            Payload::Blocked => waited >= TAKING_TIME_MAX,
+        };
+        if may_challenge {
             wait.challenge = Some((doubt, mark));
         }
         if wait.challenge.is_some() && wait.challenge_bytes < CHALLENGE_BYTES {

@@ -181,15 +181,20 @@ impl AsyncWrite for LateAcknowledgments {
     }
 }
 
-/// A client whose write of the first byte was overtaken, and the one that overtook it.
-async fn overtaken_on_a_late_link(rig: &Rig, late_by: Duration) -> (Client, Client) {
+/// A client, and the delay of its acknowledgments, which is zero at first.
+pub async fn greet_on_a_late_link(rig: &Rig) -> (Client, Rc<Cell<Duration>>) {
     let (ours, theirs) = tokio::io::duplex(100_000);
     let ((input, output), delay) = (tokio::io::split(theirs), Rc::<Cell<Duration>>::default());
     let output =
         LateAcknowledgments { output, delay: delay.clone(), acknowledged: Box::pin(sleep(Duration::ZERO)) };
     let server = rig.server.clone();
     spawn_local(async move { server.serve_stream(tokio::io::join(input, output)).await });
-    let (mut old, mut new) = (Client::greet(ours).await, rig.open("disk", false).await);
+    (Client::greet(ours).await, delay)
+}
+
+/// A client whose write of the first byte was overtaken, and the one that overtook it.
+async fn overtaken_on_a_late_link(rig: &Rig, late_by: Duration) -> (Client, Client) {
+    let ((mut old, delay), mut new) = (greet_on_a_late_link(rig).await, rig.open("disk", false).await);
     old.open("disk", false).await;
     sleep(Duration::from_secs(1)).await;
     delay.set(late_by);

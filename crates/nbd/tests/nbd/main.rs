@@ -2,6 +2,7 @@
 
 mod client;
 mod deadlines;
+mod doubts;
 mod drains;
 mod evidence;
 mod handshake;

@@ -1,0 +1,35 @@
+# Bug 591: in a migration, a running gateway hangs up on a live NBD client
+
+Status: partly fixed.
+
+Known issue: if a migrating disk has `--outage wait`, and its NBD client is on TCP, and the other node takes the log from under one write about three times while that client gets no reply, the gateway hangs up on it after 10 s. No data is lost, and a QEMU with `reconnect-delay` repeats the write.
+
+## How it showed
+
+An attack on [bug 510](510-closed-write-in-a-migration.md)'s fix had `qemu-io` write 32 MiB over a link of 100 Mbit/s, while the other node read those bytes. A tester of the promises took a client's link down for 12 s, with a write waiting
+to a block that the other node had read. Both connections were closed after 10 s, which broke S5.
+
+## Cause
+
+A doubted write waits for its client to acknowledge a byte, and only four can be sent ahead of a reply. A long write that arrived slowly used them all on its first pieces, and had none for the rest.
+And any wait was ended after 10 s by closing the connection.
+
+## Fix
+
+The last two bytes are kept until the write has arrived whole, or there is no room to take in more of it (`nbd/src/witness.rs`). One challenge then serves for all its pieces.
+A client that has been challenged is waited for like any other: until the write times out, or its host has been silent for 30 s.
+
+## What is left, and why
+
+One write can still need more challenges than there are bytes, if it loses the log after each. That takes a VM that writes at both nodes at once, and acknowledgments that are slower than the 2 s for which a hand-over waits.
+NBD has nothing else that a server may send unasked. With `--outage fail` the write times out. With `--outage wait` it would hang for ever, and carrying it out unproven is bug 510, so the connection is closed.
+
+## Cost
+
+A dead client's host that sends no reset can stall the other node's reads of the same bytes for 25 s, or about 30 s with `--outage wait`, where it was 10 s. A read that began just before that write can then time out.
+Such reads also wait while the rest of a slow write arrives.
+
+## Tests
+
+In `nbd/tests/nbd/doubts.rs`, these fail without the fix: `a_slow_write_succeeds_though_each_of_its_pieces_is_doubted` and `a_doubted_write_waits_for_a_client_that_is_out_of_reach_for_a_while`.
+`a_write_that_is_doubted_five_times_succeeds` is expected to fail.
