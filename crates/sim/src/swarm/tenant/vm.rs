@@ -2,6 +2,7 @@
 //! and its predecessors try to get in.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -70,6 +71,10 @@ struct Vm {
     hosts: Vec<Host>,
     /// It must be replaced, because it has lost writes or because its parts are in doubt.
     is_spent: bool,
+    /// The nodes to which a migration is known to need force.
+    forced_out: BTreeSet<String>,
+    /// A detach has been sent. Until then, no old QEMU can be a reason to refuse a migration.
+    has_detached: bool,
 }
 
 impl Tenant {
@@ -165,7 +170,17 @@ impl Tenant {
         };
         self.reserved_at = Some(reserved_at);
         let hosts = vec![Host::new(index)];
-        let new = Vm { export, reserved_at, outage, unsaved: Rc::default(), hosts, is_spent: false };
+        let (unsaved, forced_out) = Default::default();
+        let new = Vm {
+            export,
+            reserved_at,
+            outage,
+            unsaved,
+            hosts,
+            is_spent: false,
+            forced_out,
+            has_detached: false,
+        };
         if let Some(old) = slot.take() {
             assert_ne!(old.export, new.export, "wrong answer: a new VM got the old one's export");
             stage.work.borrow_mut().vms.replacements += 1;
@@ -274,16 +289,25 @@ impl Tenant {
             return;
         }
         // A QEMU that has been cast off keeps its connection, and never makes another.
-        match self
-            .commands
-            .reserve(ReservationCommand::Migrate { to: self.node_name(index), socket: None, force: true })
-            .await
+        let to = self.node_name(index);
+        let force = vm.forced_out.contains(&to);
+        match self.commands.reserve(ReservationCommand::Migrate { to: to.clone(), socket: None, force }).await
         {
             (_, Some(grant)) => {
-                assert!(grant.export == vm.export, "wrong answer: a migration changed the export")
+                assert!(grant.export == vm.export, "wrong answer: a migration changed the export");
+                vm.forced_out.remove(&to);
             }
             (Outcome::Unavailable | Outcome::Refused(Refusal::NoSuchNode), _) => return,
             (Outcome::RefusedOnRepeat(Refusal::NoSuchNode), _) => return vm.is_spent = true,
+            // Its QEMUs say no goodbye, so even an unforced detach may seem to have left one behind.
+            (
+                Outcome::Refused(Refusal::ForcedOut { .. })
+                | Outcome::RefusedOnRepeat(Refusal::ForcedOut { .. }),
+                _,
+            ) if vm.has_detached && !force => {
+                vm.forced_out.insert(to);
+                return;
+            }
             (Outcome::Refused(refusal) | Outcome::RefusedOnRepeat(refusal), _)
                 if self.may_protect_cached_writes(&refusal) =>
             {
@@ -302,10 +326,12 @@ impl Tenant {
     async fn detach(&mut self, vm: &mut Vm, which: usize) -> bool {
         let (stage, host) = (self.stage.clone(), &mut vm.hosts[which]);
         let force = stage.random().chance(0.5);
+        vm.has_detached = true;
         if force {
-            host.doomed.set(true)
+            host.doomed.set(true);
+            vm.forced_out.insert(self.node_name(host.index));
         } else {
-            host.hang_up()
+            host.hang_up();
         }
         let (is_running, began) = (stage.cluster.try_server(host.index).is_some(), stage.tick());
         match self
