@@ -245,7 +245,6 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [540](540-fetch-passes-a-lifted-shadow.md) | A fetch that is under way while a host rejoins can bring back an overwritten block | fixed |
 | [580](580-flatten-fills-the-cluster.md) | An import that fits only once fills every drive with its flatten | fixed |
 | [560](560-shard-with-no-keeper-left.md) | A catalog shard whose keepers are all lost never comes back | fixed |
-| [550](550-unbound-guest-lacks-pages.md) | A guest that unbinds its driver during a migration, while its node is away, runs with stale memory | **open** |
 | [550](550-unbound-guest-lacks-pages.md) | A guest that unbinds its driver during a migration, while its node is away, runs with stale memory | **partly fixed** |
 | [570](570-forced-out-host-renamed.md) | A host that was detached by force gets its old QEMU back in under another name | **partly fixed** |
 | [610](610-check-names-bytes-of-paused-hosts.md) | `check` names bytes as lost while their former homes are paused | fixed |
