@@ -27,4 +27,4 @@ The stream has a new frame. An older `kelpie` command fails with "a frame is mal
 A tester exported 4.5 MiB at 30 KiB/s from a real cluster. It took 154 s, and every byte was right.
 
 An export that is interrupted keeps its disk, since the node sees the requests that it has taken through their wait for the limits. The command took 30 s to exit. At 100 KiB/s, `disk delete` was then refused for 49 s because of "a client".
-At 30 KiB/s, no other node could open the disk until 168 s after the interruption. That breaks S2. At 5 MiB/s the disk was free when the command ended.
+At 30 KiB/s, no other node could open the disk until 168 s after the interruption. That breaks S2. At 5 MiB/s the disk was free when the command ended. It was fixed as [bug 602](602-interrupted-export-keeps-its-disk.md).

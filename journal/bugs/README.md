@@ -252,3 +252,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [612](612-creates-take-the-keepers-reserve.md) | Creating disks on full drives uses up the room for opening and deleting others | fixed |
 | [590](590-destroyed-vhost-qemu-writes.md) | In a migration, a destroyed vhost-user QEMU's write lands on data saved through the other node | fixed |
 | [591](591-live-client-is-hung-up-on.md) | In a migration, a running gateway hangs up on a live NBD client | **partly fixed** |
+| [602](602-interrupted-export-keeps-its-disk.md) | An interrupted export of a capped disk keeps the disk for minutes | fixed |

@@ -30,6 +30,8 @@ use crate::transfer::{self, CHUNK_SIZE, Outcome, PROTOCOL, Receiver, Reply, Requ
 pub(super) const SESSIONS_MAX: usize = 32;
 /// Requests that run at once in one session. Each may hold a chunk.
 const WINDOW: usize = 4;
+/// Requests without data that are read before they can run. The client sends no more, so its leaving is seen at once.
+const READ_AHEAD: usize = 16;
 /// A client that vanished keeps its disk for this long.
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 /// How often a waiting client is told that the disk's limits are at work.
@@ -86,14 +88,28 @@ async fn relay<S: AsyncRead + AsyncWrite>(
     throttled: watch::Receiver<()>,
 ) {
     let (awaited, outcomes) = mpsc::channel(WINDOW);
+    let (ahead, requests) = mpsc::channel(READ_AHEAD);
     let _ = tokio::try_join!(
-        take_requests(receiver, node, awaited, throttled.clone()),
+        read_ahead(receiver, ahead),
+        take_requests(requests, node, awaited, throttled.clone()),
         give_outcomes(outcomes, sender, throttled)
     );
 }
 
+async fn read_ahead(from: &mut Receiver<impl AsyncRead>, ahead: mpsc::Sender<Request>) -> io::Result<()> {
+    loop {
+        let request = from.receive().await?;
+        let holds_chunk = matches!(request, Request::Write { .. });
+        ahead.send(request).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
+        if holds_chunk {
+            // Until it has been taken, so that only one is in memory.
+            drop(ahead.reserve_many(READ_AHEAD).await);
+        }
+    }
+}
+
 async fn take_requests(
-    from: &mut Receiver<impl AsyncRead>,
+    mut from: mpsc::Receiver<Request>,
     node: mpsc::Sender<Job>,
     awaited: mpsc::Sender<oneshot::Receiver<Outcome>>,
     mut throttled: watch::Receiver<()>,
@@ -103,7 +119,7 @@ async fn take_requests(
         let idle = async { while let Ok(Ok(())) = timeout(IDLE_LIMIT, throttled.changed()).await {} };
         let request = tokio::select! {
             biased;
-            request = from.receive() => request?,
+            request = from.recv() => request.ok_or(io::ErrorKind::BrokenPipe)?,
             () = idle => return Err(io::ErrorKind::TimedOut.into()),
         };
         let (answer, answered) = oneshot::channel();
@@ -135,15 +151,16 @@ async fn give_outcomes(
 /// Runs on the node's thread, and never waits for the client in the middle of a request.
 ///
 /// No request is begun once one has failed. The client has given up by then, and each that it had sent ahead
-/// could keep the disk in use for as long again.
+/// could keep the disk in use for as long again. For the same reason, those under way are dropped when it leaves.
 async fn run(volume: impl Volume, mut requests: mpsc::Receiver<Job>, throttled: watch::Sender<()>) {
     let (volume, throttled, failure) = (&volume, &throttled, &Cell::new(None));
     futures::stream::poll_fn(|context| requests.poll_recv(context))
-        .for_each_concurrent(None, |(request, answer)| async move {
+        .for_each_concurrent(None, |(request, mut answer)| async move {
             let outcome = match failure.get() {
                 Some(error) => Err(error),
                 None => tokio::select! {
                     biased;
+                    () = answer.closed() => return,
                     outcome = perform(volume, request) => outcome,
                     never = report_throttling(volume, throttled) => match never {},
                 },
@@ -250,6 +267,22 @@ mod tests {
             assert!(matches!(reply, Ok(Reply::Data(_))), "{reply:?}");
         })
         .await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_interrupted_export_leaves_the_disk_without_waiting_for_its_limits() {
+        let in_use = transfer(async |disk, mut sender, _receiver| {
+            disk.claim_throttled();
+            disk.hold(0..1);
+            for _ in 0..17 {
+                sender.send(&READ).await.unwrap();
+            }
+            sleep(Duration::from_secs(3)).await;
+            sender.close().await.unwrap();
+            sleep(IDLE_LIMIT).await;
+            disk.hold(0..0);
+        });
+        assert_eq!(in_use.await.as_secs(), 3);
     }
 
     #[tokio::test(start_paused = true)]
