@@ -14,7 +14,7 @@ A stopping node takes no more requests, and waits up to 30 s for those under way
 
 The node lifts its disks' limits just before it dismisses its guests (`Node::lift_limits`). What was held back goes ahead within a second, and is answered as usual. Requests that overlap keep their order.
 
-Only this node's limits are lifted. A read that a migration's destination has forwarded waits for those of the source, so by the code it can still delay the destination's stop. That wasn't tried.
+Only this node's limits are lifted. The reads that a migration's destination has forwarded to the source are [bug 603](603-limits-delay-a-destinations-stop.md).
 
 ## Cost
 
@@ -28,4 +28,4 @@ At each stop, a disk can exceed its caps by the requests that the node had alrea
 
 A tester queued 200 writes to one block at 5 a second, on real processes. The node stopped in 1.7 s and answered all, and the last one's bytes were on the disk.
 
-The case that wasn't tried does show. With 200 such reads at a migration's destination, a neighbour was cut off at once, and that node took 30 s to stop and left 44 unanswered, in two runs of two. With no limit it took 0.7 s.
+Bug 603 showed then. With 200 such reads at a migration's destination, a neighbour was cut off at once, and that node took 30 s to stop and left 44 unanswered, in two runs of two. With no limit it took 0.7 s.

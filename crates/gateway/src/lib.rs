@@ -74,6 +74,7 @@ pub struct Gateway {
     throttled_writes: Cell<u64>,
     checkpoint_bytes: Cell<u64>,
     are_limits_lifted: Cell<bool>,
+    lifting_limits: tokio::sync::Notify,
     stopping: Cell<bool>,
 }
 
@@ -113,6 +114,7 @@ impl Gateway {
             throttled_writes: Cell::new(0),
             checkpoint_bytes: Cell::new(0),
             are_limits_lifted: Cell::new(false),
+            lifting_limits: tokio::sync::Notify::new(),
             stopping: Cell::new(false),
         });
         peers.serve(&gateway, Self::answer);
@@ -198,6 +200,7 @@ impl Gateway {
     /// Holds no request back from now on, for a node that is dismissing its guests.
     pub fn lift_limits(&self) {
         self.are_limits_lifted.set(true);
+        self.lifting_limits.notify_waiters();
     }
 
     /// Refuses further requests, saves every acknowledged write however long that takes, and gives up all logs.

@@ -59,11 +59,11 @@ impl Direct {
         Ok(offset..end.ok_or(IoError::OutOfRange)?)
     }
 
-    /// Runs one request within the disk's limits and the time limit, and counts it.
+    /// Runs one request within the disk's limits, if it has a `demand`, and the time limit, and counts it.
     /// It has `grace` longer if the disk lacks space. The caller pins it, because this function would keep two more copies of its large state.
     async fn serve<T>(
         &self,
-        demand: Demand,
+        demand: Option<Demand>,
         grace: Option<Duration>,
         count: impl FnOnce(&mut Traffic) -> &mut Histogram,
         mut request: Pin<&mut impl Future<Output = Result<T, IoError>>>,
@@ -73,7 +73,7 @@ impl Direct {
         }
         let (rt, began) = (self.gateway.rt(), self.gateway.rt().now());
         let client = self.client().ok();
-        if let Some(client) = client {
+        if let Some((client, demand)) = client.zip(demand) {
             client.throttle(demand).await;
         }
         let result = match (self.in_time(request.as_mut()).await, grace) {
@@ -114,7 +114,7 @@ impl Direct {
             clearance.await;
             client.write(turn, bytes, data, fua, serials).await
         });
-        self.serve(demand, None, |traffic| &mut traffic.writes, write).await
+        self.serve(Some(demand), None, |traffic| &mut traffic.writes, write).await
     }
 
     pub async fn read_for(&self, asker: Asker, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
@@ -122,6 +122,7 @@ impl Direct {
         self.gateway.traffic.borrow_mut().bytes_read += length as u64;
         let blocks = blocks_of(&bytes);
         let demand = Demand { bytes: length as u64, blocks: blocks.clone(), is_write: false };
+        let demand = (asker != Asker::StoppingNode).then_some(demand);
         let read = pin!(self.read_blocks(blocks.clone(), asker));
         let mut parts = self.serve(demand, Some(READ_GRACE), |traffic| &mut traffic.reads, read).await?;
         if let Some(last) = parts.last_mut() {
@@ -187,7 +188,7 @@ impl Volume for Direct {
 
     async fn flush(&self) -> Result<(), IoError> {
         let Ok(client) = self.client() else { return Ok(()) };
-        self.serve(Demand::default(), None, |traffic| &mut traffic.flushes, pin!(client.flush())).await
+        self.serve(Some(Demand::default()), None, |traffic| &mut traffic.flushes, pin!(client.flush())).await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {

@@ -34,6 +34,8 @@ pub(crate) enum Asker {
     Connection,
     /// The other end of a migration's, which may take this connection for dead.
     OtherNode,
+    /// The same, while it is dismissing its guests. The disk's limits mustn't hold that up.
+    StoppingNode,
 }
 
 impl Client {

@@ -649,6 +649,27 @@ fn a_migrations_destination_knows_that_its_reads_wait_for_the_limits() {
     });
 }
 
+#[test]
+fn a_stopping_destination_does_not_wait_for_the_sources_limits() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (source, destination) = begin_migration(&cluster).await;
+        let limits = Limits { iops: Some(1), bytes_per_second: None, burst_seconds: 0 };
+        execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
+        let began = cluster.rt().now();
+        let reads = futures::future::join_all((0..60).map(|_| read_number(&destination, 0)));
+        let stop = async {
+            cluster.sleep(secs(2)).await;
+            cluster.server(1).call(async |node| node.lift_limits()).await.unwrap();
+        };
+        assert_eq!(futures::join!(reads, stop).0, [1; 60]);
+        assert!(cluster.rt().now() - began < secs(4), "the reads waited for the limits");
+
+        let began = cluster.rt().now();
+        futures::future::join_all((0..10).map(|_| read_number(&source, 0))).await;
+        assert!(cluster.rt().now() - began > secs(5), "the source's own limits were lifted");
+    });
+}
+
 /// A VM at n0, and the connection of its migration's destination, n1, which has read through n0.
 async fn begin_migration(cluster: &Cluster) -> (Guest, Guest) {
     let (export, source) = start_vm(cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;

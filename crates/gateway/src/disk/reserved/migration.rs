@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use kelpie_env::{Lane, race};
 use kelpie_front::{BLOCK_SIZE, Volume};
 use kelpie_peers::{Call, Handling, Kind};
@@ -36,6 +37,8 @@ pub(crate) struct ForwardedRead {
     pass: Pass,
     offset: u64,
     length: u64,
+    /// The sender is dismissing its guests, and has lifted its own limits.
+    is_stopping: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,11 +95,16 @@ impl Router {
         loop {
             // Cut between blocks, so that each is read in one instant.
             let cut = end.min(start - start % BLOCK_SIZE + FORWARDED_READ_MAX);
-            let request =
-                ForwardedRead { disk: self.disk.id, pass: self.pass, offset: start, length: cut - start };
-            let peers = &self.disk.gateway.peers;
-            let call = peers.call_while_alive(writer, request, FORWARDED_READ_TIMEOUT, WRITER_SILENCE);
-            let reply = self.in_time(self.disk.gateway.rt().now(), call).await?.ok()??;
+            let gateway = &self.disk.gateway;
+            let (lifting, is_stopping) = (gateway.lifting_limits.notified(), gateway.are_limits_lifted.get());
+            let (disk, pass) = (self.disk.id, self.pass);
+            let request = ForwardedRead { disk, pass, offset: start, length: cut - start, is_stopping };
+            let call =
+                gateway.peers.call_while_alive(writer, request, FORWARDED_READ_TIMEOUT, WRITER_SILENCE);
+            let answer = self.in_time(gateway.rt().now(), call).map(Some);
+            // The writer may be holding it back, so it is sent again.
+            let Some(answer) = race(answer, lifting.map(|()| None)).await else { continue };
+            let reply = answer?.ok()??;
             self.is_writer_throttled.set(reply.is_throttled);
             parts.extend(reply.parts);
             if cut == end {
@@ -149,7 +157,8 @@ impl Gateway {
         _: NodeId,
         request: ForwardedRead,
     ) -> Option<ForwardedReply> {
-        let ForwardedRead { disk, pass, offset, length } = request;
+        let ForwardedRead { disk, pass, offset, length, is_stopping } = request;
+        let asker = if is_stopping { Asker::StoppingNode } else { Asker::OtherNode };
         let router = self.counterpart(disk, pass)?;
         let local = router.local()?;
         let read = async {
@@ -157,7 +166,7 @@ impl Gateway {
                 0 => local.flush().await.map(|()| Vec::new()),
                 _ => {
                     router.doubts.raise(offset..offset.saturating_add(length));
-                    local.read_for(Asker::OtherNode, offset, length as usize).await
+                    local.read_for(asker, offset, length as usize).await
                 }
             }
         };
