@@ -254,3 +254,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [591](591-live-client-is-hung-up-on.md) | In a migration, a running gateway hangs up on a live NBD client | **partly fixed** |
 | [602](602-interrupted-export-keeps-its-disk.md) | An interrupted export of a capped disk keeps the disk for minutes | fixed |
 | [603](603-limits-delay-a-destinations-stop.md) | A disk's limits make a migration's destination take 30 s to stop | fixed |
+| [604](604-unknown-clients-pass-as-one.md) | A node in a container gives a VM the disk that a stale note names | fixed |

@@ -379,7 +379,7 @@ const HIDING_PROCESSES: [&str; 6] = [
 ];
 const IN_A_CONTAINER: [&str; 5] = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"];
 
-fn restart_through(cluster: &mut Cluster, wrapper: &[&str]) {
+fn kill_with_wrapper(cluster: &mut Cluster) {
     let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", cluster.pid(0))).unwrap();
     cluster.kill(&[0]);
     // In a container the node is its wrapper's child, and dies a moment later. Its first thread may go before the others.
@@ -389,9 +389,40 @@ fn restart_through(cluster: &mut Cluster, wrapper: &[&str]) {
             |it: &String| it.is_empty() || (it.contains("(zombie)") && it.contains("Threads:\t1\n"));
         until("the node to die", status, is_dead);
     }
+}
+
+fn restart_through(cluster: &mut Cluster, wrapper: &[&str]) {
+    kill_with_wrapper(cluster);
     cluster.wrapper = wrapper.iter().map(ToString::to_string).collect();
     cluster.revive(&[0]);
     cluster.await_ok();
+}
+
+/// To a node in a container, this process is both the path's first VM and its second.
+#[test]
+fn a_stale_note_gives_no_client_a_disk_for_being_as_unknown_as_its_vm() {
+    let (mut cluster, top) = start();
+    if cluster.try_shell("test $(id -u) = 0 && unshare --pid --fork --mount-proc true").code != Some(0) {
+        return eprintln!("SKIPPED: hiding processes takes root");
+    }
+    restart_through(&mut cluster, &IN_A_CONTAINER);
+    let path = top.path().join("sockets/one");
+    let note = kelpie_vhost::note_path(&path);
+    attach(&cluster, &path, "--owner vm");
+    let client = Client::connect_unix(&path, "").unwrap();
+    cluster.shell(&format!("cp -a {} note", note.display()));
+    drop(client);
+    attach(&cluster, &top.path().join("sockets/two"), "--owner vm");
+    cluster.attach("other", 0, &format!("--socket {}", path.display()));
+
+    kill_with_wrapper(&mut cluster);
+    cluster.shell(&format!("cp -a note {}", note.display()));
+    cluster.freeze(&[1, 2, 3, 4]);
+    cluster.spawn(0);
+    let mut stream = eventually("the socket", || UnixStream::connect(&path));
+    cluster.thaw(&[1, 2, 3, 4]);
+    stream.set_read_timeout(Some(GIVE_UP)).unwrap();
+    assert!(kelpie_nbd_wire::client::open(&mut stream, "vm").is_err(), "it got the path's earlier disk");
 }
 
 /// This process plays a VM that is replaced. Its node runs through `before` until then, and later through `after`.

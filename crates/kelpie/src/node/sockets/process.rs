@@ -44,6 +44,10 @@ impl Process {
         self.pid
     }
 
+    pub fn is_surely(self, other: Self) -> bool {
+        self.started.is_some() && self == other
+    }
+
     pub fn may_be(self, other: Self) -> bool {
         let starts_differ = self.started.zip(other.started).is_some_and(|(one, other)| one != other);
         self.namespaces != other.namespaces || (self.pid == other.pid && !starts_differ)
@@ -84,6 +88,7 @@ mod tests {
         let hidden = Process { started: None, ..own };
         let earlier = Process { started: Some(own.started.unwrap() - 1), ..own };
         assert!(own.may_be(hidden) && !own.may_be(earlier));
+        assert!(own.is_surely(own) && !hidden.is_surely(hidden));
         assert!(!own.has_exited() && !hidden.has_exited() && earlier.has_exited());
 
         let mut child = Command::new("true").spawn().unwrap();

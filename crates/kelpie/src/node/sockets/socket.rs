@@ -230,11 +230,13 @@ impl Socket {
         }
     }
 
-    /// Whether the client has had what the socket is thought to serve. Giving it that again can't be a mix-up.
+    /// Whether the client has surely had what the socket is thought to serve. Giving it that again can't be a mix-up.
     fn is_returning(&self, stream: &GuardedStream) -> io::Result<bool> {
         let (process, note) = (stream.peer_cred()?.pid().and_then(Process::identify), self.note.borrow());
         let export = note.service.as_ref().map(|service| &service.export);
-        Ok(note.clients.iter().any(|client| client.process == process && Some(&client.export) == export))
+        let is_same =
+            |client: &Client| client.process.zip(process).is_some_and(|(one, other)| one.is_surely(other));
+        Ok(note.clients.iter().any(|client| is_same(client) && Some(&client.export) == export))
     }
 
     /// Notes the client before it is served.
