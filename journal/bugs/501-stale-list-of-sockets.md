@@ -30,7 +30,7 @@ The simulator's stand-in for the sockets learnt the new step. It still refuses a
 ## Attack
 
 A tester restored a node's folder on real processes, after a path had passed to another disk, with its notes kept, restored and gone. No client got the earlier disk. A returning client was greeted behind 40 strangers.
-A real vhost-user guest carried on when only the folder was restored, and when its note was stale but named the same disk. Two things broke:
+A real vhost-user guest carried on when only the folder was restored, and when its note was stale but named the same disk. Two things broke, since fixed as bugs [600](600-two-logs-name-one-path.md) and [601](601-restored-node-hangs-up-on-a-guest.md):
 
 - **A path can serve another disk after a plain crash.** Two `attach` commands raced for one path. One exited 0 and the other 3, and both logs then named it. After the node was killed and started, a new process read the loser's disk there,
   and the winner's client was refused as replaced: at 8 paths of 8 in one run, and 4 of 8 in another. `Sockets::set` takes a path from an unconfirmed disk without asking that disk's log. By reading, the listed disk kept it before this fix. With the commands in turn, nothing went wrong.

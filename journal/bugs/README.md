@@ -252,6 +252,9 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [612](612-creates-take-the-keepers-reserve.md) | Creating disks on full drives uses up the room for opening and deleting others | fixed |
 | [590](590-destroyed-vhost-qemu-writes.md) | In a migration, a destroyed vhost-user QEMU's write lands on data saved through the other node | fixed |
 | [591](591-live-client-is-hung-up-on.md) | In a migration, a running gateway hangs up on a live NBD client | **partly fixed** |
+| [600](600-two-logs-name-one-path.md) | After two attaches have raced and the node has crashed, a VM's socket serves another disk | fixed |
+| [601](601-restored-node-hangs-up-on-a-guest.md) | A restored node hangs up on a running vhost-user guest if its path once had another disk | fixed |
 | [602](602-interrupted-export-keeps-its-disk.md) | An interrupted export of a capped disk keeps the disk for minutes | fixed |
 | [603](603-limits-delay-a-destinations-stop.md) | A disk's limits make a migration's destination take 30 s to stop | fixed |
 | [604](604-unknown-clients-pass-as-one.md) | A node in a container gives a VM the disk that a stale note names | fixed |
+| [605](605-attach-at-a-forgotten-path.md) | A node that has yet to recall a VM's socket lets another disk be attached at its path | **open** |

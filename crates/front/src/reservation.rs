@@ -161,6 +161,8 @@ pub trait Listeners: 'static {
     ) -> Result<(), String>;
     /// Where it listens, and for which export, although that hasn't been opened.
     fn expected(&self) -> Vec<(GuestSocket, String)>;
+    /// The one of those that is at this path, however it is spelt.
+    fn expected_at(&self, socket: &GuestSocket) -> Option<(GuestSocket, String)>;
     /// Stops accepting there, if that is for `export`. Connections that are open stay so, and their volumes give
     /// only errors.
     fn close(&self, socket: &GuestSocket, export: &str);

@@ -31,9 +31,13 @@ impl Node {
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.deadline());
         let change = self.prepare(name, command, ticket)?;
         let objection = self.check_target(disk, &change).await.err();
+        let is_checked = objection.is_none();
         let outcome =
-            self.gateway.change_reservation(disk, ticket, change.clone(), objection, deadline).await?;
-        let Some(ReservationOutcome { before, after }) = outcome else { return Ok(None) };
+            self.gateway.change_reservation(disk, ticket, change.clone(), objection, deadline).await;
+        if is_checked && matches!(outcome, Ok(None) | Err(Error::Refused(_))) {
+            self.give_up_path(disk, &change).await;
+        }
+        let Some(ReservationOutcome { before, after }) = outcome? else { return Ok(None) };
         let failed = self.update_sockets(disk, &change, before.as_ref(), after.as_ref()).await;
         let (node, granted) = match &change {
             ReservationChange::Attach(application) => {
@@ -112,6 +116,17 @@ impl Node {
         let call = self.peers.call_by_any_way(id, CheckSocket { disk, socket }, SOCKET_CALL_TIMEOUT, SILENCE);
         let verdict = call.await.unwrap_or_else(|error| Err(format!("node {node} can't be asked: {error}")));
         verdict.map_err(|why| Refusal::BadSocket { why })
+    }
+
+    /// Ends the claim that `check_target` made, for a change that has come to nothing.
+    async fn give_up_path(&self, disk: DiskId, change: &ReservationChange) {
+        if let ReservationChange::Attach(Application { node, socket: Some(_), .. })
+        | ReservationChange::Migrate { to: node, socket: Some(_), .. } = change
+            && let Ok(id) = self.node_named(node)
+        {
+            let request = UpdateSocket { disk, released: None };
+            let _ = self.peers.call_by_any_way(id, request, SOCKET_CALL_TIMEOUT, SILENCE).await;
+        }
     }
 
     /// Has each node with a socket in these reservations look at the disk. Returns those that didn't.

@@ -4,19 +4,25 @@
 //! what concerns this node, so that a VM's socket is back at once even if the catalog is out of reach.
 //! That copy may be gone, which the catalog then makes good. It may also be stale, and name a path that is
 //! now another disk's. So it says only where to listen, and the log must confirm what is served there.
+//!
+//! Two disks' logs can name one path, since nothing commits to both. The disk that has the path keeps it until its own
+//! log gives it up. A node that has forgotten which that was hears every log first, and serves neither.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_env::{FileError, Folder, small_file};
-use kelpie_front::{Error, GuestSocket, Listeners, OutagePolicy, Refusal, ReservedExport, Token};
+use kelpie_env::{FileError, Folder, Instant, small_file};
+use kelpie_front::{Error, GuestSocket, Listeners, OutagePolicy, PATIENCE, Refusal, ReservedExport, Token};
 use kelpie_gateway::Settle;
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId, codec};
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 
 use crate::Node;
 
@@ -25,8 +31,11 @@ const FILE: &str = "sockets";
 const SOCKETS_MAX: usize = 1024;
 const LOOK_TIMEOUT: Duration = Duration::from_secs(6);
 const RETRY: Duration = Duration::from_secs(2);
+/// For a command that never says how it ended. It has given up by then.
+const CLAIM_LASTS: Duration = PATIENCE;
 
-/// Asks a node whether it could serve a disk at a socket. The error is a sentence for the operator.
+/// Asks a node whether it could serve a disk at a socket, and to keep the path for it until an
+/// [`UpdateSocket`]. The error is a sentence for the operator.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CheckSocket {
     pub disk: DiskId,
@@ -67,12 +76,34 @@ impl Served {
     }
 }
 
+/// How far a node got in making a disk's socket what its log says.
+#[derive(PartialEq, Eq)]
+enum Following {
+    Done,
+    Failed,
+    Unanswered,
+}
+
+/// Why a node looks at a disk's log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Occasion {
+    /// A command has changed the reservation, and waits to hear whether it is served.
+    Command,
+    CatchingUp,
+}
+
 pub(crate) struct Sockets {
     folder: Rc<dyn Folder>,
     listeners: OnceCell<Rc<dyn Listeners>>,
     served: RefCell<BTreeMap<DiskId, Served>>,
     /// Those of them that it knows of only from the file.
     unconfirmed: RefCell<BTreeSet<DiskId>>,
+    /// What each disk's log last named here, whether or not that is served.
+    named: RefCell<BTreeMap<DiskId, GuestSocket>>,
+    /// Every disk that was reserved here when the node started has answered.
+    has_heard_all: Cell<bool>,
+    /// The paths that have been checked for commands under way, with the disk and when the claim ends.
+    claims: RefCell<BTreeMap<String, (DiskId, Instant)>>,
     /// Held from reading a disk's reservation to acting on it, so that an older one can't undo a newer.
     updating: RefCell<BTreeMap<DiskId, Rc<tokio::sync::Mutex<()>>>>,
     saving: tokio::sync::Mutex<()>,
@@ -85,6 +116,9 @@ impl Sockets {
             listeners: OnceCell::new(),
             served: RefCell::default(),
             unconfirmed: RefCell::default(),
+            named: RefCell::default(),
+            has_heard_all: Cell::new(false),
+            claims: RefCell::default(),
             updating: RefCell::default(),
             saving: tokio::sync::Mutex::new(()),
         }
@@ -106,7 +140,65 @@ impl Sockets {
         if has_room { Ok(()) } else { Err(format!("that node serves {SOCKETS_MAX} sockets already")) }
     }
 
-    /// Listens for the disk as `wanted` says, or not at all.
+    /// Makes the second of two racing commands fail before it has reserved anything.
+    fn claim(&self, disk: DiskId, path: &str, now: Instant) -> Result<(), String> {
+        let mut claims = self.claims.borrow_mut();
+        claims.retain(|_, &mut (_, end)| now < end);
+        if claims.get(path).is_some_and(|&(other, _)| other != disk) {
+            return Err(format!("another command is giving {path} to another disk"));
+        }
+        claims.insert(path.into(), (disk, now + CLAIM_LASTS));
+        Ok(())
+    }
+
+    /// The other disks that are remembered at the socket, each with its own spelling of the path.
+    fn earlier_holders(&self, disk: DiskId, socket: &GuestSocket) -> BTreeSet<(DiskId, String)> {
+        let listed = self.disk_at(socket).filter(|(other, _)| self.unconfirmed.borrow().contains(other));
+        let listed = listed.map(|(other, _)| (other, socket.path.clone()));
+        let expected = self.expected_at(socket);
+        let noted = expected.and_then(|(at, export)| Some((ReservedExport::parse(&export)?.disk, at.path)));
+        listed.into_iter().chain(noted).filter(|&(other, _)| other != disk).collect()
+    }
+
+    /// The other disks whose logs last named the socket, likewise.
+    fn contenders(&self, disk: DiskId, socket: &GuestSocket) -> BTreeSet<(DiskId, String)> {
+        let named = self.named.borrow();
+        let there = named
+            .iter()
+            .filter(|&(&other, at)| other != disk && Path::new(&at.path) == Path::new(&socket.path));
+        there.map(|(&other, at)| (other, at.path.clone())).collect()
+    }
+
+    /// Why the disk can't be taken to have the path on the word of its log alone.
+    fn doubt(&self, disk: DiskId, socket: &GuestSocket) -> Option<String> {
+        let noted = self.expected_at(socket).and_then(|(_, export)| ReservedExport::parse(&export));
+        let is_listed = self.disk_at(socket).is_some_and(|(listed, _)| listed == disk);
+        if is_listed || noted.is_some_and(|export| export.disk == disk) {
+            None
+        } else if !self.contenders(disk, socket).is_empty() {
+            Some(format!("two disks are attached at {}; detach one", socket.path))
+        } else if !self.has_heard_all.get() {
+            Some("it waits until every disk that is reserved here has answered, or for its `disk attach` to be repeated".into())
+        } else {
+            None
+        }
+    }
+
+    /// Closes the sockets that were only remembered, and that no log has named.
+    fn close_unwanted(&self) {
+        let Ok(listeners) = self.listeners() else { return };
+        let wanted: Vec<_> =
+            self.named.borrow().values().filter_map(|socket| listeners.expected_at(socket)).collect();
+        for (socket, export) in listeners.expected().iter().filter(|expected| !wanted.contains(expected)) {
+            listeners.close(socket, export);
+        }
+    }
+
+    fn expected_at(&self, socket: &GuestSocket) -> Option<(GuestSocket, String)> {
+        self.listeners.get()?.expected_at(socket)
+    }
+
+    /// Listens for the disk as `wanted` says, or not at all. The path's earlier holders must have given it up.
     fn set(&self, disk: DiskId, wanted: Option<Served>) -> Result<(), String> {
         // One that is unconfirmed may have clients waiting, so it stays open in case it is wanted.
         let was_confirmed = !self.unconfirmed.borrow_mut().remove(&disk);
@@ -124,16 +216,6 @@ impl Sockets {
         self.listeners()?.open(&served.socket, &served.disk_name, &served.export(disk), served.outage)?;
         self.served.borrow_mut().insert(disk, served);
         Ok(())
-    }
-
-    /// Closes the sockets that were only remembered as the disk's, once its log has had its say.
-    fn close_expected(&self, disk: DiskId) {
-        let Ok(listeners) = self.listeners() else { return };
-        for (socket, export) in listeners.expected() {
-            if ReservedExport::parse(&export).is_some_and(|export| export.disk == disk) {
-                listeners.close(&socket, &export);
-            }
-        }
     }
 
     async fn load(&self) -> Option<BTreeMap<DiskId, Served>> {
@@ -169,11 +251,20 @@ impl Node {
 
     /// Catches up with the changes that were made while this node was away, or that it has forgotten.
     async fn recover_sockets(self: Rc<Self>, remembered: BTreeSet<DiskId>) {
-        let insist = async |disk| {
-            while !self.follow_reservation(disk).await {
+        // Whatever has yet to be answered holds a sender.
+        let (asking, mut all_answered) = mpsc::channel::<Infallible>(1);
+        let insist = async |disk, asking: mpsc::Sender<Infallible>| {
+            let mut asking = Some(asking);
+            loop {
+                match self.follow_reservation(disk, Occasion::CatchingUp).await {
+                    Following::Done => return,
+                    Following::Failed => drop(asking.take()),
+                    Following::Unanswered => {}
+                }
                 self.rt().sleep(self.rt().jitter(RETRY)).await;
             }
         };
+        let known = join_all(remembered.iter().map(|&disk| insist(disk, asking.clone())));
         let forgotten = async {
             let listed = loop {
                 let name = self.peers.view().name_of(self.peers.me());
@@ -182,57 +273,115 @@ impl Node {
                 }
             };
             let disks = listed.iter().map(|summary| DiskId(summary.id));
-            join_all(disks.filter(|disk| !remembered.contains(disk)).map(insist)).await
+            let disks = disks.filter(|disk| !remembered.contains(disk));
+            let following = join_all(disks.map(|disk| insist(disk, asking.clone())));
+            drop(asking);
+            following.await
         };
-        futures::join!(join_all(remembered.iter().copied().map(insist)), forgotten);
+        // A path that one disk has given up may be another's, whose VM is waiting there.
+        let close_unwanted = async {
+            all_answered.recv().await;
+            self.sockets.has_heard_all.set(true);
+            self.sockets.close_unwanted();
+        };
+        futures::join!(known, forgotten, close_unwanted);
     }
 
     pub(crate) async fn check_socket(self: Rc<Self>, _: NodeId, request: CheckSocket) -> Result<(), String> {
         let CheckSocket { disk, socket } = request;
         // The other disk may have been detached while this node was out of reach.
         if let Some((other, _)) = self.sockets.disk_at(&socket).filter(|&(other, _)| other != disk) {
-            self.follow_reservation(other).await;
+            self.follow_reservation(other, Occasion::CatchingUp).await;
+        }
+        let mut others = self.sockets.earlier_holders(disk, &socket);
+        if self.sockets.disk_at(&socket).is_none() {
+            others.extend(self.sockets.contenders(disk, &socket));
+        }
+        let unanswered = |_| format!("{} was another disk's, whose log doesn't answer", socket.path);
+        if let Some(other) = self.still_naming(others).await.map_err(unanswered)? {
+            return Err(format!("{} serves disk {other}", socket.path));
         }
         match self.sockets.disk_at(&socket) {
-            Some((same, _)) if same == disk => Ok(()),
-            Some((_, other)) => Err(format!("{} serves disk {other}", socket.path)),
-            None => self.sockets.check_room(disk).and(self.sockets.listeners()?.check(&socket)),
+            Some((same, _)) if same == disk => {}
+            Some((_, other)) => return Err(format!("{} serves disk {other}", socket.path)),
+            None if self.sockets.expected_at(&socket).is_some() => self.sockets.check_room(disk)?,
+            None => self.sockets.check_room(disk).and(self.sockets.listeners()?.check(&socket))?,
         }
+        self.sockets.claim(disk, &socket.path, self.rt().now())
     }
 
     pub(crate) async fn update_socket(self: Rc<Self>, _: NodeId, request: UpdateSocket) -> bool {
         let UpdateSocket { disk, released } = request;
-        let has_followed = self.follow_reservation(disk).await;
+        let has_followed = self.follow_reservation(disk, Occasion::Command).await == Following::Done;
+        if has_followed {
+            self.sockets.claims.borrow_mut().retain(|_, &mut (claimant, _)| claimant != disk);
+        }
         if let (Some((socket, token)), Ok(listeners)) = (released, self.sockets.listeners()) {
             listeners.release(&socket, &ReservedExport { disk, token }.name());
         }
         has_followed
     }
 
-    /// Makes this node's socket for the disk what the disk's log says, and tells whether it could.
-    async fn follow_reservation(&self, disk: DiskId) -> bool {
+    /// Makes this node's socket for the disk what the disk's log says.
+    async fn follow_reservation(&self, disk: DiskId, occasion: Occasion) -> Following {
         let lock = {
             let mut updating = self.sockets.updating.borrow_mut();
             updating.retain(|_, lock| Rc::strong_count(lock) > 1);
             updating.entry(disk).or_default().clone()
         };
         let _updating = lock.lock().await;
-        let Ok(wanted) = self.wanted_socket(disk).await else { return false };
+        let Ok(wanted) = self.wanted_socket(disk).await else { return Following::Unanswered };
+        match &wanted {
+            Some(served) => self.sockets.named.borrow_mut().insert(disk, served.socket.clone()),
+            None => self.sockets.named.borrow_mut().remove(&disk),
+        };
         let is_unchanged = self.sockets.served.borrow().get(&disk) == wanted.as_ref();
         if is_unchanged && !self.sockets.unconfirmed.borrow().contains(&disk) {
-            self.sockets.close_expected(disk);
-            return true;
+            return Following::Done;
         }
+        let Ok(obstacle) = self.obstacle(disk, wanted.as_ref(), occasion).await else {
+            return Following::Unanswered;
+        };
         let name = wanted.as_ref().map_or_else(|| disk.to_string(), |served| served.disk_name.clone());
-        let outcome = self.sockets.set(disk, wanted);
-        self.sockets.close_expected(disk);
+        let outcome = match obstacle {
+            Some(cause) => self.sockets.set(disk, None).and(Err(cause)),
+            None => self.sockets.set(disk, wanted),
+        };
         if let Err(cause) = &outcome {
             tracing::warn!(disk = name, cause, "cannot serve a VM's socket");
         }
         if !is_unchanged && let Err(cause) = self.sockets.save().await {
             tracing::warn!(%cause, "cannot note the VMs' sockets; after a restart they wait for the catalog");
         }
-        outcome.is_ok()
+        if outcome.is_ok() { Following::Done } else { Following::Failed }
+    }
+
+    /// Why the disk may not have the path that its log names.
+    async fn obstacle(
+        &self,
+        disk: DiskId,
+        wanted: Option<&Served>,
+        occasion: Occasion,
+    ) -> Result<Option<String>, Error> {
+        let Some(served @ Served { socket, .. }) = wanted else { return Ok(None) };
+        // A note of this very export is newer than a file that says otherwise.
+        if self.sockets.expected_at(socket).is_some_and(|(_, export)| export == served.export(disk)) {
+            return Ok(None);
+        }
+        Ok(match self.still_naming(self.sockets.earlier_holders(disk, socket)).await? {
+            Some(other) => Some(format!("{} serves disk {other}", socket.path)),
+            None => self.sockets.doubt(disk, socket).filter(|_| occasion == Occasion::CatchingUp),
+        })
+    }
+
+    /// The name of one of these disks whose log still names that path.
+    async fn still_naming(&self, disks: BTreeSet<(DiskId, String)>) -> Result<Option<String>, Error> {
+        for (other, path) in disks {
+            if let Some(held) = self.wanted_socket(other).await?.filter(|held| held.socket.path == path) {
+                return Ok(Some(held.disk_name));
+            }
+        }
+        Ok(None)
     }
 
     async fn wanted_socket(&self, disk: DiskId) -> Result<Option<Served>, Error> {

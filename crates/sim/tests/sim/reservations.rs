@@ -1,6 +1,6 @@
 //! What a reservation promises that random seeds can't judge: no needless loss, waiting, and its sockets.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -992,12 +992,13 @@ fn a_salvaged_log_keeps_no_reservation() {
 }
 
 /// The export that is served at each path.
-/// And the paths that have yet to be confirmed.
+/// And the paths that have yet to be confirmed. Then whether any has been checked, and whether any has been closed.
 #[derive(Default)]
-struct Paths(RefCell<BTreeMap<String, String>>, RefCell<Vec<GuestSocket>>);
+struct Paths(RefCell<BTreeMap<String, String>>, RefCell<Vec<GuestSocket>>, Cell<bool>, Cell<bool>);
 
 impl Listeners for Paths {
     fn check(&self, socket: &GuestSocket) -> Result<(), String> {
+        self.2.set(true);
         if socket.path.starts_with("/run/") { Ok(()) } else { Err("not here".into()) }
     }
 
@@ -1021,7 +1022,12 @@ impl Listeners for Paths {
         self.1.borrow().iter().map(|socket| (socket.clone(), self.0.borrow()[&socket.path].clone())).collect()
     }
 
+    fn expected_at(&self, socket: &GuestSocket) -> Option<(GuestSocket, String)> {
+        self.expected().into_iter().find(|(at, _)| at.path == socket.path)
+    }
+
     fn close(&self, socket: &GuestSocket, export: &str) {
+        self.3.set(true);
         self.1.borrow_mut().retain(|it| it.path != socket.path);
         assert_eq!(self.0.borrow_mut().remove(&socket.path).expect("it was open"), export);
     }
@@ -1074,6 +1080,151 @@ fn a_node_serves_the_sockets_that_the_logs_name_whatever_became_of_it() {
                 assert_eq!(*paths.0.borrow(), BTreeMap::new());
             }
         }
+    });
+}
+
+const SHARED: &str = "/run/shared";
+
+async fn create_two(cluster: &Cluster) {
+    for disk in ["one", "two"] {
+        execute(cluster, disk, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+    }
+}
+
+async fn attach_at(cluster: &Cluster, disk: &'static str, path: &str) -> Result<String, Error> {
+    reserve(cluster, disk, attach(0, OutagePolicy::Fail, Some(path))).await
+}
+
+#[test]
+fn of_two_attaches_that_race_for_a_path_one_reserves_nothing() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let paths = serve_sockets(&cluster).await;
+        create_two(&cluster).await;
+        let (one, two) =
+            futures::join!(attach_at(&cluster, "one", SHARED), attach_at(&cluster, "two", SHARED));
+        let (won, lost) = if one.is_ok() { (one, two) } else { (two, one) };
+        assert_eq!(paths.0.borrow()[SHARED], won.unwrap());
+        assert!(matches!(lost, Err(Error::Refused(Refusal::BadSocket { .. }))), "{lost:?}");
+    });
+}
+
+#[test]
+fn an_attach_that_is_refused_leaves_its_path_free() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        serve_sockets(&cluster).await;
+        create_two(&cluster).await;
+        reserve(&cluster, "one", attach(1, OutagePolicy::Fail, None)).await.unwrap();
+        attach_at(&cluster, "one", SHARED).await.unwrap_err();
+        attach_at(&cluster, "two", SHARED).await.unwrap();
+    });
+}
+
+/// Leaves both disks' logs naming one path, and gives the export that is served there. The loser's command is held
+/// up between its check and its commit, and the node restarts meanwhile.
+async fn share_a_path(cluster: &Cluster, winner: &'static str, loser: &'static str) -> String {
+    let paths = serve_sockets(cluster).await;
+    create_two(cluster).await;
+    let command = attach(0, OutagePolicy::Fail, Some(SHARED));
+    let server = cluster.server(1);
+    let losing = server.call(async move |node| node.reserve(loser, command, node.ticket(loser).await?).await);
+    let winning = async {
+        while !paths.2.get() {
+            cluster.sleep(Duration::from_micros(10)).await;
+        }
+        cluster.sleep(Duration::from_micros(10)).await;
+        cluster.machine(1).process().unwrap().pause();
+        cluster.sleep(secs(1)).await;
+        cluster.machine(0).kill();
+        restart(cluster, 0).await;
+        serve_sockets(cluster).await;
+        let (command, server) = (attach(0, OutagePolicy::Fail, Some(SHARED)), cluster.server(0));
+        let won =
+            server.call(async move |node| node.reserve(winner, command, node.ticket(winner).await?).await);
+        let export = won.await.unwrap().unwrap().unwrap().export;
+        cluster.machine(1).process().unwrap().resume();
+        export
+    };
+    let (lost, export) = futures::join!(losing, winning);
+    assert_eq!(lost.unwrap().err(), Some(Error::Unknown));
+    export
+}
+
+/// The winner's log is the slower to answer, since the node that died was its writer and the loser's has a new one.
+fn restart_with_a_shared_path(loses_folder: bool) {
+    for (seed, winner, loser) in (1..4).flat_map(|seed| [(seed, "one", "two"), (seed, "two", "one")]) {
+        Cluster::simulate(seed, Layout::of(5), async move |cluster| {
+            let export = share_a_path(&cluster, winner, loser).await;
+            let guest = cluster.server(0).open(&export).await.unwrap();
+            guest.write_fua(0, block(1)).await.unwrap();
+            cluster.until_healthy(RECOVERY).await;
+            if loses_folder {
+                cluster.destroy(0)
+            } else {
+                cluster.machine(0).kill()
+            }
+            execute(&cluster, loser, DiskCommand::SetLimits { limits: Limits::default() }).await;
+            restart(&cluster, 0).await;
+            let paths = serve_sockets(&cluster).await;
+            cluster.sleep(secs(20)).await;
+            if loses_folder {
+                assert!(paths.0.borrow().is_empty(), "the node guessed whose path it is");
+                reserve(&cluster, loser, detach(0)).await.unwrap();
+                cluster.sleep(secs(10)).await;
+            }
+            assert!(paths.0.borrow()[SHARED] == export, "the path serves another disk");
+            assert!(paths.1.borrow().is_empty(), "the path is still unconfirmed");
+        });
+    }
+}
+
+#[test]
+fn a_path_that_two_logs_name_stays_with_its_disk_after_a_crash() {
+    restart_with_a_shared_path(false);
+}
+
+#[test]
+fn a_node_that_has_forgotten_a_path_that_two_logs_name_serves_neither() {
+    restart_with_a_shared_path(true);
+}
+
+// Known issue: bug 605.
+#[test]
+#[should_panic(expected = "the path serves another disk")]
+fn a_node_that_has_yet_to_recall_a_path_gives_it_to_no_other_disk() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        serve_sockets(&cluster).await;
+        create_two(&cluster).await;
+        let export = attach_at(&cluster, "one", SHARED).await.unwrap();
+        let guest = cluster.server(0).open(&export).await.unwrap();
+        guest.write_fua(0, block(1)).await.unwrap();
+        cluster.destroy(0);
+        restart(&cluster, 0).await;
+        let paths = serve_sockets(&cluster).await;
+        let _ = attach_at(&cluster, "two", SHARED).await;
+        cluster.sleep(secs(20)).await;
+        assert!(paths.0.borrow()[SHARED] == export, "the path serves another disk");
+    });
+}
+
+#[test]
+fn a_restored_node_keeps_listening_at_a_path_that_has_passed_to_another_disk() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        serve_sockets(&cluster).await;
+        create_two(&cluster).await;
+        attach_at(&cluster, "one", SHARED).await.unwrap();
+        let backup = cluster.machine(0).drive().copy();
+        reserve(&cluster, "one", detach(0)).await.unwrap();
+        let export = attach_at(&cluster, "two", SHARED).await.unwrap();
+        let guest = cluster.server(0).open(&export).await.unwrap();
+        guest.write_fua(0, block(1)).await.unwrap();
+
+        cluster.machine(0).reboot();
+        cluster.machine(0).drive().restore(&backup);
+        restart(&cluster, 0).await;
+        let paths = serve_sockets(&cluster).await;
+        cluster.sleep(secs(20)).await;
+        assert_eq!(paths.0.borrow()[SHARED], export);
+        assert!(!paths.3.get(), "a VM that was waiting there was hung up on");
     });
 }
 

@@ -127,8 +127,6 @@ impl Sockets {
         if socket.service().is_some() && socket.is_confirmed() {
             return Err(SocketError::InUse);
         }
-        // A recovered socket may be at a path that the reservation has left.
-        self.close_where(|other| other.export == service.export && other.socket != service.socket);
         socket.listen(service, &self.servers)?;
         socket.confirm();
         Ok(())
@@ -197,6 +195,12 @@ impl Listeners for Sockets {
         let by_path = self.by_path.borrow();
         let services = by_path.values().filter(|it| !it.is_confirmed()).filter_map(|it| it.service());
         services.map(|service| (service.socket, service.export)).collect()
+    }
+
+    fn expected_at(&self, socket: &GuestSocket) -> Option<(GuestSocket, String)> {
+        let path = self.directories.resolve(Path::new(&socket.path)).ok()?;
+        let service = self.by_path.borrow().get(&path).filter(|it| !it.is_confirmed())?.service()?;
+        Some((service.socket, service.export))
     }
 
     fn close(&self, socket: &GuestSocket, export: &str) {

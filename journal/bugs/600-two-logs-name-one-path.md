@@ -1,0 +1,30 @@
+# Bug 600: after two attaches have raced and the node has crashed, a VM's socket serves another disk
+
+Status: fixed.
+
+## How it showed
+
+An attack on [bug 501](501-stale-list-of-sockets.md)'s fix ran two `disk attach` commands for one path at once. One exited 0 and the other 3. After the node was killed and started, the path served the loser's disk, and the winner's VM was refused.
+
+## Cause
+
+Nothing held the path between a command's check and its commit, so both logs came to name it. After a restart, whichever log answered first took the path.
+
+## Fix
+
+All in `node/src/sockets.rs`:
+
+- A disk that the node's list or a note has at a path keeps it until its own log names another, or none.
+- Where the node remembers no such disk, it first hears the log of every disk that the catalog lists there. If two name the path it serves neither, and says so in its log, until one is detached.
+- A check claims the path until its command ends, or for 25 s, so the loser of a race exits 1 and reserves nothing. A restart forgets the claim, and the other two rules don't rely on it.
+
+In the original case all eight losers now exit 1, and every path serves its winner after a stop and two kills. A command that comes before the node has recalled a path is [bug 605](605-attach-at-a-forgotten-path.md).
+
+## Cost
+
+A socket that is in neither the list nor a note comes back only when every disk that is reserved at its node has answered, and up to 3 s after that. If one of those is stopped, repeating the VM's `disk attach` brings its socket back.
+After an attach with an unknown outcome, its path may be refused to other disks for 25 s. A refused attach makes one more call.
+
+## Tests
+
+`a_path_that_two_logs_name_stays_with_its_disk_after_a_crash`, `a_node_that_has_forgotten_a_path_that_two_logs_name_serves_neither` and `of_two_attaches_that_race_for_a_path_one_reserves_nothing` fail without the fix. `an_attach_that_is_refused_leaves_its_path_free` holds the other side.
