@@ -75,6 +75,12 @@ Of the two tests of a crash of the destination's node, one now checks the report
 A fourth review ran real guests whose device is stopped as they arrive. The hang-up that frees them had made two new bugs, [360](360-paused-migration-misses-restarts.md) and [361](361-freed-qemu-gets-errors.md), and a guest that suspends gets round the hand-over ([bug 362](362-suspended-guest-lacks-pages.md)).
 It took the new rules out, and the driver's tests failed, except that of a QEMU which can't be held: the driver took an answer with a tether for a refusal. That test now reads the socket itself, and fails without its rule.
 
+A tester attacked the rule for a live save with real guests under QEMU 7.2, mostly once in each way, and got no guest to run without its pages. A save that ended with the node dead was held on restore: at that node after the original had carried on and rebooted, and at another that `migrate` had given the disk.
+`attach` was then refused, even after a rollback. Nothing was held or refused in sixteen live saves that were resumed at once, in restores at the same node and at another, or in migrations there and back. After a cancelled save, a VM booted again if it had been paused, rebooted, powered off or ended with SIGTERM.
+
+The cost is wider than is said above. With no fault, a clone of a snapshot that is taken *after* a cancelled save needs `--force` too, until the guest is paused or rebooted. Once its node has been restarted cleanly, a pause no longer helps.
+`attach` at another node then advised discarding a later save of the paused guest, which was sound, and restored correctly after `--force`. The changed tests were only read, and are no less strict.
+
 ## What was tried
 
 Every QEMU of a bare name was given a tether, since nothing tells a destination from one that is about to boot. A real guest then didn't run when it moved with both nodes away. But a guest that was left paused after its migration was lost

@@ -44,3 +44,5 @@ The cost is wider than is said above. A migration was cancelled in QEMU after th
 A VM that then booted at the destination was held, in two runs of two, although nothing had died. Without the restart it booted.
 
 The changed test, which was only read, is stricter: the guest may not run at all, where only its write had to fail. The changes to the test driver and the RAM disk loosen nothing.
+
+A device with a bare name needs no record of a copy since 802951ce. Another tester ran six trials of the audit after that, with the three scenarios whose reads it had failed, and all passed. A real QEMU still refused to save a VM with a bare name, whose guest read on.

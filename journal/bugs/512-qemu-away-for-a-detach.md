@@ -44,3 +44,10 @@ By reading, the same is left if another client with the export's name comes and 
 The audit's scheduler adds `--force` to every migration that follows a `detach`.
 
 `a_qemu_that_closed_its_connection_to_make_another_is_not_let_in_by_a_later_migration` shows what is left, and is expected to fail.
+
+## Attack
+
+A tester ended a destination's client in seven ways, three times each over TCP and at a socket: it never came, only asked for the export's details, quit, or was QEMU's `qemu-img bench` and was killed amid small or large reads or writes. No later `migrate` needed `--force`.
+It did, rightly, after the client's link was cut until the node gave it up, which was run once. TLS and a restart of the node weren't tried. The mark that this fix leaves can, by reading, be cleared wrongly as in [bug 570](570-forced-out-host-renamed.md#attack).
+
+The changed tests were only read. The audit is less strict: it now forces every migration that follows any `detach`, even an orderly one, so it wouldn't see one being refused wrongly. The others are as strict or stricter.

@@ -28,3 +28,8 @@ None.
 ## Tests
 
 `a_connection_outlives_a_write_that_is_too_long` fails without the fix. `a_read_may_be_of_any_size` and `a_write_may_be_of_any_size` are expected to fail.
+
+## Attack
+
+A tester sent writes of 32 MiB and one byte, 32 MiB and 512 bytes, the whole of a 128 MiB disk, and 40 MiB that ran past its end. Their payloads were made of valid write requests. Each was sent with simple and structured replies, in a migration and outside one.
+All got `EINVAL`, the block that the payload aimed at was unchanged, and the connection went on serving. A write of exactly 32 MiB was served. Nothing was found. The changed test, which was only read, asks for the same as before.

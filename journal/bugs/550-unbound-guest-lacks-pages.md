@@ -42,3 +42,10 @@ Two more were only thought through:
 
 `a_guest_that_has_left_without_its_driver_or_its_pages_is_blocked_once_its_source_is_detached` has a real guest, fails without the fix, and follows the advice. A unit test has the log's rule.
 `a_guest_that_unbinds_its_driver_and_leaves_while_its_node_is_away_does_not_run` is expected to fail. In both the guest arrives paused, and is judged by QEMU's answer to `cont`, since one that lacks pages may crash.
+
+## Attack
+
+A tester ran a real guest under QEMU 7.2, once in each way. It read, lost its node and unloaded its driver, and the node was back before the migration ended. It ran at the destination, as is said above, and last answered under 3 s after an unforced `detach` of its source.
+It was reported, even if the source was given a part again at once. With its node up throughout, a guest that unloaded its driver, and one that arrived paused, were not blocked in the 6 s after that `detach`, and then read the right bytes.
+
+Nothing new was found. KVM wasn't tried, nor a second disk with a thread of its own, either of which may let a guest do more while QEMU's main loop is blocked. The tests were only read: the driver's expected failure gave way to a real guest's, and none was loosened.

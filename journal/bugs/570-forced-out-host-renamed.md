@@ -38,3 +38,11 @@ Nor can the cluster see an NBD address pass to a member that keeps its own name 
 Bug 511's test is its control: an older node needs no `--force`. `a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in` is expected to fail.
 
 The audit's scheduler now adds `--force` to every migration that follows a forced `detach`, since it may have added nodes.
+
+## Attack
+
+A tester found that this fix **lets bug 511 back in, and saved data is overwritten.** n0 died and was detached by force, with a real `qemu-io` left trying to reconnect. A new node joined at another address, and `migrate` to it was refused, because of a QEMU "on the destination's host".
+There was none on that host, so `--force` was given, which cleared n0's mark. A later `migrate` to n0 then needed no `--force`, and the old write landed on newer data, in two runs of two.
+That `migrate` was refused, and the data kept, with the programs from before this fix, and when the first migration was to an older node.
+
+The rule's own cases, in which the NBD address changes hands, were only read. So were the changed tests. The audit's scheduler is less strict, as is said above, and the rest are not.
