@@ -72,6 +72,8 @@ pub enum DeviceChange {
     Strand(DeviceRun),
     /// Tells the operator whether a QEMU is connected that has neither made a handshake nor started the device.
     Silence(bool),
+    /// Like a hand-over, from a run that was refused. It counts only after a loss, and earns an arrival only errors.
+    PassOn { run: DeviceRun, rings: u64 },
 }
 
 /// A change as it goes into the log.
@@ -101,6 +103,8 @@ struct Served {
     run: DeviceRun,
     node: String,
     handed_over: Option<Parting>,
+    /// A guest that has left with a loss is let in nowhere. This is the last run that it stopped since, and its rings.
+    passed_on: Option<(DeviceRun, u64)>,
 }
 
 /// A copy of the guest may lack pages.
@@ -168,7 +172,7 @@ impl DeviceState {
             && let Some(source) = self.source.take().filter(|_| is_detach && served.handed_over.is_none())
         {
             // Without its hand-over, which a delayed copy of the arrival would fit.
-            self.served = Some(Served { handed_over: None, ..source });
+            self.served = Some(Served { handed_over: None, passed_on: None, ..source });
         }
     }
 
@@ -177,6 +181,7 @@ impl DeviceState {
         let served = self.served.as_ref();
         let same_device = |run: DeviceRun| served.filter(|served| served.run.device == run.device);
         let parting = served.and_then(|served| served.handed_over);
+        let passed_on = served.and_then(|served| served.passed_on);
         let is_running = |run| served.is_some_and(|served| served.run == run && parting.is_none());
         let is_doubted = self.doubts_guest_at(&record.node);
         match record.change {
@@ -196,6 +201,7 @@ impl DeviceState {
                 (None, Origin::Boot | Origin::Reset) if record.seen == self.run() => Ok(true),
                 (None, Origin::Boot | Origin::Reset) => Err(Refusal::Superseded),
                 (None, Origin::Arrival { rings }) => match parting.filter(|left| left.rings == rings) {
+                    None if passed_on.is_some_and(|(_, left)| left == rings) => Err(Refusal::ArrivedWithLoss),
                     None => Err(Refusal::NotHandedOver),
                     Some(left) if left.has_lost_writes => Err(Refusal::ArrivedWithLoss),
                     Some(_) => Ok(true),
@@ -209,6 +215,11 @@ impl DeviceState {
                 if is_source_gone && parting.is_none() { Err(Refusal::NotHandedOver) } else { Ok(false) }
             }
             DeviceChange::HandOver(run, _) => Ok(is_running(run)),
+            DeviceChange::PassOn { run, .. } => {
+                let is_late =
+                    passed_on.is_some_and(|(last, _)| last.device == run.device && last.number >= run.number);
+                Ok(parting.is_some_and(|left| left.has_lost_writes) && !is_late)
+            }
             DeviceChange::Strand(run) => {
                 Ok(same_device(run).is_none() && self.stranded_at.as_ref() != Some(&record.node))
             }
@@ -233,7 +244,7 @@ impl DeviceState {
                 if let Some(doubt) = &mut self.doubt {
                     doubt.source.get_or_insert_with(|| node.clone());
                 }
-                let last = self.served.replace(Served { run, node, handed_over: None });
+                let last = self.served.replace(Served { run, node, handed_over: None, passed_on: None });
                 if last.as_ref().is_none_or(|last| last.run.device != run.device) {
                     self.source = last.filter(|_| matches!(origin, Origin::Arrival { .. }));
                 }
@@ -247,6 +258,9 @@ impl DeviceState {
                 // Otherwise a log of pages was dropped, and the copy may have left before this run began.
                 self.doubt.take_if(|doubt| doubt.run == run || parting.is_copied);
                 self.served.as_mut().expect("a hand-over is vetted").handed_over = Some(parting);
+            }
+            DeviceChange::PassOn { run, rings } => {
+                self.served.as_mut().expect("it follows a hand-over").passed_on = Some((run, rings));
             }
             DeviceChange::Strand(_) => self.stranded_at = Some(node),
             DeviceChange::Silence(is_silent) => self.silent_at = is_silent.then_some(node),
@@ -401,6 +415,24 @@ mod tests {
         assert_eq!(change(&mut state, "b", Expect), Err(Refusal::NotHandedOver));
         change(&mut state, "a", Start(run(1, 2), Origin::Resume)).unwrap();
         assert_eq!(change(&mut state, "b", Expect), Ok(()), "the original is served again");
+    }
+
+    #[test]
+    fn a_refused_run_passes_a_guest_on_only_after_a_loss_and_only_to_errors() {
+        let arrive =
+            |state: &mut DeviceState, rings| change(state, "c", Start(run(3, 1), Origin::Arrival { rings }));
+        for has_lost_writes in [false, true] {
+            let mut state = booted();
+            change(&mut state, "a", HandOver(run(1, 1), Parting { has_lost_writes, ..WHOLE })).unwrap();
+            change(&mut state, "b", PassOn { run: run(2, 2), rings: 9 }).unwrap();
+            change(&mut state, "b", PassOn { run: run(2, 1), rings: 8 }).unwrap();
+            let refusal = if has_lost_writes { Refusal::ArrivedWithLoss } else { Refusal::NotHandedOver };
+            assert_eq!(arrive(&mut state, 9), Err(refusal));
+            assert_eq!(arrive(&mut state, 8), Err(Refusal::NotHandedOver), "that record was delayed");
+
+            change(&mut state, "a", Start(run(1, 2), Origin::Resume)).unwrap();
+            assert_eq!(arrive(&mut state, 9), Err(Refusal::NotHandedOver));
+        }
     }
 
     #[test]

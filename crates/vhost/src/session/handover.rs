@@ -55,9 +55,8 @@ impl<E: Exports> Session<E> {
     pub(super) async fn end_run(&mut self, used_ring: u64) {
         let is_logging = self.memory.borrow().logging;
         let log = self.memory.borrow_mut().close_log(used_ring);
-        let is_whole = self.mark.standing() == Standing::Admitted
-            && !self.attachment.is_refused()
-            && (log.is_some() || !is_logging);
+        let is_whole = self.mark.standing() == Standing::Admitted && (log.is_some() || !is_logging);
+        let mut is_refused = self.attachment.is_refused();
         let opening = self.attachment.stop();
         if is_logging {
             self.save_and_let_go().await;
@@ -71,8 +70,8 @@ impl<E: Exports> Session<E> {
         let (run, rings) = (self.mark.run(), self.stopped_rings);
         let record = async move {
             if let Some(opening) = opening {
-                let Some(opened) = opening.await else { return };
-                volume = Some(opened);
+                volume = opening.await;
+                is_refused = volume.is_none();
             }
             while let Some(volume) = volume.as_ref().filter(|_| unsaved.any() && !unsaved.are_lost()) {
                 match unsaved.flush(&**volume).await {
@@ -84,11 +83,15 @@ impl<E: Exports> Session<E> {
             }
             drop(volume);
             let parting = Parting { rings, has_lost_writes: unsaved.any(), is_copied: is_logging };
-            let change = DeviceChange::HandOver(run, parting);
+            let change = if is_refused {
+                DeviceChange::PassOn { run, rings }
+            } else {
+                DeviceChange::HandOver(run, parting)
+            };
             loop {
                 match exports.change_device(&target.export, change).await {
                     Err(Error::Unavailable | Error::Unknown) => sleep(RETRY).await,
-                    Ok(()) if is_logging => {
+                    Ok(()) if is_logging && !is_refused => {
                         return info!(disk = &*target.name, "handed a migrating guest over");
                     }
                     Ok(()) | Err(Error::Refused(_)) => return,

@@ -177,6 +177,31 @@ fn a_loss_follows_a_guest_that_is_saved_even_into_a_new_reservation() {
     });
 }
 
+#[test]
+fn a_guest_that_has_lost_writes_gets_errors_however_often_it_migrates() {
+    run(async |node, _| {
+        let (socket, disk) = listen(&node, OutagePolicy::Fail);
+        let mut guest = lose_a_write(&socket, &disk).await;
+        for hop in 1..=3 {
+            let log = guest.start_logging().await;
+            guest.stop_ring().await;
+            let there = socket.with_extension(hop.to_string());
+            Server::start(&node, &there, OutagePolicy::Fail);
+            let mut arrived = guest.copy();
+            arrived.plug_in(&there).await;
+            arrived.submit(0, FLUSH, 0, 0);
+            tokio::time::pause();
+            let wait = Duration::from_secs(60);
+            assert!(timeout(wait, arrived.answer()).await.is_err(), "it may lack pages");
+            log.read();
+            let answer = timeout(wait, arrived.answer()).await;
+            assert_eq!(answer.ok().map(|answer| answer.1), Some(IOERR), "migration {hop}");
+            tokio::time::resume();
+            guest = arrived;
+        }
+    });
+}
+
 /// The log then lets a new QEMU in, but no guest that has only reset its device.
 async fn end_a_guest_with_a_loss(socket: &Path, disk: &RamDisk) {
     lose_a_write(socket, disk).await.stop_ring().await;

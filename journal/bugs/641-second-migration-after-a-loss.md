@@ -1,0 +1,26 @@
+# Bug 641: a vhost-user guest that has lost cached writes is stranded by its second migration
+
+Status: fixed.
+
+## How it showed
+
+The check of the promises found it, with a scripted front end. A guest lost cached writes in a crash, and got errors, also after it had migrated. When it migrated again, with every node up, the destination held it for ever, and `stranded_at` blamed a node that had been away.
+
+## Cause
+
+The disk's log refuses a guest that arrives with a loss, so it never names that device. Its node could therefore make no hand-over, and the next destination waited for one.
+
+## Fix
+
+When a refused device stops cleanly, its node commits its rings' digest, on the same terms as a hand-over: every request is answered, and QEMU has read the log of pages (`vhost/session/handover.rs`).
+The log keeps that only beside a hand-over that records a loss. A guest that arrives with those rings runs, and gets errors (`front/device.rs`). The record lets nobody in, and ends no doubt.
+
+## Cost
+
+One more call when a refused device stops. Format and protocol: one more change of a device, and a field in checkpoints.
+
+The log keeps only the latest such record. By reading, a second refused QEMU of the same disk that stops at the same moment can displace it, and the guest is then held as before.
+
+## Tests
+
+`a_guest_that_has_lost_writes_gets_errors_however_often_it_migrates` uses the test driver, and fails without the fix. It also checks that each destination waits until the log of pages has been read. A unit test has the log's rule. No real QEMU was tried.
