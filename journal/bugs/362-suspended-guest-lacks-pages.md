@@ -41,7 +41,7 @@ A tester reran the case with a real guest under QEMU 7.2, once in each way. It w
 It woke with the right bytes when that node was back before it suspended, or never left. A guest that unbinds its driver was already known to get round the fix, and wasn't tried.
 
 The cost is wider than is said above. A migration was cancelled in QEMU after the guest had read, and the source's node was restarted cleanly. The guest was later paused, its QEMU ended, and the source detached without `--force`.
-A VM that then booted at the destination was held, in two runs of two, although nothing had died. Without the restart it booted.
+A VM that then booted at the destination was held, in two runs of two, although nothing had died. Without the restart it booted. That is [bug 640](640-cancelled-migration-leaves-a-doubt.md).
 
 The changed test, which was only read, is stricter: the guest may not run at all, where only its write had to fail. The changes to the test driver and the RAM disk loosen nothing.
 
