@@ -27,3 +27,12 @@ One system call for each doubt, and for each turn while a ring stops.
 ## Tests
 
 In `vhost/tests/vhost/presence.rs`: `a_doubted_write_lands_only_if_its_qemu_is_still_there` and `a_qemu_that_is_killed_while_it_stops_a_ring_gives_up_its_disk`.
+
+## Attack
+
+A tester found nothing, on real processes at 6adc98b. A scripted QEMU was killed in 36 ways, with its node paused and again with it cut off. It left a write, a write of zeros, a write of 2 MiB or 60 writes, and died with or without
+stopping its ring, and while logging pages. Its successor wrote, only read, or came over NBD. The cache modes and outage policies alternated. No old write landed in those 72 cases. Without the fix, all 48 with a ring's stop failed.
+The original two runs with QEMU 7.2 passed. Live guests at both nodes wrote and read one block 300 times with no error, and a live one that stopped its ring while cut off had all 30 of its writes carried out.
+Two recorded trials with faults and 65 migrations broke no promise.
+
+Only read: the commit changes no existing test. "Within a second" doesn't hold for a guest with unsaved writes in an outage, since a session that ends first tries for 25 s to save them. A device with several rings wasn't run.

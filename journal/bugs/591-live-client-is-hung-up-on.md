@@ -33,3 +33,21 @@ Such reads also wait while the rest of a slow write arrives.
 
 In `nbd/tests/nbd/doubts.rs`, these fail without the fix: `a_slow_write_succeeds_though_each_of_its_pieces_is_doubted` and `a_doubted_write_waits_for_a_client_that_is_out_of_reach_for_a_while`.
 `a_write_that_is_doubted_five_times_succeeds` is expected to fail.
+
+## Attack
+
+A tester ran real processes at 6adc98b. Both original cases pass, and no data was lost or wrong. But **more is left than the known issue says**. In these three, the other node only reads, the log never moves, and the client is alive.
+Each was repeated, and passes if other bytes are read.
+
+- **Over four slow writes at one node, with no fault.** Eight `qemu-io` each wrote 32 MiB to a migrating disk of its own, over a shared 400 Mbit/s. Four were hung up on. With a scripted client, so were 8 of 12, one of five in one of two runs, and none of four.
+  With `--outage fail`, two of six got `EIO`. By reading, only four connections can overdraw (`OVERDRAFTS_MAX`), and the rest are `Blocked`, and spend their challenges as before.
+- **Small writes in an outage.** With `--outage wait`, three nodes of five were paused for 15 s. Six times, the destination asked for a block and the source then wrote it. The connection was closed after 11 s: each write took a challenge, and no reply came to renew them.
+- **One very slow write.** With `--outage fail`, `qemu-io` got `EIO` for 32 MiB over 8 Mbit/s. Its early pieces time out while they wait for its last to arrive.
+
+The first two break S5 and R10. All three take a destination that reads what the source is writing.
+
+The cost is as stated for a dead host: 24.7 s and 29.8 s, and its write never landed. But with `--outage wait` it has no bound if the client is paused and its host answers. A read at the other node was still waiting after 70 s behind a client
+whose receive buffer was full, and waited 47 s behind one that stopped for 45 s in the middle of a write. Both took 10 s before. TLS wasn't run.
+
+Only read: the one existing test file that changed, `evidence.rs`, had a helper split, and is as strict as before. The swarm's `migrate` (c849cac) is stricter than when it always forced, but laxer than at 4121f45, where `ForcedOut` didn't exist.
+After a VM's first detach, even one that failed, it accepts that refusal for any node, and doesn't check which nodes it names. Nor does it require the refusal after a forced detach. 60 seeds passed.
