@@ -41,7 +41,7 @@ impl Session {
         let inherited = steps.iter().filter_map(|step| Some((step, step.inherited_staging(disk)?)));
         let loads = stream::iter(inherited).map(async |(step, staged)| {
             let mut blocks = absent_blocks(&self.dirty.borrow(), step, staged.slot);
-            gateway.objects.load_unplaced(staged, &mut blocks).await;
+            gateway.objects.load_unplaced(staged, &mut blocks, &self.were_promoted).await;
             self.supply(staged.slot, &blocks);
         });
         loads.buffer_unordered(LOADS_AT_ONCE).count().await;

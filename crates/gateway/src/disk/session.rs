@@ -88,6 +88,8 @@ pub(super) struct Session {
     pub out_of_space: Cell<bool>,
     /// It ended by giving up records that the keepers had no room for.
     pub abandoned: Cell<bool>,
+    /// The inherited write that was last fetched for a read had been promoted, so the next probably has too.
+    pub were_promoted: Cell<bool>,
 
     pub shortage: Shortage,
     pub stager: Stager,
@@ -132,6 +134,7 @@ impl Session {
             commanded: Signal::default(),
             out_of_space: Cell::new(false),
             abandoned: Cell::new(false),
+            were_promoted: Cell::new(false),
             shortage: Shortage::default(),
             stager: Stager::new(&rt, gateway.staging),
             brake: Brake::default(),

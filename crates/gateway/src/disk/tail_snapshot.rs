@@ -116,7 +116,7 @@ impl Session {
         }
         for (step, staged) in steps.iter().filter_map(|step| Some((step, step.inherited_staging(disk)?))) {
             let mut absent = absent_blocks(&dirty, step, staged.slot);
-            gateway.objects.load_unplaced(staged, &mut absent).await;
+            gateway.objects.load_unplaced(staged, &mut absent, &self.were_promoted).await;
             supply(&mut dirty, staged.slot, &absent);
         }
         let mut gathered = Gathered::new(blocks.clone());

@@ -52,11 +52,20 @@ impl Objects {
 
     /// The same for the blocks of one write, when no inode says which object they are for. It gives none up, and the
     /// bytes have the checksums of the `staged` object.
-    pub async fn load_unplaced(&self, staged: ObjectId, blocks: &mut [Block]) {
+    pub async fn load_unplaced(&self, staged: ObjectId, blocks: &mut [Block], were_promoted: &Cell<bool>) {
         for blocks in blocks.chunks_mut(RESEND_BLOCKS) {
             let mut missing: Missing = blocks.iter_mut().collect();
+            if were_promoted.get() {
+                let near = self.peers.view().first_up(staged.partition(), NEAR_NODES);
+                self.read_promoted_on(&near, staged, &mut missing).await;
+            }
+            if missing.is_empty() {
+                continue;
+            }
             self.read_staged(staged, staged, &mut missing).await;
+            let not_staged = missing.len();
             self.read_promoted_anywhere(staged, &mut missing).await;
+            were_promoted.set(missing.len() < not_staged);
             self.read_remains(staged, staged, &mut missing).await;
         }
     }

@@ -5,6 +5,7 @@ mod catalog;
 mod commands;
 mod freeing_early;
 mod full;
+mod full_takeovers;
 
 use std::cell::Cell;
 use std::time::Duration;
