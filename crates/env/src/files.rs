@@ -69,6 +69,10 @@ pub trait Folder {
     fn location(&self) -> String;
     /// Bytes that can still be written to the drive, as of about a second ago at worst.
     fn free_space(&self) -> u64;
+    /// The same as of now. It may hold up the thread, so it is only for what the keeper is about to count on.
+    fn free_space_now(&self) -> u64 {
+        self.free_space()
+    }
 }
 
 /// The folders on a machine's other drives, by absolute path. Neither call holds up the thread, even on a hung drive.

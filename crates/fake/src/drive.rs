@@ -47,6 +47,7 @@ pub(crate) struct Device {
     pub bad_sectors: RefCell<Vec<(SharedInode, u64)>>,
     pub failing_writes: Cell<f64>,
     pub failing_syncs: Cell<f64>,
+    pub stale_free_space: Cell<Option<u64>>,
     /// Of whoever opened it last.
     lock: RefCell<Weak<Lock>>,
     capacity: Cell<u64>,
@@ -111,6 +112,7 @@ impl Drive {
             bad_sectors: RefCell::default(),
             failing_writes: Cell::default(),
             failing_syncs: Cell::default(),
+            stale_free_space: Cell::default(),
             lock: RefCell::default(),
             capacity: Cell::new(CAPACITY),
             latency: RefCell::new(LATENCY),
@@ -257,6 +259,13 @@ impl Drive {
     /// It may be less than is used already.
     pub fn set_capacity(&self, bytes: u64) {
         self.0.capacity.set(bytes);
+        self.0.stale_free_space.take();
+    }
+
+    /// Takes all that is free. Until the capacity is next set, only [`Folder::free_space_now`] shows that.
+    pub fn fill_unnoticed(&self) {
+        self.0.stale_free_space.set(Some(self.0.free_space()));
+        self.0.capacity.set(self.used_space());
     }
 
     pub fn used_space(&self) -> u64 {

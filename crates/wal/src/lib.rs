@@ -195,7 +195,12 @@ impl Wal {
 
     /// Whether a put with this many bytes of head and body can be taken now.
     pub fn room(&self, bytes: usize) -> Room {
-        space::room(&self.shared.state.borrow(), bytes as u64, self.shared.folder.free_space())
+        let room = |drive_free| space::room(&self.shared.state.borrow(), bytes as u64, drive_free);
+        match room(0) {
+            Room::Plenty => Room::Plenty,
+            // It counts on the files growing, and another program can fill any drive in an instant.
+            _ => room(self.shared.folder.free_space_now()),
+        }
     }
 
     /// How many bytes can be put without touching the reserve, once the queue is short.

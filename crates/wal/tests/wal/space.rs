@@ -90,6 +90,45 @@ fn a_full_drive_refuses_guests_but_takes_small_puts_for_ever() {
     }
 }
 
+/// Queues guests' data for as long as the WAL takes it, with no time for any of it to be written.
+fn put_a_burst(rig: &mut Rig) {
+    const LENGTH: u64 = 16 << 10;
+    let mut position = 0;
+    while rig.wal.room(LENGTH as usize) == Room::Plenty {
+        position += 1;
+        rig.put(key(1, position), LENGTH);
+    }
+}
+
+fn expect_a_small_put_to_be_saved(rig: &mut Rig) {
+    rig.world.run_for(2 * SECOND);
+    rig.drive.set_capacity(rig.drive.used_space());
+    assert_ne!(rig.wal.room(100), Room::None, "guests have spent the reserve");
+    rig.put(key(2, 1), 100);
+    rig.sync();
+    rig.reopen_and_check();
+}
+
+#[test]
+fn a_burst_leaves_the_reserve_alone_if_another_program_has_just_filled_the_drive() {
+    let mut rig = Rig::new(0);
+    rig.world.run_for(2 * SECOND);
+    rig.drive.fill_unnoticed();
+    put_a_burst(&mut rig);
+    expect_a_small_put_to_be_saved(&mut rig);
+}
+
+// Known issue: bug 631.
+#[test]
+#[should_panic(expected = "guests have spent the reserve")]
+fn a_burst_leaves_the_reserve_alone_if_another_program_fills_the_drive_before_the_files_have_grown() {
+    let mut rig = Rig::new(0);
+    rig.world.run_for(2 * SECOND);
+    put_a_burst(&mut rig);
+    rig.drive.fill_unnoticed();
+    expect_a_small_put_to_be_saved(&mut rig);
+}
+
 #[test]
 fn a_put_that_finds_no_space_waits_for_some() {
     let mut rig = Rig::new(0);
