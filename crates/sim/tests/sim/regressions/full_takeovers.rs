@@ -1,6 +1,6 @@
 //! Tails that a gateway inherits while the drives have no room for their write-back.
 
-use kelpie_front::CacheMode;
+use kelpie_front::{CacheMode, Control};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -46,4 +46,27 @@ fn a_snapshot_that_has_found_no_room_is_soon_read_after_its_gateway_goes_silent(
             assert!(read == Vec::from_iter((0..WRITES).flat_map(data)), "wrong answer");
         });
     }
+}
+
+// Known issue: bug 632.
+#[test]
+#[should_panic(expected = "inherited tails outgrow the cache")]
+fn a_gateway_stays_within_its_cache_however_many_disks_come_to_it_while_the_drives_are_full() {
+    const CACHE_SIZE: u64 = 64 << 20;
+    Cluster::simulate(0, Layout { drives: 1, cache_size: CACHE_SIZE, ..Layout::of(3) }, async |cluster| {
+        let names: Vec<_> = (0..10).map(|nth| format!("disk{nth}")).collect();
+        for name in &names {
+            drop(create(&cluster, name, CacheMode::Writethrough, 1).await);
+        }
+        fill_the_drives(&cluster);
+        let mut guests = Vec::new();
+        for name in &names {
+            write_a_backlog(&cluster.server(1).open(name).await.unwrap()).await;
+            let guest = cluster.server(0).open(name).await.unwrap();
+            assert_eq!(read_number(&guest, SLOT).await, 9);
+            guests.push(guest);
+        }
+        let held = cluster.server(0).call(async |node| node.metrics().await.dirty_bytes).await.unwrap();
+        assert!(held <= CACHE_SIZE, "inherited tails outgrow the cache: {held} bytes");
+    });
 }
