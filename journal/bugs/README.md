@@ -263,3 +263,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [630](630-tail-snapshot-after-a-silent-gateway.md) | A snapshot that was taken on full drives gives read errors once its disk's gateway goes silent | fixed |
 | [631](631-sudden-fill-spends-the-reserve.md) | If another program suddenly fills roomy drives, no disk opens and nothing can be deleted | **partly fixed** |
 | [632](632-inherited-tails-outgrow-the-cache.md) | On full drives, a gateway's memory grows with each disk that it takes over | **open** |
+| [633](633-dead-waiting-client-keeps-its-disk.md) | A dead `--outage wait` client with a deep NBD queue keeps its disk | **partly fixed** |

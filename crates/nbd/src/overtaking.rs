@@ -145,6 +145,10 @@ impl Lane<'_> {
         }
     }
 
+    pub fn socket(&self) -> Socket {
+        self.own.socket
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.awaited_mark().is_some()
     }

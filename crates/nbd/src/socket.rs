@@ -1,6 +1,9 @@
 //! What the kernel knows of a client, apart from the bytes that it has sent.
 
-use std::os::fd::RawFd;
+use std::io;
+use std::os::fd::{BorrowedFd, RawFd};
+
+use socket2::SockRef;
 
 /// The descriptor belongs to the connection's stream, which outlives this.
 #[derive(Clone, Copy)]
@@ -35,6 +38,17 @@ impl Socket {
             None => Sighting::There,
             Some(unacknowledged) => Sighting::Afar { unacknowledged },
         }
+    }
+
+    /// Fails as a reply would, if the kernel knows that none can be sent any more.
+    pub fn check_open(self) -> io::Result<()> {
+        let (Self::Tcp(fd) | Self::Unix(fd)) = self else { return Ok(()) };
+        if hangups(fd) & (libc::POLLHUP | libc::POLLERR) == 0 {
+            return Ok(());
+        }
+        // SAFETY: the connection's stream keeps the descriptor open.
+        let fd = unsafe { BorrowedFd::borrow_raw(fd) };
+        Err(SockRef::from(&fd).take_error()?.unwrap_or_else(|| io::ErrorKind::BrokenPipe.into()))
     }
 
     /// Whether no request that could be answered will ever be read from it.

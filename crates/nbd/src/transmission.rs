@@ -166,6 +166,10 @@ where
                     && self.input.watch(cx, volume, self.running.len(), self.intake.next_command())? =>
             {
                 self.lane.note_stuck();
+                // The end of the stream is out of sight, and no timeout will bring a reply that finds it closed.
+                if self.input.has_overflowed() && volume.outage() == OutagePolicy::Wait {
+                    self.lane.socket().check_open()?;
+                }
                 if self.input.is_full() && volume.outage() == OutagePolicy::Fail {
                     self.backlog.note_out_of_sight(self.input.is_link_slow());
                 }

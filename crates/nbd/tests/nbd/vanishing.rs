@@ -7,13 +7,13 @@ use kelpie_nbd::{Options, Tls};
 use kelpie_ramdisk::Call;
 use socket2::{SockFilter, SockRef};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{sleep, timeout};
 
 use crate::client::*;
 use crate::link::{on_the_real_clock, over_tcp, tls};
 use crate::overtaking::open_bare;
-use crate::{MIB, SIZE, run, settle};
+use crate::{MIB, Rig, SIZE, run, settle};
 
 fn replace_a_vanished_client(stall: Duration) {
     const PIECE: u64 = 64 << 10;
@@ -204,4 +204,56 @@ fn one_piece_of_a_long_write_does_not_call_a_challenge_off() {
             assert!((8..32).all(|index| rig.disk.contents(index * MIB, 1) == [0]), "writes of {size} ran");
         });
     }
+}
+
+/// Sends more than the server and a socket hold, to a disk whose requests wait for ever, and stays until the
+/// connection has long been stuck.
+async fn queue_out_of_sight(rig: &Rig, stream: &mut (impl AsyncWriteExt + Unpin)) {
+    rig.disk.claim_to_wait();
+    rig.disk.hold(0..SIZE);
+    timeout(Duration::from_secs(3), stream.write_all(&write(0, MIB).repeat(96))).await.unwrap_err();
+    assert_eq!(rig.disk.clients(), 1, "a live client lost its disk");
+}
+
+async fn expect_the_disk_to_be_free(rig: &Rig) {
+    timeout(Duration::from_secs(30), rig.disk.until_clients(0)).await.expect("a dead client keeps its disk");
+}
+
+#[test]
+fn a_client_that_closes_a_unix_socket_behind_writes_that_wait_for_ever_loses_its_disk() {
+    on_the_real_clock(Options::default(), async |rig| {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("nbd");
+        rig.listen(&format!("unix:{}", path.display()));
+        let mut client = UnixStream::connect(path).await.unwrap();
+        open_bare(&mut client).await;
+        queue_out_of_sight(&rig, &mut client).await;
+        drop(client);
+        expect_the_disk_to_be_free(&rig).await;
+    });
+}
+
+#[test]
+fn a_client_whose_connection_is_reset_behind_writes_that_wait_for_ever_loses_its_disk() {
+    on_the_real_clock(Options::default(), async |rig| {
+        let mut client = TcpStream::connect(rig.listen("127.0.0.1:0")).await.unwrap();
+        open_bare(&mut client).await;
+        queue_out_of_sight(&rig, &mut client).await;
+        SockRef::from(&client).set_linger(Some(Duration::ZERO)).unwrap();
+        drop(client);
+        expect_the_disk_to_be_free(&rig).await;
+    });
+}
+
+/// The pipe stands for TCP, where the only news of an ordinary close comes after all that was sent.
+// Known issue: bug 633.
+#[test]
+#[should_panic(expected = "a dead client keeps its disk")]
+fn a_client_whose_stream_ends_behind_writes_that_wait_for_ever_loses_its_disk() {
+    run(Options::default(), async |rig| {
+        let mut client = rig.open("disk", false).await;
+        queue_out_of_sight(&rig, &mut client.stream).await;
+        drop(client);
+        expect_the_disk_to_be_free(&rig).await;
+    });
 }
