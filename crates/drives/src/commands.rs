@@ -93,7 +93,7 @@ impl Drives {
             }
         }
         entry.mount_point = claimed.as_ref().map(|claimed| claimed.mount_point.clone());
-        self.save_registry(&entry, true).await?;
+        self.save_registry(&entry).await?;
         drive.set_entry(entry);
         if listed.is_none() {
             self.listed.borrow_mut().push(drive.clone());
@@ -130,7 +130,7 @@ impl Drives {
                 return Err(CommandError::NoRoom);
             }
         }
-        self.save_registry(&entry, true).await?;
+        self.save_registry(&entry).await?;
         drive.set_entry(entry);
         self.review_fullness();
         self.start_pass();
@@ -145,14 +145,12 @@ impl Drives {
         }
         let losses_seen = if drive.state() == DriveState::Ok { self.losses_seen_after(0) } else { 0 };
         let entry = Entry { mode: Mode::Removed, losses_seen, ..drive.entry() };
-        // The settings would bring it back at the next start, unless it is remembered.
-        let is_remembered = entry.is_configured || entry.path.is_none();
-        self.save_registry(&entry, is_remembered).await?;
+        // The settings may have come to name it since they were read, and would bring it back at the next start.
+        self.save_registry(&entry).await?;
         drive.task.take();
         drive.will_be_screened.set(false);
         drive.set_entry(entry);
         self.close(drive, DriveState::Removed, None);
-        self.listed.borrow_mut().retain(|other| is_remembered || !Rc::ptr_eq(other, drive));
         Ok(())
     }
 }

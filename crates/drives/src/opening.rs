@@ -291,7 +291,7 @@ impl Drives {
         let _command = self.commands.lock().await;
         let entry = Entry { mount_point: Some(mount_point), ..drive.entry() };
         if entry != drive.entry() {
-            match self.save_registry(&entry, true).await {
+            match self.save_registry(&entry).await {
                 Ok(()) => drive.set_entry(entry),
                 Err(error) => tracing::warn!(%error, "can't save where a drive is mounted"),
             }

@@ -58,7 +58,9 @@ fn reconcile(mut saved: Vec<Entry>, config: &Config, data_directory_has_store: b
         }
     }
     let was_removed = saved.iter().any(|entry| entry.path.is_none() && entry.mode == Mode::Removed);
-    entries.extend(saved.into_iter().filter(|entry| !entry.is_configured));
+    // The data directory stays where it is, so its removal is remembered for good.
+    let is_gone = |entry: &Entry| entry.mode == Mode::Removed && entry.path.is_some();
+    entries.extend(saved.into_iter().filter(|entry| !entry.is_configured && !is_gone(entry)));
     // A node that is given its first `--drive` moves its objects there.
     if data_directory_has_store && entries.iter().all(|entry| entry.path.is_some()) {
         entries.push(Entry {
@@ -70,11 +72,11 @@ fn reconcile(mut saved: Vec<Entry>, config: &Config, data_directory_has_store: b
 }
 
 impl Drives {
-    /// Saves the list as it would be with `entry` in place of any with its path, or with none if it isn't `kept`.
-    pub(crate) async fn save_registry(&self, entry: &Entry, kept: bool) -> Result<(), FileError> {
+    /// Saves the list as it would be with `entry` in place of any with its path.
+    pub(crate) async fn save_registry(&self, entry: &Entry) -> Result<(), FileError> {
         let mut entries: Vec<Entry> = self.listed().iter().map(|drive| drive.entry()).collect();
         entries.retain(|other| other.path != entry.path);
-        entries.extend(kept.then(|| entry.clone()));
+        entries.push(entry.clone());
         mirrored::save(&*self.data_folder, STEM, &entries).await
     }
 }
@@ -100,6 +102,12 @@ mod tests {
         let saved = [removed.clone(), draining.clone(), added.clone(), dropped];
         let new = entry("/e", Mode::Active, true);
         assert_eq!(reconciled(&saved, &["/a", "/b", "/e", "/b"], false), [removed, draining, new, added]);
+    }
+
+    #[test]
+    fn a_removed_drive_is_remembered_only_if_the_next_start_finds_it_in_the_settings() {
+        let saved = [entry("/a", Mode::Removed, false), entry("/b", Mode::Removed, false)];
+        assert_eq!(reconciled(&saved, &["/a"], false), [entry("/a", Mode::Removed, true)]);
     }
 
     #[test]

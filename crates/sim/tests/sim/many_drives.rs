@@ -446,6 +446,20 @@ fn commands_are_checked_and_outlast_a_restart() {
     });
 }
 
+/// The settings may have come to name it since the node started, and would then bring it back.
+#[test]
+fn the_removal_of_an_added_drive_is_remembered_until_the_next_start() {
+    Cluster::simulate(0, layout(3), async |cluster| {
+        cluster.machine(VICTIM).mount_new(SPARE);
+        assert_eq!(change(&cluster, SPARE, DriveAction::Add).await, Ok(()));
+        until(&cluster, SPARE, |drive| drive.state == DriveState::Ok).await;
+        assert_eq!(change(&cluster, SPARE, DriveAction::Remove { force: true }).await, Ok(()));
+        assert_eq!(drive(&cluster, SPARE).await.state, DriveState::Removed);
+        restart(&cluster, VICTIM).await;
+        assert!(drives(&cluster, VICTIM).await.iter().all(|drive| drive.path != SPARE));
+    });
+}
+
 #[test]
 fn objects_move_out_of_the_data_directory_and_back() {
     Cluster::simulate(0, Layout::of(3), async |cluster| {
