@@ -265,3 +265,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [632](632-inherited-tails-outgrow-the-cache.md) | On full drives, a gateway's memory grows with each disk that it takes over | **open** |
 | [633](633-dead-waiting-client-keeps-its-disk.md) | A dead `--outage wait` client with a deep NBD queue keeps its disk | **partly fixed** |
 | [620](620-removed-drive-comes-back.md) | A removed drive comes back at the next restart | fixed |
+| [622](622-limits-at-once.md) | Of two `disk limit` commands at once, one is silently undone | fixed |

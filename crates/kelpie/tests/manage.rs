@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use kelpie_api::Server;
-use kelpie_front::{ClusterCommand, Error, Health, IoError, NodeState, NodeStatus};
+use kelpie_front::{
+    ClusterCommand, DiskCommand, Error, Health, IoError, Limits, NodeState, NodeStatus, Refusal,
+};
 use kelpie_pretend::Pretend;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -278,6 +280,17 @@ fn changing_one_limit_keeps_the_others() {
     assert_eq!(rig.json("disk limit a --json"), limits);
     assert_eq!(rig.json("disk limit a --iops 0 --json")["iops"], Value::Null);
     assert!(rig.run(0, "disk limit a --clear").contains("none"));
+}
+
+#[test]
+fn a_limit_keeps_the_cap_that_another_command_has_just_set() {
+    let rig = Rig::new();
+    rig.run(0, "disk create a --size 1M");
+    let limits = Limits { iops: Some(100), bytes_per_second: None, burst_seconds: 1 };
+    rig.node.state().rival = Some(DiskCommand::SetLimits { limits });
+    let both = json!({"iops": 100, "bytes_per_second": 1 << 20, "burst_seconds": 1});
+    assert_eq!(rig.json("disk limit a --bandwidth 1M --json"), both);
+    assert_eq!(rig.json("disk limit a --json"), both);
 }
 
 fn node(name: &str, state: NodeState, reporting: bool) -> NodeStatus {

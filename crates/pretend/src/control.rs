@@ -10,6 +10,8 @@ use crate::Pretend;
 
 impl Control for Pretend {
     async fn ticket(&self, disk: &str) -> Result<Ticket, Error> {
+        let rival = self.state().rival.take();
+        rival.map_or(Ok(()), |command| self.state().apply(disk, command))?;
         Ok(Ticket { disk: self.with(disk, |disk| disk.summary.id).ok(), ..Ticket::default() })
     }
 

@@ -39,6 +39,8 @@ pub struct State {
     /// What the next disk commands fail with, last first.
     pub failures: Vec<Error>,
     pub delete_failure: Option<Error>,
+    /// Somebody else's command, which gets in just before the next ticket for its disk is taken.
+    pub rival: Option<DiskCommand>,
     pub write_failure: Option<IoError>,
     pub read_failure: Option<IoError>,
     /// Once `executed` has reached this, no disk can be shown.
@@ -78,6 +80,7 @@ impl Pretend {
             administered: Vec::new(),
             failures: Vec::new(),
             delete_failure: None,
+            rival: None,
             write_failure: None,
             read_failure: None,
             unavailable_from: None,

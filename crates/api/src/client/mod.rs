@@ -11,8 +11,8 @@ use bytes::Bytes;
 use hyper::Method;
 use kelpie_front::{
     CheckOptions, CheckReport, ClusterCommand, DiskCommand, DiskDetails, DiskSummary, DriveAction,
-    DriveCommand, Grant, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand, SnapshotInfo,
-    Stakes, Status, Ticket, check_name,
+    DriveCommand, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand,
+    SnapshotInfo, Stakes, Status, Ticket, check_name,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -157,6 +157,21 @@ impl Client {
     /// Takes a ticket and executes `command`.
     pub async fn change(&self, disk: &str, command: DiskCommand) -> Result<(), ClientError> {
         self.with_ticket(disk, |ticket| self.execute(disk, command.clone(), ticket)).await
+    }
+
+    /// Sets the limits that `change` makes of the disk's present ones, and gives them. Those are read after the ticket
+    /// is taken, so whoever changes them in between supersedes this attempt.
+    pub async fn change_limits(
+        &self,
+        disk: &str,
+        change: impl Fn(Limits) -> Limits,
+    ) -> Result<Limits, ClientError> {
+        let change = &change;
+        let send = |ticket| async move {
+            let limits = change(self.disk(disk).await.map_err(ClientError::in_change)?.limits);
+            self.execute(disk, DiskCommand::SetLimits { limits }, ticket).await.map(|()| limits)
+        };
+        self.with_ticket(disk, send).await
     }
 
     /// Takes a ticket and changes the disk's reservation. Only a detach grants nothing.

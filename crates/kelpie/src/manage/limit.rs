@@ -1,7 +1,7 @@
 //! `kelpie disk limit`. A cap that isn't mentioned stays as it was.
 
 use kelpie_api::Client;
-use kelpie_front::{DiskCommand, Limits};
+use kelpie_front::Limits;
 
 use crate::error::Result;
 use crate::output::Output;
@@ -27,12 +27,11 @@ pub struct Change {
 
 pub async fn run(client: &Client, name: &str, change: Change, output: Output) -> Result {
     let old = client.disk(name).await.map_err(kelpie_api::ClientError::in_change)?.limits;
-    let limits = change.apply(old);
     let for_people = |limits: &Limits| format!("Limits on {name}: {}.", describe(limits));
-    if limits == old {
-        return output.show(&limits, for_people);
+    if change.apply(old) == old {
+        return output.show(&old, for_people);
     }
-    client.change(name, DiskCommand::SetLimits { limits }).await?;
+    let limits = client.change_limits(name, |old| change.apply(old)).await?;
     output.show_changed(&limits, for_people)
 }
 
