@@ -266,3 +266,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [633](633-dead-waiting-client-keeps-its-disk.md) | A dead `--outage wait` client with a deep NBD queue keeps its disk | **partly fixed** |
 | [620](620-removed-drive-comes-back.md) | A removed drive comes back at the next restart | fixed |
 | [622](622-limits-at-once.md) | Of two `disk limit` commands at once, one is silently undone | fixed |
+| [628](628-flatten-spins.md) | `disk flatten` spins for ever on a disk that has lost an inode page | fixed |

@@ -12,11 +12,22 @@ use crate::image::BLOCK;
 
 /// How long one command copies for. The caller repeats it until nothing is left.
 const STEP_TIME: Duration = Duration::from_secs(1);
+const UNREADABLE_PAUSE: Duration = Duration::from_millis(500);
 const PIECE_BLOCKS: u64 = 256;
 
 impl Disk {
     /// Copies in some of what the disk inherits, or records that nothing is left.
+    ///
+    /// An unreadable page is waited for, as unreadable data is, until the command's time is up. If the step counted as
+    /// done, its caller would repeat it without end.
     pub(super) async fn flatten(&self, session: &Session) -> Result<(), Deposed> {
+        while self.try_flatten(session).await?.is_err() {
+            session.rt.sleep(UNREADABLE_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    async fn try_flatten(&self, session: &Session) -> Result<Result<(), Unreadable>, Deposed> {
         // Only stored pages say how much they inherit.
         let has_patches = session.head.borrow().root != session.base.borrow().meta.inode.root;
         if has_patches && session.head.borrow().inherits {
@@ -26,17 +37,23 @@ impl Disk {
         session.writer.confirm().await?;
         let (base, head) = (session.base.borrow().clone(), session.head.borrow().clone());
         if !head.inherits {
-            return session.catalog_informed(head.unlisted).await;
+            return session.catalog_informed(head.unlisted).await.map(Ok);
         }
-        let Ok(inherited) = self.inherited_pages(&base.meta).await else { return Ok(()) };
+        let inherited = match self.inherited_pages(&base.meta).await {
+            Ok(inherited) => inherited,
+            Err(unreadable) => return Ok(Err(unreadable)),
+        };
         if inherited.is_empty() && session.descends_from(&base.meta) {
             session.append_action(Action::Flattened);
             let unlisted = session.head.borrow().unlisted;
-            return session.catalog_informed(unlisted).await;
+            return session.catalog_informed(unlisted).await.map(Ok);
         }
         let stop = session.rt.now() + STEP_TIME;
         for page in inherited {
-            let Ok(page) = self.gateway.page(&page).await else { break };
+            let page = match self.gateway.page(&page).await {
+                Ok(page) => page,
+                Err(unreadable) => return Ok(Err(unreadable)),
+            };
             for blocks in page.layers().filter(|layer| layer.object.disk != self.id).flat_map(pieces) {
                 session.admit(&self.gateway, PIECE_BLOCKS * BLOCK).await?;
                 // In the guest's order, so that a newer write is read and not overwritten.
@@ -46,18 +63,18 @@ impl Disk {
                 let bytes = (blocks.end - blocks.start) * BLOCK;
                 if !session.claim_room(bytes, false) {
                     drop(turn);
-                    return session.until_room_in_log(bytes, false).await;
+                    return session.until_room_in_log(bytes, false).await.map(Ok);
                 }
                 if !session.descends_from(&base.meta) {
-                    return Ok(());
+                    return Ok(Ok(()));
                 }
                 session.append_blocks(blocks.start, parts.concat().into(), || 0, Answer::OnCommit);
                 if session.rt.now() > stop {
-                    return Ok(());
+                    return Ok(Ok(()));
                 }
             }
         }
-        Ok(())
+        Ok(Ok(()))
     }
 
     /// The pages of one directory that map something of an ancestor's, if any directory has some.

@@ -1,6 +1,6 @@
 //! Deleting in any order never harms a relative, and leaves nothing behind.
 
-use kelpie_front::{CacheMode, Control, DiskCommand};
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -173,4 +173,44 @@ fn a_flattened_clone_lets_go_of_its_parent_however_often_that_is_interrupted() {
             expect_slots(&open(&cluster, "vm").await, 2, 1).await;
         });
     }
+}
+
+/// Of so many images, some lose a page of their inode.
+#[test]
+fn a_flatten_that_cannot_go_on_does_not_say_that_its_step_was_done() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        let clones: Vec<_> = (0..32).map(|number| format!("vm{number}")).collect();
+        for name in &clones {
+            let image = format!("image-of-{name}");
+            write_slots(&create(&cluster, &image, CacheMode::Writethrough, 0).await, 1, 1).await;
+            snapshot(&cluster, &image, "s").await;
+            clone(&cluster, name, &image).await;
+        }
+        cluster.sleep(2 * QUIET).await;
+        // A restart empties the gateways' caches of pages.
+        for node in 0..3 {
+            cluster.start(node);
+            cluster.sleep(secs(5)).await;
+            cluster.until_healthy(RECOVERY).await;
+        }
+        (3..6).for_each(|node| cluster.destroy(node));
+        cluster.sleep(secs(10)).await;
+        let lost = ["n3", "n4", "n5"].map(String::from).into();
+        administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
+
+        let mut failures = 0;
+        for name in clones {
+            let flatten = async move |node: std::rc::Rc<kelpie_node::Node>| {
+                for _ in 0..5 {
+                    node.execute(&name, DiskCommand::Flatten, node.ticket(&name).await?).await?;
+                }
+                node.disk(&name).await
+            };
+            match cluster.server(0).call(flatten).await.unwrap() {
+                Ok(disk) => assert!(disk.parent.is_none(), "{} is flattened for ever", disk.name),
+                Err(_) => failures += 1,
+            }
+        }
+        assert!(failures > 0, "nothing was lost");
+    });
 }
