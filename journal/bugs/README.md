@@ -267,3 +267,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [620](620-removed-drive-comes-back.md) | A removed drive comes back at the next restart | fixed |
 | [622](622-limits-at-once.md) | Of two `disk limit` commands at once, one is silently undone | fixed |
 | [628](628-flatten-spins.md) | `disk flatten` spins for ever on a disk that has lost an inode page | fixed |
+| [625](625-up-waits-for-an-unadmitted-node.md) | `kelpie up` doesn't bring three nodes back if one waits to be admitted | **partly fixed** |

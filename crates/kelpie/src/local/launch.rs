@@ -32,6 +32,8 @@ const HEALING_TIME: Duration = Duration::from_secs(20);
 const LOG_LINES_SHOWN: usize = 5;
 /// How often an old cluster is asked whether its voters wait to be confirmed.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Until then, a node that hasn't joined is taken to be starting still, and the operator isn't called on for it.
+const JOINING_TIME: Duration = Duration::from_secs(10);
 
 pub struct Launch {
     pub manifest: Manifest,
@@ -48,6 +50,7 @@ pub struct Launch {
     old_nodes: usize,
     /// Those that were started on an empty folder.
     empty: BTreeSet<usize>,
+    began: Instant,
     next_look: Instant,
     has_passed_on_advice: bool,
 }
@@ -65,6 +68,7 @@ impl Launch {
             ended: BTreeSet::new(),
             old_nodes,
             empty: BTreeSet::new(),
+            began: Instant::now(),
             next_look: Instant::now() + LOOK_EVERY,
             has_passed_on_advice: false,
         })
@@ -195,6 +199,8 @@ impl Launch {
         for (index, node) in folders {
             let client = Client::new(&node.api, self.key.clone());
             match client.status().await {
+                // It may be waiting for those very voters to admit it, and doesn't say what epoch it has.
+                Ok(status) if status.epoch == 0 && self.began.elapsed() > JOINING_TIME => is_current = false,
                 Ok(status) => {
                     let Some(advice) = advice_to_confirm(&status) else { return };
                     is_current &= status.nodes.iter().map(|it| &it.name).collect::<BTreeSet<_>>() == names;

@@ -106,3 +106,30 @@ fn up_brings_back_five_whose_folders_were_copied() {
     cluster.reboot(0..5);
     assert!(!cluster.run(0, "up --detach").contains("Confirmed the voters"));
 }
+
+/// Starts three nodes, of which one is on a folder that has since been replaced. Gives what `up` makes of that.
+fn verdict_on_a_replaced_folder() -> String {
+    let cluster = Cluster::with_a_disk(3);
+    let (folder, backup) = (cluster.folder("n1"), cluster.folder("backup"));
+    cluster.run(0, "down");
+    fs::rename(&folder, &backup).unwrap();
+    cluster.run(0, "up --detach");
+    cluster.run(0, "down");
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(&backup, &folder).unwrap();
+
+    let mut up = cluster.command("up").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut notes = BufReader::new(up.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let verdict = notes.find(|line| line.contains("Confirmed") || line.contains("Waiting for you"));
+    up.kill().unwrap();
+    up.wait().unwrap();
+    verdict.expect("it gave up without any advice")
+}
+
+// Known issue: bug 625.
+#[test]
+#[should_panic(expected = "it is left to the operator")]
+fn up_brings_back_three_of_which_one_waits_to_be_admitted() {
+    let verdict = verdict_on_a_replaced_folder();
+    assert!(!verdict.contains("run `kelpie cluster confirm-voter`"), "it is left to the operator");
+}
