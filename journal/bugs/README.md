@@ -268,3 +268,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [622](622-limits-at-once.md) | Of two `disk limit` commands at once, one is silently undone | fixed |
 | [628](628-flatten-spins.md) | `disk flatten` spins for ever on a disk that has lost an inode page | fixed |
 | [625](625-up-waits-for-an-unadmitted-node.md) | `kelpie up` doesn't bring three nodes back if one waits to be admitted | **partly fixed** |
+| [621](621-late-removal-after-refusal.md) | A `member remove` that exited 3 takes effect after its repeat was refused | **partly fixed** |

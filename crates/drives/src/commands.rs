@@ -46,6 +46,13 @@ impl Drives {
         if command.revision != self.revision.get() {
             return Err(CommandError::Superseded);
         }
+        let outcome = self.carry_out(command).await;
+        // After a refusal too: its reason may pass while an earlier attempt at the command is still on its way.
+        self.revision.update(|revision| revision + 1);
+        outcome
+    }
+
+    async fn carry_out(self: &Rc<Self>, command: DriveCommand) -> Result<(), CommandError> {
         let path = self.config.entry_path(&command.path);
         let drive = self.listed().into_iter().find(|drive| drive.entry().path == path);
         let in_use = drive.clone().filter(|drive| drive.state() != DriveState::Removed);
@@ -57,7 +64,6 @@ impl Drives {
             }
         }
         tracing::info!(drive = command.path, action = ?command.action, "drive command done");
-        self.revision.update(|revision| revision + 1);
         Ok(())
     }
 

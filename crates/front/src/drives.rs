@@ -49,7 +49,7 @@ pub struct DriveStatus {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeDrives {
-    /// It changes with each command that is carried out, and at each start.
+    /// It changes with each command that is carried out or refused, and at each start.
     pub revision: u64,
     pub drives: Vec<DriveStatus>,
 }
@@ -59,7 +59,7 @@ pub struct DriveCommand {
     /// Absolute, on the node that the command is addressed to.
     pub path: String,
     pub action: DriveAction,
-    /// From [`NodeDrives`]. The command is superseded if another has been carried out since.
+    /// From [`NodeDrives`]. The command is superseded if another has been carried out or refused since.
     pub revision: u64,
 }
 

@@ -37,6 +37,7 @@ mod racks;
 mod reads;
 mod recovery;
 mod regressions;
+mod removals;
 mod reservations;
 mod resting;
 mod rig;

@@ -461,6 +461,20 @@ fn the_removal_of_an_added_drive_is_remembered_until_the_next_start() {
 }
 
 #[test]
+fn a_drive_command_cannot_take_effect_after_its_repeat_was_refused() {
+    Cluster::simulate(0, layout(3), async |cluster| {
+        let revision =
+            cluster.server(0).call(async |node| node.drives("n1").await).await.unwrap().unwrap().revision;
+        let repeat = change(&cluster, SPARE, DriveAction::Add).await;
+        assert!(matches!(repeat, Err(Error::Refused(Refusal::Drive { .. }))));
+        cluster.machine(VICTIM).mount_new(SPARE);
+        let first = DriveCommand { path: SPARE.into(), action: DriveAction::Add, revision };
+        let outcome = cluster.server(0).call(async |node| node.change_drive("n1", first).await).await;
+        assert_eq!(outcome, Some(Err(Refusal::Superseded.into())));
+    });
+}
+
+#[test]
 fn objects_move_out_of_the_data_directory_and_back() {
     Cluster::simulate(0, Layout::of(3), async |cluster| {
         let disk = Disk::filled(&cluster).await;

@@ -1,0 +1,53 @@
+//! `member remove` beside other commands, and beside its own earlier attempts.
+
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+const CREATE: DiskCommand = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+
+fn remove_n5() -> ClusterCommand {
+    ClusterCommand::Remove { nodes: vec!["n5".into()], yes: false }
+}
+
+#[test]
+fn a_disk_that_is_created_while_a_dead_node_is_awaited_is_not_at_stake() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        cluster.machine(5).set_isolated(true);
+        cluster.sleep(secs(3)).await;
+        for node in [1, 2] {
+            cluster.start(node);
+            cluster.sleep(secs(10)).await;
+        }
+        let server = cluster.server(0);
+        let creations = async {
+            for name in ["first", "second"] {
+                cluster.sleep(secs(1)).await;
+                assert_eq!(server.execute(name, CREATE).await, Ok(()));
+            }
+        };
+        let stakes = server.call(async |node| node.stakes(&["n5".into()]).await);
+        let stakes = futures::join!(stakes, creations).0.unwrap().unwrap();
+        assert!(stakes.is_harmless(), "{stakes:?}");
+    });
+}
+
+// Known issue: bug 621.
+#[test]
+#[should_panic(expected = "the first attempt took effect")]
+fn a_removal_cannot_take_effect_after_its_repeat_was_refused() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        let server = cluster.server(0);
+        cluster.machine(5).kill();
+        cluster.sleep(secs(2)).await;
+        let epoch = server.call(async |node| node.metrics().await.epoch).await.unwrap();
+        cluster.start(5);
+        cluster.sleep(secs(5)).await;
+        assert!(matches!(server.administer(remove_n5()).await, Some(Err(Error::Refused(_)))));
+        cluster.machine(5).kill();
+        cluster.sleep(secs(2)).await;
+        let first = server.call(async move |node| node.administer(remove_n5(), epoch).await).await;
+        assert!(first.unwrap().is_err(), "the first attempt took effect");
+    });
+}
