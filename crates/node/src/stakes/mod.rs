@@ -143,13 +143,21 @@ impl Answers<'_> {
     }
 }
 
+/// The members' answers, and what the catalog listed after them.
+struct Inventory<'a> {
+    answers: Answers<'a>,
+    logs: BTreeMap<LogId, Remainder>,
+    listed: BTreeMap<DiskId, Recalled>,
+    unread_shards: Vec<u64>,
+}
+
 impl Node {
     pub(crate) fn serve_stakes(self: &Rc<Self>) {
         self.peers.serve(self, Self::list_holdings);
         self.peers.serve(self, Self::examine);
     }
 
-    pub(crate) async fn work_out_stakes(&self, view: &View, leaving: &[NodeId]) -> Stakes {
+    async fn take_inventory<'a>(&self, view: &'a View, leaving: &'a [NodeId]) -> Inventory<'a> {
         let ask = async |member: &Member| {
             let reply = self.peers.call_while_alive(member.id, ListHoldings, HOLDINGS_TIMEOUT, SILENCE).await;
             Some((member.id, reply.ok()?))
@@ -158,6 +166,31 @@ impl Node {
         let answers = Answers { view, leaving, holdings };
         let logs = answers.remainders();
         let (listed, unread_shards) = self.listed_disks(&logs).await;
+        Inventory { answers, logs, listed, unread_shards }
+    }
+
+    /// A listed disk without a log has lost it, unless it was created after its keepers had answered. To tell which,
+    /// they are asked again. Disks that are newer still, and again have no log, came too late to be judged.
+    /// Also gives the listed disks that must have a log.
+    async fn settled_inventory<'a>(
+        &self,
+        view: &'a View,
+        leaving: &'a [NodeId],
+    ) -> (Inventory<'a>, BTreeSet<DiskId>) {
+        let first = self.take_inventory(view, leaving).await;
+        let lacks_log = first.listed.keys().any(|&disk| !first.logs.contains_key(&disk.into()));
+        if !(lacks_log && first.unread_shards.is_empty() && first.answers.may_lose_data()) {
+            let due = first.listed.keys().copied().collect();
+            return (first, due);
+        }
+        let second = self.take_inventory(view, leaving).await;
+        let due = second.listed.keys().copied().filter(|disk| first.listed.contains_key(disk)).collect();
+        (second, due)
+    }
+
+    pub(crate) async fn work_out_stakes(&self, view: &View, leaving: &[NodeId]) -> Stakes {
+        let (Inventory { answers, logs, listed, unread_shards }, due) =
+            self.settled_inventory(view, leaving).await;
         let refer =
             |disk: DiskId| DiskRef { name: listed.get(&disk).and_then(|it| it.name.clone()), id: disk.0 };
 
@@ -182,8 +215,7 @@ impl Node {
             let is_in_doubt =
                 |shard: &u64| is_at_risk(LogId(*shard)) || stakes.catalog_shards.contains(shard);
             stakes.catalog_shards = (0..SHARDS).filter(is_in_doubt).collect();
-            let mut disks: BTreeSet<_> =
-                logs.keys().filter_map(|log| log.disk()).chain(listed.keys().copied()).collect();
+            let mut disks: BTreeSet<_> = logs.keys().filter_map(|log| log.disk()).chain(due).collect();
             for dead in self.dead_among(&disks, &logs).await {
                 disks.remove(&dead);
             }

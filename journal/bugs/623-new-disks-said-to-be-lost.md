@@ -1,0 +1,24 @@
+# Bug 623: `member remove` says that disks would be lost, if they are created while it runs
+
+Status: fixed.
+
+## How it showed
+
+A tester created a disk every 0.5 s on six hosts, of which one was dead and two had been restarted since. Removing the dead one was refused, because the three newest disks were said to lose their only copies.
+
+## Cause
+
+The members say what they keep, the dead one is awaited for 1.5 s, and only then is the catalog listed. A disk that was created meanwhile seemed to have lost its log.
+
+## Fix
+
+If a listed disk has no log, the members and the catalog are asked once more (`node/src/stakes/mod.rs`). A disk that both listings have, and nobody keeps, is lost. One that only the second has, and nobody kept yet, is passed over, like one that is created a moment later.
+
+## Cost
+
+In that case the question takes up to twice as long before disks are examined.
+
+## Tests
+
+`a_disk_that_is_created_while_a_dead_node_is_awaited_is_not_at_stake` fails without the fix.
+The original case was run again, and the first removal succeeded.
