@@ -1,6 +1,10 @@
 //! `member remove` beside other commands, and beside its own earlier attempts.
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error, ReservationCommand};
+use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -50,4 +54,28 @@ fn a_removal_cannot_take_effect_after_its_repeat_was_refused() {
         let first = server.call(async move |node| node.administer(remove_n5(), epoch).await).await;
         assert!(first.unwrap().is_err(), "the first attempt took effect");
     });
+}
+
+// Known issue: bug 624.
+#[test]
+#[should_panic(expected = "the disk is reserved at a removed node")]
+fn a_removal_and_an_attach_at_that_node_do_not_both_succeed() {
+    for doublings in 0..8 {
+        Cluster::simulate(1, Layout::of(6), async |cluster| {
+            execute(&cluster, "disk", CREATE).await;
+            administer(&cluster, ClusterCommand::Drain { node: "n5".into(), on: true }).await;
+            cluster.sleep(secs(30)).await;
+            let (server, node) = (cluster.server(0), "n5".into());
+            let command =
+                ReservationCommand::Attach { node, owner: None, socket: None, outage: None, force: false };
+            let attach = async {
+                cluster.sleep(Duration::from_micros(50 << doublings)).await;
+                let reserve =
+                    async |node: Rc<Node>| node.reserve("disk", command, node.ticket("disk").await?).await;
+                server.call(reserve).await.unwrap()
+            };
+            let (removed, attached) = futures::join!(server.administer(remove_n5()), attach);
+            assert!(removed != Some(Ok(())) || attached.is_err(), "the disk is reserved at a removed node");
+        });
+    }
 }
