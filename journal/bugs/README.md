@@ -271,3 +271,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [621](621-late-removal-after-refusal.md) | A `member remove` that exited 3 takes effect after its repeat was refused | **partly fixed** |
 | [623](623-new-disks-said-to-be-lost.md) | `member remove` says that disks would be lost, if they are created while it runs | fixed |
 | [624](624-attach-beside-removal.md) | `disk attach` and `member remove` of that node both succeed | **open** |
+| [627](627-old-draft-left-in-silence.md) | A repeated import leaves the old draft, and says nothing | fixed |

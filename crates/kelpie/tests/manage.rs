@@ -159,6 +159,17 @@ fn an_import_that_is_cut_off_never_takes_the_name_and_can_be_repeated() {
 }
 
 #[test]
+fn an_import_names_an_old_draft_that_it_cannot_delete() {
+    let rig = Rig::new();
+    let draft = "a.importing-0123456789abcdef";
+    fs::write(rig.path("in"), [1; 4096]).unwrap();
+    rig.run(0, &format!("disk create {draft} --size 1M"));
+    rig.node.state().delete_failure = Some(Refusal::MayBeInUse { node: "n2".into() }.into());
+    let notes = String::from_utf8(rig.command("disk import in a").output().unwrap().stderr).unwrap();
+    assert!(notes.lines().any(|line| line.contains(draft) && line.contains("n2")), "{notes}");
+}
+
+#[test]
 fn a_failed_export_leaves_its_destination_alone_or_says_that_it_did_not() {
     let rig = Rig::new();
     fs::write(rig.path("in"), [1; 4096]).unwrap();

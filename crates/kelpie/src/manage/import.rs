@@ -45,7 +45,8 @@ pub async fn run(client: &Client, path: &Path, name: &str, cache: CacheMode, out
         (Ok(()), Err(error)) => note(format_args!("The draft {draft} is left, and can be deleted: {error}")),
         (Err(error), Ok(())) => return Err(error),
         (Err(error), Err(_)) => {
-            let left = format!("The draft {draft} may be left. Repeating this command deletes it.");
+            let left =
+                format!("The draft {draft} may be left. Repeating this command deletes it, or says why not.");
             return Err(Error::Unfinished(format!("{error}\n{left}")));
         }
     }
@@ -70,8 +71,13 @@ async fn discard_old_drafts(client: &Client, name: &str) {
     let prefix = draft_prefix(name);
     let is_id = |id: &str| id.len() == DRAFT_ID_DIGITS && id.bytes().all(|byte| byte.is_ascii_hexdigit());
     for disk in client.disks().await.unwrap_or_default() {
-        if disk.name.strip_prefix(&prefix).is_some_and(is_id) {
-            let _ = discard(client, &disk.name).await;
+        if disk.name.strip_prefix(&prefix).is_some_and(is_id)
+            && let Err(error) = discard(client, &disk.name).await
+        {
+            note(format_args!(
+                "The draft {} of another import is left, for you to delete: {error}",
+                disk.name
+            ));
         }
     }
 }
