@@ -22,6 +22,10 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - In one seed with `--chores`, a drained node still couldn't be removed after four minutes, and one keeper seat was still waiting. It wasn't traced.
 - On full drives, a removal may be said to take the last copies of what `free_early` has freed, since the records of a writer that still runs don't count (bug 204).
 - After an interrupted `accept-loss`, `confirm-voter` may first finish a decision that seats another voter. It then ends with an unknown outcome, and `status` asks for it again. That was seen in 2 of 440 random schedules.
+- A bare `accept-loss --yes` exits 0 on a cluster that is merely degraded.
+- Throttled writes that are dropped with their connection are still charged to the disk's limits.
+- Imports that race for one name delete each other's drafts.
+- Under io_uring, a hung FUSE drive blocks the holder's thread, without the node going down.
 
 ## From testers' reading
 
