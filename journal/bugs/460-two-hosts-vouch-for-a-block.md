@@ -43,3 +43,10 @@ In the store's `shadows`, `a_copy_that_several_others_vouch_for_serves_no_wrong_
 
 For the stand-in, `..._returns_from_below_a_survivors_patch` has whole nodes, and `a_stand_in_within_a_patch_gives_way`, `an_audit_spares_the_block_below_a_stand_in` and `compacting_edits_brings_nothing_back_from_a_leaf` have one of the three parts each.
 `whatever_several_copies_vouch_for_together_is_served_in_the_end_and_nothing_wrong` checks, for 600 random copies with stand-ins, that every read which three senders vouch for between them succeeds. All five fail without the fix.
+
+## Attack
+
+A tester ran the case with a survivor's patch on real processes. The block stayed an error with the programs from before the fix, in the one order that was tried with them. With the fix it came back in all three orders, and `check` passed after a restart of every node.
+
+For Retain, one run had 437 random steps: writes, trims, 80 snapshots, deletions, rollbacks, clones and kills. Every read was right, and once the snapshots were deleted the space in use fell to three times the live data.
+The removal edit and the guard on compaction were read, and nothing was found. No run forced a removal into a leaf. The changed tests are as strict. The two models' Retain changed along with the rule, so they don't check the rule itself.

@@ -39,3 +39,10 @@ In `salvage::stray_drives`, the four tests `a_survivors_drive_…_is_refused` lo
 All that use a `--drive` follow the advice, and read every slot. The controls are `a_drive_that_has_served_since_a_salvage_can_be_added_to_another_node`, `a_new_node_that_is_killed_as_its_screening_ends_still_serves_its_drive`, and those in `copies::hidden_drives`.
 
 On eight real processes, each of the review's three ways turned every block that had read well into an error with the first fix. With this one no block changed, before or after the advice was followed.
+
+## Attack
+
+A tester reran the three ways on eight real processes. Each drive was refused, and no block changed, before or after the advice was followed.
+Survivors' drives were not taken for strays after an `accept-loss` on full drives and a restart, or when the survivors were killed as soon as the command returned. Each case was run once, and nothing was found.
+
+A stalled drive wasn't tried, nor were the gaps that [the leads](../leads.md) list. The test of a lost host's drive now expects it to be listed and set aside, where it expected the command to fail. It still checks the advice, and every slot.

@@ -28,3 +28,9 @@ Protocol: a new refusal, and a flag in a disk's description.
 
 `a_clone_that_finds_no_room_says_so_and_is_made_once_there_is_some` fails without the fix. `a_snapshot_that_is_taken_while_the_drives_are_full_can_be_cloned` is expected to fail.
 The swarm accepts the refusal only if the drives were full during the command.
+
+## Attack
+
+A tester ran it on real processes. The clone was refused after 19 s with the new reason, left no disk behind, and succeeded when repeated with room. Room that came after 10 s let the first command succeed. An older snapshot could be cloned meanwhile. Every late snapshot's clone read right.
+
+The swarm's `clone_disk` was read. From when drives are filled until the cluster is calm again, it accepts the new refusal, and `Superseded` on a repeat. That is somewhat wider than "while the drives are full", as it is for a detach. Otherwise it is as strict as before.

@@ -23,3 +23,8 @@ Format and protocol: a field in a burial, a list in a shard's checkpoint of abou
 ## Tests
 
 `a_delete_that_loses_a_race_finds_no_such_disk` fails without the fix, and `a_delete_that_is_repeated_after_the_log_has_gone_is_known_to_be_done` has the winner's side. `only_the_last_deletions_are_remembered_and_a_repeat_changes_none` checks the bound.
+
+## Attack
+
+A tester ran 339 rounds of five deletes at once, through five real nodes, with names used again, and some disks written or with a snapshot. Each round had one exit 0 and four exits 1. A repeat after a crash was only read.
+The existing tests changed only in the burial's new field, and in losing an expected failure.

@@ -26,3 +26,9 @@ The skip is 2^36 ids for each loss, which is more than ninety salvages of the sh
 
 `salvage::lost_shards::a_shard_whose_keepers_are_all_lost_starts_again_and_finds_its_disks` failed without the fix. It loses one shard twice, reads the disks, and checks that no id comes again, even a deleted disk's.
 One run on eight real processes lost a shard, and listed its disk as recovered. Two commands at once, and a crash in mid-creation, were only reasoned about, and aren't in the model.
+
+## Attack
+
+A tester lost five of six hosts on real processes, with 20 or 40 disks and a clone of each, and one shard started again. One run had two `accept-loss` commands at once. In another the survivor was killed during the command, which was repeated after `confirm-voter`. That kill wasn't aimed at the shard's creation.
+
+In both, every disk that had a log left was listed, and 48 new disks got no old id. The lost hosts rejoined, and the clones read right, also after their parents were deleted and every node had restarted. Nothing was found. No existing test was changed.

@@ -25,3 +25,9 @@ Each step of a flatten, which copies for a second, also asks every node for its 
 
 `an_import_that_fits_only_once_is_not_flattened_until_there_is_room` fails without the fix.
 The original case was run again at two fifths of its size. The import ended in 3 s with health `ok`, and its note and a later flatten both named the lack of room.
+
+## Attack
+
+A tester imported into real nodes. An image that fitted only once stayed a clone, its flatten named the lack of room, and another guest could write. A flatten wasn't refused while one of four hosts was down or out.
+
+The estimate ignores placement. With three racks, of which one had little room, an import's flatten went ahead and filled one host of that rack. It ended, the image was right, and another guest could write. No existing test was changed.

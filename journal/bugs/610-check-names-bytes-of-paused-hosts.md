@@ -21,3 +21,10 @@ While any node is down, `check` doesn't say which bytes of a lost object are gon
 ## Tests
 
 `checking::data_whose_former_homes_are_paused_is_not_called_lost` failed without the fix.
+
+## Attack
+
+A tester reran the original case on sixteen real processes. `check` named no bytes, and said that one of three other nodes may have the object. All read right afterwards.
+The report still counts the object under `lost`, and `status` says that some data may have no copy left. By the code, bytes are still named once the paused nodes are `out`. That wasn't run.
+
+The test of an unreadable inode, whose cue was changed next to this fix, was read. It has all its assertions, and still fails unless the cue comes in three of six seeds.

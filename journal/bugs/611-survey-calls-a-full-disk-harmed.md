@@ -21,3 +21,9 @@ Protocol: a verdict, and a flag in a disk's description.
 ## Tests
 
 In `regressions::freeing_early`, `a_restart_on_full_drives_is_not_said_to_have_lost_data` failed without the fix. `a_disk_that_has_lost_a_block_is_named_on_full_drives_too` is its control.
+
+## Attack
+
+A tester reran the original case on real processes. For 80 s after the restart `status` said that the disks were being looked over, and named none. Every block read right, and health was ok once there was room.
+
+A real loss on full drives wasn't run. By the code, a survey that fails with an error still calls the disk harmed. The one existing test that changed only had some lines moved into a helper.

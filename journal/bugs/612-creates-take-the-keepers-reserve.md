@@ -21,3 +21,13 @@ Creates are refused sooner on full drives, and the error still blames nodes that
 ## Tests
 
 `regressions::full::disks_that_are_created_on_full_drives_leave_room_to_open_and_delete_others` failed without the fix.
+
+## Attack
+
+A tester **broke** the fix in two ways, on real processes and with no fault. The original script passed, in one run, and so did one with clones.
+
+- **Uneven room.** Two of five hosts had no free byte, and three had 3 to 7 MiB. After some 4,200 creates, deletes exited 3 and an idle disk couldn't be opened, in both runs. With 16 creates all worked. Deletes also failed in three of five more runs in which all five had been filled alike.
+  The cause was read, and not proved: a create needs only three keepers, and its log is then moved onto those that refused it. That isn't a creation, so it may take all of their reserve. `status` had some 20,000 seats waiting.
+- **Snapshots.** Some 5,700 `snapshot create` commands over 64 disks led to the same stop, in a run that went on trying for 260 s, and so did a second of 230 s. One that ended after 130 s passed. Any command may use the whole reserve, and not only one that deletes.
+
+No data read wrong. No existing test was changed.
