@@ -28,3 +28,16 @@ After an attach with an unknown outcome, its path may be refused to other disks 
 ## Tests
 
 `a_path_that_two_logs_name_stays_with_its_disk_after_a_crash`, `a_node_that_has_forgotten_a_path_that_two_logs_name_serves_neither` and `of_two_attaches_that_race_for_a_path_one_reserves_nothing` fail without the fix. `an_attach_that_is_refused_leaves_its_path_free` holds the other side.
+
+## Attack
+
+A tester ran this on real processes. With one spelling of the path, all 14 losers of a race exited 1, and their paths kept the winners through crashes. Six were also taken through the loss of the notes, the folder, and both.
+Twelve disks whose paths had been rotated came back right from a stale list, stale notes, and both. Forty rounds of attaches, refusals and detaches at one path met no needless refusal.
+Twelve sockets were back 0.3 s after a crash, and 3.6 s after the loss of both folder and notes.
+
+The rules failed where two racing commands spelt the path differently. A claim goes by the spelling, so in 14 races of 24 both logs came to name the path. The winner kept it until the node lost both its folder and its notes. Then:
+
+- **With a symbolic link in one spelling, the path served the loser's disk,** at 3 such paths of 7. `contenders` doesn't resolve links.
+- **With a doubled slash the node served neither, until a refused `attach` of the loser gave it the path,** at 7 of 7. That command named another path, and exited 1. But `give_up_path` sends `UpdateSocket`, which skips `doubt`. By reading, any change of that disk's reservation does so too, however the path is spelt.
+
+The simulator's stand-in was only read. It lost no check, but it knows only one spelling of a path.

@@ -21,3 +21,8 @@ While the catalog or one of those logs is out of reach, a socket that was detach
 ## Tests
 
 `a_restored_node_keeps_listening_at_a_path_that_has_passed_to_another_disk` fails without the fix.
+
+## Attack
+
+A tester repeated the original case once with a real QEMU, and the guest carried on. Three sockets that were detached in the node's absence, one of them a deleted disk's, were gone within seconds of its start, and another disk could be attached at one of the paths. Nothing broke.
+A log that stays out of reach was not tried. By reading, the node closes unwanted sockets only once, so a remembered one stays until the next restart if its disk is detached between then and being served.

@@ -23,3 +23,8 @@ An import holds one more MiB of the node's memory. The dropped reads still count
 ## Tests
 
 `an_interrupted_export_leaves_the_disk_without_waiting_for_its_limits` fails without the fix.
+
+## Attack
+
+A tester ended exports of a capped disk with SIGINT, SIGTERM and SIGKILL, on real processes. Each time the command exited and the disk was deleted within 0.1 s.
+Sixteen imports that were signalled at random moments left a whole disk or none. After twenty killed exports, the next was exact. Nothing broke. An import into a capped disk was not tried. No existing test was changed.

@@ -23,3 +23,11 @@ Such a read still waits for an earlier write of the source's to the same blocks,
 ## Tests
 
 `a_stopping_destination_does_not_wait_for_the_sources_limits` fails without the fix.
+
+## Attack
+
+A tester stopped a real destination with 200 reads queued. It took 0.8 s and every answer was right, also with a write behind them, or with the source busy on other blocks. Under a cap on bandwidth it was as quick, and answered three reads of 3 MiB out of eight before it hung up.
+
+- **One flush behind the reads makes the stop take 26.5 s,** in two runs of two. By reading, a forwarded flush ignores `is_stopping`, and waits behind what the reads' first copies were charged. All requests were answered.
+
+That charge also stays with the source, whose next read took 25 s. With the source writing to a block that was being read, the stop took 30 s and left one read unanswered, as the Fix warns. No existing test was changed.

@@ -21,3 +21,8 @@ After a restart of a node that can't see its clients in /proc, its VMs get no gr
 ## Tests
 
 `a_stale_note_gives_no_client_a_disk_for_being_as_unknown_as_its_vm` fails without the fix. It needs root.
+
+## Attack
+
+A tester ran a real node in a PID namespace, with a stale note. Before the fix a new process read the earlier disk. With it the process was refused, since it didn't name the new export.
+A real vhost-user guest carried on through two crashes of that node, with the others paused for 3 s each time. Nothing broke. A hidden /proc was not tried. The tests' helper was only split in two, and checks what it did.

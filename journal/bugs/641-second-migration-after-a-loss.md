@@ -24,3 +24,12 @@ The log keeps only the latest such record. By reading, a second refused QEMU of 
 ## Tests
 
 `a_guest_that_has_lost_writes_gets_errors_however_often_it_migrates` uses the test driver, and fails without the fix. It also checks that each destination waits until the log of pages has been read. A unit test has the log's rule. No real QEMU was tried.
+
+## Attack
+
+A tester used a real QEMU 7.2 and Linux guest. Without the fix its second migration stranded it. With the fix it ran, and got errors, through six migrations, among them one back and one while paused, and a cancelled one.
+It also did so after its destination had been restarted or killed, and after a reboot at its first node. No read succeeded after the loss.
+
+- **A guest that reboots, or reloads its driver, after one migration is still stranded by the next,** in three runs of three. By reading, the log refuses that reset as `DeviceReplaced`, so the device never counts as admitted, and `end_run` records nothing.
+
+Two refused QEMUs at once were not tried. No existing test was changed.
