@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address is then given to another member, that QEMU can get back in and overwrite newer data: if that member has a part in the reservation already, or gets one while the cluster still lists it at its old `--listen` address. Stop a host's QEMUs before you reuse its address.
+Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address is then given to another member, that QEMU can get back in and overwrite newer data: if that member keeps its `--listen` address, if it got its part before that `detach` and hasn't moved since, or if the reservation has also served a vhost-user device. Stop a host's QEMUs before you reuse its address.
 
 ## How it showed
 
@@ -20,24 +20,30 @@ So if that part was ended by force, `migrate` to such a node is refused too. The
 
 Refusing only while the old name is no member wouldn't do: the host can join under a new name while its old one is still listed, as the test does.
 
+A member may also move after it has been granted its part, or so shortly before that the node which is asked doesn't know. So a node applies the rule again whenever the export is opened, if it has moved since the listing in its part.
+Its own epoch has its address by then. It refuses every client until the operator has run `migrate --force` to it, which for a node that has a part only clears the marks.
+
 ## What is left
 
-The rule is applied at the `migrate`, by the epoch of the node that is asked. So it misses a member that moves later, or so shortly before that no epoch says so yet. An early form of the test met that moment once.
-Applying it again when the export is opened would cover both, but would stop a VM whose own node has moved until an operator vouched for it. That hasn't been tried.
+The cluster can't see an NBD address pass to a member that keeps its own name and `--listen` address, by `--nbd` alone or as a floating IP address.
 
-Nor can the cluster see an NBD address pass to a member that keeps its own name and `--listen` address, by `--nbd` alone or as a floating IP address.
+By reading, two more are left. A node that took the host, and then got its part, before the `detach` isn't judged again, or every VM that had migrated to a newer node would be stopped by its source's forced `detach`.
+And a reservation that has served a vhost-user device isn't checked at the opening, since a refusal would give its own guest errors.
 
 ## Cost
 
 - Availability: after `detach --force`, the first migration of that reservation to a node that is newer than the ended part needs `--force`, even if it is another host.
+- Availability: if a reservation has such a mark and its VM's own node then changes its `--listen` address, that VM can't reconnect over NBD until the operator has run `migrate --force` to that node.
 - Format and protocol: one more field in a member, and a node's listing in `attach`, `migrate` and each part. `ForcedOut` names several nodes.
 
 ## Tests
 
 `a_host_that_was_detached_by_force_gets_no_part_unasked_under_another_name` fails without the fix, with the old write on the disk. It has a new node with the old one removed, the same with the old one listed, and a member that moves there.
-Bug 511's test is its control: an older node needs no `--force`. `a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in` is expected to fail.
+Bug 511's test is its control: an older node needs no `--force`.
+`a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_serves_it_only_on_the_operators_word` fails in the same way without the check at the opening. Its control is the same move after an unforced `detach`.
+`a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in` changes only `--nbd`, and is expected to fail.
 
-The audit's scheduler now adds `--force` to every migration that follows a forced `detach`, since it may have added nodes.
+The swarm gives nodes new addresses. It replaces a VM that is refused for this reason after a `detach` and a fault, and still fails on any other refusal of a VM.
 
 ## Attack
 

@@ -163,12 +163,14 @@ impl Reservation {
         self.last_writer = Some(id);
     }
 
-    /// Those of [`Self::forced_out`] whose QEMUs a new part at this node might let back in.
-    fn forced_out_at(&self, node: &str, listing: Listing) -> Vec<String> {
-        let is_new_part = self.part_at(node).is_none();
+    /// Those of [`Self::forced_out`] whose QEMUs this node might let back in, as it is listed now.
+    ///
+    /// A node that has stayed where it was granted its part has been judged already.
+    pub fn forced_out_at(&self, node: &str, listing: Listing) -> Vec<String> {
+        let is_new_place = self.part_at(node).is_none_or(|part| listing.placed_in > part.listing.placed_in);
         let may_be_there =
             self.forced_out.iter().filter(|&(name, &epoch)| name == node || listing.is_newer_than(epoch));
-        may_be_there.filter(|_| is_new_part).map(|(name, _)| name.clone()).collect()
+        may_be_there.filter(|_| is_new_place).map(|(name, _)| name.clone()).collect()
     }
 
     /// Gives the node a part if it has none. A socket that isn't given stays as it was.

@@ -174,6 +174,38 @@ fn a_host_that_was_detached_by_force_gets_no_part_unasked_under_another_name() {
     }
 }
 
+#[test]
+fn a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_serves_it_only_on_the_operators_word() {
+    for is_forced_out in [true, false] {
+        let mut cluster = Cluster::start(6);
+        let (export, mut image) = begin_migration(&cluster, "");
+        cluster.run(&format!("disk detach vm --node n0 {}", if is_forced_out { "--force" } else { "" }));
+        cluster.kill(&[0]);
+        let mut new = cluster.connect(1, &export);
+        image.scribble(&mut new, 0, BLOCK);
+        cluster.run("disk migrate vm --to n5");
+        cluster.stop(5);
+        cluster.readdress(5);
+        cluster.set_flag(5, "nbd", cluster.flag(0, "nbd").to_owned());
+        cluster.revive(&[5]);
+
+        if is_forced_out {
+            let try_write =
+                || cluster.try_connect(0, &export).map(|mut old| old.write(0, &[7; BLOCK]).unwrap());
+            let is_advised = |why: &String| why.contains("n0 was detached by force");
+            until("the old QEMU to be answered", try_write, |outcome| {
+                outcome.as_ref().err().is_none_or(is_advised)
+            })
+            .unwrap_or_default();
+            assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
+            cluster.try_via(5, "disk migrate vm --to n5").exits(1).says("has been stopped, and add --force");
+            cluster.via(5, "disk migrate vm --to n5 --force");
+        }
+        let mut moved = eventually("the VM to get in", || cluster.try_connect(5, &export));
+        assert_same(&moved.read_all(), &image, "the disk at the node that has moved");
+    }
+}
+
 // Known issue: bug 570.
 #[test]
 #[should_panic(expected = "the disk after the old QEMU's next try")]

@@ -29,7 +29,7 @@ use std::rc::{Rc, Weak};
 pub(crate) use connection::Connection;
 use kelpie_env::Instant;
 use kelpie_front::{Error, Refusal, ReservedExport, Token};
-use kelpie_inode::{Meta, Part, Reservation, Server};
+use kelpie_inode::{Listing, Meta, Part, Reservation, Server};
 use kelpie_types::{Life, Position};
 pub(crate) use last_clients::LastClients;
 use serde::{Deserialize, Serialize};
@@ -100,6 +100,19 @@ impl Gateway {
         }
     }
 
+    /// `migrate` judged this node by the address that it had then. It may since have moved to a forced-out host.
+    fn object_to_move(&self, meta: &Meta) -> Result<(), Error> {
+        // The log knows an old vhost-user device, and a refusal would give the right one errors.
+        let Some(held) = meta.reservation.as_ref().filter(|held| !held.has_served_device) else {
+            return Ok(());
+        };
+        let view = self.peers.view();
+        let me = view.member(self.peers.me()).ok_or(Error::Unavailable)?;
+        let listing = Listing { epoch: view.number, placed_in: me.placed_in, life: me.life };
+        let nodes = held.forced_out_at(&me.name, listing);
+        if nodes.is_empty() { Ok(()) } else { Err(Refusal::ForcedOut { nodes }.into()) }
+    }
+
     /// `meta` is from [`Self::look_up`], and `is_flushed` as for [`kelpie_front::Exports::open_flushed`].
     pub(crate) async fn connect(
         self: &Rc<Self>,
@@ -113,6 +126,7 @@ impl Gateway {
             .await
             .map_err(|_| Error::Unavailable)?;
         let pass = self.pass_for(export, meta)?;
+        self.object_to_move(meta)?;
         let disk = self.disk(export.disk);
         // The older connection always wins, or two QEMUs that reconnect would take turns to write.
         let is_free = || disk.connection(|other| other.part == pass.part).is_none().then_some(());

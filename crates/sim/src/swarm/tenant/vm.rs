@@ -69,7 +69,7 @@ struct Vm {
     unsaved: Rc<RefCell<Vec<Rc<Write>>>>,
     /// The guest runs on the first. A second only reads.
     hosts: Vec<Host>,
-    /// It must be replaced, because it has lost writes or because its parts are in doubt.
+    /// It must be replaced, because it has lost writes or because its parts are in doubt or unusable.
     is_spent: bool,
     /// The nodes to which a migration is known to need force.
     forced_out: BTreeSet<String>,
@@ -221,6 +221,12 @@ impl Tenant {
                     assert_eq!(handle.info().size, size, "wrong answer: the size of {}", self.name);
                     host.connection = Some((server, Rc::new(handle)));
                 }
+                // A fault has given its node a new address, which may be on a forced-out host.
+                Some(Err(Error::Refused(Refusal::ForcedOut { .. })))
+                    if vm.has_detached && !stage.is_calm_since(vm.reserved_at) =>
+                {
+                    vm.is_spent = true
+                }
                 Some(Err(Error::Refused(refusal))) => {
                     panic!("wrong answer: {}: its own VM was told {refusal:?}", self.name)
                 }
@@ -299,12 +305,12 @@ impl Tenant {
             }
             (Outcome::Unavailable | Outcome::Refused(Refusal::NoSuchNode), _) => return,
             (Outcome::RefusedOnRepeat(Refusal::NoSuchNode), _) => return vm.is_spent = true,
+            // An earlier copy may have been granted before the node moved.
+            (Outcome::RefusedOnRepeat(Refusal::ForcedOut { .. }), _) if vm.has_detached && !force => {
+                return vm.is_spent = true;
+            }
             // Its QEMUs say no goodbye, so even an unforced detach may seem to have left one behind.
-            (
-                Outcome::Refused(Refusal::ForcedOut { .. })
-                | Outcome::RefusedOnRepeat(Refusal::ForcedOut { .. }),
-                _,
-            ) if vm.has_detached && !force => {
+            (Outcome::Refused(Refusal::ForcedOut { .. }), _) if vm.has_detached && !force => {
                 vm.forced_out.insert(to);
                 return;
             }
