@@ -273,6 +273,14 @@ impl Command {
             && self.said.contains("discard any saved state of it, and add --force")
     }
 
+    /// The nodes named, if it was last refused because their old VMs might come back.
+    pub fn feared_nodes(&self) -> Vec<&str> {
+        let refusal =
+            self.said.split_once(" was detached by force").filter(|_| self.exits.last() == Some(&Some(1)));
+        let names = refusal.into_iter().flat_map(|(subject, _)| subject.split("node ").skip(1));
+        names.map(|name| name.trim_end_matches(" and ")).collect()
+    }
+
     pub fn done(&self) -> bool {
         self.exits.last() == Some(&Some(0))
     }

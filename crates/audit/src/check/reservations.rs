@@ -1,11 +1,11 @@
 //! The rules about who may open a reserved disk. Unlike those for bare names, most hold through any fault.
 
-use super::index::{Index, Session};
+use super::index::{Index, Session, Term};
 use super::report::{Report, Rule, seconds};
 use super::service::SLACK;
 use crate::history::{
-    Admission, Attach, Command, FaultKind, Front, Id, Kind, Micros, NEVER, Part, Request, SECOND, Span,
-    Target, Volume,
+    Admission, Attach, Command, Ending, FaultKind, Front, Id, Kind, Micros, NEVER, Part, Reply, Request,
+    SECOND, Span, Target, Volume,
 };
 
 /// How long after the last cached write its gateway records that all are saved.
@@ -80,6 +80,51 @@ pub fn needs_force(index: &Index, command: &Command) -> bool {
         index.volumes[&last.volume].writeback && requests.any(|it| it.op.changes_data() && !it.op.fua);
     sessions_of_reservation(index, last.id).any(|session| session.attach.front == Front::Vhost)
         && ((has_cached && was_forced_off) || may_have_lost_a_write(index, last.id, now))
+}
+
+/// Whether the command is a `disk migrate` without `--force`, and each node that its refusal names gives cause for it.
+pub fn may_fear_old_vms(index: &Index, command: &Command) -> bool {
+    let words: Vec<_> = command.line.split(' ').collect();
+    let ["disk", "migrate", name, "--to", to, ref flags @ ..] = words[..] else { return false };
+    let is_earlier = |term: &&Term| {
+        index.volumes[&term.part.volume].name == name && term.part.span.end <= command.span.start
+    };
+    let mut earlier: Vec<_> = index.parts.values().filter(is_earlier).collect();
+    earlier.sort_by_key(|term| term.part.span.start);
+    let reservation = earlier.last().map(|term| term.part.reservation);
+    let gives_cause = |node: &str| {
+        let last = earlier.iter().rfind(|term| term.part.node == node);
+        last.filter(|term| Some(term.part.reservation) == reservation).is_some_and(|term| {
+            // Another node may be the same host only if it has joined or moved since, which takes a fault.
+            let since = Span { start: term.part.span.start.saturating_sub(SLACK), end: command.span.end };
+            let may_be_there = node == to || !index.calm(since);
+            may_be_there && term.may_end <= command.span.end && may_have_been_cut_off(index, term)
+        })
+    };
+    !flags.contains(&"--force") && command.feared_nodes().into_iter().all(gives_cause)
+}
+
+/// Whether the part was ended by force, or its node may not have seen its last client disconnect.
+fn may_have_been_cut_off(index: &Index, term: &Term) -> bool {
+    let Part { id, volume, node, span, .. } = term.part;
+    let at_most = Span { start: span.start, end: term.ended };
+    let forced = format!("disk detach {} --node {node} --force", index.volumes[volume].name);
+    let was_forced = index.commands.iter().any(|it| it.line == forced && it.span.overlaps(at_most));
+
+    let attaches = index.attaches(Target::Volume(*volume)).iter();
+    let attaches: Vec<_> = attaches.filter(|it| it.part == Some(*id) && it.node == *node).collect();
+    let has_disconnected = |session: &Session| {
+        session.attach.front == Front::Nbd
+            && session.detach.is_some_and(|detach| detach.ending == Ending::ByClient)
+            && !session.requests.iter().any(|request| matches!(request.reply, Reply::Unanswered))
+    };
+    let has_left =
+        attaches.last().is_none_or(|it| index.sessions.get(&it.session).is_some_and(has_disconnected));
+    // The node may have got to one that was given up only after a later one.
+    let has_straggler = attaches.iter().any(|it| it.admission == Admission::Unknown);
+    // The node that granted the part may not yet have heard of a restart.
+    let lately = Span { start: span.start.saturating_sub(SLACK), ..at_most };
+    was_forced || !has_left || has_straggler || !index.sound(node, lately)
 }
 
 fn sessions_of_reservation<'a>(index: &'a Index, part: Id) -> impl Iterator<Item = &'a Session<'a>> {

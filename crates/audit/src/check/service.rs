@@ -256,6 +256,11 @@ fn check_command(index: &Index, command: &Command, report: &mut Report) {
         "it took effect"
     } else if command.done() && blocker.is_some_and(|session| index.secure(session, command.span.end)) {
         "a client was on the disk"
+    } else if !command.feared_nodes().is_empty() {
+        if reservations::may_fear_old_vms(index, command) {
+            return;
+        }
+        "no VM that it names can have been cut off there"
     } else if calm
         && blocker.is_none()
         && reserved.is_none()

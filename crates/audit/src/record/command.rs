@@ -92,24 +92,24 @@ impl Recorder {
         verdict
     }
 
-    /// For a command that no listing can vouch for. Also returns all the time that it took, and what it printed.
+    /// For a command that no listing can vouch for. Also returns its record, and what it printed.
     ///
     /// Unlike `command`, it gives up when an unknown outcome is followed by refusals.
-    pub(super) fn command_with_output(&self, line: &str, rng: &mut Rng) -> (Verdict, Span, String) {
+    pub(super) fn command_with_output(&self, line: &str, rng: &mut Rng) -> (Verdict, Command, String) {
         let mut command = self.begin(line, None);
         let (verdict, output) = loop {
             let output = self.attempt(&mut command, rng);
             let refusals = command.exits.iter().filter(|exit| **exit == Some(1)).count();
+            let needs_force = command.is_told_to_force() || !command.feared_nodes().is_empty();
             if command.done() {
                 break (Verdict::Done(command.span), output);
-            } else if refusals >= REFUSALS || command.is_told_to_force() || self.out_of_time() {
+            } else if refusals >= REFUSALS || needs_force || self.out_of_time() {
                 break (if command.refused() { Verdict::Refused } else { Verdict::Unknown }, output);
             }
             sleep_ms(400);
         };
-        let span = command.span;
-        self.journal.log(Event::Command(command));
-        (verdict, span, output)
+        self.journal.log(Event::Command(command.clone()));
+        (verdict, command, output)
     }
 
     /// Tries a command that a reservation's `part` should block, until it is done or refused.

@@ -15,7 +15,7 @@ use super::session::Session;
 use super::vm::{Role, Vm};
 use super::workload::Workload;
 use super::{Moment, Recorder, Whereabouts, sleep_ms};
-use crate::history::{Event, Front, Id, Micros, NEVER, Part, PartEnd, SECOND, Span, Target, Volume};
+use crate::history::{Command, Event, Front, Id, Micros, NEVER, Part, PartEnd, SECOND, Span, Target, Volume};
 use crate::kelpie::Endpoint;
 
 /// How long a replaced VM keeps trying: long enough for its node, or its successor's, to be restarted.
@@ -31,8 +31,6 @@ struct Scheduler<'scope, 'env> {
     entitled: Vec<Arc<Vm>>,
     /// Those that may still be on.
     started: Vec<Arc<Vm>>,
-    /// The newest reservation may have been detached from a node by force, or from one that didn't see its VM leave.
-    has_cut_off: bool,
 }
 
 pub fn run(lane: &Lane, mut rng: Rng) {
@@ -40,9 +38,8 @@ pub fn run(lane: &Lane, mut rng: Rng) {
     let workload =
         &Mutex::new(Workload::new(rng.fork(), recorder.first_sectors(), recorder.load.large_share));
     thread::scope(|scope| {
-        let (entitled, started, has_cut_off) = Default::default();
-        let mut scheduler =
-            Scheduler { scope, lane, recorder, workload, rng, entitled, started, has_cut_off };
+        let (entitled, started) = Default::default();
+        let mut scheduler = Scheduler { scope, lane, recorder, workload, rng, entitled, started };
         while !recorder.stopping() {
             let Some(volume) = lane.volume(&mut scheduler.rng) else { continue };
             scheduler.serve(&volume);
@@ -69,7 +66,6 @@ impl Scheduler<'_, '_> {
     }
 
     fn reserve(&mut self, volume: &Volume, force: bool) -> Option<Arc<Vm>> {
-        self.has_cut_off = false;
         let (node, front) = self.recorder.pick_gateway(&mut self.rng, None);
         let (id, socket, flag) = self.new_part(&node, front == Front::Vhost);
         let (reservation, waits) = (self.recorder.journal.new_id(), self.lane.index % 4 < 2);
@@ -80,7 +76,7 @@ impl Scheduler<'_, '_> {
             if waits { "wait" } else { "fail" },
             if force { " --force" } else { "" }
         );
-        let (verdict, span, output) = self.command(&line, &node);
+        let (verdict, Command { span, .. }, output) = self.command(&line, &node);
         self.note_end(&verdict, span, |_| true);
         let Verdict::Done(_) = verdict else { return None };
         // Without an export the VM is refused, which the checker reports.
@@ -140,9 +136,15 @@ impl Scheduler<'_, '_> {
         // The export is about to be good at that node again, so no earlier source may be left there.
         let is_there = |vm: &&Arc<Vm>| vm.export == source.export && vm.node.name == node.name;
         self.started.iter().filter(is_there).for_each(|vm| self.switch_off(vm));
-        let force = if self.has_cut_off { " --force" } else { "" };
-        let (verdict, span, _) =
-            self.command(&format!("disk migrate {} --to {}{flag}{force}", volume.name, node.name), &node);
+        let line = format!("disk migrate {} --to {}{flag}", volume.name, node.name);
+        let (verdict, Command { span, .. }, _) = match self.command(&line, &node) {
+            // Only the checker knows of the faults, so it judges whether this refusal had a cause.
+            (Verdict::Refused, plain, _) if !plain.feared_nodes().is_empty() => {
+                self.recorder.tally("migrations that needed force");
+                self.command(&format!("{line} --force"), &node)
+            }
+            outcome => outcome,
+        };
         match verdict {
             Verdict::Done(_) => {}
             Verdict::Refused => return Some(source),
@@ -186,10 +188,9 @@ impl Scheduler<'_, '_> {
         if is_gentle {
             self.switch_off(vm);
         }
-        self.has_cut_off = true;
         let lines = is_gentle.then(|| line.clone()).into_iter().chain([format!("{line} --force")]);
         for line in lines {
-            let (verdict, span, _) = self.command(&line, &vm.node);
+            let (verdict, Command { span, .. }, _) = self.command(&line, &vm.node);
             self.note_end(&verdict, span, |other| other.part.id == vm.part.id);
             if let Verdict::Done(_) = verdict {
                 return true;
@@ -220,7 +221,7 @@ impl Scheduler<'_, '_> {
         recorder.command_despite_part(&line, vm.part.id, rng);
     }
 
-    fn command(&mut self, line: &str, concerned: &Endpoint) -> (Verdict, Span, String) {
+    fn command(&mut self, line: &str, concerned: &Endpoint) -> (Verdict, Command, String) {
         self.recorder.cues.give(Moment::Reservation, &concerned.name);
         self.recorder.command_with_output(line, &mut self.rng)
     }

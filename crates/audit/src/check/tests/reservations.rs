@@ -180,6 +180,40 @@ fn an_attach_needs_force_only_if_a_vhost_guest_may_have_lost_cached_writes() {
 }
 
 #[test]
+fn a_migration_needs_force_only_if_the_named_nodes_vm_may_have_been_cut_off() {
+    let cases = [
+        (Ending::ByClient, None, "", "n0", false),
+        (Ending::ByClient, Some("n2"), "", "n0", false),
+        (Ending::ByClient, Some("n0"), "", "n0", true),
+        (Ending::Deserted, None, "", "n0", true),
+        (Ending::ByClient, None, " --force", "n0", true),
+        (Ending::ByClient, None, " --force", "n0 --force", false),
+        (Ending::ByClient, None, " --force", "n2", false),
+    ];
+    for (ending, killed, flags, to, allowed) in cases {
+        let (mut story, part) = reserved(false, false);
+        story.part("n1", false);
+        let session = story.open(part, "n0", 1);
+        story.detach(session, 1, ending);
+        if let Some(node) = killed {
+            story.fault(FaultKind::Kill, node, span(2, 3)).events.push(Event::Healthy(30 * SECOND));
+        }
+        story.end_part(part, span(99, 101), true);
+        let name = Index::new(&story.events).volumes[&story.volume].name.clone();
+        let commands = [
+            (format!("disk detach {name} --node n0{flags}"), 100, 0),
+            (format!("disk migrate {name} --to {to}"), 200, 1),
+        ];
+        story.events.extend(commands.map(|(line, at, exit)| {
+            let (span, exits) = (span(at, at), vec![Some(exit)]);
+            let said = "n3: node n0 was detached by force or without having seen its client leave".into();
+            Event::Command(Command { line, span, exits, took_effect: None, despite: None, said })
+        }));
+        if allowed { story.passes() } else { story.breaks(Rule::Command) }
+    }
+}
+
+#[test]
 fn what_an_older_connection_left_never_lands_after_a_newer_is_let_in() {
     let (mut story, part) = reserved(false, false);
     let old = story.open(part, "n0", 1);
