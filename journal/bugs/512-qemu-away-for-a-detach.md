@@ -25,8 +25,19 @@ A reservation that has served a vhost-user device is left out, since its log ref
 
 A client that closes or resets its connection without NBD's disconnect request is taken to have left. That is how a QEMU that is killed looks, but also one that will reconnect.
 
-Taking only that request as a goodbye was tried. A migration that was called off by killing the destination's QEMU could then not be repeated without `--force`, with no fault of any node, and `a_migration_over_nbd_can_be_abandoned_at_each_step_or_finished` failed.
-That refuses ordinary work, for which the interface has no `--force`, so it was taken out. The node sees the same bytes in both cases, so it can't serve the one and refuse the other.
+Taking only that request as a goodbye was tried twice, the second time against QEMU 7.2.22 with a tap on its connection. Each case was followed by a plain `detach`, and a plain `migrate` to that node:
+
+| The QEMU | ends | Disconnect request | `migrate` under that rule |
+|---|---|---|---|
+| a source, after its migration | by `quit` or SIGTERM | sent | goes ahead |
+| a destination that is waiting | by `quit` or SIGTERM | sent | goes ahead |
+| a destination that is being sent memory | by SIGTERM | sent | goes ahead |
+| a destination, after `migrate_cancel` | by itself, with "load of migration failed" | **not sent** | **refused** |
+
+So a cancelled migration couldn't be repeated without `--force`, though no node had failed and nobody had killed anything.
+That refuses ordinary work, for which the interface has no `--force`, so it was taken out. The node sees the same bytes as from a QEMU that will reconnect.
+
+Applying that rule only to a part that has written hasn't been tried. It would spare a cancelled destination, and still miss one whose first write is the one that is waiting.
 
 By reading, the same is left if another client with the export's name comes and goes between two tries, and for an NBD QEMU in a reservation that has also served a vhost-user device.
 
@@ -41,7 +52,8 @@ By reading, the same is left if another client with the export's name comes and 
 
 `a_qemu_that_was_between_two_tries_for_a_detach_is_not_let_in_by_a_later_migration` was the expected failure. It and `a_migration_needs_force_only_if_that_node_was_detached_without_seeing_its_client_leave` fail without the fix.
 `a_process_that_was_away_from_its_socket_for_a_detach_is_not_let_in_by_a_later_migration` now checks the refusal too, and that the socket shuts the process out even after `--force`.
-The audit's scheduler adds `--force` to every migration that follows a `detach`.
+The audit's scheduler tries each migration without `--force`, and adds it only after this refusal. The checker blames the refusal, during faults too, unless each node that it names was detached by force,
+was disturbed while it had its part, or had a last client that didn't disconnect (`a_migration_needs_force_only_if_the_named_nodes_vm_may_have_been_cut_off`).
 
 `a_qemu_that_closed_its_connection_to_make_another_is_not_let_in_by_a_later_migration` shows what is left, and is expected to fail.
 
