@@ -42,6 +42,7 @@ None of these was run to a result.
 - `kelpie up` gives up after 90 s if the cluster needs `accept-loss`.
 - The index may take much memory on huge thin disks, and repair on starved cores made only some 4 MB/s.
 - Bug 500's guard doesn't cover a data directory's store that is `stalled` during a salvage, a drive that leaves between `accept-loss`'s epoch and its salvages, or a new node that starts with a stray and a survivor's drive together. These were only read.
+- Bug 605's check trusts the catalog's listing. A node that has forgotten its sockets may still give out the path of a disk whose name went with an accepted loss. This was only read.
 
 ## The checks
 

@@ -18,11 +18,11 @@ All in `node/src/sockets.rs`:
 - Where the node remembers no such disk, it first hears the log of every disk that the catalog lists there. If two name the path it serves neither, and says so in its log, until one is detached.
 - A check claims the path until its command ends, or for 25 s, so the loser of a race exits 1 and reserves nothing. A restart forgets the claim, and the other two rules don't rely on it.
 
-In the original case all eight losers now exit 1, and every path serves its winner after a stop and two kills. A command that comes before the node has recalled a path is [bug 605](605-attach-at-a-forgotten-path.md).
+In the original case all eight losers now exit 1, and every path serves its winner after a stop and two kills. A command that comes before the node has recalled a path was [bug 605](605-attach-at-a-forgotten-path.md).
 
 ## Cost
 
-A socket that is in neither the list nor a note comes back only when every disk that is reserved at its node has answered, and up to 3 s after that. If one of those is stopped, repeating the VM's `disk attach` brings its socket back.
+A socket that is in neither the list nor a note comes back only when every disk that is reserved at its node has answered, and up to 3 s after that. If one of those is stopped, detach it by force; repeating the VM's `disk attach` then brings its socket back.
 After an attach with an unknown outcome, its path may be refused to other disks for 25 s. A refused attach makes one more call.
 
 ## Tests

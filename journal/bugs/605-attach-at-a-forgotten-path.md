@@ -1,27 +1,35 @@
 # Bug 605: a node that has yet to recall a VM's socket lets another disk be attached at its path
 
-Status: open.
-
-Known issue: if a node has lost both its data folder and the notes beside its sockets, or has old copies of both, then until it has heard from a VM's disk it accepts a `disk attach` or `disk migrate` of another disk at that VM's path. The VM then gets the other disk. Never give two disks one path.
+Status: fixed.
 
 ## How it showed
 
-A review of [bug 600](600-two-logs-name-one-path.md)'s fix found it, and the simulator showed it. It takes an operator's mistake, which the node would otherwise refuse, usually in the first seconds after its start.
+A review of [bug 600](600-two-logs-name-one-path.md)'s fix found it, and the simulator showed it. A node had lost both its data folder and the notes beside its sockets, or had old copies of both.
+Until it had heard from a VM's disk, it accepted a `disk attach` or `disk migrate` of another disk at that VM's path, and the VM then got the other disk.
 
 ## Cause
 
-Only a disk's own log says which path it has, and the node checks a path against the logs that it has heard.
+Only a disk's own log says which path it has, and the node checked a path against the logs that it had heard. It skipped even those if its stale list had the applicant at that path.
 
-## What was tried
+## Fix
 
-Bug 600's fix makes the node hear every log before it brings back a path that it doesn't remember, and refuses a path that any log has been heard to name. Commands don't wait for the other logs.
+Until a node has heard every disk that was reserved there when it started, a check of a path asks the catalog for those disks, and reads each log that hasn't yet named a socket (`check_unheard_logs` in `node/src/sockets.rs`).
+It refuses if one names the path, however that is spelt, or if the catalog or a log doesn't answer. Only a disk that is already served at the path, on its log's word, is spared this.
 
-Thought about only: *making them wait too.* A node can't tell whether its list is stale, so after any restart one stopped disk would block every attach with a socket there. And *listing paths in the catalog,* which would let the check ask it instead. That looks like the right fix.
+The refusal names the disk. If that is stopped, it advises `disk detach --force`, which takes it off the catalog's listing, so the next check passes.
+
+Listing paths in the catalog would refuse less. It was not built: it changes the catalog's records, and this rule doesn't.
+
+The rule trusts the catalog to list every reserved disk. By reading, a disk whose name went with an accepted loss isn't listed until it has been given one again.
 
 ## Cost
 
-None.
+Availability. A node can't tell whether its list is stale, so this holds after every restart. While the catalog, or the log of any disk that is reserved at the node, has yet to answer, `attach` and `migrate` with a new socket there are refused, after up to 6 s.
+A stopped disk has that effect until it is detached by force. Repeating an `attach` no longer brings a forgotten socket back before then. Sockets that the node remembers, and commands without a socket, are as before.
+
+Each such check makes one query of the catalog and one of each unheard log. No format or protocol changed.
 
 ## Tests
 
-`a_node_that_has_yet_to_recall_a_path_gives_it_to_no_other_disk` is expected to fail.
+`a_node_that_has_yet_to_recall_a_path_gives_it_to_no_other_disk` was the expected failure. It now also tries another spelling of the path, and a free path.
+`a_restored_node_does_not_give_a_path_back_to_the_disk_that_once_had_it` has the stale list, and `a_stopped_disk_keeps_a_restarted_node_from_giving_out_paths_until_it_is_detached` follows the advice. All three failed without the fix.

@@ -257,7 +257,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [602](602-interrupted-export-keeps-its-disk.md) | An interrupted export of a capped disk keeps the disk for minutes | fixed |
 | [603](603-limits-delay-a-destinations-stop.md) | A disk's limits make a migration's destination take 30 s to stop | fixed |
 | [604](604-unknown-clients-pass-as-one.md) | A node in a container gives a VM the disk that a stale note names | fixed |
-| [605](605-attach-at-a-forgotten-path.md) | A node that has yet to recall a VM's socket lets another disk be attached at its path | **open** |
+| [605](605-attach-at-a-forgotten-path.md) | A node that has yet to recall a VM's socket lets another disk be attached at its path | fixed |
 | [640](640-cancelled-migration-leaves-a-doubt.md) | After a cancelled migration and a restart of the source's node, a VM that boots at the destination is held | **open** |
 | [641](641-second-migration-after-a-loss.md) | A vhost-user guest that has lost cached writes is stranded by its second migration | fixed |
 | [630](630-tail-snapshot-after-a-silent-gateway.md) | A snapshot that was taken on full drives gives read errors once its disk's gateway goes silent | fixed |

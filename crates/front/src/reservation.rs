@@ -163,6 +163,8 @@ pub trait Listeners: 'static {
     fn expected(&self) -> Vec<(GuestSocket, String)>;
     /// The one of those that is at this path, however it is spelt.
     fn expected_at(&self, socket: &GuestSocket) -> Option<(GuestSocket, String)>;
+    /// Whether these are one path, however each is spelt.
+    fn is_same_path(&self, one: &GuestSocket, other: &GuestSocket) -> bool;
     /// Stops accepting there, if that is for `export`. Connections that are open stay so, and their volumes give
     /// only errors.
     fn close(&self, socket: &GuestSocket, export: &str);

@@ -7,11 +7,11 @@
 //!
 //! Two disks' logs can name one path, since nothing commits to both. The disk that has the path keeps it until its own
 //! log gives it up. A node that has forgotten which that was hears every log first, and serves neither.
+//! A node can't tell what it has forgotten, so it also hears them all before it lets a command give out a path.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -134,6 +134,12 @@ impl Sockets {
         Some((disk, found.disk_name.clone()))
     }
 
+    /// Whether the disk is served at the socket's path, on the word of its log.
+    fn has_path(&self, disk: DiskId, socket: &GuestSocket) -> bool {
+        self.disk_at(socket).is_some_and(|(served, _)| served == disk)
+            && !self.unconfirmed.borrow().contains(&disk)
+    }
+
     fn check_room(&self, disk: DiskId) -> Result<(), String> {
         let served = self.served.borrow();
         let has_room = served.len() < SOCKETS_MAX || served.contains_key(&disk);
@@ -163,9 +169,8 @@ impl Sockets {
     /// The other disks whose logs last named the socket, likewise.
     fn contenders(&self, disk: DiskId, socket: &GuestSocket) -> BTreeSet<(DiskId, String)> {
         let named = self.named.borrow();
-        let there = named
-            .iter()
-            .filter(|&(&other, at)| other != disk && Path::new(&at.path) == Path::new(&socket.path));
+        let is_there = |at| self.listeners.get().is_some_and(|it| it.is_same_path(at, socket));
+        let there = named.iter().filter(|&(&other, at)| other != disk && is_there(at));
         there.map(|(&other, at)| (other, at.path.clone())).collect()
     }
 
@@ -178,7 +183,7 @@ impl Sockets {
         } else if !self.contenders(disk, socket).is_empty() {
             Some(format!("two disks are attached at {}; detach one", socket.path))
         } else if !self.has_heard_all.get() {
-            Some("it waits until every disk that is reserved here has answered, or for its `disk attach` to be repeated".into())
+            Some("it waits until every disk that is reserved here has answered; repeat its `disk attach` to see which has not".into())
         } else {
             None
         }
@@ -294,7 +299,8 @@ impl Node {
             self.follow_reservation(other, Occasion::CatchingUp).await;
         }
         let mut others = self.sockets.earlier_holders(disk, &socket);
-        if self.sockets.disk_at(&socket).is_none() {
+        if !self.sockets.has_path(disk, &socket) {
+            self.check_unheard_logs(disk, &socket).await?;
             others.extend(self.sockets.contenders(disk, &socket));
         }
         let unanswered = |_| format!("{} was another disk's, whose log doesn't answer", socket.path);
@@ -308,6 +314,43 @@ impl Node {
             None => self.sockets.check_room(disk).and(self.sockets.listeners()?.check(&socket))?,
         }
         self.sockets.claim(disk, &socket.path, self.rt().now())
+    }
+
+    /// Refuses a path that may be the socket of a disk whose log this node hasn't heard since it started.
+    ///
+    /// It asks the catalog anew, so that a stopped disk is no obstacle once it has been detached.
+    async fn check_unheard_logs(&self, disk: DiskId, socket: &GuestSocket) -> Result<(), String> {
+        if self.sockets.has_heard_all.get() {
+            return Ok(());
+        }
+        let (listeners, path) = (self.sockets.listeners()?, &socket.path);
+        let deadline = self.rt().now() + LOOK_TIMEOUT;
+        let node = self.peers.view().name_of(self.peers.me());
+        let Ok(mut unheard) = self.catalog.reserved_at(&node, deadline).await else {
+            return Err(format!("{path} may be another disk's, and the catalog doesn't answer; try again"));
+        };
+        unheard.retain(|it| it.id != disk.0 && !self.sockets.named.borrow().contains_key(&DiskId(it.id)));
+        let answers = join_all(unheard.iter().map(|it| self.wanted_socket(DiskId(it.id), deadline))).await;
+        for (name, answer) in unheard.iter().map(|it| &it.name).zip(answers) {
+            match answer {
+                Ok(Some(held)) if listeners.is_same_path(&held.socket, socket) => {
+                    return Err(format!("{path} serves disk {name}"));
+                }
+                Ok(_) => {}
+                Err(Error::Refused(Refusal::Stopped { .. })) => {
+                    return Err(format!(
+                        "{path} may belong to disk {name}, which is stopped; end its VM, and run `kelpie disk detach \
+                         {name} --node {node} --force`"
+                    ));
+                }
+                Err(_) => {
+                    return Err(format!(
+                        "{path} may belong to disk {name}, whose log doesn't answer; try again"
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(crate) async fn update_socket(self: Rc<Self>, _: NodeId, request: UpdateSocket) -> bool {
@@ -330,7 +373,8 @@ impl Node {
             updating.entry(disk).or_default().clone()
         };
         let _updating = lock.lock().await;
-        let Ok(wanted) = self.wanted_socket(disk).await else { return Following::Unanswered };
+        let deadline = self.rt().now() + LOOK_TIMEOUT;
+        let Ok(wanted) = self.wanted_socket(disk, deadline).await else { return Following::Unanswered };
         match &wanted {
             Some(served) => self.sockets.named.borrow_mut().insert(disk, served.socket.clone()),
             None => self.sockets.named.borrow_mut().remove(&disk),
@@ -377,16 +421,16 @@ impl Node {
     /// The name of one of these disks whose log still names that path.
     async fn still_naming(&self, disks: BTreeSet<(DiskId, String)>) -> Result<Option<String>, Error> {
         for (other, path) in disks {
-            if let Some(held) = self.wanted_socket(other).await?.filter(|held| held.socket.path == path) {
+            let wanted = self.wanted_socket(other, self.rt().now() + LOOK_TIMEOUT).await?;
+            if let Some(held) = wanted.filter(|held| held.socket.path == path) {
                 return Ok(Some(held.disk_name));
             }
         }
         Ok(None)
     }
 
-    async fn wanted_socket(&self, disk: DiskId) -> Result<Option<Served>, Error> {
-        let reservation = match self.gateway.describe(disk, Settle::No, self.rt().now() + LOOK_TIMEOUT).await
-        {
+    async fn wanted_socket(&self, disk: DiskId, deadline: Instant) -> Result<Option<Served>, Error> {
+        let reservation = match self.gateway.describe(disk, Settle::No, deadline).await {
             Err(Error::Refused(Refusal::NoSuchDisk)) => None,
             outcome => outcome?.meta.reservation,
         };

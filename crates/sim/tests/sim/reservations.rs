@@ -1026,6 +1026,11 @@ impl Listeners for Paths {
         self.expected().into_iter().find(|(at, _)| at.path == socket.path)
     }
 
+    /// `/run/link` leads to `/run`.
+    fn is_same_path(&self, one: &GuestSocket, other: &GuestSocket) -> bool {
+        one.path.replace("/link/", "/") == other.path.replace("/link/", "/")
+    }
+
     fn close(&self, socket: &GuestSocket, export: &str) {
         self.3.set(true);
         self.1.borrow_mut().retain(|it| it.path != socket.path);
@@ -1187,9 +1192,7 @@ fn a_node_that_has_forgotten_a_path_that_two_logs_name_serves_neither() {
     restart_with_a_shared_path(true);
 }
 
-// Known issue: bug 605.
 #[test]
-#[should_panic(expected = "the path serves another disk")]
 fn a_node_that_has_yet_to_recall_a_path_gives_it_to_no_other_disk() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         serve_sockets(&cluster).await;
@@ -1201,8 +1204,65 @@ fn a_node_that_has_yet_to_recall_a_path_gives_it_to_no_other_disk() {
         restart(&cluster, 0).await;
         let paths = serve_sockets(&cluster).await;
         let _ = attach_at(&cluster, "two", SHARED).await;
+        attach_at(&cluster, "two", "/run/link/shared").await.unwrap_err();
+        attach_at(&cluster, "two", "/run/two").await.unwrap();
         cluster.sleep(secs(20)).await;
         assert!(paths.0.borrow()[SHARED] == export, "the path serves another disk");
+    });
+}
+
+#[test]
+fn a_restored_node_does_not_give_a_path_back_to_the_disk_that_once_had_it() {
+    for delay in [0, 500, 1000, 2000, 4000].map(Duration::from_millis) {
+        Cluster::simulate(1, Layout::of(5), async move |cluster| {
+            serve_sockets(&cluster).await;
+            create_two(&cluster).await;
+            attach_at(&cluster, "one", SHARED).await.unwrap();
+            let backup = cluster.machine(0).drive().copy();
+            reserve(&cluster, "one", detach(0)).await.unwrap();
+            let export = attach_at(&cluster, "two", SHARED).await.unwrap();
+            let guest = cluster.server(0).open(&export).await.unwrap();
+            guest.write_fua(0, block(1)).await.unwrap();
+
+            cluster.machine(0).reboot();
+            cluster.machine(0).drive().restore(&backup);
+            restart(&cluster, 0).await;
+            let paths = serve_sockets(&cluster).await;
+            cluster.sleep(delay).await;
+            let _ = attach_at(&cluster, "one", SHARED).await;
+            cluster.sleep(secs(20)).await;
+            assert!(paths.0.borrow()[SHARED] == export, "the path serves another disk");
+        });
+    }
+}
+
+#[cfg(feature = "sabotage")]
+#[test]
+fn a_stopped_disk_keeps_a_restarted_node_from_giving_out_paths_until_it_is_detached() {
+    use kelpie_env::sabotage::{self, Rule};
+
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        serve_sockets(&cluster).await;
+        create_two(&cluster).await;
+        let export = attach_at(&cluster, "one", SHARED).await.unwrap();
+        let guest = cluster.server(0).open(&export).await.unwrap();
+        sabotage::set(&[Rule::GarbleDiskRecords]);
+        guest.write_fua(0, block(1)).await.unwrap();
+        sabotage::set(&[]);
+        cluster.destroy(0);
+        restart(&cluster, 0).await;
+        let paths = serve_sockets(&cluster).await;
+        cluster.sleep(secs(30)).await;
+
+        let refusal = attach_at(&cluster, "two", SHARED).await;
+        let advice = "`kelpie disk detach one --node n0 --force`";
+        assert!(
+            matches!(&refusal, Err(Error::Refused(Refusal::BadSocket { why })) if why.contains(advice)),
+            "{refusal:?}"
+        );
+        reserve(&cluster, "one", detach(0)).await.unwrap();
+        let export = attach_at(&cluster, "two", SHARED).await.unwrap();
+        assert_eq!(paths.0.borrow()[SHARED], export);
     });
 }
 

@@ -203,6 +203,13 @@ impl Listeners for Sockets {
         Some((service.socket, service.export))
     }
 
+    fn is_same_path(&self, one: &GuestSocket, other: &GuestSocket) -> bool {
+        let (one, other) = (Path::new(&one.path), Path::new(&other.path));
+        let real = |path| self.directories.resolve(path).ok();
+        let has_same_name = one.file_name() == other.file_name();
+        one == other || (has_same_name && real(one).is_some_and(|path| Some(path) == real(other)))
+    }
+
     fn close(&self, socket: &GuestSocket, export: &str) {
         self.close_where(|service| service.socket == *socket && service.export == export);
     }
