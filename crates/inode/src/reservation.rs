@@ -173,6 +173,16 @@ impl Reservation {
         may_be_there.filter(|_| is_new_place).map(|(name, _)| name.clone()).collect()
     }
 
+    /// No old QEMU is on this node's present host. That says nothing of other hosts, nor of one that it has left.
+    fn vouch_for(&mut self, node: &str, listing: Listing) {
+        if self.forced_out.get(node).is_some_and(|&epoch| !listing.is_newer_than(epoch)) {
+            self.forced_out.remove(node);
+        }
+        if let Some(part) = self.parts.iter_mut().find(|part| part.node == node) {
+            part.listing.placed_in = part.listing.placed_in.max(listing.placed_in);
+        }
+    }
+
     /// Gives the node a part if it has none. A socket that isn't given stays as it was.
     fn serve_at(&mut self, node: &str, listing: Listing, socket: &Option<GuestSocket>, position: Position) {
         let socket = socket.clone();
@@ -240,18 +250,17 @@ impl ReservationChange {
             }
             Self::Migrate { to, listing, socket, .. } => {
                 let mut reservation = before.expect("a migration is vetted before it is appended");
-                for node in reservation.forced_out_at(to, *listing) {
-                    reservation.forced_out.remove(&node);
-                }
+                reservation.vouch_for(to, *listing);
                 reservation.serve_at(to, *listing, socket, position);
                 Some(reservation)
             }
             Self::Detach { node, force } => {
                 let mut reservation = before.expect("a detach is vetted before it is appended");
                 let ended = reservation.parts.extract_if(.., |part| part.node == *node).next();
-                reservation
-                    .forced_out
-                    .extend(ended.filter(|_| *force).map(|part| (part.node, part.listing.epoch)));
+                if let Some(part) = ended.filter(|_| *force) {
+                    // A mark that it still has is older, and so covers more hosts.
+                    reservation.forced_out.entry(part.node).or_insert(part.listing.epoch);
+                }
                 Some(reservation).filter(|reservation| !reservation.parts.is_empty())
             }
         }

@@ -166,12 +166,36 @@ fn a_host_that_was_detached_by_force_gets_no_part_unasked_under_another_name() {
         assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
         outcome.exits(1).says("n0 was detached by force").says("has been stopped, and add --force");
 
-        // The operator's word is needed once.
-        for line in [format!("{migrate} --force"), format!("disk detach vm --node n{heir}"), migrate] {
+        // The operator's word holds while that part lasts.
+        for line in [format!("{migrate} --force"), migrate] {
             cluster.via(heir, &line);
         }
         cluster.assert_holds(heir, &export, &image);
     }
+}
+
+#[test]
+fn forcing_a_migration_to_a_new_host_does_not_vouch_for_one_that_was_detached_by_force() {
+    let mut cluster = Cluster::start(5);
+    let (export, mut image) = begin_migration(&cluster, "");
+    cluster.kill(&[0]);
+    cluster.run("disk detach vm --node n0 --force");
+    let mut new = cluster.connect(1, &export);
+    image.scribble(&mut new, 0, BLOCK);
+    let newcomer = cluster.plan_node();
+    cluster.revive(&[0, newcomer]);
+    cluster.await_ok();
+    cluster.via(newcomer, &format!("disk migrate vm --to n{newcomer} --force"));
+    cluster.via(newcomer, &format!("disk detach vm --node n{newcomer}"));
+
+    let outcome = cluster.try_run("disk migrate vm --to n0");
+    if let Ok(mut old) = cluster.try_connect(0, &export) {
+        old.write(0, &[7; BLOCK]).unwrap();
+    }
+    assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
+    outcome.exits(1).says("n0 was detached by force");
+    cluster.run("disk migrate vm --to n0 --force");
+    cluster.assert_holds(0, &export, &image);
 }
 
 #[test]
