@@ -26,3 +26,5 @@ While the catalog or one of those logs is out of reach, a socket that was detach
 
 A tester repeated the original case once with a real QEMU, and the guest carried on. Three sockets that were detached in the node's absence, one of them a deleted disk's, were gone within seconds of its start, and another disk could be attached at one of the paths. Nothing broke.
 A log that stays out of reach was not tried. By reading, the node closes unwanted sockets only once, so a remembered one stays until the next restart if its disk is detached between then and being served.
+
+Once, a restored node served no socket and the cluster was not healthy for 75 s, until the run was ended. The other nodes had been paused during its start, and their logs were not kept. About 450 more such restores didn't repeat it, and the cause is unknown.
