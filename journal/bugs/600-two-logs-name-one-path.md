@@ -41,3 +41,7 @@ The rules failed where two racing commands spelt the path differently. A claim g
 - **With a doubled slash the node served neither, until a refused `attach` of the loser gave it the path,** at 7 of 7. That command named another path, and exited 1. But `give_up_path` sends `UpdateSocket`, which skips `doubt`. By reading, any change of that disk's reservation does so too, however the path is spelt.
 
 The simulator's stand-in was only read. It lost no check, but it knows only one spelling of a path.
+
+Both are since fixed. Claims and `contenders` compare real paths, and only a claim on that very path lifts `doubt`. So an `attach` whose node restarts between its check and its commit may exit 3, and need repeating.
+`of_two_attaches_that_race_for_a_path_by_two_spellings_one_is_refused` fails without that, as does `a_node_that_has_forgotten_a_path_that_two_logs_name_serves_neither`, which now also has the refused `attach`.
+In the tester's case, with a link and with a doubled slash, all 12 losers now exit 1 and every path keeps its winner. No test has two logs that name a path by two spellings.

@@ -84,14 +84,6 @@ enum Following {
     Unanswered,
 }
 
-/// Why a node looks at a disk's log.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Occasion {
-    /// A command has changed the reservation, and waits to hear whether it is served.
-    Command,
-    CatchingUp,
-}
-
 pub(crate) struct Sockets {
     folder: Rc<dyn Folder>,
     listeners: OnceCell<Rc<dyn Listeners>>,
@@ -103,7 +95,7 @@ pub(crate) struct Sockets {
     /// Every disk that was reserved here when the node started has answered.
     has_heard_all: Cell<bool>,
     /// The paths that have been checked for commands under way, with the disk and when the claim ends.
-    claims: RefCell<BTreeMap<String, (DiskId, Instant)>>,
+    claims: RefCell<Vec<(GuestSocket, DiskId, Instant)>>,
     /// Held from reading a disk's reservation to acting on it, so that an older one can't undo a newer.
     updating: RefCell<BTreeMap<DiskId, Rc<tokio::sync::Mutex<()>>>>,
     saving: tokio::sync::Mutex<()>,
@@ -147,13 +139,13 @@ impl Sockets {
     }
 
     /// Makes the second of two racing commands fail before it has reserved anything.
-    fn claim(&self, disk: DiskId, path: &str, now: Instant) -> Result<(), String> {
-        let mut claims = self.claims.borrow_mut();
-        claims.retain(|_, &mut (_, end)| now < end);
-        if claims.get(path).is_some_and(|&(other, _)| other != disk) {
-            return Err(format!("another command is giving {path} to another disk"));
+    fn claim(&self, disk: DiskId, socket: &GuestSocket, now: Instant) -> Result<(), String> {
+        let (listeners, mut claims) = (self.listeners()?, self.claims.borrow_mut());
+        claims.retain(|(at, claimant, end)| now < *end && (at, *claimant) != (socket, disk));
+        if claims.iter().any(|(at, other, _)| *other != disk && listeners.is_same_path(at, socket)) {
+            return Err(format!("another command is giving {} to another disk", socket.path));
         }
-        claims.insert(path.into(), (disk, now + CLAIM_LASTS));
+        claims.push((socket.clone(), disk, now + CLAIM_LASTS));
         Ok(())
     }
 
@@ -178,7 +170,10 @@ impl Sockets {
     fn doubt(&self, disk: DiskId, socket: &GuestSocket) -> Option<String> {
         let noted = self.expected_at(socket).and_then(|(_, export)| ReservedExport::parse(&export));
         let is_listed = self.disk_at(socket).is_some_and(|(listed, _)| listed == disk);
-        if is_listed || noted.is_some_and(|export| export.disk == disk) {
+        // A command's check has found that no other log names this path.
+        let is_claimed =
+            self.claims.borrow().iter().any(|(at, claimant, _)| (at, *claimant) == (socket, disk));
+        if is_listed || is_claimed || noted.is_some_and(|export| export.disk == disk) {
             None
         } else if !self.contenders(disk, socket).is_empty() {
             Some(format!("two disks are attached at {}; detach one", socket.path))
@@ -261,7 +256,7 @@ impl Node {
         let insist = async |disk, asking: mpsc::Sender<Infallible>| {
             let mut asking = Some(asking);
             loop {
-                match self.follow_reservation(disk, Occasion::CatchingUp).await {
+                match self.follow_reservation(disk).await {
                     Following::Done => return,
                     Following::Failed => drop(asking.take()),
                     Following::Unanswered => {}
@@ -296,7 +291,7 @@ impl Node {
         let CheckSocket { disk, socket } = request;
         // The other disk may have been detached while this node was out of reach.
         if let Some((other, _)) = self.sockets.disk_at(&socket).filter(|&(other, _)| other != disk) {
-            self.follow_reservation(other, Occasion::CatchingUp).await;
+            self.follow_reservation(other).await;
         }
         let mut others = self.sockets.earlier_holders(disk, &socket);
         if !self.sockets.has_path(disk, &socket) {
@@ -313,7 +308,7 @@ impl Node {
             None if self.sockets.expected_at(&socket).is_some() => self.sockets.check_room(disk)?,
             None => self.sockets.check_room(disk).and(self.sockets.listeners()?.check(&socket))?,
         }
-        self.sockets.claim(disk, &socket.path, self.rt().now())
+        self.sockets.claim(disk, &socket, self.rt().now())
     }
 
     /// Refuses a path that may be the socket of a disk whose log this node hasn't heard since it started.
@@ -355,9 +350,9 @@ impl Node {
 
     pub(crate) async fn update_socket(self: Rc<Self>, _: NodeId, request: UpdateSocket) -> bool {
         let UpdateSocket { disk, released } = request;
-        let has_followed = self.follow_reservation(disk, Occasion::Command).await == Following::Done;
+        let has_followed = self.follow_reservation(disk).await == Following::Done;
         if has_followed {
-            self.sockets.claims.borrow_mut().retain(|_, &mut (claimant, _)| claimant != disk);
+            self.sockets.claims.borrow_mut().retain(|&(_, claimant, _)| claimant != disk);
         }
         if let (Some((socket, token)), Ok(listeners)) = (released, self.sockets.listeners()) {
             listeners.release(&socket, &ReservedExport { disk, token }.name());
@@ -366,7 +361,7 @@ impl Node {
     }
 
     /// Makes this node's socket for the disk what the disk's log says.
-    async fn follow_reservation(&self, disk: DiskId, occasion: Occasion) -> Following {
+    async fn follow_reservation(&self, disk: DiskId) -> Following {
         let lock = {
             let mut updating = self.sockets.updating.borrow_mut();
             updating.retain(|_, lock| Rc::strong_count(lock) > 1);
@@ -383,7 +378,7 @@ impl Node {
         if is_unchanged && !self.sockets.unconfirmed.borrow().contains(&disk) {
             return Following::Done;
         }
-        let Ok(obstacle) = self.obstacle(disk, wanted.as_ref(), occasion).await else {
+        let Ok(obstacle) = self.obstacle(disk, wanted.as_ref()).await else {
             return Following::Unanswered;
         };
         let name = wanted.as_ref().map_or_else(|| disk.to_string(), |served| served.disk_name.clone());
@@ -401,12 +396,7 @@ impl Node {
     }
 
     /// Why the disk may not have the path that its log names.
-    async fn obstacle(
-        &self,
-        disk: DiskId,
-        wanted: Option<&Served>,
-        occasion: Occasion,
-    ) -> Result<Option<String>, Error> {
+    async fn obstacle(&self, disk: DiskId, wanted: Option<&Served>) -> Result<Option<String>, Error> {
         let Some(served @ Served { socket, .. }) = wanted else { return Ok(None) };
         // A note of this very export is newer than a file that says otherwise.
         if self.sockets.expected_at(socket).is_some_and(|(_, export)| export == served.export(disk)) {
@@ -414,7 +404,7 @@ impl Node {
         }
         Ok(match self.still_naming(self.sockets.earlier_holders(disk, socket)).await? {
             Some(other) => Some(format!("{} serves disk {other}", socket.path)),
-            None => self.sockets.doubt(disk, socket).filter(|_| occasion == Occasion::CatchingUp),
+            None => self.sockets.doubt(disk, socket),
         })
     }
 

@@ -1114,6 +1114,20 @@ fn of_two_attaches_that_race_for_a_path_one_reserves_nothing() {
 }
 
 #[test]
+fn of_two_attaches_that_race_for_a_path_by_two_spellings_one_is_refused() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        serve_sockets(&cluster).await;
+        create_two(&cluster).await;
+        let (one, two) = futures::join!(
+            attach_at(&cluster, "one", SHARED),
+            attach_at(&cluster, "two", "/run/link/shared")
+        );
+        let lost = if one.is_ok() { two } else { one };
+        assert!(matches!(lost, Err(Error::Refused(Refusal::BadSocket { .. }))), "{lost:?}");
+    });
+}
+
+#[test]
 fn an_attach_that_is_refused_leaves_its_path_free() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         serve_sockets(&cluster).await;
@@ -1173,6 +1187,16 @@ fn restart_with_a_shared_path(loses_folder: bool) {
             cluster.sleep(secs(20)).await;
             if loses_folder {
                 assert!(paths.0.borrow().is_empty(), "the node guessed whose path it is");
+                let socket = Some(GuestSocket { protocol: Protocol::Nbd, path: "/run/other".into() });
+                let command = ReservationCommand::Attach {
+                    node: "n0".into(),
+                    owner: None,
+                    socket,
+                    outage: None,
+                    force: false,
+                };
+                reserve(&cluster, loser, command).await.unwrap_err();
+                assert!(paths.0.borrow().is_empty(), "a refused command gave its disk the path");
                 reserve(&cluster, loser, detach(0)).await.unwrap();
                 cluster.sleep(secs(10)).await;
             }
