@@ -272,5 +272,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [623](623-new-disks-said-to-be-lost.md) | `member remove` says that disks would be lost, if they are created while it runs | fixed |
 | [624](624-attach-beside-removal.md) | `disk attach` and `member remove` of that node both succeed | **open** |
 | [627](627-old-draft-left-in-silence.md) | A repeated import leaves the old draft, and says nothing | fixed |
-| [605](605-attach-at-a-forgotten-path.md) | A node that has yet to recall a VM's socket lets another disk be attached at its path | **open** |
 | [613](613-force-clears-another-hosts-mark.md) | Forcing a migration to a new host lets another host's old QEMU back in | fixed |
