@@ -163,7 +163,7 @@ impl Lane<'_> {
     }
 
     pub fn was_seen_since(&self, mark: Mark) -> Result<bool, Hangup> {
-        Ok(mark < self.own.last_seen().ok_or(Hangup::Left)?)
+        Ok(mark < self.own.last_seen().ok_or_else(|| self.own.why_gone())?)
     }
 
     pub fn is_at_last_challenge(&self) -> bool {
@@ -191,7 +191,7 @@ impl Lane<'_> {
             None => is_change.then(|| own.last_overtaken(bytes)).flatten(),
         };
         let Some(mark) = mark else { return Ok(true) };
-        let seen = own.last_seen().ok_or(Hangup::Left)?;
+        let seen = own.last_seen().ok_or_else(|| own.why_gone())?;
         own.overtakings.borrow_mut().retain(|overtaking| overtaking.mark >= seen);
         if mark < seen {
             own.waiting.take();
@@ -243,6 +243,11 @@ impl Traffic {
             let has_evidence = || self.last_seen().is_some_and(|seen| waiting.mark < seen);
             waiting.is_last_challenge || challenged.elapsed() < RIGHT_OF_WAY || has_evidence()
         })
+    }
+
+    /// A client that the kernel has given up on hasn't left, and may come back.
+    fn why_gone(&self) -> Hangup {
+        self.socket.check_open().map_or_else(Hangup::from, |()| Hangup::Left)
     }
 
     /// The client was there after every mark below this. `None` if it has gone.

@@ -171,7 +171,7 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
                 Ok(true)
             }
             Poll::Ready(_) if self.last_bytes.are_farewell() => Ok(true),
-            Poll::Ready(_) => Err(Hangup::Left),
+            Poll::Ready(ending) => Err(ending.map_or_else(Hangup::from, |()| Hangup::Left)),
             Poll::Pending => Ok(false),
         }
     }

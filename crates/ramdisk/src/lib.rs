@@ -108,6 +108,7 @@ pub struct RamDisk {
     blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
     clients: watch::Sender<usize>,
     most_clients: Cell<usize>,
+    goodbyes: Cell<usize>,
     other_clients: Cell<u64>,
     /// How many volumes are holding other clients back.
     holds: watch::Sender<usize>,
@@ -239,6 +240,11 @@ impl RamDisk {
         self.most_clients.get()
     }
 
+    /// How many clients are known to have left of their own accord.
+    pub fn goodbyes(&self) -> usize {
+        self.goodbyes.get()
+    }
+
     pub async fn until_clients(&self, count: usize) {
         self.clients.subscribe().wait_for(|&now| now == count).await.expect("the sender is in self");
     }
@@ -349,6 +355,10 @@ impl Volume for RamVolume {
 
     fn is_throttled(&self) -> bool {
         self.0.throttled.get()
+    }
+
+    fn note_goodbye(&self) {
+        self.0.goodbyes.update(|count| count + 1);
     }
 
     fn other_clients(&self) -> u64 {

@@ -245,6 +245,28 @@ fn a_client_whose_connection_is_reset_behind_writes_that_wait_for_ever_loses_its
     });
 }
 
+#[test]
+fn a_stuck_client_whose_host_goes_silent_is_not_taken_to_have_left() {
+    on_the_real_clock(Options::default(), async |rig| {
+        rig.disk.claim_to_wait();
+        rig.disk.hold(0..SIZE);
+        let mut client = TcpStream::connect(rig.listen("127.0.0.1:0")).await.unwrap();
+        open_bare(&mut client).await;
+        // More than run at once, and few enough to be read ahead.
+        client.write_all(&write(0, 512).repeat(400)).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        ignore_all_packets(&client);
+        timeout(Duration::from_secs(90), rig.disk.until_clients(0)).await.unwrap();
+        assert_eq!(rig.disk.goodbyes(), 0, "a client that was cut off is taken to have left");
+
+        let mut control = TcpStream::connect(rig.listen("127.0.0.1:0")).await.unwrap();
+        open_bare(&mut control).await;
+        drop(control);
+        expect_the_disk_to_be_free(&rig).await;
+        assert_eq!(rig.disk.goodbyes(), 1);
+    });
+}
+
 /// The pipe stands for TCP, where the only news of an ordinary close comes after all that was sent.
 // Known issue: bug 633.
 #[test]

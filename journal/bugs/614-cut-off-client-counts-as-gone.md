@@ -1,0 +1,24 @@
+# Bug 614: an NBD client that is cut off behind waiting writes is taken to have left
+
+Status: fixed.
+
+## How it showed
+
+A review of [bug 633](633-dead-waiting-client-keeps-its-disk.md)'s code found it by reading, and a test showed it. A client had more writes waiting than run at once, and its host went silent. When the keepalives gave up, the node noted that the client had left.
+So by [bug 512](512-qemu-away-for-a-detach.md)'s rule a plain `detach` would leave no mark, and a later `migrate` would let that QEMU back in. That sequel wasn't run.
+
+## Cause
+
+Reading ahead took any error for the end of the stream. So did the look at a socket before a doubted write.
+
+## Fix
+
+Both report the socket's own error. Only an end of the stream, a reset or a broken pipe means that the client left, as on every other path.
+
+## Cost
+
+Such a node needs `--force` for its next `migrate`, as one whose idle client is cut off already did.
+
+## Tests
+
+`vanishing::a_stuck_client_whose_host_goes_silent_is_not_taken_to_have_left` failed without the fix to reading ahead. The second place has no test.
