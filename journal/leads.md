@@ -2,9 +2,12 @@
 
 Suspicions that nobody has yet shown or ruled out. Each needs a test that shows it, and then a [number](bugs/README.md), or a reason why it can't happen. Those that could lose data come first.
 
+## Lost or wrong data
+
+- After a salvage, a tester's script read a disk's earlier writes where it expected the last ones, with and without bug 460's fix. The salvage had probably dropped those, as `accept-loss` warns, but that wasn't confirmed.
+
 ## Stops and needless errors
 
-- After an `accept-loss` of six hosts of twelve, a catalog shard had no log on any node, and `status` kept saying so. It wasn't traced: see seeds 1 and 2 of `Sequel::HoldersRejoin` in `salvage::uncommitted`.
 - While a newcomer reaches the voters only by a relay, the advice to confirm them comes and goes for a few seconds at a time (bug 440).
 - A plain `detach` of the source, just after a migration whose guest stays paused, may come before the hand-over and strand the guest.
 - A node that halts doesn't let go of its folders beside a hung drive, as one that stops does (bug 52).

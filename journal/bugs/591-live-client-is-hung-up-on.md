@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if a migrating disk has `--outage wait`, and its NBD client is on TCP, and the other node takes the log from under one write about three times while that client gets no reply, the gateway hangs up on it after 10 s. No data is lost, and a QEMU with `reconnect-delay` repeats the write.
+Known issue: If a migrating disk's NBD client is on TCP, and the other node keeps reading or writing the bytes that it writes while it gets no reply (in an outage, or with over four slow long writes at one node), the gateway hangs up on it after 10 s, or with `--outage fail` the write times out. So does such a write that takes over 25 s to arrive. No data is lost, and a QEMU with `reconnect-delay` repeats the write.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # Bug 612: creating disks on full drives uses up the room for opening and deleting others
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: While the drives of `--data` are full, some thousands of `snapshot create`, or of `disk create` if a few hosts still have room, use up what the keepers reserve. Then no disk can be opened or deleted until room is made on those file systems. Nothing is lost.
 
 ## How it showed
 
@@ -18,9 +20,15 @@ A new log must leave half of the reserve, as inherited writes must.
 
 Creates are refused sooner on full drives, and the error still blames nodes that don't answer. They share their half with inherited writes, so [bug 165](165-no-room-for-inherited-tail.md) can come sooner after many of them.
 
+## What is left
+
+The attack below found two more ways. Snapshots may use all of the reserve, since a keeper can't tell their records from a delete's; no fix for that was built.
+Making a log that moves leave half too was tried, but its test needed thousands of moves, and didn't end in 280 s with or without that. So it wasn't kept.
+
 ## Tests
 
-`regressions::full::disks_that_are_created_on_full_drives_leave_room_to_open_and_delete_others` failed without the fix.
+In `regressions::keepers_reserve`, `disks_that_are_created_on_full_drives_leave_room_to_open_and_delete_others` failed without the fix, in an earlier form that had fewer disks and failures.
+`snapshots_that_are_taken_on_full_drives_leave_room_to_open_and_delete_disks` is expected to fail. The way by uneven room has no test.
 
 ## Attack
 

@@ -135,3 +135,27 @@ fn four_nodes_need_no_operator_when_they_are_rebooted_in_turn() {
         });
     }
 }
+
+/// Says whether a write is served with two of five hosts down, while a third is up and perhaps draining.
+fn serves_with_two_of_five_down(is_draining: bool) -> bool {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_block(&guest, 0, 1).await;
+        administer(&cluster, ClusterCommand::Drain { node: "n4".into(), on: is_draining }).await;
+        cluster.sleep(secs(60)).await;
+        [2, 3].into_iter().for_each(|node| cluster.machine(node).kill());
+        guest.write(0, block(2)).await.is_ok()
+    })
+}
+
+// Known issue: bug 629.
+#[test]
+#[should_panic(expected = "three hosts are up")]
+fn five_hosts_serve_with_two_down_while_another_is_draining() {
+    assert!(serves_with_two_of_five_down(true), "three hosts are up, and the disk has stopped");
+}
+
+#[test]
+fn five_hosts_serve_with_two_down_while_none_is_draining() {
+    assert!(serves_with_two_of_five_down(false));
+}

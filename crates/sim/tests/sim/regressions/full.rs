@@ -30,37 +30,6 @@ fn writes_that_full_keepers_refused_do_not_hold_up_a_move_or_a_delete() {
     });
 }
 
-#[test]
-fn disks_that_are_created_on_full_drives_leave_room_to_open_and_delete_others() {
-    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        write_block(&create(&cluster, "idle", CacheMode::Writethrough, 0).await, 0, 7).await;
-        cluster.sleep(QUIET).await;
-        let hog = create(&cluster, "hog", CacheMode::Writethrough, 0).await;
-        for drive in (0..3).map(|index| cluster.machine(index).drive()) {
-            drive.set_capacity(drive.used_space());
-        }
-        let mut written = 0;
-        while hog.write(written << 14, block(1).repeat(4)).await.is_ok() {
-            written += 1;
-            assert!(written < 4096, "the drives never filled");
-        }
-        drop(hog);
-        // An operator's script carries on after a failure.
-        let (mut tries, mut failures) = (0, 0);
-        while failures < 20 {
-            let create = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
-            failures += u32::from(cluster.server(0).execute(&format!("{tries:0100}"), create).await.is_err());
-            tries += 1;
-            assert!(tries < 20_000, "the keepers never ran out");
-        }
-        let guest = cluster.server(1).open("idle").await.expect("new logs have taken the keepers' reserve");
-        assert_eq!(read_number(&guest, 0).await, 7);
-        execute(&cluster, "hog", DiskCommand::Delete { with_snapshots: false }).await;
-        cluster.sleep(secs(30)).await;
-        write_block(&create(&cluster, "later", CacheMode::Writethrough, 1).await, 0, 8).await;
-    });
-}
-
 /// A delete comes while answered writes have no room. If it `is_abandoned`, they are still in the log ahead of it,
 /// and its sender gives up while the gateway is at work on it.
 fn expect_answered_writes_to_outlast_a_delete(is_abandoned: bool) {

@@ -6,6 +6,7 @@ mod commands;
 mod freeing_early;
 mod full;
 mod full_takeovers;
+mod keepers_reserve;
 
 use std::cell::Cell;
 use std::time::Duration;

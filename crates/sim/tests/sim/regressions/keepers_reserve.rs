@@ -1,0 +1,56 @@
+//! What commands on full drives must leave of the keepers' reserve.
+
+use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+const CREATE: DiskCommand = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+const BUSY_DISKS: u64 = 4;
+
+/// Fills the drives, and then has a script give commands until they keep failing.
+fn open_and_delete_after(command: fn(u64) -> (String, DiskCommand)) {
+    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        write_block(&create(&cluster, "idle", CacheMode::Writethrough, 0).await, 0, 7).await;
+        for nth in 0..BUSY_DISKS {
+            execute(&cluster, &format!("busy{nth}"), CREATE).await;
+        }
+        cluster.sleep(QUIET).await;
+        let hog = create(&cluster, "hog", CacheMode::Writethrough, 0).await;
+        for drive in cluster.nodes().map(|index| cluster.machine(index).drive()) {
+            drive.set_capacity(drive.used_space());
+        }
+        let mut written = 0;
+        while hog.write(written << 14, block(1).repeat(4)).await.is_ok() {
+            written += 1;
+            assert!(written < 4096, "the drives never filled");
+        }
+        drop(hog);
+        let (mut tries, mut failures) = (0, 0);
+        while failures < 60 {
+            let (disk, command) = command(tries);
+            failures += u32::from(cluster.server(tries as usize % 3).execute(&disk, command).await.is_err());
+            tries += 1;
+            assert!(tries < 20_000, "the keepers never ran out");
+        }
+        let guest = cluster.server(1).open("idle").await.expect("commands have taken the keepers' reserve");
+        assert_eq!(read_number(&guest, 0).await, 7);
+        execute(&cluster, "hog", DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.sleep(secs(30)).await;
+        write_block(&create(&cluster, "later", CacheMode::Writethrough, 1).await, 0, 8).await;
+    });
+}
+
+#[test]
+fn disks_that_are_created_on_full_drives_leave_room_to_open_and_delete_others() {
+    open_and_delete_after(|nth| (format!("{nth:0100}"), CREATE));
+}
+
+// Known issue: bug 612.
+#[test]
+#[should_panic(expected = "commands have taken the keepers' reserve")]
+fn snapshots_that_are_taken_on_full_drives_leave_room_to_open_and_delete_disks() {
+    open_and_delete_after(|nth| {
+        (format!("busy{}", nth % BUSY_DISKS), DiskCommand::CreateSnapshot { snapshot: format!("{nth:0100}") })
+    });
+}

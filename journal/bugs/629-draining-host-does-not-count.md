@@ -1,0 +1,21 @@
+# Bug 629: five hosts don't ride out two failures while one of them is draining
+
+Status: open.
+
+Known issue: While one of five hosts is draining, the loss of two others stops disks, although three are up, and `drain --cancel` can't end that. Bring one of the two back. No data is lost.
+
+## How it showed
+
+A tester of the operator's tools drained one host of five, and killed two others. The guest got an error after 25 s. That breaks S7, which asks only for five hosts.
+
+## Cause
+
+A draining host gives up its logs, so each has four keepers, and needs three.
+
+## What was tried
+
+Nothing was built. A draining host could stay a keeper while there is no fifth to take its seat. But then a cluster of five could never finish a drain, and removing the host would lose a seat of every log.
+
+## Tests
+
+`few_hosts::five_hosts_serve_with_two_down_while_another_is_draining` is expected to fail. Its control has no drain.
