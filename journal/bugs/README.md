@@ -243,13 +243,10 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [534](534-requests-over-32-mib.md) | An NBD read or write of over 32 MiB is refused | **partly fixed** |
 | [535](535-racing-deletes.md) | A delete that loses a race may exit 3 on a healthy cluster | fixed |
 | [540](540-fetch-passes-a-lifted-shadow.md) | A fetch that is under way while a host rejoins can bring back an overwritten block | fixed |
-| [580](580-flatten-fills-the-cluster.md) | An import that fits only once fills every drive with its flatten | fixed |
-| [560](560-shard-with-no-keeper-left.md) | A catalog shard whose keepers are all lost never comes back | fixed |
 | [550](550-unbound-guest-lacks-pages.md) | A guest that unbinds its driver during a migration, while its node is away, runs with stale memory | **partly fixed** |
+| [560](560-shard-with-no-keeper-left.md) | A catalog shard whose keepers are all lost never comes back | fixed |
 | [570](570-forced-out-host-renamed.md) | A host that was detached by force gets its old QEMU back in under another name | **partly fixed** |
-| [610](610-check-names-bytes-of-paused-hosts.md) | `check` names bytes as lost while their former homes are paused | fixed |
-| [611](611-survey-calls-a-full-disk-harmed.md) | After a restart on full drives, `status` says that data is lost | fixed |
-| [612](612-creates-take-the-keepers-reserve.md) | Creating disks on full drives uses up the room for opening and deleting others | fixed |
+| [580](580-flatten-fills-the-cluster.md) | An import that fits only once fills every drive with its flatten | fixed |
 | [590](590-destroyed-vhost-qemu-writes.md) | In a migration, a destroyed vhost-user QEMU's write lands on data saved through the other node | fixed |
 | [591](591-live-client-is-hung-up-on.md) | In a migration, a running gateway hangs up on a live NBD client | **partly fixed** |
 | [600](600-two-logs-name-one-path.md) | After two attaches have raced and the node has crashed, a VM's socket serves another disk | fixed |
@@ -258,18 +255,23 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [603](603-limits-delay-a-destinations-stop.md) | A disk's limits make a migration's destination take 30 s to stop | fixed |
 | [604](604-unknown-clients-pass-as-one.md) | A node in a container gives a VM the disk that a stale note names | fixed |
 | [605](605-attach-at-a-forgotten-path.md) | A node that has yet to recall a VM's socket lets another disk be attached at its path | fixed |
-| [640](640-cancelled-migration-leaves-a-doubt.md) | After a cancelled migration and a restart of the source's node, a VM that boots at the destination is held | **open** |
-| [641](641-second-migration-after-a-loss.md) | A vhost-user guest that has lost cached writes is stranded by its second migration | fixed |
+| [610](610-check-names-bytes-of-paused-hosts.md) | `check` names bytes as lost while their former homes are paused | fixed |
+| [611](611-survey-calls-a-full-disk-harmed.md) | After a restart on full drives, `status` says that data is lost | fixed |
+| [612](612-creates-take-the-keepers-reserve.md) | Creating disks on full drives uses up the room for opening and deleting others | **partly fixed** |
+| [613](613-force-clears-another-hosts-mark.md) | Forcing a migration to a new host lets another host's old QEMU back in | fixed |
+| [614](614-cut-off-client-counts-as-gone.md) | An NBD client that is cut off behind waiting writes is taken to have left | fixed |
+| [620](620-removed-drive-comes-back.md) | A removed drive comes back at the next restart | fixed |
+| [621](621-late-removal-after-refusal.md) | A `member remove` that exited 3 takes effect after its repeat was refused | **partly fixed** |
+| [622](622-limits-at-once.md) | Of two `disk limit` commands at once, one is silently undone | fixed |
+| [623](623-new-disks-said-to-be-lost.md) | `member remove` says that disks would be lost, if they are created while it runs | fixed |
+| [624](624-attach-beside-removal.md) | `disk attach` and `member remove` of that node both succeed | **open** |
+| [625](625-up-waits-for-an-unadmitted-node.md) | `kelpie up` doesn't bring three nodes back if one waits to be admitted | **partly fixed** |
+| [627](627-old-draft-left-in-silence.md) | A repeated import leaves the old draft, and says nothing | fixed |
+| [628](628-flatten-spins.md) | `disk flatten` spins for ever on a disk that has lost an inode page | fixed |
+| [629](629-draining-host-does-not-count.md) | Five hosts don't ride out two failures while one of them is draining | **open** |
 | [630](630-tail-snapshot-after-a-silent-gateway.md) | A snapshot that was taken on full drives gives read errors once its disk's gateway goes silent | fixed |
 | [631](631-sudden-fill-spends-the-reserve.md) | If another program suddenly fills roomy drives, no disk opens and nothing can be deleted | **partly fixed** |
 | [632](632-inherited-tails-outgrow-the-cache.md) | On full drives, a gateway's memory grows with each disk that it takes over | **open** |
 | [633](633-dead-waiting-client-keeps-its-disk.md) | A dead `--outage wait` client with a deep NBD queue keeps its disk | **partly fixed** |
-| [620](620-removed-drive-comes-back.md) | A removed drive comes back at the next restart | fixed |
-| [622](622-limits-at-once.md) | Of two `disk limit` commands at once, one is silently undone | fixed |
-| [628](628-flatten-spins.md) | `disk flatten` spins for ever on a disk that has lost an inode page | fixed |
-| [625](625-up-waits-for-an-unadmitted-node.md) | `kelpie up` doesn't bring three nodes back if one waits to be admitted | **partly fixed** |
-| [621](621-late-removal-after-refusal.md) | A `member remove` that exited 3 takes effect after its repeat was refused | **partly fixed** |
-| [623](623-new-disks-said-to-be-lost.md) | `member remove` says that disks would be lost, if they are created while it runs | fixed |
-| [624](624-attach-beside-removal.md) | `disk attach` and `member remove` of that node both succeed | **open** |
-| [627](627-old-draft-left-in-silence.md) | A repeated import leaves the old draft, and says nothing | fixed |
-| [613](613-force-clears-another-hosts-mark.md) | Forcing a migration to a new host lets another host's old QEMU back in | fixed |
+| [640](640-cancelled-migration-leaves-a-doubt.md) | After a cancelled migration and a restart of the source's node, a VM that boots at the destination is held | **open** |
+| [641](641-second-migration-after-a-loss.md) | A vhost-user guest that has lost cached writes is stranded by its second migration | fixed |
