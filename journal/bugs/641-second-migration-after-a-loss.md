@@ -14,6 +14,7 @@ The disk's log refuses a guest that arrives with a loss, so it never names that 
 
 When a refused device stops cleanly, its node commits its rings' digest, on the same terms as a hand-over: every request is answered, and QEMU has read the log of pages (`vhost/session/handover.rs`).
 The log keeps that only beside a hand-over that records a loss. A guest that arrives with those rings runs, and gets errors (`front/device.rs`). The record lets nobody in, and ends no doubt.
+After such a hand-over, a reset is refused for the loss at every node, so a guest that reboots on its way is passed on too.
 
 ## Cost
 
@@ -23,13 +24,14 @@ The log keeps only the latest such record. By reading, a second refused QEMU of 
 
 ## Tests
 
-`a_guest_that_has_lost_writes_gets_errors_however_often_it_migrates` uses the test driver, and fails without the fix. It also checks that each destination waits until the log of pages has been read. A unit test has the log's rule. No real QEMU was tried.
+`a_guest_that_has_lost_writes_gets_errors_however_often_it_migrates` uses the test driver, and fails without the fix. It also checks that each destination waits until the log of pages has been read. A unit test has the log's rule.
+`a_guest_that_has_lost_writes_gets_errors_if_it_reboots_between_migrations` fails without the rule for resets.
 
 ## Attack
 
 A tester used a real QEMU 7.2 and Linux guest. Without the fix its second migration stranded it. With the fix it ran, and got errors, through six migrations, among them one back and one while paused, and a cancelled one.
 It also did so after its destination had been restarted or killed, and after a reboot at its first node. No read succeeded after the loss.
 
-- **A guest that reboots, or reloads its driver, after one migration is still stranded by the next,** in three runs of three. By reading, the log refuses that reset as `DeviceReplaced`, so the device never counts as admitted, and `end_run` records nothing.
+- **A guest that reboots, or reloads its driver, after one migration was still stranded by the next,** in three runs of three. The log refused that reset as `DeviceReplaced`, so the device never counted as admitted, and `end_run` recorded nothing. The rule for resets was added for this.
 
-Two refused QEMUs at once were not tried. No existing test was changed.
+With that rule, the same guest got errors through three migrations, with a reboot and a reload of its driver between them. Two refused QEMUs at once were not tried. No existing test was changed.

@@ -190,13 +190,14 @@ impl DeviceState {
                 (None, Origin::Resume) => Err(Refusal::DeviceReplaced),
                 (None, Origin::Boot) if is_doubted => Err(Refusal::NotHandedOver),
                 (None, Origin::Reset) if self.doubts_reset_at(&record.node) => Err(Refusal::NotHandedOver),
+                // It may be that guest, restored into a reservation that knows of no loss. Or it has migrated
+                // here, and only this refusal has its node pass it on when it leaves again.
+                (None, Origin::Reset) if parting.is_some_and(|left| left.has_lost_writes) => {
+                    Err(Refusal::ArrivedWithLoss)
+                }
                 // It is a migration's old QEMU, or a guest that was stranded here and may not have rebooted.
                 (None, Origin::Reset) if served.is_some_and(|served| served.node != record.node) => {
                     Err(Refusal::DeviceReplaced)
-                }
-                // It may be that guest, restored into a reservation that knows of no loss.
-                (None, Origin::Reset) if parting.is_some_and(|left| left.has_lost_writes) => {
-                    Err(Refusal::ArrivedWithLoss)
                 }
                 (None, Origin::Boot | Origin::Reset) if record.seen == self.run() => Ok(true),
                 (None, Origin::Boot | Origin::Reset) => Err(Refusal::Superseded),

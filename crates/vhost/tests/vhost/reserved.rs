@@ -202,6 +202,33 @@ fn a_guest_that_has_lost_writes_gets_errors_however_often_it_migrates() {
     });
 }
 
+#[test]
+fn a_guest_that_has_lost_writes_gets_errors_if_it_reboots_between_migrations() {
+    run(async |node, _| {
+        let (socket, disk) = listen(&node, OutagePolicy::Fail);
+        let mut guest = lose_a_write(&socket, &disk).await;
+        for hop in 1..=3 {
+            let log = guest.start_logging().await;
+            guest.stop_ring().await;
+            log.read();
+            let there = socket.with_extension(hop.to_string());
+            Server::start(&node, &there, OutagePolicy::Fail);
+            let mut arrived = guest.copy();
+            arrived.plug_in(&there).await;
+            arrived.submit(0, FLUSH, 0, 0);
+            tokio::time::pause();
+            let answer = timeout(Duration::from_secs(60), arrived.answer()).await;
+            assert_eq!(answer.ok().map(|answer| answer.1), Some(IOERR), "migration {hop}");
+            tokio::time::resume();
+
+            disk.move_on();
+            arrived.reset_device().await;
+            assert_eq!(arrived.ask(FLUSH, 0, 0).await, IOERR);
+            guest = arrived;
+        }
+    });
+}
+
 /// The log then lets a new QEMU in, but no guest that has only reset its device.
 async fn end_a_guest_with_a_loss(socket: &Path, disk: &RamDisk) {
     lose_a_write(socket, disk).await.stop_ring().await;
