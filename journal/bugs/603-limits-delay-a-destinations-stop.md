@@ -1,6 +1,8 @@
 # Bug 603: a disk's limits make a migration's destination take 30 s to stop
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: If a disk's limits are holding back writes at a migration's source, and the destination is reading the same blocks, the destination's node can take 30 s to stop, and leave that read unanswered. Its other guests are cut off meanwhile. Raise the limits, or end the migration, before you stop that node.
 
 ## How it showed
 
@@ -12,22 +14,23 @@ The destination lifted its own limits, but it forwards reads to the source, and 
 
 ## Fix
 
-When a node lifts its limits it sends each forwarded read again, marked `is_stopping`, and the writer doesn't hold those back. The writer's own requests stay limited. In the original case the node now answers all 200, and stops in 0.8 s.
+When a node lifts its limits it sends each forwarded read or flush again, marked `is_stopping`, and the writer doesn't hold those back. The writer's own requests stay limited. In the original case the node now answers all 200, and stops in 0.8 s.
 
-Such a read still waits for an earlier write of the source's to the same blocks, which the limits may be holding.
+Such a read still waits for an earlier write of the source's to the same blocks, which the limits may be holding. Letting it pass would change the order of overlapping requests, and letting the write go would lift the source's own limits. Neither was tried.
 
 ## Cost
 
-`ForwardedRead` has a new field, within wire version 10. A disk can exceed its caps by the reads that a stopping destination had taken in.
+`ForwardedRead` has a new field, within wire version 10. A disk can exceed its caps by the reads and flushes that a stopping destination had taken in.
 
 ## Tests
 
-`a_stopping_destination_does_not_wait_for_the_sources_limits` fails without the fix.
+`a_stopping_destination_does_not_wait_for_the_sources_limits` and `a_stopping_destinations_flush_does_not_wait_for_the_sources_limits` fail without the fix.
+`a_stopping_destination_does_not_wait_for_the_sources_limited_writes` is expected to fail.
 
 ## Attack
 
 A tester stopped a real destination with 200 reads queued. It took 0.8 s and every answer was right, also with a write behind them, or with the source busy on other blocks. Under a cap on bandwidth it was as quick, and answered three reads of 3 MiB out of eight before it hung up.
 
-- **One flush behind the reads makes the stop take 26.5 s,** in two runs of two. By reading, a forwarded flush ignores `is_stopping`, and waits behind what the reads' first copies were charged. All requests were answered.
+- **One flush behind the reads made the stop take 26.5 s,** in two runs of two. A forwarded flush ignored `is_stopping`, and waited behind what the reads' first copies were charged. All requests were answered. Flushes are now exempt too, and that stop takes 0.8 s.
 
 That charge also stays with the source, whose next read took 25 s. With the source writing to a block that was being read, the stop took 30 s and left one read unanswered, as the Fix warns. No existing test was changed.

@@ -252,7 +252,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [600](600-two-logs-name-one-path.md) | After two attaches have raced and the node has crashed, a VM's socket serves another disk | fixed |
 | [601](601-restored-node-hangs-up-on-a-guest.md) | A restored node hangs up on a running vhost-user guest if its path once had another disk | fixed |
 | [602](602-interrupted-export-keeps-its-disk.md) | An interrupted export of a capped disk keeps the disk for minutes | fixed |
-| [603](603-limits-delay-a-destinations-stop.md) | A disk's limits make a migration's destination take 30 s to stop | fixed |
+| [603](603-limits-delay-a-destinations-stop.md) | A disk's limits make a migration's destination take 30 s to stop | **partly fixed** |
 | [604](604-unknown-clients-pass-as-one.md) | A node in a container gives a VM the disk that a stale note names | fixed |
 | [605](605-attach-at-a-forgotten-path.md) | A node that has yet to recall a VM's socket lets another disk be attached at its path | fixed |
 | [610](610-check-names-bytes-of-paused-hosts.md) | `check` names bytes as lost while their former homes are paused | fixed |

@@ -132,6 +132,12 @@ impl Direct {
         Ok(parts)
     }
 
+    pub async fn flush_for(&self, asker: Asker) -> Result<(), IoError> {
+        let Ok(client) = self.client() else { return Ok(()) };
+        let demand = (asker != Asker::StoppingNode).then(Demand::default);
+        self.serve(demand, None, |traffic| &mut traffic.flushes, pin!(client.flush())).await
+    }
+
     fn earlier_writes(&self, blocks: Range<u64>, asker: Asker) -> OptionFuture<impl Future<Output = ()>> {
         self.client().ok().map(|client| client.earlier_writes(blocks, asker)).into()
     }
@@ -186,9 +192,8 @@ impl Volume for Direct {
         self.change(offset, length, Data::Zeros, fua, &Cell::default(), ready(())).await
     }
 
-    async fn flush(&self) -> Result<(), IoError> {
-        let Ok(client) = self.client() else { return Ok(()) };
-        self.serve(Some(Demand::default()), None, |traffic| &mut traffic.flushes, pin!(client.flush())).await
+    fn flush(&self) -> impl Future<Output = Result<(), IoError>> {
+        self.flush_for(Asker::Connection)
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {

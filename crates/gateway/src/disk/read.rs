@@ -27,7 +27,7 @@ const MAPPED_RUNS_MAX: usize = 1024;
 /// How often a read that is behind a write looks whether that lacks room.
 const SHORTAGE_POLL: Duration = Duration::from_millis(100);
 
-/// Whose read a client makes.
+/// Whose read or flush a client makes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Asker {
     /// Its own connection's, which knows that its unanswered writes may yet happen.

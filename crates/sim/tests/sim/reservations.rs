@@ -670,6 +670,48 @@ fn a_stopping_destination_does_not_wait_for_the_sources_limits() {
     });
 }
 
+/// How long the destination takes over a request that it has had for 2 s when it begins to stop. The source
+/// has a minute's worth of `backlog` ahead of it.
+async fn time_to_stop(cluster: &Cluster, backlog: impl Future, request: impl Future) -> Duration {
+    let limits = Limits { iops: Some(1), bytes_per_second: None, burst_seconds: 0 };
+    execute(cluster, "vm", DiskCommand::SetLimits { limits }).await;
+    let request = async {
+        cluster.sleep(secs(1)).await;
+        request.await;
+        cluster.rt().now()
+    };
+    let stop = async {
+        cluster.sleep(secs(3)).await;
+        cluster.server(1).call(async |node| node.lift_limits()).await.unwrap();
+        cluster.rt().now()
+    };
+    let (_, answered, stopped) = futures::join!(backlog, request, stop);
+    assert!(answered >= stopped, "the limits never held the request");
+    answered - stopped
+}
+
+#[test]
+fn a_stopping_destinations_flush_does_not_wait_for_the_sources_limits() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (_source, destination) = begin_migration(&cluster).await;
+        let reads = futures::future::join_all((0..60).map(|_| read_number(&destination, 0)));
+        let flush = async { destination.flush().await.unwrap() };
+        assert!(time_to_stop(&cluster, reads, flush).await < secs(2), "the flush waited for the limits");
+    });
+}
+
+// Known issue: bug 603.
+#[test]
+#[should_panic(expected = "the read waited for the limits")]
+fn a_stopping_destination_does_not_wait_for_the_sources_limited_writes() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (source, destination) = begin_migration(&cluster).await;
+        let writes = futures::future::join_all((0..60).map(|_| source.write(0, block(1))));
+        let read = destination.read(0, BLOCK);
+        assert!(time_to_stop(&cluster, writes, read).await < secs(2), "the read waited for the limits");
+    });
+}
+
 /// A VM at n0, and the connection of its migration's destination, n1, which has read through n0.
 async fn begin_migration(cluster: &Cluster) -> (Guest, Guest) {
     let (export, source) = start_vm(cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
