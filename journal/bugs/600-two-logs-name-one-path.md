@@ -44,4 +44,5 @@ The simulator's stand-in was only read. It lost no check, but it knows only one 
 
 Both are since fixed. Claims and `contenders` compare real paths, and only a claim on that very path lifts `doubt`. So an `attach` whose node restarts between its check and its commit may exit 3, and need repeating.
 `of_two_attaches_that_race_for_a_path_by_two_spellings_one_is_refused` fails without that, as does `a_node_that_has_forgotten_a_path_that_two_logs_name_serves_neither`, which now also has the refused `attach`.
-In the tester's case, with a link and with a doubled slash, all 12 losers now exit 1 and every path keeps its winner. No test has two logs that name a path by two spellings.
+In the tester's case, with a link and with a doubled slash, all 12 losers now exit 1 and every path keeps its winner.
+`a_command_that_does_not_name_a_disputed_path_does_not_win_it` has two logs that name a path by one spelling or by two, and also tries an `attach` and a `migrate` without a socket.

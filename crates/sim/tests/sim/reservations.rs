@@ -1131,6 +1131,7 @@ fn a_node_serves_the_sockets_that_the_logs_name_whatever_became_of_it() {
 }
 
 const SHARED: &str = "/run/shared";
+const LINKED: &str = "/run/link/shared";
 
 async fn create_two(cluster: &Cluster) {
     for disk in ["one", "two"] {
@@ -1182,10 +1183,15 @@ fn an_attach_that_is_refused_leaves_its_path_free() {
 
 /// Leaves both disks' logs naming one path, and gives the export that is served there. The loser's command is held
 /// up between its check and its commit, and the node restarts meanwhile.
-async fn share_a_path(cluster: &Cluster, winner: &'static str, loser: &'static str) -> String {
+async fn share_a_path(
+    cluster: &Cluster,
+    winner: &'static str,
+    loser: &'static str,
+    spelling: &str,
+) -> String {
     let paths = serve_sockets(cluster).await;
     create_two(cluster).await;
-    let command = attach(0, OutagePolicy::Fail, Some(SHARED));
+    let command = attach(0, OutagePolicy::Fail, Some(spelling));
     let server = cluster.server(1);
     let losing = server.call(async move |node| node.reserve(loser, command, node.ticket(loser).await?).await);
     let winning = async {
@@ -1214,7 +1220,7 @@ async fn share_a_path(cluster: &Cluster, winner: &'static str, loser: &'static s
 fn restart_with_a_shared_path(loses_folder: bool) {
     for (seed, winner, loser) in (1..4).flat_map(|seed| [(seed, "one", "two"), (seed, "two", "one")]) {
         Cluster::simulate(seed, Layout::of(5), async move |cluster| {
-            let export = share_a_path(&cluster, winner, loser).await;
+            let export = share_a_path(&cluster, winner, loser, SHARED).await;
             let guest = cluster.server(0).open(&export).await.unwrap();
             guest.write_fua(0, block(1)).await.unwrap();
             cluster.until_healthy(RECOVERY).await;
@@ -1256,6 +1262,31 @@ fn a_path_that_two_logs_name_stays_with_its_disk_after_a_crash() {
 #[test]
 fn a_node_that_has_forgotten_a_path_that_two_logs_name_serves_neither() {
     restart_with_a_shared_path(true);
+}
+
+#[test]
+fn a_command_that_does_not_name_a_disputed_path_does_not_win_it() {
+    let (node, owner, outage) = ("n0".to_owned(), Some("other".to_owned()), None);
+    let socket = Some(GuestSocket { protocol: Protocol::Nbd, path: "/run/elsewhere".into() });
+    let refused = ReservationCommand::Attach { node, owner, socket, outage, force: false };
+    let commands = [refused, attach(0, OutagePolicy::Fail, None), migrate(1)];
+    for (command, spelling) in commands.iter().flat_map(|it| [(it.clone(), SHARED), (it.clone(), LINKED)]) {
+        Cluster::simulate(1, Layout::of(5), async move |cluster| {
+            let export = share_a_path(&cluster, "one", "two", spelling).await;
+            cluster.until_healthy(RECOVERY).await;
+            cluster.destroy(0);
+            restart(&cluster, 0).await;
+            let paths = serve_sockets(&cluster).await;
+            cluster.sleep(secs(20)).await;
+            let _ = reserve(&cluster, "two", command).await;
+            cluster.sleep(secs(10)).await;
+            assert!(paths.0.borrow().is_empty(), "the node guessed whose path it is");
+
+            reserve(&cluster, "two", detach(0)).await.unwrap();
+            cluster.sleep(secs(10)).await;
+            assert_eq!(paths.0.borrow()[SHARED], export);
+        });
+    }
 }
 
 #[test]
