@@ -22,6 +22,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - Before Linux 6.9, closing any Unix socket can collect other processes' unreachable descriptors, and so wait for one that lingers (bug 108).
 - While a cluster waits for a voter after a power cut, retries take a fifth of a core on each node.
 - A swarm seed once had an attach time out in a calm cluster, on a build between two of the fixes. It wasn't traced, and seeds have shifted since. Later a migration's destination took over 6 s to connect, in a calm cluster that lost and held up 1% of its messages. The cause wasn't found.
+- Once, a node that was restored from a backup while the others were paused served no socket, and the cluster was not healthy for 75 s, until the run was ended. The others' logs were not kept, and about 450 more such restores didn't repeat it (bug 601).
 - In one seed with `--chores`, a drained node still couldn't be removed after four minutes, and one keeper seat was still waiting. It wasn't traced.
 - On full drives, a removal may be said to take the last copies of what `free_early` has freed, since the records of a writer that still runs don't count (bug 204).
 - After an interrupted `accept-loss`, `confirm-voter` may first finish a decision that seats another voter. It then ends with an unknown outcome, and `status` asks for it again. That was seen in 2 of 440 random schedules.
