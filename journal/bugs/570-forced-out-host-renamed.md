@@ -52,3 +52,11 @@ There was none on that host, so `--force` was given, which cleared n0's mark. A 
 That `migrate` was refused, and the data kept, with the programs from before this fix, and when the first migration was to an older node.
 
 The rule's own cases, in which the NBD address changes hands, were only read. So were the changed tests. The audit's scheduler is less strict, as is said above, and the rest are not.
+
+A second tester attacked the check at the opening, on real processes. A node that had a part took n0's NBD address, while a `qemu-io` and a client in a tight loop tried to get in there. None of some 1,800 tries did.
+That held through a crash, an emptied folder, a repeated `attach`, and a forced migration to the other node. It held too when that node, or n0 itself, was vouched for elsewhere and then moved to n0's host.
+A restart or an emptied folder at the same address brought no refusal, nor did a move after an orderly `detach`. A `qemu-io` at a reservation's socket waited while its moved node refused it, and went on after `migrate --force`.
+One order of commands still gets past the marks; see [bug 613](613-force-clears-another-hosts-mark.md#attack). Neither vhost-user nor the cases that are left were run.
+
+The changed tests were only read. The audit is stricter again: it tries the plain `migrate`, and judges a refusal during faults too.
+The swarm is less strict. It used to fail on any refusal of a VM, and now accepts this one after any `detach` and any fault, whether or not the node has moved. So it would miss a wrong refusal after a mere restart, and it never tries the advised `migrate --force`.

@@ -46,3 +46,7 @@ Both are since fixed. Claims and `contenders` compare real paths, and only a cla
 `of_two_attaches_that_race_for_a_path_by_two_spellings_one_is_refused` fails without that, as does `a_node_that_has_forgotten_a_path_that_two_logs_name_serves_neither`, which now also has the refused `attach`.
 In the tester's case, with a link and with a doubled slash, all 12 losers now exit 1 and every path keeps its winner.
 `a_command_that_does_not_name_a_disputed_path_does_not_win_it` has two logs that name a path by one spelling or by two, and also tries an `attach` and a `migrate` without a socket.
+
+A second tester attacked that on real processes. All six losers of a race through a link exited 1. Older programs were then used to make two logs name each of ten paths, through a link or a doubled slash.
+With the new programs every path kept its winner through a crash, and the loss of the notes or of the folder. After the loss of both it served neither, until the loser was detached.
+At each stage the losers were given eight commands, refused and granted, with either spelling, another path or none. None gave a loser the path. A restart between a command's check and its commit was only read, as was the changed test, which is stricter.

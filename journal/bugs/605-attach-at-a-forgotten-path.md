@@ -33,3 +33,12 @@ Each such check makes one query of the catalog and one of each unheard log. No f
 
 `a_node_that_has_yet_to_recall_a_path_gives_it_to_no_other_disk` was the expected failure. It now also tries another spelling of the path, and a free path.
 `a_restored_node_does_not_give_a_path_back_to_the_disk_that_once_had_it` has the stale list, and `a_stopped_disk_keeps_a_restarted_node_from_giving_out_paths_until_it_is_detached` follows the advice. All three failed without the fix.
+
+## Attack
+
+A tester started a real node six times with its folder and notes lost, and three times with old copies that gave the paths to other disks. In five of those starts two more nodes were paused.
+Meanwhile four other disks kept asking for its four VMs' paths, by `attach`, `attach --force` and `migrate`, through a link, and for vhost-user with a doubled slash. Two of the VMs' parts were migrations' destinations.
+All of some 3,800 commands exited 1, and no path served another disk. The programs from before the fix gave a path away at the first start.
+Once, a path wasn't yet back 2 s after the cluster was healthy, and that run ended there. Later runs waited, for at most 0.2 s more.
+
+The refusals for a stopped disk, and for a log or catalog that doesn't answer, were never drawn, and were only read. So was the changed test, which is stricter.

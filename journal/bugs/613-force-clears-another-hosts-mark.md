@@ -23,3 +23,15 @@ Availability: while a forced-out node's mark stands, every migration of that res
 
 `predecessors::forcing_a_migration_to_a_new_host_does_not_vouch_for_one_that_was_detached_by_force` failed without the fix, with the old write on the disk.
 Bug 570's test had required that the word be needed only once, even after another `detach`. It now repeats the `migrate` while the part lasts.
+
+## Attack
+
+A tester reran the original case with a real `qemu-io`: the `migrate` to n0 is now refused, and the data kept. The mark also outlasted a forced migration to the reservation's other node, and one to n0 after it had started at another address.
+
+**One order still loses saved data,** in two runs of two. n0 was rebuilt on another host, and `migrate --force` to it came before it had started there. It was still listed at its old address, so that host's mark was cleared.
+A new node then took the old NBD address, a plain `migrate` to it went ahead, and the old write landed. With n0 started first, that `migrate` was refused. It takes the reuse of an address while its QEMU runs, which the guide warns against.
+
+A node that is removed and joins again on its own host never loses its mark: after a forced migration and an orderly `detach`, a plain `migrate` to it was refused again.
+By reading, the audit would blame that refusal, since it looks only at a node's last part, and it does remove members.
+
+The changed test was only read. It requires less, as is said above, and the new test requires the refusal.

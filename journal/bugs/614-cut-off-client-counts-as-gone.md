@@ -22,3 +22,11 @@ Such a node needs `--force` for its next `migrate`, as one whose idle client is 
 ## Tests
 
 `vanishing::a_stuck_client_whose_host_goes_silent_is_not_taken_to_have_left` failed without the fix to reading ahead. The second place has no test.
+
+## Attack
+
+A tester stalled real nodes' disks, and dropped all packets of 14 clients for 40 s. They were idle, midway through a write, or behind a few writes, many short or long ones, reads or flushes, under each outage policy. Then came a plain `detach`, and a plain `migrate` back.
+All 14 were refused. The programs from before the fix let two through, with `--outage wait` and queues of short writes and of reads, so the missing mark is now shown too. Three more clients, under TLS, were also refused.
+Clients that closed their sockets or disconnected needed no `--force`.
+
+The look before a doubted write was only read. No existing test was changed.

@@ -32,3 +32,10 @@ A `poll` about ten times a second for each such connection.
 
 In `nbd/vanishing.rs`, `a_client_that_closes_a_unix_socket_behind_writes_that_wait_for_ever_loses_its_disk` and `a_client_whose_connection_is_reset_behind_writes_that_wait_for_ever_loses_its_disk` failed without the fix.
 `a_client_whose_stream_ends_behind_writes_that_wait_for_ever_loses_its_disk` is expected to fail. The original case now passes over the socket, and still fails over TCP.
+
+## Attack
+
+A tester stalled real nodes' disks for 44 s under `--outage wait` clients with 16 to 40 writes of 1 MiB. Live ones, over TCP and at a socket, kept their connections and had every write answered. So did one at a socket that was to disconnect and shut its sending side after them.
+Those whose packets were dropped, with and without TLS, were not taken to have left ([bug 614](614-cut-off-client-counts-as-gone.md#attack)). One that closed its Unix socket needed no `--force` once the disk was back.
+
+Nothing new was found. Full drives weren't used, and it wasn't timed how soon a dead client lets go while the disk is stalled.
