@@ -22,3 +22,8 @@ None.
 ## Tests
 
 `a_rollback_that_another_command_has_just_made_possible_is_refused_under_a_client`, which fails without the fix.
+
+## Attack
+
+A tester cut an idle gateway off while a snapshot was taken elsewhere, healed the cut, and raced a `snapshot create` with five rollbacks to it, on real nodes, five times. Every rollback was refused, and the client read on.
+Nothing was found, but there was no control on older programs, so it isn't known whether the window was hit.

@@ -22,3 +22,8 @@ A question that isn't answered in 0.2 s is sent once more, with a ping every 0.2
 ## Tests
 
 `a_gateway_whose_answers_are_late_keeps_its_disk`, which fails without the fix.
+
+## Attack
+
+A tester's proxy delayed the connections to a real gateway, but not those from it, by 50 to 300 ms each way. It kept its disk and its client every time. Up to 80 ms, a connection through another node was told of the client within a second.
+From 120 ms, with the gateway marked down, it wasn't: the two nodes took the log from each other again and again, and the one try that was waited out failed after 25 s with "too few nodes answer". So the wrong reason remains for a gateway that is marked down.

@@ -32,3 +32,8 @@ Format: twelve more bytes in the head's sectors, up to eleven in each commit, an
 that fails some reads. They, `another_clusters_store_is_refused_beside_a_drives_good_label` and `a_store_or_logs_say_whose_they_are_when_the_folders_label_is_lost` fail without the fix.
 `another_clusters_store_is_refused_beside_a_good_head_too` copies only the log and the data. It fails without the fix, and so does
 `another_clusters_store_that_is_put_in_a_running_nodes_data_directory_is_not_added`, which is for `drive add`. `another_clusters_drive_is_refused_unchanged` compares every byte of a drive that an opening would mend, and failed while it was opened first.
+
+## Attack
+
+A tester put another cluster's files in a real node's data directory. With all its `store-*`, all its `wal*`, or either head alone, the start was refused and no byte changed. With `store-log-a-0` alone, or both logs and the data, it was refused after some file had changed, as the fix allows.
+With only the data file, `store-log-b-0` or the WAL's segments, it started, and the disk read back right through it. Nothing was found. Other drives weren't tried.

@@ -21,3 +21,7 @@ One round of calls before such a rejoin.
 ## Tests
 
 `a_removed_folder_is_left_as_it_is_by_a_rejoin_in_another_cluster` fails without the fix.
+
+## Attack
+
+A tester started a removed node's folder with `--rejoin` and the addresses of another cluster that had the same secret, with and without its own address among them. It exited 1, and no byte of the folder changed, in two runs of each. Nothing was found.

@@ -31,3 +31,8 @@ Format: `seen-damage` is on the drive that has the copy. If that drive is full o
 
 A copy that a check finds missing needs no such list. Only a reading shows damage, but recovery compares the very indexes that a check asks, after every restart, ruined copy or change of drives. The test is
 `a_copy_that_a_check_finds_missing_keeps_health_from_ok_across_restarts_until_it_is_made`.
+
+## Attack
+
+A tester rotted a block on one of a real node's two drives, and ran `check`. Health stayed `degraded` across a crash. When that drive was drained, health became `ok`, and a full check found the copy mended. Nothing was found.
+A hung drive and an unreadable list weren't tried, and a try with a replaced data directory showed nothing, since its three nodes waited for `confirm-voter`.

@@ -24,3 +24,7 @@ One more field in the stored epoch.
 `a_removed_node_that_wakes_writes_nothing_to_the_disk_of_one_that_took_its_name`, which fails without the fix. `a_replaced_node_that_wakes_writes_nothing_to_its_successors_disk` is the control.
 
 That refusal rests on the keepers' having the new epoch: see [bug 151](151-former-node-writes-through-unaware-keepers.md).
+
+## Attack
+
+A tester froze a real node under a client, removed it, and attached the disk at a new host with its name. The old node was woken with a write and a new connection waiting. Neither was served, and the new client's block stayed. Nothing was found, in one run.

@@ -21,3 +21,7 @@ Such a voter may put a node out later than it could have. The others aren't held
 ## Tests
 
 `a_seed_that_once_put_a_node_out_early`, which fails without the fix, and `the_wait_starts_afresh_for_a_node_that_was_up_in_an_epoch_that_was_missed`.
+
+## Attack
+
+A tester cut a voter off while a real node came up and was killed again, with `--repair-after 10s`. The node was out 14 s after that kill, and 9.3 s after a poll had first seen it down. The poll is too coarse to judge the last second. Nothing was found, in one run.

@@ -25,3 +25,7 @@ A chunk may load the leaf that the last one ended in.
 
 The store's `shadows::a_fetch_that_is_under_way_when_a_shadow_is_lifted_brings_back_no_overwritten_block` failed without the fix.
 `semantics::a_thousand_snapshots_each_keep_their_block_until_unpinned` named the old place. It names the new one, and now also checks what comes from there.
+
+## Attack
+
+A tester only read the change to `choose_export`, and found nothing. Each chunk still has at least one entry, so a fetch always advances. Nothing was run.

@@ -21,3 +21,7 @@ None.
 ## Tests
 
 `a_host_that_boots_before_its_network_fails_in_a_way_that_systemd_retries`, which fails without the fix. The original case now exits with status 1. No real systemd was run.
+
+## Attack
+
+A tester started a node with only loopback up. It exited 1 with `join` as an address, as a name that can't be resolved, and as either beside `localhost`. So it did with `--listen`, `--api` or `--nbd` on an address that the host didn't have yet. Nothing was found. No systemd was run.

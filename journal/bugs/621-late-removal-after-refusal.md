@@ -25,3 +25,8 @@ A refused drive command makes others on that node start again.
 ## Tests
 
 `a_drive_command_cannot_take_effect_after_its_repeat_was_refused` fails without the fix. `a_removal_cannot_take_effect_after_its_repeat_was_refused` is expected to fail.
+
+## Attack
+
+A tester's proxy held a `drive add` of a missing folder, and a `drive remove` of an undrained drive. Each repeat was refused, the reason was taken away, and the held request was then superseded, the `add` also across a crash of the node.
+With no repeat, the held `add` took effect. Beside two loops of refused commands, 30 drains of 30 succeeded. Nothing was found. Commands on the cluster weren't tried.

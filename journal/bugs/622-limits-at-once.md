@@ -22,3 +22,7 @@ One more read for each attempt.
 
 `a_limit_keeps_the_cap_that_another_command_has_just_set` fails without the fix.
 The original case was run again, and no cap was missing in 30 tries.
+
+## Attack
+
+A tester set `--iops`, `--bandwidth` and `--burst` and took a snapshot, all at once through random nodes, 40 times. All exited 0, and no setting was lost. A request that a proxy held until another cap had been set was superseded. Nothing was found.

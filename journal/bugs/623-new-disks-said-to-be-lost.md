@@ -22,3 +22,9 @@ In that case the question takes up to twice as long before disks are examined.
 
 `a_disk_that_is_created_while_a_dead_node_is_awaited_is_not_at_stake` fails without the fix.
 The original case was run again, and the first removal succeeded.
+
+## Attack
+
+A tester ran six nodes, of which one was silent and two had been restarted, and **the false refusal still shows**. With three clients creating disks, three removals in a row were refused, in two runs of two, for disks that mostly had no name yet.
+With a create every 0.5 s it was 1 question of 14, and with none 0 of 14. Clones do it too. Nothing was lost, and the removal went ahead once the creates had stopped.
+By reading, a create that is half done has keepers but no checkpoint. So it counts as having a log, nobody is asked again, and `examine_all` says that it loses data.

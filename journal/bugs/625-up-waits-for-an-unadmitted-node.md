@@ -25,3 +25,7 @@ A node that takes over 10 s to start can bring the advice on needlessly. `up` st
 ## Tests
 
 `up_brings_back_three_of_which_one_waits_to_be_admitted` is expected to fail on the advice. Without the fix it gets none, and so doesn't fail as expected.
+
+## Attack
+
+A tester ran both original cases again, with a disk. The advice had come by 13 s. After `confirm-voter`, that same `up` exited 0 with three voters, and the disk read back right. Nothing was found beyond the known issue. Other sizes of cluster weren't tried.

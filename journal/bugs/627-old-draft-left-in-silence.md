@@ -22,3 +22,7 @@ None.
 
 `an_import_names_an_old_draft_that_it_cannot_delete` fails without the fix.
 The original case was run again, and the repeat named the draft and the silent node.
+
+## Attack
+
+A tester ran the original case again: the repeat named the draft and the silent node. The rest was only read. If the disks can't be listed, old drafts are still passed over in silence, and the draft of an import that is still running is also named as "for you to delete".

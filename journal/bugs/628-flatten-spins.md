@@ -21,3 +21,8 @@ A flatten that meets a long outage of a page's holders ends, and has to be repea
 ## Tests
 
 `a_flatten_that_cannot_go_on_does_not_say_that_its_step_was_done` fails without the fix.
+
+## Attack
+
+A tester ran the original case again, with the root and a directory page lost. `disk flatten` exited 3 after 25 s, and three commands were logged. Its message blames too few nodes, and says that it is safe to repeat.
+The step's other early returns were only read, and none was seen to spin. A page that comes back during the wait wasn't tried.

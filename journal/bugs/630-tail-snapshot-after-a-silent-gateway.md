@@ -24,3 +24,8 @@ A tail that is only partly promoted makes a few more calls.
 ## Tests
 
 `regressions::full_takeovers::a_snapshot_that_has_found_no_room_is_soon_read_after_its_gateway_goes_silent` failed without the fix. In one run of the original case, the 4 MiB took 0.6 s.
+
+## Attack
+
+A tester filled five nodes' drives with overlapping writes of 4 to 800 KiB until one failed, took a snapshot, and froze the gateway. All 32 MiB read back right through other nodes, in 4.1 s and then 0.9 s, and again once there was room.
+Nothing was found. That was one run, with no control on the older programs, so it isn't known how many of its writes took the shortcut.

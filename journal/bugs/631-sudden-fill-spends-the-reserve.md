@@ -29,3 +29,8 @@ One `fstatvfs` on the event loop for each such put, as on a drive with under 4 G
 
 `space::a_burst_leaves_the_reserve_alone_if_another_program_has_just_filled_the_drive` failed without the fix. The original case, which had failed 5 times of 5, passed.
 `a_burst_leaves_the_reserve_alone_if_another_program_fills_the_drive_before_the_files_have_grown` is expected to fail.
+
+## Attack
+
+A tester shrank five nodes' 8 GiB tmpfs drives to 1 MiB free, and three guests at once queued writes of 16 KiB, 64 KiB or 1 MiB, in one run each. Idle disks opened and read back right, and a delete succeeded.
+On the older programs, with 16 KiB, an idle disk couldn't be opened. Nothing was found. The gap that is left wasn't aimed at, and the cost wasn't measured.
