@@ -1,6 +1,8 @@
 # Bug 623: `member remove` says that disks would be lost, if they are created while it runs
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: if disks are being created or cloned while a dead node is removed, and that node and those that may have lost copies, as after a restart, make three hosts, `member remove` can be refused because a new disk is said to lose its last copies. Nothing is lost. Repeat it once the creates have stopped.
 
 ## How it showed
 
@@ -14,6 +16,10 @@ The members say what they keep, the dead one is awaited for 1.5 s, and only then
 
 If a listed disk has no log, the members and the catalog are asked once more (`node/src/stakes/mod.rs`). A disk that both listings have, and nobody keeps, is lost. One that only the second has, and nobody kept yet, is passed over, like one that is created a moment later.
 
+## What is left
+
+A create that is half done still counts as a loss, as [the attack](#attack) showed. No fix for that has been tried. The mistake is on the safe side.
+
 ## Cost
 
 In that case the question takes up to twice as long before disks are examined.
@@ -22,6 +28,7 @@ In that case the question takes up to twice as long before disks are examined.
 
 `a_disk_that_is_created_while_a_dead_node_is_awaited_is_not_at_stake` fails without the fix.
 The original case was run again, and the first removal succeeded.
+`a_disk_whose_creation_is_half_done_is_not_at_stake` is expected to fail. It first asks with no creates, and that answer is right.
 
 ## Attack
 

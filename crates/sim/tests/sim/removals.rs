@@ -1,5 +1,6 @@
 //! `member remove` beside other commands, and beside its own earlier attempts.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -33,6 +34,42 @@ fn a_disk_that_is_created_while_a_dead_node_is_awaited_is_not_at_stake() {
         };
         let stakes = server.call(async |node| node.stakes(&["n5".into()]).await);
         let stakes = futures::join!(stakes, creations).0.unwrap().unwrap();
+        assert!(stakes.is_harmless(), "{stakes:?}");
+    });
+}
+
+// Known issue: bug 623.
+#[test]
+#[should_panic(expected = "a new disk is said to lose its last copies")]
+fn a_disk_whose_creation_is_half_done_is_not_at_stake() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        cluster.machine(5).set_isolated(true);
+        cluster.sleep(secs(3)).await;
+        for node in [1, 2] {
+            cluster.start(node);
+            cluster.sleep(secs(10)).await;
+        }
+        let server = cluster.server(0);
+        let ask = async || server.call(async |node| node.stakes(&["n5".into()]).await).await;
+        let calm = ask().await.unwrap().unwrap();
+        assert!(calm.is_harmless(), "{calm:?}");
+
+        // A creation waits a little for its silent keeper, so some are under way whenever the members answer.
+        let is_answered = Cell::new(false);
+        let create = async |client: usize| {
+            for disk in (0..).take_while(|_| !is_answered.get()) {
+                assert_eq!(server.execute(&format!("disk-{client}-{disk}"), CREATE).await, Ok(()));
+                cluster.sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let question = async {
+            cluster.sleep(secs(1)).await;
+            let stakes = ask().await;
+            is_answered.set(true);
+            stakes.unwrap().unwrap()
+        };
+        let (stakes, ..) = futures::join!(question, create(0), create(1), create(2));
+        assert!(stakes.last_copies.is_empty(), "a new disk is said to lose its last copies: {stakes:?}");
         assert!(stakes.is_harmless(), "{stakes:?}");
     });
 }
