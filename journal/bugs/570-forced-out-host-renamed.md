@@ -16,12 +16,12 @@ The reservation remembered a node's name, but a QEMU reconnects to an address or
 ## Fix
 
 Each member has the epoch since which its name has had its address, and each part the epoch in which it was granted. A node that has joined or moved since a part was granted may be on that part's host.
-So if that part was ended by force, `migrate` to such a node is refused too. The refusal names the old nodes, and `--force` clears the marks of just those.
+So if that part was ended by force, `migrate` to such a node is refused too. The refusal names the old nodes, and `--force` is the operator's word for the destination's host alone ([bug 613](613-force-clears-another-hosts-mark.md)).
 
 Refusing only while the old name is no member wouldn't do: the host can join under a new name while its old one is still listed, as the test does.
 
 A member may also move after it has been granted its part, or so shortly before that the node which is asked doesn't know. So a node applies the rule again whenever the export is opened, if it has moved since the listing in its part.
-Its own epoch has its address by then. It refuses every client until the operator has run `migrate --force` to it, which for a node that has a part only clears the marks.
+Its own epoch has its address by then. It refuses every client until the operator has run `migrate --force` to it, which for a node that has a part only records that word.
 
 ## What is left
 
@@ -32,7 +32,7 @@ And a reservation that has served a vhost-user device isn't checked at the openi
 
 ## Cost
 
-- Availability: after `detach --force`, the first migration of that reservation to a node that is newer than the ended part needs `--force`, even if it is another host.
+- Availability: after `detach --force`, every migration of that reservation to a node that is newer than the ended part needs `--force`, even if it is another host.
 - Availability: if a reservation has such a mark and its VM's own node then changes its `--listen` address, that VM can't reconnect over NBD until the operator has run `migrate --force` to that node.
 - Format and protocol: one more field in a member, and a node's listing in `attach`, `migrate` and each part. `ForcedOut` names several nodes.
 

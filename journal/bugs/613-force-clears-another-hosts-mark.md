@@ -13,15 +13,17 @@ A later `migrate` to n0 needed no `--force`, and the old write landed on saved d
 
 ## Fix
 
-It clears only the destination's own mark, and only if that node hasn't moved since its part was granted. The word holds for as long as the new part lasts and its node stays where it is.
+It clears no mark. It only notes that the destination's own no longer counts against that name, at the address that it had. Every mark still counts against a node that is newer than it, or has moved since.
+For such a node the word holds for as long as its new part lasts and it stays where it is. The first fix cleared the destination's own mark, and the attack below broke that.
 
 ## Cost
 
-Availability: while a forced-out node's mark stands, every migration of that reservation to a newer node needs `--force`, and not only the first. A dead host's mark stands until the reservation ends.
+Availability: after a `detach` that was or counts as forced, every migration of that reservation to a newer node needs `--force`, and not only the first, until the reservation ends. Format: a flag in each mark.
 
 ## Tests
 
-`predecessors::forcing_a_migration_to_a_new_host_does_not_vouch_for_one_that_was_detached_by_force` failed without the fix, with the old write on the disk.
+`predecessors::forcing_a_migration_to_a_new_host_does_not_vouch_for_one_that_was_detached_by_force` failed without the fix, with the old write on the disk. So did `forcing_a_migration_to_a_node_that_is_about_to_move_does_not_vouch_for_its_old_host` with the first fix.
+The audit now accepts a refusal for the sake of any earlier part that was cut off, and not only a node's last, if there has been a fault since.
 Bug 570's test had required that the word be needed only once, even after another `detach`. It now repeats the `migrate` while the part lasts.
 
 ## Attack

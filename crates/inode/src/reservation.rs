@@ -32,9 +32,17 @@ pub struct Reservation {
     pub last_attached: Option<Position>,
     pub moves: u64,
     /// The nodes whose last part was ended by force, or while its client was away. Their QEMUs may still be trying to
-    /// reconnect, with writes to repeat, and would look like a migration's destination. Each has the epoch in which
-    /// that part was granted.
-    pub forced_out: BTreeMap<String, u64>,
+    /// reconnect, with writes to repeat, and would look like a migration's destination.
+    forced_out: BTreeMap<String, ForcedOut>,
+}
+
+/// It outlasts the operator's word about that node, who may have meant a host that no epoch had listed yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct ForcedOut {
+    /// The epoch in which the first such part was granted.
+    epoch: u64,
+    /// A migration to the node itself has been forced since the last.
+    is_vouched_for: bool,
 }
 
 /// One node's right to serve the export.
@@ -168,15 +176,16 @@ impl Reservation {
     /// A node that has stayed where it was granted its part has been judged already.
     pub fn forced_out_at(&self, node: &str, listing: Listing) -> Vec<String> {
         let is_new_place = self.part_at(node).is_none_or(|part| listing.placed_in > part.listing.placed_in);
-        let may_be_there =
-            self.forced_out.iter().filter(|&(name, &epoch)| name == node || listing.is_newer_than(epoch));
+        let may_be_there = self.forced_out.iter().filter(|&(name, mark)| {
+            (name == node && !mark.is_vouched_for) || listing.is_newer_than(mark.epoch)
+        });
         may_be_there.filter(|_| is_new_place).map(|(name, _)| name.clone()).collect()
     }
 
     /// No old QEMU is on this node's present host. That says nothing of other hosts, nor of one that it has left.
     fn vouch_for(&mut self, node: &str, listing: Listing) {
-        if self.forced_out.get(node).is_some_and(|&epoch| !listing.is_newer_than(epoch)) {
-            self.forced_out.remove(node);
+        if let Some(mark) = self.forced_out.get_mut(node) {
+            mark.is_vouched_for = true;
         }
         if let Some(part) = self.parts.iter_mut().find(|part| part.node == node) {
             part.listing.placed_in = part.listing.placed_in.max(listing.placed_in);
@@ -259,7 +268,9 @@ impl ReservationChange {
                 let ended = reservation.parts.extract_if(.., |part| part.node == *node).next();
                 if let Some(part) = ended.filter(|_| *force) {
                     // A mark that it still has is older, and so covers more hosts.
-                    reservation.forced_out.entry(part.node).or_insert(part.listing.epoch);
+                    let epoch =
+                        reservation.forced_out.get(&part.node).map_or(part.listing.epoch, |it| it.epoch);
+                    reservation.forced_out.insert(part.node, ForcedOut { epoch, is_vouched_for: false });
                 }
                 Some(reservation).filter(|reservation| !reservation.parts.is_empty())
             }

@@ -93,11 +93,11 @@ pub fn may_fear_old_vms(index: &Index, command: &Command) -> bool {
     earlier.sort_by_key(|term| term.part.span.start);
     let reservation = earlier.last().map(|term| term.part.reservation);
     let gives_cause = |node: &str| {
-        let last = earlier.iter().rfind(|term| term.part.node == node);
-        last.filter(|term| Some(term.part.reservation) == reservation).is_some_and(|term| {
-            // Another node may be the same host only if it has joined or moved since, which takes a fault.
+        let is_there = |term: &&&Term| term.part.node == node && Some(term.part.reservation) == reservation;
+        earlier.iter().rev().filter(is_there).enumerate().any(|(later_parts, term)| {
+            // A node that has joined or moved since may be on that host, which takes a fault.
             let since = Span { start: term.part.span.start.saturating_sub(SLACK), end: command.span.end };
-            let may_be_there = node == to || !index.calm(since);
+            let may_be_there = (node == to && later_parts == 0) || !index.calm(since);
             may_be_there && term.may_end <= command.span.end && may_have_been_cut_off(index, term)
         })
     };

@@ -175,6 +175,36 @@ fn a_host_that_was_detached_by_force_gets_no_part_unasked_under_another_name() {
 }
 
 #[test]
+fn forcing_a_migration_to_a_node_that_is_about_to_move_does_not_vouch_for_its_old_host() {
+    let mut cluster = Cluster::start(5);
+    let (export, mut image) = begin_migration(&cluster, "");
+    cluster.kill(&[0]);
+    cluster.run("disk detach vm --node n0 --force");
+    let mut new = cluster.connect(1, &export);
+    image.scribble(&mut new, 0, BLOCK);
+    cluster.run("disk migrate vm --to n0 --force");
+    let (heir, old_address) = (cluster.plan_node(), cluster.flag(0, "nbd").to_owned());
+    cluster.set_flag(0, "nbd", cluster.flag(heir, "nbd").to_owned());
+    cluster.set_flag(heir, "nbd", old_address);
+    cluster.readdress(0);
+    cluster.revive(&[0, heir]);
+    cluster.await_ok();
+    cluster.via(0, "disk migrate vm --to n0 --force");
+    cluster.assert_holds(0, &export, &image);
+    cluster.via(0, "disk detach vm --node n0");
+
+    let migrate = format!("disk migrate vm --to n{heir}");
+    let outcome = cluster.try_via(heir, &migrate);
+    if let Ok(mut old) = cluster.try_connect(heir, &export) {
+        old.write(0, &[7; BLOCK]).unwrap();
+    }
+    assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
+    outcome.exits(1).says("n0 was detached by force");
+    cluster.via(heir, &format!("{migrate} --force"));
+    cluster.assert_holds(heir, &export, &image);
+}
+
+#[test]
 fn forcing_a_migration_to_a_new_host_does_not_vouch_for_one_that_was_detached_by_force() {
     let mut cluster = Cluster::start(5);
     let (export, mut image) = begin_migration(&cluster, "");
