@@ -80,7 +80,12 @@ impl Logs {
         });
         // A set of three stops with the first silent keeper, so a fourth that is up is worth waiting for.
         let up = nodes.iter().filter(|&&node| peers.view().is_up(node)).count();
-        let mut seats = self.gather(installs, if up > COPIES { PATIENCE } else { STRAGGLER_WAIT }).await?;
+        let seats = self.gather(installs, if up > COPIES { PATIENCE } else { STRAGGLER_WAIT }).await;
+        if seats == Err(CreateError::Unavailable) {
+            // Or they would keep health from being ok until one of them had found out that the id is dead.
+            drop(self.dismiss(&nodes, Dismiss::Withdraw(log, generation)));
+        }
+        let mut seats = seats?;
         seats.sort();
         let roster =
             Roster { epoch: peers.view().number, ..Roster::new(Stamp { generation, serial: 1 }, seats) };

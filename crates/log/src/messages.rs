@@ -342,6 +342,8 @@ pub(crate) enum Dismiss {
     Retire(LogId, Roster),
     /// The catalog has a tombstone for the log.
     Destroy(LogId),
+    /// The generation found too few keepers to create the log, and has briefed none.
+    Withdraw(LogId, Generation),
 }
 
 impl Call for Dismiss {

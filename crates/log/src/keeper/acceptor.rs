@@ -190,6 +190,17 @@ impl Keeper {
             Dismiss::Release(log, generation) => self.release(log, generation),
             Dismiss::Retire(log, roster) => self.retire(log, roster),
             Dismiss::Destroy(log) => self.destroy(log),
+            Dismiss::Withdraw(log, generation) => self.withdraw(log, generation),
+        }
+    }
+
+    /// Only a seat that holds nothing goes, since after a salvage the id may be that of an older log too.
+    fn withdraw(&self, log: LogId, generation: Generation) {
+        let is_empty =
+            |kept: &Kept| kept.duty.roster.is_none() && kept.mark.is_none() && kept.records.is_empty();
+        if self.logs.borrow().get(&log).is_some_and(|kept| kept.duty.promised == generation && is_empty(kept))
+        {
+            self.destroy(log);
         }
     }
 

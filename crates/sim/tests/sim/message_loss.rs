@@ -1,7 +1,7 @@
 //! A network that never stops losing, repeating, resetting and delaying a few of its messages.
 
 use kelpie_fake::Conditions;
-use kelpie_front::{CacheMode, Control, Health};
+use kelpie_front::{CacheMode, Control, DiskCommand, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -42,4 +42,21 @@ fn repair_finishes_and_every_check_passes() {
             expect_slots(&open(&cluster, "disk").await, 200, 1).await;
         });
     }
+}
+
+/// On three hosts one lost message fails a try at a creation, and the next try has another id.
+#[test]
+fn failed_tries_at_creating_disks_do_not_keep_health_from_being_ok() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        cluster.world.set_conditions(Conditions::faulty(ONE_PERCENT));
+        let mut complaints = 0;
+        for nth in 0..600 {
+            let create = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+            execute(&cluster, &format!("disk{nth}"), create).await;
+            cluster.sleep(secs(1) / 2).await;
+            let problems = cluster.server(0).status().await.unwrap().problems;
+            complaints += u32::from(problems.iter().any(|it| it.contains("keeper seats wait")));
+        }
+        assert!(complaints < 150, "seats were waiting after {complaints} creations of 600");
+    });
 }
