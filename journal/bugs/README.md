@@ -260,6 +260,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [612](612-creates-take-the-keepers-reserve.md) | Creating disks on full drives uses up the room for opening and deleting others | **partly fixed** |
 | [613](613-force-clears-another-hosts-mark.md) | Forcing a migration to a new host lets another host's old QEMU back in | fixed |
 | [614](614-cut-off-client-counts-as-gone.md) | An NBD client that is cut off behind waiting writes is taken to have left | fixed |
+| [615](615-failed-creations-keep-health-degraded.md) | Failed tries at creating disks keep health from being ok | fixed |
 | [620](620-removed-drive-comes-back.md) | A removed drive comes back at the next restart | fixed |
 | [621](621-late-removal-after-refusal.md) | A `member remove` that exited 3 takes effect after its repeat was refused | **partly fixed** |
 | [622](622-limits-at-once.md) | Of two `disk limit` commands at once, one is silently undone | fixed |
