@@ -2,6 +2,21 @@
 
 Each of [the 92 promises](../docs/promise-list.md) is checked from outside, without reading the source. Every node is its own process, in its own network namespace, on one machine.
 
+## Commit 0e18f11
+
+The recorder and probes of 8ced6af were run again, with new seeds, on eight cores. No random run lost a saved write, or gave a wrong read or a wrong snapshot, and nothing found a new bug.
+
+| Checker | Runs | Passed | Requests | Faults | Violations |
+|---|--:|--:|--:|--:|---|
+| The recorder, on 5 to 7 hosts (seeds 8001 to 8012) | 12 | 12 | 1,900,552 | 138 | none |
+| Probes, 20 kinds (seeds 8013 to 8032) | 20 | 9 | 119,828 | 35 | 19, all of listed bugs: 30, 78, 80, 111, 135, 205, 230, 284, 296, 306, 512, 523, 533, 534 and 633 |
+| `scripts/power-cuts`: all five trials (seed 8001) | 5 | 5 | 90,403 saved writes in three trials | 88 | none |
+
+In all, 15 promises were seen broken: D4, D15, D23, S5, S6, S7, S10, S13, S18, R2, R5, R9, R11, C11 and O6. The probes of bugs 30 and 512 overwrite saved data, as their known issues say.
+Of the five findings below, only the third still showed, and only over TCP (bug 633). The probe of bug 535 passed too.
+
+The other open bugs weren't aimed at, and [still break their promises](#verdicts). `kelpie-audit`, the runbook and the salvages weren't repeated, and no clock was stopped.
+
 ## Commit 8ced6af
 
 A new recorder and judge, with NBD and vhost-user guests, and probes aimed at listed bugs. This time the source was read too, to aim more probes. The random runs lost no saved write, and gave no wrong read or snapshot.
@@ -19,11 +34,11 @@ The audit migrated bare names over vhost-user, which the node doesn't offer, and
 
 These were new. Each repeats, and passes without its trigger.
 
-1. **In a migration, a destroyed vhost-user QEMU's write lands on data that was saved through the other node** (D4, D12, D14). The source's node is paused or cut off, and its QEMU gets SIGTERM and then SIGKILL. The node doesn't see a hang-up while it stops a ring. Shown with QEMU 7.2.
-2. If another program fills roomy drives at once, a guest's writes in the next second spend the keepers' reserve. No disk can then be opened or deleted (S18).
-3. On full drives, a dead client with `--outage wait` keeps its export if it had a deep queue, or was stopping its ring, and `detach` needs `--force` (R11, S18).
-4. In a migration, a gateway hangs up on a live NBD client that hears nothing for 10 s (S5). Bug 510 had that as a cost, but no known issue did.
-5. A vhost-user guest that has lost cached writes is stranded by its second migration, with every node up (R9).
+1. **In a migration, a destroyed vhost-user QEMU's write lands on data that was saved through the other node** (D4, D12, D14). The source's node is paused or cut off, and its QEMU gets SIGTERM and then SIGKILL. The node doesn't see a hang-up while it stops a ring. Shown with QEMU 7.2. ([590](bugs/590-destroyed-vhost-qemu-writes.md))
+2. If another program fills roomy drives at once, a guest's writes in the next second spend the keepers' reserve. No disk can then be opened or deleted (S18). ([631](bugs/631-sudden-fill-spends-the-reserve.md))
+3. On full drives, a dead client with `--outage wait` keeps its export if it had a deep queue, or was stopping its ring, and `detach` needs `--force` (R11, S18). ([633](bugs/633-dead-waiting-client-keeps-its-disk.md); the ring is part of 590)
+4. In a migration, a gateway hangs up on a live NBD client that hears nothing for 10 s (S5). Bug 510 had that as a cost, but no known issue did. ([591](bugs/591-live-client-is-hung-up-on.md))
+5. A vhost-user guest that has lost cached writes is stranded by its second migration, with every node up (R9). ([641](bugs/641-second-migration-after-a-loss.md))
 
 In all, 18 promises were seen broken: D4, D12, D14, D15, D23, S5, S6, S7, S10, S13, S18, R2, R5, R9, R11, C3, C11 and O6. The other open bugs weren't aimed at, and still break theirs.
 No clock was stopped, and no salvage lost more than two hosts. X2, X3, X7, L4, L5, O11 and O12 weren't checked, nor S14, S15, X8, C2, C9, C10, O2, O7 and O10 beyond what the audit does.
@@ -44,7 +59,7 @@ The judge caught all seven kinds of forgery, in a bare and a `writeback` disk's 
 
 Four more runs aren't counted: three lost three hosts by the recorder's mistake, and in one a stray signal killed three nodes. One that is counted passed only once two connections that the recorder had given one id were told apart.
 
-These verdicts differ from [the table](#verdicts), or add to it. The open bugs weren't aimed at, and still break their promises. Sockets, real guests, the runbook and the bugs' first cases weren't repeated.
+These verdicts differed from those of 5899df7, or added to them. The open bugs weren't aimed at, and still break their promises. Sockets, real guests, the runbook and the bugs' first cases weren't repeated.
 
 | Id | Verdict | Notes |
 |---|---|---|
@@ -102,7 +117,7 @@ New seeds (93377), and the same checkers. They found nothing. The recorder passe
 ## Commit 59064bf
 
 The same checkers, unchanged, were run again with new seeds after the last fixes, on 24 quiet cores. They found nothing. The aimed probes, the power cuts, the runbook and the bugs' first cases weren't repeated,
-so the verdicts below stand, and the bugs that have been listed since break their promises too.
+so the earlier verdicts stood, and the bugs that have been listed since break their promises too.
 
 | Checker | Runs | Passed | Requests | Faults | Violations |
 |---|--:|--:|--:|--:|---|
@@ -221,17 +236,17 @@ Each was run once, which proves little about a race.
 
 ## Verdicts
 
-At 5899df7, 35 held, 23 were checked in part, **25 are broken**, and 9 weren't checked. **"Held" means only that these runs didn't break it.**
+At 0e18f11, 33 held, 22 were checked in part, **30 are broken**, and 7 weren't checked. **"Held" means only that these runs didn't break it.**
 
-A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs were seen in the check of ad240e2, which the notes describe. "Open" ones weren't, and are taken from their own pages, as those stood at d696474.
-Bugs 113, 114 and 295 break what the guide offered, and have no id here. Bugs that were fixed between those two commits are left out. Bugs 204, 231, 380 to 382, 390, 392, 430 and 431 were added from their pages at 5899df7.
+A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs were seen in [the check of 0e18f11](#commit-0e18f11). "Open" ones weren't, and are taken from their own pages at that commit.
+Bugs 113, 114 and 295 break what the guide offered, and have no id here. The verdicts that aren't "broken", and their notes, also rest on the wider check of ad240e2. What is marked "earlier" rests on that alone.
 
 | Id | Verdict | Notes |
 |---|---|---|
 | D1 | held | |
 | D2 | **broken** | Open: 2, 127, 130, 136. These runs lost no saved write. |
-| D3 | held | Reboots, and 86 cuts on drives that tear sectors. |
-| D4 | **broken** | Open: 2, 25, 30, 127, 130, 136, 362. These runs had no wrong read. |
+| D3 | held | Reboots, and cuts on drives that tear sectors. |
+| D4 | **broken** | Shown: 30. Open: 2, 25, 127, 130, 136, 512, 550, 570. The random runs had no wrong read. |
 | D5 | **broken** | Open: 127, 130. Not met in these runs. |
 | D6 | held | |
 | D7 | held | |
@@ -241,82 +256,82 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. Bugs th
 | D11 | **broken** | Open: 2, 127, 130, 136. Not met in these runs. |
 | D12 | **broken** | Open: 30. Not met in these runs. |
 | D13 | held | |
-| D14 | held | |
-| D15 | in part | 512 bytes to 32 MiB. Only the audit checks that a block is atomic. |
+| D14 | held | With the probes of bug 590. |
+| D15 | **broken** | Shown: 534. Held from 512 bytes to 32 MiB. |
 | D16 | held | |
 | D17 | held | |
 | D18 | held | |
 | D19 | held | |
 | D20 | in part | Pauses of up to 45 s. No clock was stopped. |
-| D21 | **broken** | Open: 430. Not met in fourteen salvages, twelve of them under load, and the scripts of bugs 14, 18, 57 and 64. |
+| D21 | in part | No more than two hosts were lost. Earlier: fourteen salvages, before the fix of bug 430. |
 | D22 | in part | Placement, and clusters of three hosts. |
-| D23 | **broken** | Open: 112, 205. The scripts of bugs 28 and 29 pass. |
+| D23 | **broken** | Shown: 205. Open: 112. |
 | S1 | held | |
 | S2 | held | Timed only without faults. |
-| S3 | in part | Few takeovers were timed, here and in the audit. |
+| S3 | in part | Only some takeovers were timed. |
 | S4 | in part | No clock was stopped. |
-| S5 | **broken** | Shown: 142. Open: 77, 245, 246, 306. |
-| S6 | **broken** | Shown: 78. Open: 296. |
-| S7 | **broken** | Shown: 284. Open: 165, 186, 220. |
+| S5 | **broken** | Shown: 306. Open: 77, 142, 245, 246, 591. |
+| S6 | **broken** | Shown: 78, 296. |
+| S7 | **broken** | Shown: 284. Open: 165, 186, 220, 629. |
 | S8 | held | |
-| S9 | held | Structured replies and virtio only by the audit. |
-| S10 | **broken** | Open: 54, 55, 111, 296, 360. Not met in these runs. |
-| S11 | **broken** | Open: 175, 178. In these runs members halted three times, each after its folder was emptied under it, as is allowed. |
+| S9 | held | |
+| S10 | **broken** | Shown: 111. Open: 54, 55, 296, 360. |
+| S11 | **broken** | Open: 175, 178, 603. Not met in these runs. |
 | S12 | **broken** | Open: 186. Held in these runs, within two losses. |
-| S13 | **broken** | Shown: 135. Open: 205, 381. |
+| S13 | **broken** | Shown: 135, 205. Open: 381, 640. |
 | S14 | not checked | |
-| S15 | in part | Busy cores and the audit's hogs; no aimed overload. |
-| S16 | in part | The audit's `bridge` and `one-way`, once each. |
-| S17 | **broken** | Open: 52. Its script passes, with SIGTERM. |
-| S18 | **broken** | Shown: 230. Open: 165, 166, 220. |
-| R1 | **broken** | Open: 380. Not met in these runs. |
-| R2 | **broken** | Shown: 80, and only with cached writes. |
+| S15 | in part | Busy cores; no aimed overload. |
+| S16 | in part | Bridged, one-way, flapping and lossy links, a few times. |
+| S17 | **broken** | Open: 52. Not met in these runs. |
+| S18 | **broken** | Shown: 230, 523, 633. Open: 165, 166, 220, 612, 631. |
+| R1 | held | |
+| R2 | **broken** | Shown: 80, and only with cached writes. On full drives, 523. |
 | R3 | held | |
 | R4 | held | |
-| R5 | held | |
+| R5 | **broken** | Shown: 512. Open: 570. |
 | R6 | **broken** | Open: 85, 112, 205. Not met in these runs. |
 | R7 | held | |
 | R8 | held | |
-| R9 | **broken** | Open: 25, 111, 297, 360, 362. Held in these runs. |
-| R10 | held | Errors are excused after any death of the VM's node. |
-| R11 | held | |
-| R12 | held | With the script of bug 27. |
+| R9 | **broken** | Shown: 111. Open: 25, 297, 360, 550, 640. |
+| R10 | **broken** | Open: 591. Not met in these runs. |
+| R11 | **broken** | Shown: 633. |
+| R12 | held | |
 | R13 | in part | Clones only. |
 | C1 | held | |
-| C2 | in part | Snapshots and rollbacks were repeated after exit 3; nothing aimed at the first attempt. |
-| C3 | held | |
-| C4 | held | Under a paused gateway too. |
-| C5 | in part | It passed on healthy clusters, and named what salvages had lost. |
+| C2 | **broken** | Open: 621. Not aimed at in these runs. |
+| C3 | held | With the racing deletes of bug 535. |
+| C4 | held | Earlier: under a paused gateway too. |
+| C5 | in part | It passed on healthy clusters. Earlier: it named what salvages had lost. |
 | C6 | held | Two more nodes were lost after `ok`, again and again. |
 | C7 | held | |
-| C8 | **broken** | Open: 130, 204, 382. No false warning in these runs. |
+| C8 | **broken** | Open: 130, 204, 382, 623, 624. No false warning in these runs. |
 | C9 | in part | Drains finished and lost nothing; copies weren't counted meanwhile. |
-| C10 | in part | Only the script of bug 40. |
-| C11 | held | With the script of bug 75. |
+| C10 | **broken** | Open: 625. Not aimed at in these runs. |
+| C11 | **broken** | Shown: 533. |
 | X1 | **broken** | Open: 41, which can give away the dashboard's key. Only the API was probed, and it held. |
-| X2 | in part | The API, not heartbeats. |
+| X2 | in part | Earlier: the API, not heartbeats. |
 | X3 | not checked | |
 | X4 | held | |
 | X5 | in part | Not the randomness. |
-| X6 | in part | One path outside the folder. |
+| X6 | in part | A few paths outside the folder. |
 | X7 | not checked | |
-| X8 | **broken** | Open: 175, 178. Only the scripts of bugs 38 and 39 and the audit's floods were run. |
-| X9 | not checked | |
+| X8 | **broken** | Open: 175, 178. Not aimed at in these runs. |
+| X9 | held | |
 | X10 | held | |
-| L1 | not checked | |
+| L1 | **broken** | Open: 632. Held in these runs, where memory was sampled. |
 | L2 | in part | 64 TiB only. |
 | L3 | in part | After deletes only. |
 | L4 | not checked | |
 | L5 | not checked | Nine hosts at most. |
 | O1 | held | |
-| O2 | in part | The scripts of bugs 11 and 12. |
-| O3 | in part | Maintenance only for a few seconds. |
+| O2 | in part | Earlier: the scripts of bugs 11 and 12. |
+| O3 | in part | Earlier: maintenance, only for a few seconds. |
 | O4 | held | |
-| O5 | in part | The audit's `drives`, and the runbook's table. Not another cluster's drive. |
+| O5 | in part | Earlier: the audit's `drives`, and the runbook's table. Not another cluster's drive. |
 | O6 | **broken** | Shown: 135. Open: 136, 186. |
 | O7 | not checked | |
-| O8 | in part | Rot was mended, in the audit's `rot` too. Not the period. |
-| O9 | in part | A folder in use, a name in use, and another cluster's folder. |
-| O10 | **broken** | Open: 231, 390, 392, 420, 430, 431. In these runs every disk was whole after `--rejoin`. |
-| O11 | in part | The loss, not the warning. |
+| O8 | in part | Earlier: rot was mended, in the audit's `rot` too. Not the period. |
+| O9 | in part | A folder in use. Earlier: a name in use, and another cluster's folder. |
+| O10 | in part | Earlier: every disk was whole after `--rejoin`. Bugs 231, 390, 392, 420, 430 and 431 have been fixed since, and their cases weren't run. |
+| O11 | in part | Earlier: the loss, not the warning. |
 | O12 | not checked | |
