@@ -34,3 +34,5 @@ A tester stopped a real destination with 200 reads queued. It took 0.8 s and eve
 - **One flush behind the reads made the stop take 26.5 s,** in two runs of two. A forwarded flush ignored `is_stopping`, and waited behind what the reads' first copies were charged. All requests were answered. Flushes are now exempt too, and that stop takes 0.8 s.
 
 That charge also stays with the source, whose next read took 25 s. With the source writing to a block that was being read, the stop took 30 s and left one read unanswered, as the Fix warns. No existing test was changed.
+
+A tester reran the flush on the committed fix: the stop took 0.8 s, with all 201 answers right, also with 200 limited writes to another block queued at the source. Without a flush it was as quick, and the source's next read still took 25 s. The known issue wasn't run again.

@@ -37,3 +37,9 @@ A node that is removed and joins again on its own host never loses its mark: aft
 By reading, the audit would blame that refusal, since it looks only at a node's last part, and it does remove members.
 
 The changed test was only read. It requires less, as is said above, and the new test requires the refusal.
+
+All of that was of the first fix. With the second, a tester reran both cases with a real `qemu-io`. The plain `migrate` was refused and the data kept, while the programs before it still lost the data. After n0 has moved, `--force` is needed once more.
+The operator's word outlasted a kill of all nodes, and another `detach --force` cancelled it. Through a series of moves and restarts, none of 1,804 tries at the old address got in.
+By reading, a node that was forced for a host that it never reached, and starts at its old address instead, still lets its old QEMU in. That is the address that the word is taken for.
+
+The audit's change was only read. It is needed, since an earlier part's mark now stays. In a calm run it is as strict as before. But any fault since that part began excuses the refusal, and not only a join or a move, so a run with faults wouldn't notice if the operator's word were forgotten.

@@ -22,3 +22,11 @@ Protocol: one more kind of dismissal.
 
 In `message_loss::failed_tries_at_creating_disks_do_not_keep_health_from_being_ok`, seats were waiting after 251 creations of 600 without the fix, and after 66 with it. It allows 150.
 Any change to the messages changes what a seed does, so that seed's passing now shows nothing.
+
+## Attack
+
+A tester created 605 disks on three real nodes, amid reset connections, kills and pauses. Health was `ok` 5 s after the faults ended, and every disk read right after all three were killed.
+On eight nodes, seven were lost, and two `accept-loss` commands raced while a newcomer's connections were reset. Four shards started again, once each ([bug 560](560-shard-with-no-keeper-left.md)). Every disk with a log was listed, and 48 new ones got no old id and outlasted a kill of all nodes.
+Nothing was found. But a withdrawal isn't logged, so neither run shows that one happened, least of all for a shard, and there was no run without the fix. A first try of each ended without a verdict, because the rig made every kill count as a reboot.
+
+By reading, a withdrawal can also drop the empty seat of a rival recreation, or of a move, once the creator's higher generation has fenced it. Its owner is then refused for a wrong seat, since a new seat has another tenure. So losing that promise lets nobody in. No existing test was changed.

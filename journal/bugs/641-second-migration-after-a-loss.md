@@ -35,3 +35,6 @@ It also did so after its destination had been restarted or killed, and after a r
 - **A guest that reboots, or reloads its driver, after one migration was still stranded by the next,** in three runs of three. The log refused that reset as `DeviceReplaced`, so the device never counted as admitted, and `end_run` recorded nothing. The rule for resets was added for this.
 
 With that rule, the same guest got errors through three migrations, with a reboot and a reload of its driver between them. Two refused QEMUs at once were not tried. No existing test was changed.
+
+A tester then ran the committed rule with a real guest, twice, through eight migrations in all. Between them came reboots, reloads of its driver, a cancelled migration, and a kill and a restart of its node. It was never held, and every read failed, as it should.
+By reading, a migration's old QEMU that is reset is now refused for the loss too, so it can be the second refused QEMU of the Cost. That wasn't tried.
