@@ -34,6 +34,11 @@ That test and the expected failures of bugs 25 and 360 each passed 12 runs in wh
 A tester read these last three changes. The waits for a silent QEMU are stricter, and the limits on memory are the same. The test of rubbish has gained a stage, but is looser at one step: if the drive fails,
 any failure of the `check` before that is excused, even a bad copy on another drive, which the next repair could hide. Every byte must still be right. So that `check` may now find bad copies only on that drive's node.
 
+## A test that depended on its machine
+
+`a_vms_user_reaches_its_own_disk_and_nothing_else` failed in CI, and had always passed before. It was no race. The README's quick start had been run on that machine in between, and a command that is given no secret
+prefers that of `kelpie up`'s folder to the package's. So the test failed every time while that folder was there. The harness now gives every command an empty `XDG_STATE_HOME`, and hides the user's `KELPIE_API` and `KELPIE_SECRET_FILE`.
+
 ## Not mended
 
 [A suspended guest's migration](bugs/112-suspended-guest-moves.md#attack) hung, by a race in QEMU.

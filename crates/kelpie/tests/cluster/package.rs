@@ -133,9 +133,8 @@ fn a_vms_user_reaches_its_own_disk_and_nothing_else() {
         (cluster.flag(spare, "listen"), cluster.flag(spare, "api"), cluster.flag(0, "listen"));
     let _node = host
         .start_service(&format!("--name store1 --host store1 --listen {listen} --api {api} --join {join}"));
-    eventually("the node to join", || {
-        host.try_run(&format!("kelpie --api {api} disk list")).code.filter(|&code| code == 0).ok_or(())
-    });
+    let disks = || host.try_run(&format!("kelpie --api {api} disk list"));
+    until("the node to join", disks, |outcome| outcome.code == Some(0));
     let log = std::fs::read_to_string(cluster.path("store1.log")).unwrap();
     assert!(!log.contains("run directory") && !log.contains("chmod"), "{log}");
     assert!(
@@ -249,7 +248,7 @@ fn no_local_user_can_take_a_packaged_nodes_port_while_it_is_away() {
         }
         let _node = host.start_service(&format!("--bootstrap --advertise 127.0.0.1:{listen}"));
         // With no settings, a command finds the packaged API.
-        let members = || host.try_run("env -u KELPIE_API HOME=/run kelpie member list");
+        let members = || host.try_run("env -u KELPIE_API kelpie member list");
         until("the node to serve", members, |outcome| outcome.code == Some(0));
     }
 }

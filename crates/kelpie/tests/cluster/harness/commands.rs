@@ -52,6 +52,11 @@ impl Cluster {
         let mut command = Command::new("timeout");
         command.arg((2 * GIVE_UP).as_secs().to_string()).args(["sh", "-c", line]);
         command.env("PATH", format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap()));
+        // Or a command would use a cluster of whoever runs the tests, such as the quick start's.
+        command
+            .env("XDG_STATE_HOME", self.path(""))
+            .env_remove("KELPIE_API")
+            .env_remove("KELPIE_SECRET_FILE");
         let output = command.env("KELPIE", KELPIE).current_dir(self.path("")).stdin(Stdio::null()).output();
         let (output, text) = (output.unwrap(), |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned());
         let (stdout, stderr) = (text(&output.stdout), text(&output.stderr));
