@@ -21,3 +21,10 @@ One more comparison of that drive's partitions.
 ## Tests
 
 `an_interrupted_merge_that_lands_after_its_drive_has_returned_is_reported` fails without the fix.
+
+## Attack
+
+A tester stalled a drive on each of two real nodes under checked writes, while a third node was paused, and brought the drives back slow. With the writes stopped at the return, health was `ok` within 18 s in all of eight rounds, and every block read right.
+With writes going on and the drives still slow, recovery was still copying after 70 s in four rounds of six. Health was `ok` once both had ended. It wasn't shown that a merge landed late in any round.
+
+By reading, a store that is never idle puts the report off. That can only prolong `degraded`.

@@ -21,3 +21,9 @@ A stand-in compares a partition once more after a spell of fetches.
 ## Tests
 
 `copies::fetched_copy::a_home_answers_for_a_copy_while_it_is_still_paying_for_the_fetch` in the simulator, which is that case, and fails without the fix.
+
+## Attack
+
+A tester ran the case on nine real nodes, three times with one object at 1 byte a second, and three times with twelve at 4 KiB a second. Health was `ok` in two of those, and `check --quick` then passed. Everything read right once the nodes were back.
+
+By reading, a partition that was fetched in counts against health for as long as any fetch there is paying. Nothing was found.

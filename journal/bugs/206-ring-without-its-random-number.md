@@ -23,3 +23,8 @@ None. If every entry of every ring has a different head, and there is only one r
 ## Tests
 
 `a_guest_that_left_while_its_node_was_away_does_not_fit_a_later_hand_over` tries three rings, and fails without the fix. A snapshot's guest is [no longer handed over](113-snapshot-blocks-migration.md) at all.
+
+## Attack
+
+A tester ran real guests with the default ring, a ring of 4 entries, and one of 8 without event indexes, after bursts of 24 readers. Each was saved live while its node was away, then went on without any request, and was saved again in order.
+The first copy was always stranded, and the second was restored and read right. No request hung in 36 pauses and 9 restarts of the node under load. Which field had the random number wasn't inspected.

@@ -21,3 +21,7 @@ Bug 113.
 ## Tests
 
 `migration_is_offered_neither_under_a_bare_name_nor_with_a_snapshot`. The tests of the first fix went with its code.
+
+## Attack
+
+A tester saved a real guest with a reserved disk. A guest of that disk's snapshot then unbound and bound its driver 300 times, and QEMU refused to save it, as [bug 113](113-snapshot-blocks-migration.md) says. The first guest was restored, and read right.

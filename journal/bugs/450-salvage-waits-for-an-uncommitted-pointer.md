@@ -28,3 +28,5 @@ The pointer's blocks are errors until they are overwritten.
 
 A tester only read this fix, and didn't make the case on real processes. Two real salvages with committed pointers ended, and their disks took writes.
 A node with several drives answers from its best copy alone, as it did before. The test that was changed has twice the seeds, and the same assertions.
+
+Another tester made the case twice on twelve real nodes, with eight large writes unanswered. After `accept-loss` their blocks were errors, and a write over them took 0.03 s and read back right. The old program wasn't run.

@@ -27,3 +27,6 @@ One more synced write at such a start.
 
 A tester only read this fix. `seal` does nothing if the log has no room, so on a full drive the old behaviour may remain. That wasn't shown.
 Nodes whose drives were mostly full were killed and started 49 times, under large and small writes, with no wrong read, but no block was damaged. No existing test was changed.
+
+Another tester cut the power of two holders' drives just after sending a large write, nine times on real nodes, and started each twice. A block of the staged write before it was damaged on both, ahead of the first start or the second, in eight of the rounds. In three rounds the drives were full.
+Every read was right. `check` named the damage in four rounds, and `--repair` mended it. It wasn't confirmed that a start sealed a commit.

@@ -29,3 +29,7 @@ The store's `shadows::a_fetch_that_is_under_way_when_a_shadow_is_lifted_brings_b
 ## Attack
 
 A tester only read the change to `choose_export`, and found nothing. Each chunk still has at least one entry, so a fetch always advances. Nothing was run.
+
+Another tester emptied all five real nodes in turn under a low limit on recovery, while a disk was overwritten and 200 snapshots were taken and most deleted. The disk and its 40 snapshots then read right with either of two pairs of nodes down.
+In three salvages, hosts rejoined one by one while two new nodes fetched at 64 KiB a second. Two read every last write. In the third the disk and a clone read the writes from before those, as if the salvage had ended at a hole in the tail.
+In six more salvages, each one that lacked those writes' pointers lacked a later write too. It wasn't shown that a shadow was lifted during a fetch.
