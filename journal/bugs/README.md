@@ -264,7 +264,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [620](620-removed-drive-comes-back.md) | A removed drive comes back at the next restart | fixed |
 | [621](621-late-removal-after-refusal.md) | A `member remove` that exited 3 takes effect after its repeat was refused | **partly fixed** |
 | [622](622-limits-at-once.md) | Of two `disk limit` commands at once, one is silently undone | fixed |
-| [623](623-new-disks-said-to-be-lost.md) | `member remove` says that disks would be lost, if they are created while it runs | **partly fixed** |
+| [623](623-new-disks-said-to-be-lost.md) | `member remove` says that disks would be lost, if they are created while it runs | fixed |
 | [624](624-attach-beside-removal.md) | `disk attach` and `member remove` of that node both succeed | **open** |
 | [625](625-up-waits-for-an-unadmitted-node.md) | `kelpie up` doesn't bring three nodes back if one waits to be admitted | **partly fixed** |
 | [627](627-old-draft-left-in-silence.md) | A repeated import leaves the old draft, and says nothing | fixed |

@@ -90,6 +90,12 @@ impl Catalog {
         self.list_by(Query::Clones(disk), deadline).await
     }
 
+    /// The disks that are being made, so that nobody can have opened them. Unlike [`Fate::Creating`], this leaves out
+    /// those whose publication a salvage may have lost.
+    pub async fn unpublished(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        self.list_by(Query::Unpublished, deadline).await
+    }
+
     /// The disks that a shard listed at this checkpoint, brought up to date by whatever records keepers have.
     pub fn listed_in(checkpoint: &Bytes, records: &BTreeSet<Bytes>) -> Option<BTreeMap<DiskId, Recalled>> {
         let (shard, changes) = decode_remains(checkpoint, records)?;

@@ -51,6 +51,8 @@ pub(crate) enum Query {
     /// The disks that were cloned from this one, and may still read its objects.
     Clones(DiskId),
     DeletedBy(DiskId),
+    /// The disks that have an id, and have never had a name.
+    Unpublished,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

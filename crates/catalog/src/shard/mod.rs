@@ -138,6 +138,10 @@ impl Shard {
                 let is_there = |disk: &&DiskId| self.entries[disk].listing.reserved_at.contains(node);
                 Answer::List(self.names.values().filter(is_there).map(summary).collect())
             }
+            Query::Unpublished => {
+                let reserved = self.entries.values().filter(|entry| entry.phase == Phase::Creating);
+                Answer::List(reserved.map(Entry::summary).collect())
+            }
             Query::Fate(disk) => Answer::Fate(self.fate(*disk)),
             Query::DeletedBy(disk) => Answer::DeletedBy(
                 self.deletions.iter().find(|(dead, _)| dead == disk).map(|&(_, ticket)| ticket),

@@ -151,6 +151,19 @@ struct Inventory<'a> {
     unread_shards: Vec<u64>,
 }
 
+impl Inventory<'_> {
+    fn disks(&self) -> BTreeSet<DiskId> {
+        self.logs.keys().filter_map(|log| log.disk()).chain(self.listed.keys().copied()).collect()
+    }
+
+    /// Whether the nodes that would be left have at most empty seats of its log, as when its creation is half done.
+    fn is_blank(&self, disk: DiskId) -> bool {
+        self.logs.get(&disk.into()).is_none_or(|left| {
+            left.roster.is_none() && left.staged.is_empty() && left.keepers.values().all(Option::is_none)
+        })
+    }
+}
+
 impl Node {
     pub(crate) fn serve_stakes(self: &Rc<Self>) {
         self.peers.serve(self, Self::list_holdings);
@@ -169,27 +182,43 @@ impl Node {
         Inventory { answers, logs, listed, unread_shards }
     }
 
-    /// A listed disk without a log has lost it, unless it was created after its keepers had answered. To tell which,
-    /// they are asked again. Disks that are newer still, and again have no log, came too late to be judged.
-    /// Also gives the listed disks that must have a log.
+    /// A disk without a checkpoint has lost it, unless it was still being created when its keepers answered. To tell
+    /// which, they are asked again. Also gives the disks that are to be judged.
     async fn settled_inventory<'a>(
         &self,
         view: &'a View,
         leaving: &'a [NodeId],
     ) -> (Inventory<'a>, BTreeSet<DiskId>) {
         let first = self.take_inventory(view, leaving).await;
-        let lacks_log = first.listed.keys().any(|&disk| !first.logs.contains_key(&disk.into()));
-        if !(lacks_log && first.unread_shards.is_empty() && first.answers.may_lose_data()) {
-            let due = first.listed.keys().copied().collect();
-            return (first, due);
+        let mut older = first.disks();
+        let blank: Vec<_> = older.iter().copied().filter(|&disk| first.is_blank(disk)).collect();
+        if blank.is_empty() || !first.unread_shards.is_empty() || !first.answers.may_lose_data() {
+            return (first, older);
+        }
+        // Between the two, so that any disk that this doesn't name had its log before the keepers are asked again.
+        if blank.iter().any(|disk| !first.listed.contains_key(disk)) {
+            for disk in self.unpublished_disks().await {
+                older.remove(&disk);
+            }
         }
         let second = self.take_inventory(view, leaving).await;
-        let due = second.listed.keys().copied().filter(|disk| first.listed.contains_key(disk)).collect();
+        // The others are passed over like a disk that is created a moment later.
+        let is_due = |disk: &DiskId| older.contains(disk) || !second.is_blank(*disk);
+        let due = second.disks().into_iter().filter(is_due).collect();
         (second, due)
     }
 
+    /// None if the catalog doesn't answer, since a keeper's remains of it may lack a publication.
+    async fn unpublished_disks(&self) -> Vec<DiskId> {
+        let deadline = self.rt().now() + CATALOG_TIMEOUT;
+        match self.rt().deadline(deadline, self.catalog.unpublished(deadline)).await {
+            Ok(Ok(disks)) => disks.into_iter().map(|disk| DiskId(disk.id)).collect(),
+            _ => Vec::new(),
+        }
+    }
+
     pub(crate) async fn work_out_stakes(&self, view: &View, leaving: &[NodeId]) -> Stakes {
-        let (Inventory { answers, logs, listed, unread_shards }, due) =
+        let (Inventory { answers, logs, listed, unread_shards }, mut disks) =
             self.settled_inventory(view, leaving).await;
         let refer =
             |disk: DiskId| DiskRef { name: listed.get(&disk).and_then(|it| it.name.clone()), id: disk.0 };
@@ -215,7 +244,6 @@ impl Node {
             let is_in_doubt =
                 |shard: &u64| is_at_risk(LogId(*shard)) || stakes.catalog_shards.contains(shard);
             stakes.catalog_shards = (0..SHARDS).filter(is_in_doubt).collect();
-            let mut disks: BTreeSet<_> = logs.keys().filter_map(|log| log.disk()).chain(due).collect();
             for dead in self.dead_among(&disks, &logs).await {
                 disks.remove(&dead);
             }

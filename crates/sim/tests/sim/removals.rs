@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error, ReservationCommand};
+use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error, ReservationCommand, Stakes};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
@@ -38,9 +38,7 @@ fn a_disk_that_is_created_while_a_dead_node_is_awaited_is_not_at_stake() {
     });
 }
 
-// Known issue: bug 623.
 #[test]
-#[should_panic(expected = "a new disk is said to lose its last copies")]
 fn a_disk_whose_creation_is_half_done_is_not_at_stake() {
     Cluster::simulate(1, Layout::of(6), async |cluster| {
         cluster.machine(5).set_isolated(true);
@@ -71,6 +69,55 @@ fn a_disk_whose_creation_is_half_done_is_not_at_stake() {
         let (stakes, ..) = futures::join!(question, create(0), create(1), create(2));
         assert!(stakes.last_copies.is_empty(), "a new disk is said to lose its last copies: {stakes:?}");
         assert!(stakes.is_harmless(), "{stakes:?}");
+    });
+}
+
+/// Asks again and again what the loss of `nodes` would cost, while three clients create disks.
+async fn stakes_among_creations(cluster: &Cluster, nodes: &[usize]) -> Vec<Stakes> {
+    let (server, is_answered) = (cluster.server(0), Cell::new(false));
+    let create = async |client: usize| {
+        for disk in (0..).take_while(|_| !is_answered.get()) {
+            assert_eq!(server.execute(&format!("disk-{client}-{disk}"), CREATE).await, Ok(()));
+        }
+    };
+    let questions = async {
+        let mut answers = Vec::new();
+        for _ in 0..10 {
+            cluster.sleep(Duration::from_millis(30)).await;
+            let names: Vec<_> = nodes.iter().map(|&node| cluster.member(node).name.clone()).collect();
+            answers.push(server.call(async move |node| node.stakes(&names).await).await.unwrap().unwrap());
+        }
+        is_answered.set(true);
+        answers
+    };
+    futures::join!(questions, create(0), create(1), create(2)).0
+}
+
+/// Everybody answers at once, and a creation waits for the slow keeper.
+#[test]
+fn a_creation_that_outlasts_the_question_is_not_at_stake() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        cluster.machine(4).kill();
+        cluster.sleep(secs(3)).await;
+        cluster.start(1);
+        cluster.sleep(secs(10)).await;
+        let slow = Duration::from_millis(300);
+        cluster.machine(5).drive().set_latency(slow..=slow);
+        for stakes in stakes_among_creations(&cluster, &[5]).await {
+            assert_eq!(stakes.last_copies, []);
+        }
+    });
+}
+
+#[test]
+fn a_disk_that_loses_all_its_keepers_is_at_stake_among_creations() {
+    Cluster::simulate(1, Layout::of(9), async |cluster| {
+        write_block(&create(&cluster, "saved", CacheMode::Writethrough, 0).await, 0, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        let (keepers, _) = locate(&cluster, "saved").await;
+        for stakes in stakes_among_creations(&cluster, &keepers).await {
+            assert!(stakes.last_copies.iter().any(|it| it.name.as_deref() == Some("saved")), "{stakes:?}");
+        }
     });
 }
 
