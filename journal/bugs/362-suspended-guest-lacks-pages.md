@@ -15,7 +15,7 @@ QEMU dropped the log of written pages, as in bug 25, and there was no hand-over.
 Before the source's node first puts data in memory that QEMU is copying, it commits a record (`vhost/copying.rs`). From then on the disk's log **doubts** unused rings at every other node (`front/device.rs`).
 A tethered QEMU that starts such rings is kept from running until the log has no doubt, and is reported as `stranded_at`. Linux starts its devices before it thaws its processes, so that comes in time. While there is a doubt, the tether outlasts the source's `detach`.
 
-The doubt ends with a hand-over by the run that raised it, or by a later one whose pages were being logged when it stopped. Any other may have begun after the copy left. It also ends with an arrival, the destination's `detach`, or the reservation.
+The doubt ends with a hand-over by the run that raised it, or by a later one whose pages were being logged when it stopped. Any other may have begun after the copy left. It also ends with an arrival, the destination's `detach`, the reservation, or a [cancellation](640-cancelled-migration-leaves-a-doubt.md) that the same run sees.
 So a client that only boots at the destination is served as before, as R9 requires, unless QEMU was really copying a guest that read.
 
 ## Cost

@@ -1,8 +1,8 @@
 # Bug 640: after a cancelled migration and a restart of the source's node, a VM that boots at the destination is held
 
-Status: open.
+Status: partly fixed.
 
-Known issue: if a vhost-user guest reads during a migration that is cancelled in QEMU, and its node then restarts, a VM that later boots at that migration's destination is held and reported as `stranded_at`, even after an orderly shutdown. Kill that QEMU, and boot it after `kelpie disk attach --force`. To avoid it, detach the destination when you cancel a migration.
+Known issue: if a vhost-user guest reads during a migration, and its node restarts before that is cancelled in QEMU or before the disk's log has heard of the cancellation, a VM that later boots at that migration's destination is held and reported as `stranded_at`, even after an orderly shutdown. Kill that QEMU, and boot it after `kelpie disk attach --force`. To avoid it, detach the destination when you cancel a migration.
 
 ## How it showed
 
@@ -11,16 +11,26 @@ A VM that then booted at the destination was held, in two runs of two. Without t
 
 ## Cause
 
-The read raises a doubt, and a cancellation doesn't end it. A hand-over does, if it is by the same run of the device or QEMU is copying the guest then. After the restart the run is another, and nothing is being copied (`front/device.rs`).
+The read raises a doubt, and a cancellation didn't end it. A hand-over does, if it is by the same run of the device or QEMU is copying the guest then. After the restart the run is another, and nothing is being copied (`front/device.rs`).
 
-## What was tried
+## Fix
 
-Nothing was built. The old bug was worse, so its fix stays. Two remedies were thought through:
+When QEMU stops logging pages while the rings still run, the run that raised the doubt withdraws it (`vhost/copying.rs`). A run numbers its copies, and the log takes a withdrawal only from the run that is being served, and for its latest copy or a later one.
+So one that is delayed can't end the doubt of the next migration.
 
-- Letting any later hand-over end the doubt is unsafe. The log sees just the same if the migration ended while the node was away and the original was then resumed. The copy, which lacks pages, would be let run.
-- The run that raised the doubt could withdraw it when QEMU stops logging pages while the rings still run. But a delayed withdrawal mustn't end the doubt of the next migration in that run, so the records would need numbers. And it must first be shown that QEMU never does that for a copy which it has finished.
-  This looks possible. It wouldn't help if the node restarts before the cancellation.
+QEMU stops the rings before it finishes a copy. Even if it didn't, a copy that is made while they run has used rings, and needs a hand-over anyway. And the same run's hand-over would have ended the doubt later.
+
+## What is left
+
+If the node restarts first, QEMU has dropped a log of pages. The log sees just the same as if the migration had ended while the node was away, and the original was then resumed. That copy lacks pages, so a later run may not end the doubt.
+The doubt also stays if the record of the copy was still on its way at the cancellation.
+
+## Cost
+
+One commit for each cancelled migration in which the guest read. Nothing waits for it. Format and protocol: one more change of a device, and a number in the record of a copy and in checkpoints.
 
 ## Tests
 
-`a_vm_boots_at_the_destination_of_a_cancelled_migration_after_a_restart_of_the_sources_node` uses the test driver, and is expected to fail. `a_vm_boots_at_the_destination_of_a_cancelled_migration` is its control.
+`a_vm_boots_at_the_destination_of_a_cancelled_migration_after_a_restart_of_the_sources_node` was the expected failure. The original case was run again with a real guest under QEMU 7.2, and the VM booted. Bug 362's guest was still held when its node was killed.
+`a_guest_is_doubted_again_when_it_reads_in_the_migration_after_a_cancelled_one` and `a_cancellation_ends_only_the_doubt_of_its_own_copy` check what must still be held.
+`a_vm_boots_at_the_destination_of_a_migration_that_was_cancelled_after_a_restart_of_the_sources_node` is expected to fail.

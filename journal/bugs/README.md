@@ -274,5 +274,5 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [631](631-sudden-fill-spends-the-reserve.md) | If another program suddenly fills roomy drives, no disk opens and nothing can be deleted | **partly fixed** |
 | [632](632-inherited-tails-outgrow-the-cache.md) | On full drives, a gateway's memory grows with each disk that it takes over | **open** |
 | [633](633-dead-waiting-client-keeps-its-disk.md) | A dead `--outage wait` client with a deep NBD queue keeps its disk | **partly fixed** |
-| [640](640-cancelled-migration-leaves-a-doubt.md) | After a cancelled migration and a restart of the source's node, a VM that boots at the destination is held | **open** |
+| [640](640-cancelled-migration-leaves-a-doubt.md) | After a cancelled migration and a restart of the source's node, a VM that boots at the destination is held | **partly fixed** |
 | [641](641-second-migration-after-a-loss.md) | A vhost-user guest that has lost cached writes is stranded by its second migration | fixed |

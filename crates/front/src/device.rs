@@ -61,7 +61,10 @@ pub enum DeviceChange {
     /// Must be committed before the run is served.
     Start(DeviceRun, Origin),
     /// Must be committed before the run puts data in memory that QEMU is copying.
-    Copy(DeviceRun),
+    /// The number tells the run's copies apart, and is higher for each.
+    Copy(DeviceRun, u64),
+    /// QEMU has given up that copy, and any before it, while the run went on.
+    CancelCopy(DeviceRun, u64),
     /// Must be accepted before a guest with unused rings runs at a migration's destination. It displaces nobody.
     Wake,
     /// Changes nothing. It is refused if any guest that arrives may lack pages, and its source was detached without a hand-over.
@@ -112,6 +115,8 @@ struct Served {
 struct Doubt {
     /// The first that wrote any.
     run: DeviceRun,
+    /// The number of that run's latest copy.
+    copy: u64,
     /// The node that has the original, until it is detached.
     source: Option<String>,
     /// It had no destination, so the copy may turn up in a new QEMU at any node, and at any time.
@@ -208,7 +213,16 @@ impl DeviceState {
                     Some(_) => Ok(true),
                 },
             },
-            DeviceChange::Copy(run) => Ok(is_running(run) && self.doubt.is_none()),
+            DeviceChange::Copy(run, copy) => {
+                let is_news = self.doubt.as_ref().is_none_or(|doubt| doubt.run == run && doubt.copy < copy);
+                Ok(is_running(run) && is_news)
+            }
+            // A later run's copies rely on this doubt without a record of their own.
+            DeviceChange::CancelCopy(run, copy) => {
+                let is_its_own =
+                    self.doubt.as_ref().is_some_and(|doubt| doubt.run == run && doubt.copy <= copy);
+                Ok(is_running(run) && is_its_own)
+            }
             DeviceChange::Wake if is_doubted => Err(Refusal::NotHandedOver),
             DeviceChange::Wake => Ok(self.stranded_at.as_ref() == Some(&record.node)),
             DeviceChange::Expect => {
@@ -250,9 +264,10 @@ impl DeviceState {
                     self.source = last.filter(|_| matches!(origin, Origin::Arrival { .. }));
                 }
             }
-            DeviceChange::Copy(run) => {
-                self.doubt = Some(Doubt { run, source: Some(node), is_saved: !is_migrating })
+            DeviceChange::Copy(run, copy) => {
+                self.doubt = Some(Doubt { run, copy, source: Some(node), is_saved: !is_migrating })
             }
+            DeviceChange::CancelCopy(..) => self.doubt = None,
             DeviceChange::Wake => self.stranded_at = None,
             DeviceChange::Expect => unreachable!("it changes nothing"),
             DeviceChange::HandOver(run, parting) => {
@@ -356,12 +371,12 @@ mod tests {
         }
         fn restart_and_stop(state: &mut DeviceState, is_copied: bool) {
             change(state, "a", Start(run(1, 2), Origin::Resume)).unwrap();
-            change(state, "a", Copy(run(1, 2))).unwrap();
+            change(state, "a", Copy(run(1, 2), 1)).unwrap();
             change(state, "a", HandOver(run(1, 2), Parting { is_copied, ..WHOLE })).unwrap();
         }
         let is_held = |node, meanwhile: fn(&mut DeviceState)| {
             let mut state = booted();
-            change(&mut state, "a", Copy(run(1, 1))).unwrap();
+            change(&mut state, "a", Copy(run(1, 1), 1)).unwrap();
             meanwhile(&mut state);
             let wake = change(&mut state, node, Wake);
             assert_eq!(change(&mut state, node, Start(run(9, 1), Origin::Boot)), wake);
@@ -379,14 +394,33 @@ mod tests {
         assert!(!is_held("b", DeviceState::note_end_of_reservation));
         assert!(!is_held("b", |state| {
             change(state, "a", HandOver(run(1, 1), WHOLE)).unwrap();
-            change(state, "a", Copy(run(1, 1))).unwrap();
+            change(state, "a", Copy(run(1, 1), 1)).unwrap();
         }));
+    }
+
+    #[test]
+    fn a_cancellation_ends_only_the_doubt_of_its_own_copy() {
+        let is_held = |changes: &[DeviceChange]| {
+            let mut state = booted();
+            change(&mut state, "a", Copy(run(1, 1), 1)).unwrap();
+            changes.iter().for_each(|&it| change(&mut state, "a", it).unwrap());
+            state.doubts_guest_at("b")
+        };
+        let (cancel, next) = (CancelCopy(run(1, 1), 1), Copy(run(1, 1), 2));
+        let restart = Start(run(1, 2), Origin::Resume);
+        assert!(!is_held(&[cancel]));
+        assert!(!is_held(&[next, CancelCopy(run(1, 1), 2)]));
+        assert!(is_held(&[cancel, next]));
+        assert!(is_held(&[next, cancel]), "the cancellation was delayed");
+        assert!(is_held(&[next, Copy(run(1, 1), 1), cancel]), "so was a repeat of the first record");
+        assert!(is_held(&[restart, Copy(run(1, 2), 1), cancel]), "it was delayed into the next run");
+        assert!(is_held(&[restart, Copy(run(1, 2), 2), CancelCopy(run(1, 2), 2)]), "a copy may have left");
     }
 
     #[test]
     fn a_read_during_a_save_is_doubted_in_every_new_qemu_until_its_pages_are_known_to_be_saved() {
         let mut state = booted();
-        state.apply(&DeviceRecord { change: Copy(run(1, 1)), node: "a".into(), seen: state.run() }, false);
+        state.apply(&DeviceRecord { change: Copy(run(1, 1), 1), node: "a".into(), seen: state.run() }, false);
         let mut whole = state.clone();
         change(&mut whole, "a", HandOver(run(1, 1), WHOLE)).unwrap();
         assert_eq!(change(&mut whole, "a", Start(run(9, 1), Origin::Boot)), Ok(()));
@@ -403,7 +437,7 @@ mod tests {
     #[test]
     fn a_guest_that_may_lack_pages_is_expected_only_while_its_source_can_still_hand_it_over() {
         let mut state = booted();
-        change(&mut state, "a", Copy(run(1, 1))).unwrap();
+        change(&mut state, "a", Copy(run(1, 1), 1)).unwrap();
         assert_eq!(change(&mut state, "b", Expect), Ok(()));
 
         let mut paused = state.clone();

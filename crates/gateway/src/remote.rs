@@ -186,7 +186,7 @@ impl Gateway {
                 (Some(export), _) => drop(self.pass_for(export, &meta)?),
                 (None, Some(reservation)) => return Err(reservation.refusal().into()),
                 // Only a reservation has a destination to warn.
-                (None, None) if matches!(change, DeviceChange::Copy(_)) => return Ok(()),
+                (None, None) if matches!(change, DeviceChange::Copy(..)) => return Ok(()),
                 (None, None) => {}
             }
             seen = meta.device.run();

@@ -245,7 +245,7 @@ impl Meta {
             Action::Reservation(change) if change.vet(self.reservation.as_ref())? == Verdict::AlreadyDone => {
                 return Ok(Verdict::AlreadyDone);
             }
-            Action::Device(DeviceRecord { change: DeviceChange::Copy(_), node, .. })
+            Action::Device(DeviceRecord { change: DeviceChange::Copy(..), node, .. })
                 if self.reservation.as_ref().is_none_or(|held| held.part_at(node).is_none()) =>
             {
                 return Err(Refusal::ExportEnded);

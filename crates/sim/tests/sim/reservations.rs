@@ -166,7 +166,7 @@ fn a_device_with_a_bare_name_may_read_while_its_pages_are_logged() {
         start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
         reserve(&cluster, "vm", detach(0)).await.unwrap();
         boot_device(&cluster, "vm".into()).await;
-        let copy = DeviceChange::Copy(DeviceRun { device: 1, number: 1 });
+        let copy = DeviceChange::Copy(DeviceRun { device: 1, number: 1 }, 1);
         let outcome = cluster.server(0).call(async move |node| node.change_device("vm", copy).await).await;
         assert_eq!(outcome, Some(Ok(())));
     });
@@ -187,7 +187,7 @@ fn a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_
             if is_migrating {
                 reserve(&cluster, "vm", migrate(1)).await.unwrap();
             }
-            change(0, &export, DeviceChange::Copy(DeviceRun { device: 1, number: 1 })).await.unwrap();
+            change(0, &export, DeviceChange::Copy(DeviceRun { device: 1, number: 1 }, 1)).await.unwrap();
             restart(&cluster, 0).await;
             reserve(&cluster, "vm", migrate(1)).await.unwrap();
             reserve(&cluster, "vm", detach(0)).await.unwrap();
@@ -221,7 +221,7 @@ fn after_a_save_that_may_lack_pages_only_a_forced_attach_reserves_the_disk_or_it
             let run = DeviceRun { device: 1, number: 1 };
             let parting = Parting { rings: 0, has_lost_writes: false, is_copied: true };
             let hand_over = is_seen_through.then_some(DeviceChange::HandOver(run, parting));
-            for change in [DeviceChange::Copy(run)].into_iter().chain(hand_over) {
+            for change in [DeviceChange::Copy(run, 1)].into_iter().chain(hand_over) {
                 let (server, export) = (cluster.server(0), export.clone());
                 server
                     .call(async move |node| node.change_device(&export, change).await)

@@ -30,6 +30,8 @@ impl<E: Exports> Session<E> {
                 let is_logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
                 if !std::mem::replace(&mut self.memory.borrow_mut().logging, is_logging) {
                     self.renew_copying();
+                } else if !is_logging {
+                    self.cancel_copying();
                 }
             }
             Command::MemoryTable(table) => self.memory.borrow_mut().set_table(table)?,

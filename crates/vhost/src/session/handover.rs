@@ -18,6 +18,7 @@ use crate::attachment::RETRY;
 use crate::mark::Standing;
 use crate::memory::UnreadLog;
 use crate::moving::Moving;
+use crate::ring::Ring;
 
 const LOOK_AFTER_MIN: Duration = Duration::from_millis(1);
 /// QEMU reads the log as soon as its last vhost-user device has stopped.
@@ -49,6 +50,14 @@ impl Handover {
 impl<E: Exports> Session<E> {
     pub(super) fn renew_copying(&self) {
         self.copying.renew(self.exports.clone(), self.target.export.clone(), self.mark.clone());
+    }
+
+    /// Otherwise only this run's hand-over would end the doubt, and a restart of the node would leave it for good.
+    pub(super) fn cancel_copying(&mut self) {
+        if self.copying.is_recorded() && self.rings.iter().any(Ring::is_started) {
+            let (exports, export) = (self.exports.clone(), self.target.export.clone());
+            self.cancelling = self.copying.cancel(exports, export, self.mark.run()).fuse();
+        }
     }
 
     /// The last ring has stopped, with every request that was taken answered. `used_ring` is where that one is.

@@ -77,6 +77,8 @@ struct Session<E: Exports> {
     /// The sum of the digests of those that have stopped since the first last started.
     stopped_rings: u64,
     copying: Rc<Copying>,
+    /// The record that QEMU has given a copy up, if that is on its way. Losing it only leaves a needless doubt.
+    cancelling: Fuse<LocalBoxFuture<'static, ()>>,
     handover: Option<Handover>,
     /// While QEMU copies the guest's memory, or may be about to start the device.
     moving: Option<Moving>,
@@ -126,6 +128,7 @@ pub async fn run<E: Exports>(
         rings: Vec::new(),
         stopped_rings: 0,
         copying: Copying::new().into(),
+        cancelling: Fuse::terminated(),
         handover: None,
         moving: None,
         next_ring: 0,
@@ -208,6 +211,7 @@ impl<E: Exports> Session<E> {
             }
         }
         let _ = self.saving.poll_unpin(cx);
+        let _ = self.cancelling.poll_unpin(cx);
         self.check_tether(cx)?;
         self.silence.iter_mut().for_each(|silence| silence.poll(cx));
         self.handover.take_if(|handover| handover.poll(cx).is_ready());
