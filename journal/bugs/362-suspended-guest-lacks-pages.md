@@ -45,4 +45,4 @@ A VM that then booted at the destination was held, in two runs of two, although 
 
 The changed test, which was only read, is stricter: the guest may not run at all, where only its write had to fail. The changes to the test driver and the RAM disk loosen nothing.
 
-A device with a bare name needs no record of a copy since 802951ce. Another tester ran six trials of the audit after that, with the three scenarios whose reads it had failed, and all passed. A real QEMU still refused to save a VM with a bare name, whose guest read on.
+A device with a bare name needs no record of a copy since [bug 670](670-bare-name-reads-fail-while-logged.md)'s fix. Another tester ran six trials of the audit after that, with the three scenarios whose reads it had failed, and all passed. A real QEMU still refused to save a VM with a bare name, whose guest read on.

@@ -276,3 +276,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [633](633-dead-waiting-client-keeps-its-disk.md) | A dead `--outage wait` client with a deep NBD queue keeps its disk | **partly fixed** |
 | [640](640-cancelled-migration-leaves-a-doubt.md) | After a cancelled migration and a restart of the source's node, a VM that boots at the destination is held | **partly fixed** |
 | [641](641-second-migration-after-a-loss.md) | A vhost-user guest that has lost cached writes is stranded by its second migration | fixed |
+| [670](670-bare-name-reads-fail-while-logged.md) | A vhost-user device with a bare name has its reads failed while its pages are logged | fixed |
