@@ -25,6 +25,10 @@ Creates are refused sooner on full drives, and the error still blames nodes that
 The attack below found two more ways. Snapshots may use all of the reserve, since a keeper can't tell their records from a delete's; no fix for that was built.
 Making a log that moves leave half too was tried, but its test needed thousands of moves, and didn't end in 280 s with or without that. So it wasn't kept.
 
+That change was built a second time, and run against a simulation of uneven room: five full hosts, of which three were then given more, and creates until they failed.
+With 256 to 768 KiB more, some 500 creates went through, and a disk could still be opened and another deleted 40 s later, with the change or without it.
+With 1 to 2 MiB more, both got past 1,750 creates, and hadn't ended after 500 s on a busy machine. So nothing shows that the change helps, and it would keep logs from regaining keepers on full drives. It was dropped again.
+
 ## Tests
 
 In `regressions::keepers_reserve`, `disks_that_are_created_on_full_drives_leave_room_to_open_and_delete_others` failed without the fix, in an earlier form that had fewer disks and failures.
