@@ -277,3 +277,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [640](640-cancelled-migration-leaves-a-doubt.md) | After a cancelled migration and a restart of the source's node, a VM that boots at the destination is held | **partly fixed** |
 | [641](641-second-migration-after-a-loss.md) | A vhost-user guest that has lost cached writes is stranded by its second migration | fixed |
 | [670](670-bare-name-reads-fail-while-logged.md) | A vhost-user device with a bare name has its reads failed while its pages are logged | fixed |
+| [660](660-stray-beside-a-survivors-drive.md) | A new node that is given a lost host's drive and a survivor's destroys the data that had survived | fixed |

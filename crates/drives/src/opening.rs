@@ -164,6 +164,7 @@ impl Drives {
         let store = Store::open(Rt(scope.clone()), folder.clone(), self.options()).await?;
         let seen_damage = SeenDamage::load(folder.clone(), &store, self.new_finding()).await;
         let volume = Volume::new(store, seen_damage, folder, scope.clone());
+        volume.losses_seen.set(Some(label.losses_seen));
         drive.load(volume.clone());
         self.changed.notify();
 
@@ -270,6 +271,10 @@ impl Drives {
             return Err(Unusable::OtherCluster(other));
         }
         if !drive.will_be_screened.get() && self.is_stray(volume, old.losses_seen).await {
+            return Err(Unusable::Stray);
+        }
+        self.halt_strays_beside_newer_drives().await;
+        if volume.scope.is_halted() {
             return Err(Unusable::Stray);
         }
         if volume.other_cluster(cluster).is_some() {

@@ -7,12 +7,13 @@
 //! mover unites their copies first, and its own may be the last good ones.
 
 use futures::{StreamExt, stream};
-use kelpie_env::Local;
+use kelpie_env::{Local, Runtime};
 use kelpie_front::DriveState;
 use kelpie_types::{DiskId, ObjectId};
 
 use crate::Drives;
 use crate::drive::{Drive, Volume};
+use crate::opening::Unusable;
 use crate::timeouts::SALVAGES_RETRY;
 
 const DISKS_AT_ONCE: usize = 16;
@@ -78,6 +79,22 @@ impl Drives {
             }
         }
         false
+    }
+
+    /// Comes before any drive serves. A node that screens takes strays, but not beside a drive that has served since.
+    pub(crate) async fn halt_strays_beside_newer_drives(&self) {
+        if !self.is_being_screened.get() {
+            return;
+        }
+        let open = self.listed().into_iter().filter_map(|drive| drive.volume());
+        let with_copies = open.filter(|volume| volume.store.usage().objects > 0);
+        let labelled: Vec<_> = with_copies.filter_map(|it| Some((it.losses_seen.get()?, it))).collect();
+        let newest = labelled.iter().map(|&(losses_seen, _)| losses_seen).max().unwrap_or(0);
+        for (losses_seen, volume) in labelled {
+            if losses_seen < newest && self.is_stray(&volume, losses_seen).await {
+                volume.scope.halt(&Unusable::Stray.to_string());
+            }
+        }
     }
 
     async fn last_salvage(&self, disk: DiskId) -> u64 {

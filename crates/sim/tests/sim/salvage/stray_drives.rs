@@ -1,6 +1,7 @@
 //! A drive that a salvage didn't see brings its copies back only through a node that screens them.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use kelpie_front::{CacheMode, ClusterCommand, Control, DriveAction, DriveCommand, DriveState, Error};
 use kelpie_node::Node;
@@ -273,4 +274,70 @@ fn a_new_node_that_is_killed_as_its_screening_ends_still_serves_its_drive() {
         assert_eq!(slots(&cluster).await, [Some(1); SLOTS as usize]);
         cluster.until_healthy(RECOVERY).await;
     });
+}
+
+fn has_kept(before: &[Option<u64>], after: &[Option<u64>]) -> bool {
+    before.iter().zip(after).all(|(before, after)| before.is_none() || before == after)
+}
+
+async fn pause_recovery(cluster: &Cluster) {
+    administer(cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+    cluster.sleep(secs(2)).await;
+}
+
+/// All that is left of the slots is on the survivors' drives. Each of those goes to a new node, beside a lost host's.
+fn start_beside_a_stray(stray_delay: Duration, survivor_delay: Duration) {
+    Cluster::simulate(1, Layout { drives: 2, ..layout() }, async |cluster| {
+        const SECOND: &str = "/drives/1";
+        for node in cluster.nodes() {
+            command(&cluster, node, SECOND, DriveAction::Remove { force: true }).await.unwrap();
+        }
+        let left = lose_three_hosts(&cluster, async || pause_recovery(&cluster).await).await;
+        assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &LOST)).await, Some(Ok(())));
+        assert_eq!(slots(&cluster).await, left);
+
+        let mut newcomers = Vec::new();
+        for (survivor, lost) in SPARED.into_iter().zip(LOST) {
+            let newcomer = cluster.add(cluster.size());
+            command(&cluster, survivor, SECOND, DriveAction::Add).await.unwrap();
+            command(&cluster, survivor, PATH, DriveAction::Remove { force: true }).await.unwrap();
+            for (from, path, delay) in [(survivor, PATH, survivor_delay), (lost, SECOND, stray_delay)] {
+                move_drive(&cluster, (from, PATH), (newcomer, path));
+                cluster.machine(newcomer).mounted(path).unwrap().set_latency(delay..=delay);
+            }
+            newcomers.push(newcomer);
+        }
+        newcomers.iter().for_each(|&node| cluster.start(node));
+        cluster.sleep(secs(60)).await;
+        for &node in &newcomers {
+            cluster.machine(node).drives().iter().for_each(|drive| drive.mend());
+            let drives = cluster.server(0).status().await.unwrap().nodes.remove(node - LOST.len()).drives;
+            if drives[1].cause.as_ref().is_some_and(|cause| cause.contains("start a new node with it")) {
+                command(&cluster, node, SECOND, DriveAction::Remove { force: false }).await.unwrap();
+            }
+        }
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        let after = slots(&cluster).await;
+        assert!(has_kept(&left, &after), "blocks were destroyed: {after:?}");
+
+        expect_a_new_node_to_bring_everything_back(&cluster, (newcomers[0], SECOND)).await;
+    });
+}
+
+const PROMPT: Duration = Duration::from_micros(100);
+const SLOW: Duration = Duration::from_millis(150);
+
+#[test]
+fn a_new_node_does_not_serve_a_stray_beside_a_survivors_drive() {
+    start_beside_a_stray(PROMPT, PROMPT);
+}
+
+#[test]
+fn a_new_node_does_not_serve_a_stray_that_opens_after_a_survivors_drive() {
+    start_beside_a_stray(SLOW, PROMPT);
+}
+
+#[test]
+fn a_new_node_stops_serving_a_stray_when_a_survivors_drive_opens() {
+    start_beside_a_stray(PROMPT, SLOW);
 }

@@ -1,0 +1,28 @@
+# Bug 660: a new node that is given a lost host's drive and a survivor's destroys the data that had survived
+
+Status: fixed.
+
+## How it showed
+
+A developer tested a lead from [bug 500](500-stray-drive-after-a-salvage.md)'s fix, in the simulator. After a salvage, each of two survivors' drives went to a new node, together with a lost host's.
+All 17 slots that had read well became errors. The runbook warned against this, but nothing prevented it.
+
+## Cause
+
+A node that screens took every drive that it started with. Its mover united their copies before the screening, and so merged the lost records' blocks over the survivor's.
+
+## Fix
+
+Before any drive serves on a node that screens, the labels of all its open drives that have copies are compared. One that has seen fewer losses than another is judged as on any other node, and is halted if it has missed a salvage (`drives/strays.rs`).
+So the order in which they open doesn't matter. `drive list` points to the runbook.
+
+A data directory's store has no label, and isn't compared. By reading, a lost host that is given a survivor's drive, and then started with `--rejoin`, can still unite the two: see [the leads](../leads.md).
+
+## Cost
+
+Such a node's screening waits until the stray is removed. If a node with several drives dies as its screening ends, between the writing of their labels, those with the old label are refused too, and need another new node. No format or protocol changed.
+
+## Tests
+
+In `salvage::stray_drives`, `a_new_node_does_not_serve_a_stray_beside_a_survivors_drive`, `a_new_node_does_not_serve_a_stray_that_opens_after_a_survivors_drive` and `a_new_node_stops_serving_a_stray_when_a_survivors_drive_opens` lost those slots without the fix.
+Each then follows the advice, and reads every slot. Real processes weren't tried.
