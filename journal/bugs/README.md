@@ -278,3 +278,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [641](641-second-migration-after-a-loss.md) | A vhost-user guest that has lost cached writes is stranded by its second migration | fixed |
 | [670](670-bare-name-reads-fail-while-logged.md) | A vhost-user device with a bare name has its reads failed while its pages are logged | fixed |
 | [660](660-stray-beside-a-survivors-drive.md) | A new node that is given a lost host's drive and a survivor's destroys the data that had survived | fixed |
+| [661](661-stalled-data-store-misses-a-salvage.md) | A data directory's store that is stalled during `accept-loss` later destroys the data that had survived | fixed |

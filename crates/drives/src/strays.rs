@@ -52,6 +52,12 @@ impl Drives {
         self.changed.notify();
     }
 
+    /// The data directory's path, if its store is stalled. That has no label to show that it missed a loss.
+    pub fn stalled_data_store(&self) -> Option<String> {
+        let is_stalled = |drive: &Drive| drive.entry().path.is_none() && drive.state() == DriveState::Stalled;
+        self.listed().iter().any(|drive| is_stalled(drive)).then(|| self.config.data_path.clone())
+    }
+
     /// Waits until no drive that is open would be a stray at the next start.
     pub async fn until_labels_are_current(&self) {
         let is_current = |drive: &Drive| {

@@ -85,6 +85,8 @@ pub struct HolderReport {
     /// On the drives that it can count on, which are all of them only if `all_drives_serve`.
     pub objects: u64,
     pub all_drives_serve: bool,
+    /// The data directory's path, if the store in it is stalled.
+    pub stalled_data_store: Option<String>,
     pub used_bytes: u64,
     pub free_bytes: u64,
     /// Partitions that are still to be compared with their homes.
@@ -244,6 +246,7 @@ impl Holder {
         HolderReport {
             objects: usage.objects,
             all_drives_serve: self.store.all_serve(),
+            stalled_data_store: self.store.stalled_data_store(),
             used_bytes: usage.used_bytes,
             free_bytes: usage.free_bytes,
             doubted_partitions: doubted_partitions + self.partitions_awaiting_drives(),

@@ -285,6 +285,58 @@ async fn pause_recovery(cluster: &Cluster) {
     cluster.sleep(secs(2)).await;
 }
 
+/// Pauses recovery, loses the three hosts, and moves the first survivor's drive to the second. That leaves the first
+/// stopped, with a blank drive which drains. So the lost records' blocks will stay wherever it is given them.
+async fn lose_three_hosts_and_clear_a_survivor(cluster: &Cluster) -> Vec<Option<u64>> {
+    let left = lose_three_hosts(cluster, async || pause_recovery(cluster).await).await;
+    command(cluster, 0, "/data", DriveAction::Add).await.unwrap();
+    command(cluster, 0, "/data", DriveAction::Drain { on: true }).await.unwrap();
+    cluster.sleep(secs(10)).await;
+    cluster.machine(0).kill();
+    move_drive(cluster, (0, PATH), (1, SPARE));
+    command(cluster, 1, SPARE, DriveAction::Add).await.unwrap();
+    cluster.machine(0).mount_new(PATH);
+    cluster.start(0);
+    cluster.sleep(secs(10)).await;
+    command(cluster, 0, "/data", DriveAction::Drain { on: false }).await.unwrap();
+    command(cluster, 0, PATH, DriveAction::Drain { on: true }).await.unwrap();
+    cluster.machine(0).kill();
+    left
+}
+
+#[test]
+fn a_loss_is_not_accepted_while_a_data_directorys_store_is_stalled() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let left = lose_three_hosts_and_clear_a_survivor(&cluster).await;
+        let (lost, data) = (cluster.machine(LOST[0]).mounted(PATH).unwrap(), cluster.machine(0).drive());
+        let is_of_store = |name: &String| name.starts_with("store-");
+        data.files().into_iter().filter(is_of_store).for_each(|name| data.remove_file(&name));
+        for name in lost.files().into_iter().filter(is_of_store) {
+            data.write_file(&name, lost.read_file(&name).unwrap().to_vec());
+        }
+        cluster.start(0);
+        cluster.sleep(secs(10)).await;
+        data.fail_reads(1.0);
+        cluster.sleep(secs(10)).await;
+
+        let mut outcome = cluster.server(1).administer(accept_loss(&cluster, &LOST)).await.unwrap();
+        if outcome.as_ref().is_err_and(|it| it.to_string().contains("kelpie drive remove")) {
+            command(&cluster, 0, "/data", DriveAction::Remove { force: true }).await.unwrap();
+            outcome = cluster.server(1).administer(accept_loss(&cluster, &LOST)).await.unwrap();
+        }
+        outcome.unwrap();
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.sleep(secs(30)).await;
+        let offsets = Vec::from_iter((0..SLOTS).map(|slot| slot * SLOT));
+        assert_eq!(image(&cluster, 1, "disk", &offsets).await, left);
+
+        data.mend();
+        assert_eq!(slots(&cluster).await, left, "blocks were destroyed");
+        let outcome = command(&cluster, 0, "/data", DriveAction::Add).await;
+        assert!(outcome.is_err_and(|it| it.to_string().contains("start a new node with it")), "it was added");
+    });
+}
+
 /// All that is left of the slots is on the survivors' drives. Each of those goes to a new node, beside a lost host's.
 fn start_beside_a_stray(stray_delay: Duration, survivor_delay: Duration) {
     Cluster::simulate(1, Layout { drives: 2, ..layout() }, async |cluster| {
