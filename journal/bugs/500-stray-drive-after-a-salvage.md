@@ -45,4 +45,4 @@ On eight real processes, each of the review's three ways turned every block that
 A tester reran the three ways on eight real processes. Each drive was refused, and no block changed, before or after the advice was followed.
 Survivors' drives were not taken for strays after an `accept-loss` on full drives and a restart, or when the survivors were killed as soon as the command returned. Each case was run once, and nothing was found.
 
-A stalled drive wasn't tried, nor were the gaps that [the leads](../leads.md) list. The test of a lost host's drive now expects it to be listed and set aside, where it expected the command to fail. It still checks the advice, and every slot.
+A stalled drive wasn't tried. Three gaps that had only been read were later shown, and are bugs [660](660-stray-beside-a-survivors-drive.md), [661](661-stalled-data-store-misses-a-salvage.md) and [662](662-survivors-spread-lost-blocks.md). The test of a lost host's drive now expects it to be listed and set aside, where it expected the command to fail. It still checks the advice, and every slot.

@@ -279,3 +279,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [670](670-bare-name-reads-fail-while-logged.md) | A vhost-user device with a bare name has its reads failed while its pages are logged | fixed |
 | [660](660-stray-beside-a-survivors-drive.md) | A new node that is given a lost host's drive and a survivor's destroys the data that had survived | fixed |
 | [661](661-stalled-data-store-misses-a-salvage.md) | A data directory's store that is stalled during `accept-loss` later destroys the data that had survived | fixed |
+| [662](662-survivors-spread-lost-blocks.md) | A block that could be read after `accept-loss` becomes an error when recovery catches up | **open** |

@@ -337,6 +337,53 @@ fn a_loss_is_not_accepted_while_a_data_directorys_store_is_stalled() {
     });
 }
 
+/// A survivor's drive has the lost records' blocks, and serves as the loss is accepted. Recovery has yet to pass them on.
+fn keep_blocks_beside_a_drive_that_saw_the_loss(leaves: bool) {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let left = lose_three_hosts_and_clear_a_survivor(&cluster).await;
+        move_drive(&cluster, (LOST[0], PATH), (0, SPARE));
+        let drive = cluster.machine(0).mounted(SPARE).unwrap();
+        cluster.start(0);
+        cluster.sleep(secs(10)).await;
+        command(&cluster, 0, "/data", DriveAction::Remove { force: true }).await.unwrap();
+        command(&cluster, 0, SPARE, DriveAction::Add).await.unwrap();
+        cluster.sleep(secs(10)).await;
+
+        let (server, label) = (cluster.server(0), drive.read_file("label-b"));
+        let leave = async {
+            while drive.read_file("label-b") == label {
+                cluster.sleep(secs(1) / 10_000).await;
+            }
+            leaves.then(|| drive.freeze());
+        };
+        assert_eq!(futures::join!(server.administer(accept_loss(&cluster, &LOST)), leave).0, Some(Ok(())));
+        cluster.sleep(secs(10)).await;
+        let offsets = Vec::from_iter((0..SLOTS).map(|slot| slot * SLOT));
+        let before = image(&cluster, 1, "disk", &offsets).await;
+        assert!(has_kept(&left, &before), "{before:?}");
+
+        drive.mend();
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        let after = slots(&cluster).await;
+        assert!(!after.contains(&Some(2)), "wrong answer");
+        assert!(has_kept(&before, &after), "blocks were destroyed: {after:?}");
+    });
+}
+
+// Known issue: bug 662.
+#[test]
+#[should_panic(expected = "blocks were destroyed")]
+fn a_survivors_drive_that_leaves_as_a_loss_is_accepted_destroys_no_block() {
+    keep_blocks_beside_a_drive_that_saw_the_loss(true);
+}
+
+// Known issue: bug 662.
+#[test]
+#[should_panic(expected = "blocks were destroyed")]
+fn a_survivors_drive_that_serves_throughout_a_salvage_destroys_no_block() {
+    keep_blocks_beside_a_drive_that_saw_the_loss(false);
+}
+
 /// All that is left of the slots is on the survivors' drives. Each of those goes to a new node, beside a lost host's.
 fn start_beside_a_stray(stray_delay: Duration, survivor_delay: Duration) {
     Cluster::simulate(1, Layout { drives: 2, ..layout() }, async |cluster| {
