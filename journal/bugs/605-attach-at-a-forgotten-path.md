@@ -20,7 +20,7 @@ The refusal names the disk. If that is stopped, it advises `disk detach --force`
 
 Listing paths in the catalog would refuse less. It was not built: it changes the catalog's records, and this rule doesn't.
 
-The rule trusts the catalog to list every reserved disk. By reading, a disk whose name went with an accepted loss isn't listed until it has been given one again.
+The rule trusts the catalog to list every reserved disk. After an accepted loss it may not, which is bugs [663](663-path-of-a-nameless-disk.md) and [664](664-lost-listing-of-a-reservation.md).
 
 ## Cost
 

@@ -17,7 +17,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_env::{FileError, Folder, Instant, small_file};
-use kelpie_front::{Error, GuestSocket, Listeners, OutagePolicy, PATIENCE, Refusal, ReservedExport, Token};
+use kelpie_front::{
+    DiskSummary, Error, GuestSocket, Listeners, OutagePolicy, PATIENCE, Refusal, ReservedExport, Token,
+};
 use kelpie_gateway::Settle;
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId, codec};
@@ -82,6 +84,17 @@ enum Following {
     Done,
     Failed,
     Unanswered,
+}
+
+/// Why a node can't tell which disks are reserved at it.
+#[derive(Debug, thiserror::Error)]
+enum Unlisted {
+    #[error("the catalog doesn't answer; try again")]
+    NoCatalog,
+    #[error(
+        "the search for disks that lost their names to `accept-loss` is unfinished; bring back or remove the nodes that don't answer, and try again"
+    )]
+    MayBeNameless,
 }
 
 pub(crate) struct Sockets {
@@ -267,9 +280,10 @@ impl Node {
         let known = join_all(remembered.iter().map(|&disk| insist(disk, asking.clone())));
         let forgotten = async {
             let listed = loop {
-                let name = self.peers.view().name_of(self.peers.me());
-                if let Ok(listed) = self.catalog.reserved_at(&name, self.deadline()).await {
-                    break listed;
+                match self.reserved_here(self.deadline()).await {
+                    Ok(listed) => break listed,
+                    Err(Unlisted::NoCatalog) => {}
+                    Err(Unlisted::MayBeNameless) => self.rt().sleep(self.rt().jitter(RETRY)).await,
                 }
             };
             let disks = listed.iter().map(|summary| DiskId(summary.id));
@@ -285,6 +299,24 @@ impl Node {
             self.sockets.close_unwanted();
         };
         futures::join!(known, forgotten, close_unwanted);
+    }
+
+    /// A loss may have taken the name of a disk whose log still has its reservation, and the survey lists those only
+    /// once recovery has ended.
+    async fn reserved_here(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unlisted> {
+        let name = self.peers.view().name_of(self.peers.me());
+        let list = async || self.catalog.reserved_at(&name, deadline).await.map_err(|_| Unlisted::NoCatalog);
+        // First, since the catalog may answer only once the loss has been accepted.
+        let listed = list().await?;
+        let view = self.peers.view();
+        let is_unsurveyed = view.losses.accepted || view.losses.found;
+        if view.losses_accepted == 0 || !is_unsurveyed {
+            return Ok(listed);
+        }
+        match self.rt().deadline(deadline, self.list_nameless_disks(&view)).await {
+            Ok(true) => list().await,
+            Ok(false) | Err(_) => Err(Unlisted::MayBeNameless),
+        }
     }
 
     pub(crate) async fn check_socket(self: Rc<Self>, _: NodeId, request: CheckSocket) -> Result<(), String> {
@@ -321,9 +353,8 @@ impl Node {
         let (listeners, path) = (self.sockets.listeners()?, &socket.path);
         let deadline = self.rt().now() + LOOK_TIMEOUT;
         let node = self.peers.view().name_of(self.peers.me());
-        let Ok(mut unheard) = self.catalog.reserved_at(&node, deadline).await else {
-            return Err(format!("{path} may be another disk's, and the catalog doesn't answer; try again"));
-        };
+        let listed = self.reserved_here(deadline).await;
+        let mut unheard = listed.map_err(|why| format!("{path} may be another disk's, and {why}"))?;
         unheard.retain(|it| it.id != disk.0 && !self.sockets.named.borrow().contains_key(&DiskId(it.id)));
         let answers = join_all(unheard.iter().map(|it| self.wanted_socket(DiskId(it.id), deadline))).await;
         for (name, answer) in unheard.iter().map(|it| &it.name).zip(answers) {

@@ -12,6 +12,7 @@ use kelpie_front::{
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
+use crate::salvage::lost_shards::keepers_of_shard;
 
 const ENDED: Error = Error::Refused(Refusal::ExportEnded);
 
@@ -1306,6 +1307,59 @@ fn a_node_that_has_yet_to_recall_a_path_gives_it_to_no_other_disk() {
         cluster.sleep(secs(20)).await;
         assert!(paths.0.borrow()[SHARED] == export, "the path serves another disk");
     });
+}
+
+/// The catalog loses a VM's disk, or only its attach, and the disk's log loses nothing. Then the VM's node forgets its sockets.
+fn forget_a_path_after_a_loss(loses_name: bool) {
+    Cluster::simulate(1, Layout::of(12), async |cluster| {
+        serve_sockets(&cluster).await;
+        let create = || DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+        let mut names = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"].into_iter();
+        let (disk, keepers) = loop {
+            let disk = names.next().expect("some disk shares few keepers with its shard");
+            execute(&cluster, disk, create()).await;
+            let disks = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
+            let id = disks.iter().find(|it| it.name == disk).unwrap().id;
+            let keepers = keepers_of_shard(&cluster, id % kelpie_catalog::SHARDS).await;
+            let shared = locate(&cluster, disk).await.0.iter().filter(|it| keepers.contains(it)).count();
+            if shared <= 2 && !keepers.contains(&0) {
+                break (disk, keepers);
+            }
+        };
+        let (lost, spared) = keepers.split_at(if loses_name { 5 } else { 3 });
+        cluster.halt_agreement(true);
+        spared.iter().for_each(|&node| cluster.machine(node).kill());
+        let export = attach_at(&cluster, disk, SHARED).await.unwrap();
+        cluster.sleep(secs(1)).await;
+        lost.iter().for_each(|&node| cluster.machine(node).power_cut());
+        cluster.halt_agreement(false);
+        cluster.nodes().filter(|node| !lost.contains(node)).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(20)).await;
+        let lost = lost.iter().map(|node| format!("n{node}")).collect();
+        administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
+
+        cluster.machine(0).kill();
+        cluster.machine(0).drive().remove_file("sockets");
+        restart(&cluster, 0).await;
+        let paths = serve_sockets(&cluster).await;
+        execute(&cluster, "other", create()).await;
+        let _ = attach_at(&cluster, "other", SHARED).await;
+        cluster.sleep(RECOVERY).await;
+        cluster.server(0).open(&export).await.expect("the reservation has ended");
+        assert_eq!(paths.0.borrow().get(SHARED), Some(&export), "the path serves another disk");
+    });
+}
+
+#[test]
+fn a_node_recalls_the_path_of_a_disk_whose_name_went_with_a_loss() {
+    forget_a_path_after_a_loss(true);
+}
+
+// Known issue: bug 664.
+#[test]
+#[should_panic(expected = "the path serves another disk")]
+fn a_node_recalls_a_path_whose_listing_went_with_a_loss() {
+    forget_a_path_after_a_loss(false);
 }
 
 #[test]

@@ -33,7 +33,7 @@ async fn make_disks(cluster: &Cluster, numbers: impl Iterator<Item = u64>) {
 }
 
 /// Any three of them put it at stake.
-async fn keepers_of_shard(cluster: &Cluster, shard: u64) -> Vec<usize> {
+pub(crate) async fn keepers_of_shard(cluster: &Cluster, shard: u64) -> Vec<usize> {
     let is_at_stake = async |nodes: &[usize]| stakes(cluster, 0, nodes).await.catalog_shards.contains(&shard);
     let (mut prefix, mut keepers) = (Vec::new(), Vec::new());
     while !is_at_stake(&prefix).await {

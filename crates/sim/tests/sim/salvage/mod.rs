@@ -4,7 +4,7 @@ mod full;
 mod given_up;
 mod holds;
 mod last_copy;
-mod lost_shards;
+pub(crate) mod lost_shards;
 mod random_schedules;
 mod rejoining;
 mod returning_blocks;
