@@ -282,3 +282,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [662](662-survivors-spread-lost-blocks.md) | A block that could be read after `accept-loss` becomes an error when recovery catches up | **open** |
 | [663](663-path-of-a-nameless-disk.md) | After `accept-loss`, a node gives the socket of a disk that lost its name to another disk | fixed |
 | [664](664-lost-listing-of-a-reservation.md) | After `accept-loss`, the catalog may lack a reservation, and its path can go to another disk | **open** |
+| [665](665-flatten-strands-a-guest.md) | A flatten keeps a vhost-user guest from going back to its migration's source | fixed |

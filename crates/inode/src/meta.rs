@@ -287,7 +287,10 @@ impl Meta {
             Op::Write { serial, .. } | Op::Zero { serial, .. } | Op::Staged { serial, .. } => {
                 self.root = Some(ObjectId { disk: self.disk, slot: Slot::ROOT, birth: position });
                 self.written = true;
-                self.device.note_write();
+                // A flatten's writes have no serial, and change nothing that a guest can read.
+                if *serial != 0 {
+                    self.device.note_write();
+                }
                 if let Some(attached) = self.attached.as_mut().filter(|_| *serial != 0) {
                     (attached.serial, attached.position) = (*serial, position);
                     if let (Some(reservation), Some(part)) = (&mut self.reservation, attached.part) {

@@ -173,6 +173,46 @@ fn a_device_with_a_bare_name_may_read_while_its_pages_are_logged() {
     });
 }
 
+/// A clone's guest arrives, and its migration is called off. Says whether the guest may carry on at the source.
+fn resumes_at_the_source(meanwhile: impl AsyncFnOnce(&Cluster, &str)) -> bool {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        write_slots(&create(&cluster, "image", CacheMode::Writethrough, 0).await, 1, 1).await;
+        snapshot(&cluster, "image", "base").await;
+        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "base".into(), cache: None };
+        execute(&cluster, "vm", clone).await;
+        let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Fail, None)).await.unwrap();
+        let change = async |node, change| {
+            let (server, export) = (cluster.server(node), export.clone());
+            server.call(async move |node| node.change_device(&export, change).await).await.unwrap()
+        };
+        let run = |device, number| DeviceRun { device, number };
+        boot_device(&cluster, export.clone()).await;
+        reserve(&cluster, "vm", migrate(1)).await.unwrap();
+        let parting = Parting { rings: 7, has_lost_writes: false, is_copied: true };
+        change(0, DeviceChange::HandOver(run(1, 1), parting)).await.unwrap();
+        change(1, DeviceChange::Start(run(2, 1), Origin::Arrival { rings: 7 })).await.unwrap();
+        meanwhile(&cluster, &export).await;
+        reserve(&cluster, "vm", detach(1)).await.unwrap();
+        change(0, DeviceChange::Start(run(1, 2), Origin::Resume)).await.is_ok()
+    })
+}
+
+#[test]
+fn a_flatten_does_not_keep_a_guest_from_going_back_to_its_source() {
+    assert!(resumes_at_the_source(async |_, _| ()));
+    assert!(resumes_at_the_source(async |cluster, _| execute(cluster, "vm", DiskCommand::Flatten).await));
+}
+
+#[test]
+fn a_write_or_a_trim_at_the_destination_keeps_a_guest_from_going_back_to_its_source() {
+    for is_trim in [false, true] {
+        assert!(!resumes_at_the_source(async |cluster, export| {
+            let guest = cluster.server(1).open(export).await.unwrap();
+            if is_trim { guest.zero(0, BLOCK as u64).await } else { guest.write(0, block(2)).await }.unwrap();
+        }));
+    }
+}
+
 /// The source's node dies once it has given data to a guest that is being copied.
 #[test]
 fn a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_replaced() {
