@@ -283,3 +283,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [663](663-path-of-a-nameless-disk.md) | After `accept-loss`, a node gives the socket of a disk that lost its name to another disk | fixed |
 | [664](664-lost-listing-of-a-reservation.md) | After `accept-loss`, the catalog may lack a reservation, and its path can go to another disk | **open** |
 | [665](665-flatten-strands-a-guest.md) | A flatten keeps a vhost-user guest from going back to its migration's source | fixed |
+| [666](666-patch-on-a-second-drive.md) | A node denies having a write that is in a patch on its second drive | fixed |

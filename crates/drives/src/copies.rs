@@ -129,12 +129,23 @@ impl Drives {
         self.read_best(object, async |store| store.has_any_intact(object, wanted).await).await
     }
 
+    /// In any of the copies: a write may be only in a patch that there is no room to unite with the best.
     pub async fn has_any_write_intact(
         &self,
         object: ObjectId,
         wanted: &BTreeSet<(u16, Position)>,
     ) -> Result<bool, ReadError> {
-        self.read_best(object, async |store| store.has_any_write_intact(object, wanted).await).await
+        let copies = self.holding(object);
+        let mut outcome = if copies.is_empty() { Err(ReadError::Unknown) } else { Ok(false) };
+        for volume in copies {
+            match volume.attempt(volume.store.has_any_write_intact(object, wanted)).await {
+                Some(Ok(true)) => return Ok(true),
+                Some(Ok(false)) => {}
+                Some(Err(error)) => outcome = Err(error),
+                None => outcome = Err(ReadError::Unknown),
+            }
+        }
+        outcome
     }
 
     pub async fn evidence(&self, object: ObjectId, intact_through: Position) -> Result<Evidence, ReadError> {
@@ -153,12 +164,31 @@ impl Drives {
         self.read_best(object, async |store| store.export_as_of(object, wanted).await).await
     }
 
+    /// Those that the best copy has nothing for come from the others.
     pub async fn export_blocks(
         &self,
         object: ObjectId,
         wanted: &[(u16, Position)],
     ) -> Result<Vec<Block>, ReadError> {
-        self.read_best(object, async |store| store.export_blocks(object, wanted).await).await
+        let (best, _) = self.best(object).ok_or(ReadError::Unknown)?;
+        let others = self.holding(object).into_iter().filter(|volume| !Rc::ptr_eq(volume, &best));
+        let export = async |volume: &Volume, wanted: &[(u16, Position)]| {
+            volume
+                .attempt(volume.store.export_blocks(object, wanted))
+                .await
+                .unwrap_or(Err(ReadError::Unknown))
+        };
+        let mut blocks = export(&best, wanted).await?;
+        for volume in others {
+            let mut missing = wanted.to_vec();
+            missing.retain(|&(index, position)| {
+                !blocks.iter().any(|it| it.index == index && it.floor < position && position <= it.position)
+            });
+            blocks.extend(export(&volume, &missing).await.unwrap_or_default());
+            blocks.sort_by_key(|block| (block.index, block.position));
+            blocks.dedup_by_key(|block| (block.index, block.position));
+        }
+        Ok(blocks)
     }
 
     pub async fn verify(&self, object: ObjectId) -> Result<u64, ReadError> {
@@ -318,4 +348,47 @@ fn sum(volumes: &[Rc<Volume>]) -> Usage {
         used_bytes: sum.used_bytes + usage.used_bytes,
         free_bytes: sum.free_bytes + usage.free_bytes,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use kelpie_store::Space;
+    use kelpie_types::{BLOCK_SIZE, Change, ClusterId, Content};
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_write_is_found_in_a_patch_that_has_yet_to_be_united_with_the_best_copy() {
+        let world = kelpie_fake::World::new(0);
+        let (machine, paths) = (world.machine("a:1"), ["/a".to_owned(), "/b".to_owned()]);
+        paths.iter().for_each(|path| drop(machine.mount_new(path)));
+        let process = machine.boot();
+        let (env, mounts) = (process.env(), Rc::new(process.clone()));
+        let config = Config { data_path: "/data".into(), paths: paths.into(), repair_after: Duration::MAX };
+        world.run(async {
+            let drives = Drives::open(env.rt.clone(), env.folder, mounts, config).await.unwrap();
+            drives.set_cluster(ClusterId(1));
+            env.rt.sleep(Duration::from_secs(1)).await;
+            // Behind the mover's back. Each drive has one write, to a block of its own.
+            let (object, writes) = (ObjectId::default(), [(0, Position(1)), (1, Position(2))]);
+            for (volume, (index, position)) in drives.serving().iter().zip(writes) {
+                let content = Content::Data(BlockData::new(object, index, vec![1; BLOCK_SIZE].into()));
+                let blocks = vec![Block { index, position, floor: Position::ZERO, content }];
+                let coverage = Coverage::span(Position(position.0 - 1), position);
+                volume.store.merge(vec![Change { object, coverage, blocks }], Space::Normal).await.unwrap();
+            }
+            for write in writes {
+                assert_eq!(
+                    drives.has_any_write_intact(object, &[write].into()).await,
+                    Ok(true),
+                    "it is denied"
+                );
+            }
+            let blocks = drives.export_blocks(object, &writes).await.unwrap();
+            assert_eq!(Vec::from_iter(blocks.iter().map(|block| (block.index, block.position))), writes);
+            assert_eq!(drives.pieces(object).len(), 2);
+            assert_eq!(drives.has_any_write_intact(object, &[(1, Position(1))].into()).await, Ok(false));
+        });
+    }
 }
