@@ -4,7 +4,8 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 ## Lost or wrong data
 
-- After a salvage, a tester's script read a disk's earlier writes where it expected the last ones, with and without bug 460's fix. The salvage had probably dropped those, as `accept-loss` warns, but that wasn't confirmed.
+- A node that rejoins screens only its best copy of an object, and then drops them all. So a patch on a second drive, which there is no room to unite with that copy, may be dropped unoffered (bug 666).
+- A lost host that keeps objects in its data directory, and is given a survivor's drive before `--rejoin`, may unite the two before it screens them. That store has no label to compare (bug 660).
 
 ## Stops and needless errors
 
@@ -28,7 +29,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - After an interrupted `accept-loss`, `confirm-voter` may first finish a decision that seats another voter. It then ends with an unknown outcome, and `status` asks for it again. That was seen in 2 of 440 random schedules.
 - A bare `accept-loss --yes` exits 0 on a cluster that is merely degraded.
 - Throttled writes that are dropped with their connection are still charged to the disk's limits.
-- Imports that race for one name delete each other's drafts.
+- An import that loses a race for a name may say that there is no such disk, since the winner has deleted its draft. That was so for 73 of 180 losers. Each of the 120 races had one winner, with the right image, and left no draft.
 - Under io_uring, a hung FUSE drive blocks the holder's thread, without the node going down.
 - When a proxy delayed connections to a gateway by 120 ms each way, that gateway was marked down but kept its disk. A second connection, at another node, was told after 25 s that too few nodes answer, not that the disk has a client, and the two nodes took the log from each other again and again. That showed in 2 tries of 2, and not at 50 or 80 ms. No data was at risk. It wasn't traced, but fits the limit of 0.2 s for a node that is marked down (bug 117).
 
@@ -38,16 +39,11 @@ None of these was run to a result.
 
 - A plain `detach` under a paused vhost-user VM, after its node's restart, may go through without `--force`. Bug 510 may have a vhost-user side.
 - A keeper's entry that can't be decoded is taken for damage, and a survey turns any error into "data is lost".
-- A folder that is started under a stopped member's name replaces that member.
-- `Resend` and the check may be blind to a patch on a node's second drive, and `Objects::free` may miss stand-ins.
 - If a socket's path has changed hands while both its note and the list are stale, a waiting vhost-user QEMU may be hung up on. A repeated `attach` doesn't make a removed socket again.
-- A flatten may clear the record of a vhost-user device (bug 207).
 - An export over an old image may lose that file's owner and mode.
 - A node that starts itself again after its package was upgraded may run the new program.
 - `kelpie up` gives up after 90 s if the cluster needs `accept-loss`.
 - The index may take much memory on huge thin disks, and repair on starved cores made only some 4 MB/s.
-- Bug 500's guard doesn't cover a data directory's store that is `stalled` during a salvage, a drive that leaves between `accept-loss`'s epoch and its salvages, or a new node that starts with a stray and a survivor's drive together. These were only read.
-- Bug 605's check trusts the catalog's listing. A node that has forgotten its sockets may still give out the path of a disk whose name went with an accepted loss. This was only read.
 
 ## The checks
 

@@ -157,3 +157,21 @@ fn living_with_lost_blocks_beside_a_patch_lets_health_be_ok() {
         cluster.until_healthy(RECOVERY).await;
     });
 }
+
+/// Its writer tells only an object's present holders that it is dead.
+#[test]
+fn a_former_stand_in_frees_the_patch_of_an_object_that_has_died() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let homes = prepare(&cluster).await;
+        kill(&cluster, homes[0]).await;
+        let stand_in = stand_in(&cluster, &homes).await;
+        write(&cluster, &[1], 2).await;
+        revive(&cluster, homes[0]).await;
+        let objects = async || cluster.server(stand_in).status().await.unwrap().nodes[stand_in].objects;
+        assert_eq!(objects().await, 1);
+
+        open(&cluster, "disk").await.zero(0, SLOT).await.unwrap();
+        cluster.sleep(RECOVERY).await;
+        assert_eq!(objects().await, 0, "a dead patch is kept");
+    });
+}
