@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: If an NBD QEMU is left running, its connection is closed or reset from its own side, as by a firewall, and its node is detached without `--force` before it reconnects, a later `disk migrate` to that node lets it back in, and it can overwrite newer data. Stop a node's QEMU before you detach that node, or use the reservation's socket.
+Known issue: If an NBD QEMU at a migration's destination is left running, its connection is closed or reset from its own side, as by a firewall, before it has sent its first write, and its node is detached without `--force` before it reconnects, a later `disk migrate` to that node lets it back in, and it can overwrite newer data. Stop a node's QEMU before you detach that node, or use the reservation's socket.
 
 ## How it showed
 
@@ -21,11 +21,14 @@ A client that gives the export's name, as over TCP, looks just like the new dest
 If it didn't, or the node has restarted since the part was granted and has had no client since, the `detach` goes ahead but is logged as forced. A later `migrate` there then needs `--force`, as in bug 511.
 A reservation that has served a vhost-user device is left out, since its log refuses an old device.
 
+A client that closes or resets its connection without NBD's disconnect request may be a QEMU that was killed, or one that will reconnect. So only that request counts as leaving, with one exception:
+the second part of a migration, if the log has no write from it and its last connection sent none. That is how QEMU ends when a migration is cancelled.
+
 ## What is left
 
-A client that closes or resets its connection without NBD's disconnect request is taken to have left. That is how a QEMU that is killed looks, but also one that will reconnect.
+That exception. A destination whose guest has run, and whose first write is the one that is waiting, looks like a cancelled one.
 
-Taking only that request as a goodbye was tried twice, the second time against QEMU 7.2.22 with a tap on its connection. Each case was followed by a plain `detach`, and a plain `migrate` to that node:
+Taking only the disconnect request as a goodbye everywhere was tried twice, the second time against QEMU 7.2.22 with a tap on its connection. Each case was followed by a plain `detach`, and a plain `migrate` to that node:
 
 | The QEMU | ends | Disconnect request | `migrate` under that rule |
 |---|---|---|---|
@@ -37,16 +40,15 @@ Taking only that request as a goodbye was tried twice, the second time against Q
 So a cancelled migration couldn't be repeated without `--force`, though no node had failed and nobody had killed anything.
 That refuses ordinary work, for which the interface has no `--force`, so it was taken out. The node sees the same bytes as from a QEMU that will reconnect.
 
-Applying that rule only to a part that has written hasn't been tried. It would spare a cancelled destination, and still miss one whose first write is the one that is waiting.
-
 By reading, the same is left if another client with the export's name comes and goes between two tries, and for an NBD QEMU in a reservation that has also served a vhost-user device.
 
 ## Cost
 
 - A process that is shut out of a socket needs a new path, or the export's name.
 - Availability: if a node restarts during a migration, and is detached before a client has come and gone there, migrating to it again needs `--force`, even if it never had a client.
+- Availability: if an NBD QEMU is killed with SIGKILL or crashes, at a migration's source or at a destination that has written, migrating back to that node needs `--force`. So does any other client that leaves without the disconnect request.
 - A node keeps a few dozen bytes for each reserved disk that it has served since it started.
-- Format and protocol: a part has its node's life, and `HasClient` has four answers.
+- Format and protocol: a part has its node's life, and `HasClient` has five answers.
 
 ## Tests
 
@@ -55,11 +57,14 @@ By reading, the same is left if another client with the export's name comes and 
 The audit's scheduler tries each migration without `--force`, and adds it only after this refusal. The checker blames the refusal, during faults too, unless each node that it names was detached by force,
 was disturbed while it had its part, or had a last client that didn't disconnect (`a_migration_needs_force_only_if_the_named_nodes_vm_may_have_been_cut_off`).
 
-`a_qemu_that_closed_its_connection_to_make_another_is_not_let_in_by_a_later_migration` shows what is left, and is expected to fail.
+`a_qemu_that_closed_its_connection_to_make_another_is_not_let_in_by_a_later_migration` was the next expected failure, and `a_hang_up_counts_as_leaving_only_at_a_destination_that_has_never_written` has the rule.
+The real guests' migrations over NBD now end their source with SIGTERM, as libvirt does, and no longer with SIGKILL. They still give no `--force`: when abandoned at any step, or there and back.
+
+`a_destination_that_hung_up_before_its_first_write_is_not_let_in_by_a_later_migration` shows what is left, and is expected to fail.
 
 ## Attack
 
-A tester ended a destination's client in seven ways, three times each over TCP and at a socket: it never came, only asked for the export's details, quit, or was QEMU's `qemu-img bench` and was killed amid small or large reads or writes. No later `migrate` needed `--force`.
+This was before a hang-up was told from the disconnect request. A tester ended a destination's client in seven ways, three times each over TCP and at a socket: it never came, only asked for the export's details, quit, or was QEMU's `qemu-img bench` and was killed amid small or large reads or writes. No later `migrate` needed `--force`.
 It did, rightly, after the client's link was cut until the node gave it up, which was run once. TLS and a restart of the node weren't tried. The mark that this fix leaves can, by reading, be cleared wrongly as in [bug 570](570-forced-out-host-renamed.md#attack).
 
 The changed tests were only read. The audit is less strict: it now forces every migration that follows any `detach`, even an orderly one, so it wouldn't see one being refused wrongly. The others are as strict or stricter.

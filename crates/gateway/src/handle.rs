@@ -232,6 +232,10 @@ impl Volume for Handle {
         with_volume!(self, |volume| volume.note_goodbye());
     }
 
+    fn note_hang_up(&self) {
+        with_volume!(self, |volume| volume.note_hang_up());
+    }
+
     fn note_overdue(&self, cause: IoError) {
         let _ = self.report::<()>("queued", Err(cause));
     }

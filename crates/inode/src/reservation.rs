@@ -135,6 +135,11 @@ impl Reservation {
         self.parts.len() > 1
     }
 
+    /// Whether this is a migration's second part, and nothing shows that the guest has run there.
+    pub fn is_unused_destination(&self, part: &Part) -> bool {
+        part.id != self.parts[0].id && part.last_write.is_none()
+    }
+
     /// Why anybody else is turned away.
     pub fn refusal(&self) -> Refusal {
         Refusal::Reserved { node: self.parts[0].node.clone() }

@@ -83,7 +83,7 @@ pub async fn transmit(
     // A turn bounds its own work. Tokio's budget would put off some pieces' first steps, out of order.
     let end = tokio::task::unconstrained(poll_fn(turn)).await;
     if matches!(end, Err(Hangup::Left)) {
-        workshop.volume.note_goodbye();
+        workshop.volume.note_hang_up();
     }
     end
 }

@@ -361,6 +361,10 @@ impl Volume for RamVolume {
         self.0.goodbyes.update(|count| count + 1);
     }
 
+    fn note_hang_up(&self) {
+        self.note_goodbye();
+    }
+
     fn other_clients(&self) -> u64 {
         self.1.set(true);
         self.0.other_clients.get()

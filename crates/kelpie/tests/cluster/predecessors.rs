@@ -300,9 +300,7 @@ fn a_process_that_was_away_from_its_socket_for_a_detach_is_not_let_in_by_a_later
     }
 }
 
-// Known issue: bug 512.
 #[test]
-#[should_panic(expected = "the disk after a detached QEMU's next try")]
 fn a_qemu_that_closed_its_connection_to_make_another_is_not_let_in_by_a_later_migration() {
     let cluster = Cluster::start(5);
     let (export, mut image) = begin_migration(&cluster, "");
@@ -313,9 +311,10 @@ fn a_qemu_that_closed_its_connection_to_make_another_is_not_let_in_by_a_later_mi
     let mut new = cluster.connect(1, &export);
     image.scribble(&mut new, 0, BLOCK);
     cluster.run("disk detach vm --node n0");
-    cluster.try_run("disk migrate vm --to n0");
+    let outcome = cluster.try_run("disk migrate vm --to n0");
     if let Ok(mut old) = cluster.try_connect(0, &export) {
         old.write(0, &[7; BLOCK]).unwrap();
     }
     assert_same(&new.read_all(), &image, "the disk after a detached QEMU's next try");
+    outcome.exits(1).says("has been stopped, and add --force");
 }

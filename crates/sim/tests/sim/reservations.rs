@@ -1648,3 +1648,62 @@ fn a_migration_needs_force_only_if_that_node_was_detached_without_seeing_its_cli
         });
     }
 }
+
+/// Connects, and closes the connection without a goodbye.
+async fn hang_up_at(cluster: &Cluster, node: usize, export: &str, writes: bool) {
+    let export = export.to_owned();
+    let visit = async move |node: Rc<kelpie_node::Node>| {
+        let handle = node.open(&export).await.unwrap();
+        if writes {
+            handle.write(0, block(2).into(), true).await.unwrap();
+        }
+        handle.note_hang_up();
+    };
+    cluster.server(node).call(visit).await.unwrap();
+}
+
+fn detach_gently(node: usize) -> ReservationCommand {
+    ReservationCommand::Detach { node: format!("n{node}"), force: false }
+}
+
+/// The old QEMU tries to write at `node`, where the guest must still read the 3 that it saved.
+async fn assert_kept_out(cluster: &Cluster, node: usize, export: &str, guest: &Guest) {
+    if let Ok(old) = cluster.server(node).open(export).await {
+        let _ = old.write_fua(0, block(2)).await;
+    }
+    assert_eq!(read_number(guest, 0).await, 3, "a detached QEMU overwrote saved data");
+}
+
+#[test]
+fn a_hang_up_counts_as_leaving_only_at_a_destination_that_has_never_written() {
+    let cases: [(usize, &[bool], bool); 4] =
+        [(0, &[false], true), (1, &[false], false), (1, &[true], true), (1, &[true, false], true)];
+    for (node, visits, needs_force) in cases {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+            let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
+            reserve(&cluster, "vm", migrate(1)).await.unwrap();
+            for &writes in visits {
+                hang_up_at(&cluster, node, &export, writes).await;
+            }
+            reserve(&cluster, "vm", detach_gently(node)).await.unwrap();
+            let refusal = needs_force.then(|| Refusal::ForcedOut { nodes: vec![format!("n{node}")] }.into());
+            assert_eq!(reserve(&cluster, "vm", migrate(node)).await.err(), refusal, "n{node}, {visits:?}");
+        });
+    }
+}
+
+// Known issue: bug 512.
+#[test]
+#[should_panic(expected = "a detached QEMU overwrote saved data")]
+fn a_destination_that_hung_up_before_its_first_write_is_not_let_in_by_a_later_migration() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (export, source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        reserve(&cluster, "vm", migrate(1)).await.unwrap();
+        hang_up_at(&cluster, 1, &export, false).await;
+        reserve(&cluster, "vm", detach_gently(1)).await.unwrap();
+        source.write_fua(0, block(3)).await.unwrap();
+        let _ = reserve(&cluster, "vm", migrate(1)).await;
+        assert_kept_out(&cluster, 1, &export, &source).await;
+    });
+}

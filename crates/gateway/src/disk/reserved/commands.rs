@@ -10,6 +10,7 @@ use kelpie_peers::{Call, Kind};
 use kelpie_types::{DiskId, Life, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
+use super::last_clients::Ending;
 use crate::Gateway;
 use crate::disk::session::Session;
 use crate::disk::{DEPARTURE_WAIT, Disk};
@@ -37,6 +38,8 @@ pub(crate) enum Presence {
     Connected,
     /// Its last connection was cut, so it may be between two tries for another.
     Away,
+    /// Its last client sent no write, and closed its connection without a goodbye.
+    HungUp,
     Left,
     /// This process knows of no client. An earlier one may have had one.
     Unseen(Life),
@@ -47,9 +50,10 @@ impl Gateway {
         if self.is_connected(&request).await {
             return Presence::Connected;
         }
-        match request.part.and_then(|part| self.last_clients.has_left(request.disk, part)) {
-            Some(true) => Presence::Left,
-            Some(false) => Presence::Away,
+        match request.part.and_then(|part| self.last_clients.ending(request.disk, part)) {
+            Some(Ending::Goodbye) => Presence::Left,
+            Some(Ending::HangUp) => Presence::HungUp,
+            Some(Ending::Nothing) => Presence::Away,
             None => Presence::Unseen(self.logs.life()),
         }
     }
@@ -90,6 +94,8 @@ impl Disk {
         let may_come_back = match peers.call_by_any_way(id, question, ANSWER_TIMEOUT, SILENCE).await {
             Ok(Presence::Left) => false,
             Ok(Presence::Away) => true,
+            // That is how QEMU ends at the destination of a migration that is cancelled.
+            Ok(Presence::HungUp) => !held.is_unused_destination(part),
             Ok(Presence::Unseen(life)) => life != part.listing.life,
             Ok(Presence::Connected) => return Some(Refusal::InUse { node }),
             Err(_) => return Some(Refusal::NodeSilent { node }),
@@ -109,7 +115,7 @@ impl Disk {
         for (member, reply) in view.members.iter().zip(join_all(calls).await) {
             match reply {
                 Ok(Presence::Connected) => return Some(Refusal::InUse { node: member.name.clone() }),
-                Ok(Presence::Away | Presence::Left | Presence::Unseen(_)) => {}
+                Ok(Presence::Away | Presence::HungUp | Presence::Left | Presence::Unseen(_)) => {}
                 Err(_) => silent.push(member.name.as_str()),
             }
         }

@@ -14,6 +14,7 @@ use kelpie_inode::Meta;
 use kelpie_types::NodeId;
 
 use super::Pass;
+use super::last_clients::Ending;
 use super::router::{Local, Need, Route, Router};
 use crate::disk::attachment::Attachment;
 use crate::disk::{Data, Disk};
@@ -22,6 +23,8 @@ use crate::disk::{Data, Disk};
 pub(crate) struct Connection {
     router: Rc<Router>,
     cache: CacheMode,
+    /// It has sent no write and no goodbye, so a hang-up is all that there is to judge it by.
+    is_onlooker: Cell<bool>,
 }
 
 impl Connection {
@@ -30,10 +33,10 @@ impl Connection {
             disk.connection(|other| other.part == pass.part).is_none(),
             "an export has one connection at a node"
         );
-        disk.gateway.last_clients.note(disk.id, pass.part, false);
+        disk.gateway.last_clients.note(disk.id, pass.part, Ending::Nothing);
         let router = Rc::new(Router::new(disk.clone(), pass, meta, is_flushed));
         disk.connections.borrow_mut().push(Rc::downgrade(&router));
-        Self { router, cache: meta.cache }
+        Self { router, cache: meta.cache, is_onlooker: Cell::new(true) }
     }
 
     /// Takes the log now, so that the first request needn't wait for it. But a migration's destination
@@ -87,6 +90,7 @@ impl Connection {
 
     /// A write whose attachment ends under it is made again under the next, unless the log kept it.
     async fn change(&self, offset: u64, length: u64, data: Data, fua: bool) -> Result<(), IoError> {
+        self.is_onlooker.set(false);
         let (serials, tried_under) = (Cell::new(None), Cell::new(None));
         let here = async |local: &Local| {
             let earlier = tried_under.replace(Some(local.attachment.clone())).zip(serials.take());
@@ -111,6 +115,11 @@ impl Connection {
             return Err(IoError::Fenced);
         }
         Ok(*serials.end() <= survivors.serial && !broken(Rule::RepeatLandedWrite))
+    }
+
+    fn note_ending(&self, ending: Ending) {
+        let disk = &self.router.disk;
+        disk.gateway.last_clients.note(disk.id, self.router.pass.part, ending);
     }
 
     fn check_range(&self, offset: u64, length: u64) -> Result<(), IoError> {
@@ -154,8 +163,14 @@ impl Volume for Connection {
     }
 
     fn note_goodbye(&self) {
-        let disk = &self.router.disk;
-        disk.gateway.last_clients.note(disk.id, self.router.pass.part, true);
+        self.is_onlooker.set(false);
+        self.note_ending(Ending::Goodbye);
+    }
+
+    fn note_hang_up(&self) {
+        if self.is_onlooker.get() {
+            self.note_ending(Ending::HangUp);
+        }
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {

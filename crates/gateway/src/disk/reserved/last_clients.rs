@@ -14,20 +14,29 @@ pub(crate) struct LastClients(RefCell<BTreeMap<DiskId, LastClient>>);
 #[derive(Clone, Copy)]
 struct LastClient {
     part: Position,
-    has_left: bool,
+    ending: Ending,
+}
+
+/// What a client has shown of its leaving.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Ending {
+    Nothing,
+    /// It closed a connection on which it had sent no write.
+    HangUp,
+    Goodbye,
 }
 
 impl LastClients {
     /// A client of an older part may be late, both to come and to go.
-    pub(super) fn note(&self, disk: DiskId, part: Position, has_left: bool) {
+    pub(super) fn note(&self, disk: DiskId, part: Position, ending: Ending) {
         let mut all = self.0.borrow_mut();
         if all.get(&disk).is_none_or(|last| last.part <= part) {
-            all.insert(disk, LastClient { part, has_left });
+            all.insert(disk, LastClient { part, ending });
         }
     }
 
     /// `None` if the part has had no client in this process.
-    pub(super) fn has_left(&self, disk: DiskId, part: Position) -> Option<bool> {
-        self.0.borrow().get(&disk).filter(|last| last.part == part).map(|last| last.has_left)
+    pub(super) fn ending(&self, disk: DiskId, part: Position) -> Option<Ending> {
+        self.0.borrow().get(&disk).filter(|last| last.part == part).map(|last| last.ending)
     }
 }

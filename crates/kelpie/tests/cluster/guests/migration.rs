@@ -69,7 +69,7 @@ fn migrate(
     };
     let (vm, left, stays) = match destination {
         Some(destination) => {
-            drop(source);
+            front_end.end_source(source);
             (destination, from, to)
         }
         None => (source, to, from),

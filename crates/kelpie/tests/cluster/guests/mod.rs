@@ -76,6 +76,13 @@ impl FrontEnd {
         self.reserve(cluster, node, &format!("disk migrate vm --to n{node}"))
     }
 
+    /// Ends a migration's source. One that was killed over NBD would look as if it were about to reconnect.
+    fn end_source(self, source: Vm) {
+        if self != Self::Vhost {
+            source.terminate();
+        }
+    }
+
     fn reserve(self, cluster: &Cluster, node: usize, command: &str) -> String {
         let path = socket_path(cluster, node);
         let grant = cluster.run(&match self {

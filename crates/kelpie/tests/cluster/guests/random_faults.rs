@@ -118,7 +118,7 @@ fn migrate(
 
     let has_arrived = destination.is_some();
     let (vm, stays) = if let Some(destination) = destination {
-        drop(source);
+        front_end.end_source(source);
         (destination, to)
     } else {
         cluster.run(&format!("disk detach vm --node n{to}"));

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
-use rustix::process::{Signal, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -258,6 +258,13 @@ impl Vm {
     #[track_caller]
     pub fn await_waking(&self) {
         self.read_until("<<done 0>>");
+    }
+
+    /// Ends QEMU as libvirt does, so that it says goodbye over NBD.
+    #[track_caller]
+    pub fn terminate(mut self) {
+        kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
+        until("QEMU to end", || self.child.try_wait().unwrap(), Option::is_some);
     }
 
     /// Resets the machine, in the same QEMU.
