@@ -19,7 +19,7 @@ At a reservation's socket, that `detach` now shuts out any living process that h
 
 A client that gives the export's name, as over TCP, looks just like the new destination, so only a refusal of the `migrate` can keep it out. A node now remembers whether each part's last client ended its connection itself (`gateway/disk/reserved/last_clients.rs`).
 If it didn't, or the node has restarted since the part was granted and has had no client since, the `detach` goes ahead but is logged as forced. A later `migrate` there then needs `--force`, as in bug 511.
-A reservation that has served a vhost-user device is left out, since its log refuses an old device.
+A vhost-user device isn't counted as a client here, since the log refuses an old one. Nor does a restart count against a part with a vhost-user socket, once the reservation has served a device.
 
 A client that closes or resets its connection without NBD's disconnect request may be a QEMU that was killed, or one that will reconnect. So only that request counts as leaving, with one exception:
 the second part of a migration, if the log has no write from it and its last connection sent none. That is how QEMU ends when a migration is cancelled.
@@ -40,7 +40,7 @@ Taking only the disconnect request as a goodbye everywhere was tried twice, the 
 So a cancelled migration couldn't be repeated without `--force`, though no node had failed and nobody had killed anything.
 That refuses ordinary work, for which the interface has no `--force`, so it was taken out. The node sees the same bytes as from a QEMU that will reconnect.
 
-By reading, the same is left if another client with the export's name comes and goes between two tries, and for an NBD QEMU in a reservation that has also served a vhost-user device.
+By reading, the same is left if another client with the export's name comes and goes between two tries, and if an NBD QEMU gives the export's name at a part that has a vhost-user socket, and that node restarts.
 
 ## Cost
 
@@ -58,6 +58,7 @@ The audit's scheduler tries each migration without `--force`, and adds it only a
 was disturbed while it had its part, or had a last client that didn't disconnect (`a_migration_needs_force_only_if_the_named_nodes_vm_may_have_been_cut_off`).
 
 `a_qemu_that_closed_its_connection_to_make_another_is_not_let_in_by_a_later_migration` was the next expected failure, and `a_hang_up_counts_as_leaving_only_at_a_destination_that_has_never_written` has the rule.
+`an_nbd_qemu_that_was_away_for_a_detach_is_kept_out_though_its_reservation_has_served_a_device` failed while every such reservation was left out.
 The real guests' migrations over NBD now end their source with SIGTERM, as libvirt does, and no longer with SIGKILL. They still give no `--force`: when abandoned at any step, or there and back.
 
 `a_destination_that_hung_up_before_its_first_write_is_not_let_in_by_a_later_migration` shows what is left, and is expected to fail.

@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address is then given to another member, that QEMU can get back in and overwrite newer data: if that member keeps its `--listen` address, if it got its part before that `detach` and hasn't moved since, or if the reservation has also served a vhost-user device. Stop a host's QEMUs before you reuse its address.
+Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address is then given to another member, that QEMU can get back in and overwrite newer data: if that member keeps its `--listen` address, or if it got its part before that `detach` and hasn't moved since. Stop a host's QEMUs before you reuse its address.
 
 ## How it showed
 
@@ -22,13 +22,13 @@ Refusing only while the old name is no member wouldn't do: the host can join und
 
 A member may also move after it has been granted its part, or so shortly before that the node which is asked doesn't know. So a node applies the rule again whenever the export is opened, if it has moved since the listing in its part.
 Its own epoch has its address by then. It refuses every client until the operator has run `migrate --force` to it, which for a node that has a part only records that word.
+A vhost-user device is spared, once the reservation has served one: the log refuses an old device, and a refusal would give the right one errors. An NBD client of that reservation isn't.
 
 ## What is left
 
 The cluster can't see an NBD address pass to a member that keeps its own name and `--listen` address, by `--nbd` alone or as a floating IP address.
 
-By reading, two more are left. A node that took the host, and then got its part, before the `detach` isn't judged again, or every VM that had migrated to a newer node would be stopped by its source's forced `detach`.
-And a reservation that has served a vhost-user device isn't checked at the opening, since a refusal would give its own guest errors.
+By reading, one more is left. A node that took the host, and then got its part, before the `detach` isn't judged again, or every VM that had migrated to a newer node would be stopped by its source's forced `detach`.
 
 ## Cost
 
@@ -41,6 +41,7 @@ And a reservation that has served a vhost-user device isn't checked at the openi
 `a_host_that_was_detached_by_force_gets_no_part_unasked_under_another_name` fails without the fix, with the old write on the disk. It has a new node with the old one removed, the same with the old one listed, and a member that moves there.
 Bug 511's test is its control: an older node needs no `--force`.
 `a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_serves_it_only_on_the_operators_word` fails in the same way without the check at the opening. Its control is the same move after an unforced `detach`.
+`a_node_that_has_moved_lets_in_only_a_device_though_its_reservation_has_served_one` fails if the whole reservation is spared.
 `a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in` changes only `--nbd`, and is expected to fail.
 
 The swarm gives nodes new addresses. It replaces a VM that is refused for this reason after a `detach` and a fault, and still fails on any other refusal of a VM.

@@ -116,9 +116,11 @@ pub trait Exports: 'static {
     async fn describe(&self, export: &str) -> Result<VolumeInfo, Error>;
     /// A reserved export has one volume at a node. Until that is dropped, another is refused as in use.
     async fn open(&self, export: &str) -> Result<Self::Volume, Error>;
-    /// Like `open`, for a client that is known to be waiting on no unflushed write from an earlier
-    /// connection. It can't be deceived by the loss of one, so a reservation that has lost some serves again.
-    async fn open_flushed(&self, export: &str) -> Result<Self::Volume, Error> {
+    /// Like `open`, for a vhost-user device, which the disk's log tells from an old one by itself.
+    ///
+    /// If it `is_flushed`, it is known to be waiting on no unflushed write from an earlier connection. It can't be
+    /// deceived by the loss of one, so a reservation that has lost some serves again.
+    async fn open_for_device(&self, export: &str, _is_flushed: bool) -> Result<Self::Volume, Error> {
         self.open(export).await
     }
     /// Whether the export is reserved, and a migration may bring its guest here, or may have brought one that lacks pages.

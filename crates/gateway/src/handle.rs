@@ -11,6 +11,7 @@ use kelpie_front::{CacheMode, Error, Extent, IoError, OutagePolicy, ReservedExpo
 use kelpie_types::DiskId;
 
 use crate::Gateway;
+use crate::Opener;
 use crate::disk::{Client, Connection};
 use crate::image::BLOCK;
 use crate::volume::Direct;
@@ -79,18 +80,17 @@ impl Gateway {
         Ok(self.handle(disk, export, Export::Named(Direct::snapshot(self.clone(), snapshot))))
     }
 
-    /// `is_flushed` is as for [`kelpie_front::Exports::open_flushed`].
     pub async fn open_reserved(
         self: &Rc<Self>,
         export: ReservedExport,
-        is_flushed: bool,
+        opener: Opener,
         deadline: Instant,
     ) -> Result<Handle, Error> {
         let disk = export.disk;
         let meta = self.look_up(export, deadline).await;
         let reservation = meta.as_ref().ok().and_then(|meta| meta.reservation.as_ref());
         let name = reservation.map_or_else(|| disk.to_string(), |held| held.disk_name.clone());
-        let connection = async { self.connect(export, &meta?, is_flushed, deadline).await };
+        let connection = async { self.connect(export, &meta?, opener, deadline).await };
         let connection = connection.await.inspect_err(|error| self.log_refusal(disk, &name, error))?;
         Ok(self.handle(disk, &name, Export::Reserved(connection)))
     }

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 pub use audit::Judgement;
 use disk::Disk;
-pub use disk::StagingPolicy;
+pub use disk::{Opener, StagingPolicy};
 pub use handle::Handle;
 use kelpie_catalog::Catalog;
 use kelpie_env::{Local, Pacer, Rt};

@@ -7,7 +7,7 @@ use kelpie_front::{
     ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status, Ticket, VolumeInfo, check_name,
     check_size, is_reserved,
 };
-use kelpie_gateway::{Handle, Settle};
+use kelpie_gateway::{Handle, Opener, Settle};
 use kelpie_inode::{Action, Inode, Reservation};
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Position, Slot};
 
@@ -212,11 +212,11 @@ impl Control for Node {
 }
 
 impl Node {
-    async fn open_reserved(&self, export: ReservedExport, is_flushed: bool) -> Result<Handle, Error> {
+    async fn open_reserved(&self, export: ReservedExport, opener: Opener) -> Result<Handle, Error> {
         let deadline = self.deadline();
         let listed = self.rt().deadline(deadline, self.membership.until_listed_here()).await;
         listed.map_err(|_| Error::Unavailable)?;
-        self.gateway.open_reserved(export, is_flushed, deadline).await
+        self.gateway.open_reserved(export, opener, deadline).await
     }
 }
 
@@ -240,7 +240,7 @@ impl Exports for Node {
 
     async fn open(&self, export: &str) -> Result<Handle, Error> {
         if is_reserved(export) {
-            return self.open_reserved(parse_reserved(export)?, false).await;
+            return self.open_reserved(parse_reserved(export)?, Opener::Client).await;
         }
         let ((name, snapshot), deadline) = (parse_export(export), self.deadline());
         let disk = DiskId(self.find(name, deadline).await?.id);
@@ -250,9 +250,9 @@ impl Exports for Node {
         }
     }
 
-    async fn open_flushed(&self, export: &str) -> Result<Handle, Error> {
+    async fn open_for_device(&self, export: &str, is_flushed: bool) -> Result<Handle, Error> {
         match ReservedExport::parse(export) {
-            Some(export) => self.open_reserved(export, true).await,
+            Some(export) => self.open_reserved(export, Opener::Device { is_flushed }).await,
             None => self.open(export).await,
         }
     }

@@ -73,9 +73,9 @@ impl Exports for RamDisks {
         Ok(RamVolume(disk, Cell::new(false), Cell::new(false)))
     }
 
-    async fn open_flushed(&self, export: &str) -> Result<RamVolume, Error> {
+    async fn open_for_device(&self, export: &str, is_flushed: bool) -> Result<RamVolume, Error> {
         let volume = self.open(export).await?;
-        volume.0.failure.borrow_mut().take_if(|(_, error)| *error == IoError::WritesLost);
+        volume.0.failure.borrow_mut().take_if(|(_, error)| is_flushed && *error == IoError::WritesLost);
         Ok(volume)
     }
 

@@ -29,7 +29,7 @@ impl Server {
     /// If the node dies meanwhile.
     pub async fn open_flushed(&self, export: &str) -> Result<Guest, Error> {
         let export = export.to_owned();
-        let opened = self.call(async move |node| node.open_flushed(&export).await).await;
+        let opened = self.call(async move |node| node.open_for_device(&export, true).await).await;
         Ok(Guest { server: self.clone(), handle: Rc::new(opened.expect("the node outlives the opening")?) })
     }
 }

@@ -141,11 +141,8 @@ impl<E: Exports> Application<E> {
         // After a hand-over the disk is this guest's, however long the source keeps it.
         let is_heir = matches!(self.origin, Origin::Arrival { .. });
         loop {
-            let opened = match self.earlier {
-                Earlier::Flushed => self.exports.open_flushed(&self.target.export).await,
-                Earlier::Unknown => self.exports.open(&self.target.export).await,
-            };
-            match opened {
+            let is_flushed = matches!(self.earlier, Earlier::Flushed);
+            match self.exports.open_for_device(&self.target.export, is_flushed).await {
                 Ok(volume) => {
                     // From now on, a write that another node may have overtaken waits for the session's evidence.
                     volume.dispel_doubt(0);

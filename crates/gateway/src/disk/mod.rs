@@ -52,6 +52,7 @@ use kelpie_front::{DiskLoad, DiskRef};
 use kelpie_log::TakeoverError;
 use kelpie_types::DiskId;
 pub(crate) use read::Asker;
+pub use reserved::Opener;
 pub(crate) use reserved::{Connection, LastClients};
 use session::Session;
 pub use staging::StagingPolicy;

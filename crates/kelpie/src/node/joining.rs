@@ -42,8 +42,8 @@ impl Exports for Joining {
         self.joined().await?.open(export).await
     }
 
-    async fn open_flushed(&self, export: &str) -> Result<Handle, Error> {
-        self.joined().await?.open_flushed(export).await
+    async fn open_for_device(&self, export: &str, is_flushed: bool) -> Result<Handle, Error> {
+        self.joined().await?.open_for_device(export, is_flushed).await
     }
 
     async fn awaits_guest(&self, export: &str) -> Result<bool, Error> {

@@ -1707,3 +1707,49 @@ fn a_destination_that_hung_up_before_its_first_write_is_not_let_in_by_a_later_mi
         assert_kept_out(&cluster, 1, &export, &source).await;
     });
 }
+
+/// Restarts the node at an address that it hasn't had, which may be on any host.
+async fn move_node(cluster: &Cluster, node: usize) {
+    cluster.machine(node).kill();
+    cluster.machine(node).set_address("elsewhere:1");
+    restart(cluster, node).await;
+    cluster.sleep(secs(10)).await;
+}
+
+#[test]
+fn a_node_that_has_moved_lets_in_only_a_device_though_its_reservation_has_served_one() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (export, source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        boot_device(&cluster, export.clone()).await;
+        drop(source);
+        for command in [migrate(1), detach(0), migrate(2)] {
+            reserve(&cluster, "vm", command).await.unwrap();
+        }
+        let guest = cluster.server(1).open(&export).await.unwrap();
+        guest.write_fua(0, block(3)).await.unwrap();
+        move_node(&cluster, 2).await;
+        assert_kept_out(&cluster, 2, &export, &guest).await;
+        assert_eq!(read_number(&cluster.server(2).open_flushed(&export).await.unwrap(), 0).await, 3);
+    });
+}
+
+#[test]
+fn an_nbd_qemu_that_was_away_for_a_detach_is_kept_out_though_its_reservation_has_served_a_device() {
+    for restarts in [false, true] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let (export, source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+            boot_device(&cluster, export.clone()).await;
+            drop(source);
+            reserve(&cluster, "vm", migrate(1)).await.unwrap();
+            let guest = cluster.server(1).open(&export).await.unwrap();
+            guest.write_fua(0, block(3)).await.unwrap();
+            if restarts {
+                restart(&cluster, 0).await;
+                cluster.sleep(secs(10)).await;
+            }
+            reserve(&cluster, "vm", detach_gently(0)).await.unwrap();
+            let _ = reserve(&cluster, "vm", migrate(0)).await;
+            assert_kept_out(&cluster, 0, &export, &guest).await;
+        });
+    }
+}

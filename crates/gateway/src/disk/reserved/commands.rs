@@ -4,8 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_front::Refusal;
-use kelpie_inode::{Action, ReservationChange};
+use kelpie_front::{Protocol, Refusal};
+use kelpie_inode::{Action, Part, Reservation, ReservationChange};
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{DiskId, Life, NodeId, Position};
 use serde::{Deserialize, Serialize};
@@ -41,8 +41,26 @@ pub(crate) enum Presence {
     /// Its last client sent no write, and closed its connection without a goodbye.
     HungUp,
     Left,
-    /// This process knows of no client. An earlier one may have had one.
+    /// This process knows of no NBD client. An earlier one may have had one.
     Unseen(Life),
+}
+
+impl Presence {
+    /// Whether an NBD QEMU may be trying to reconnect to the part.
+    fn may_come_back(self, held: &Reservation, part: &Part) -> bool {
+        match self {
+            Self::Connected | Self::Left => false,
+            Self::Away => true,
+            // That is how QEMU ends at the destination of a migration that is cancelled.
+            Self::HungUp => !held.is_unused_destination(part),
+            Self::Unseen(life) => life != part.listing.life && !is_for_device(held, part),
+        }
+    }
+}
+
+/// The log knows an old vhost-user device, and refuses it.
+fn is_for_device(held: &Reservation, part: &Part) -> bool {
+    held.has_served_device && part.socket.as_ref().is_some_and(|socket| socket.protocol == Protocol::Vhost)
 }
 
 impl Gateway {
@@ -86,23 +104,22 @@ impl Disk {
         };
         let held = session.head.borrow().reservation.clone()?;
         let part = held.part_at(node)?;
-        let (peers, node) = (&self.gateway.peers, node.clone());
-        let Some(id) = peers.view().named(&node).map(|member| member.id) else {
-            return Some(Refusal::NodeSilent { node });
-        };
+        match self.presence_at(part).await {
+            None => Some(Refusal::NodeSilent { node: node.clone() }),
+            Some(Presence::Connected) => Some(Refusal::InUse { node: node.clone() }),
+            Some(presence) => {
+                *force = presence.may_come_back(&held, part);
+                None
+            }
+        }
+    }
+
+    /// `None` if the part's node doesn't answer.
+    async fn presence_at(&self, part: &Part) -> Option<Presence> {
+        let peers = &self.gateway.peers;
+        let node = peers.view().named(&part.node)?.id;
         let question = HasClient { disk: self.id, part: Some(part.id) };
-        let may_come_back = match peers.call_by_any_way(id, question, ANSWER_TIMEOUT, SILENCE).await {
-            Ok(Presence::Left) => false,
-            Ok(Presence::Away) => true,
-            // That is how QEMU ends at the destination of a migration that is cancelled.
-            Ok(Presence::HungUp) => !held.is_unused_destination(part),
-            Ok(Presence::Unseen(life)) => life != part.listing.life,
-            Ok(Presence::Connected) => return Some(Refusal::InUse { node }),
-            Err(_) => return Some(Refusal::NodeSilent { node }),
-        };
-        // The log knows an old vhost-user device, and refuses it.
-        *force = may_come_back && !held.has_served_device;
-        None
+        peers.call_by_any_way(node, question, ANSWER_TIMEOUT, SILENCE).await.ok()
     }
 
     /// Why a disk may not be deleted whose log can't say where it is attached. That may be at any member.

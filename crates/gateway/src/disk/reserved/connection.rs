@@ -13,9 +13,9 @@ use kelpie_front::{
 use kelpie_inode::Meta;
 use kelpie_types::NodeId;
 
-use super::Pass;
 use super::last_clients::Ending;
 use super::router::{Local, Need, Route, Router};
+use super::{Opener, Pass};
 use crate::disk::attachment::Attachment;
 use crate::disk::{Data, Disk};
 
@@ -28,12 +28,16 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(disk: Rc<Disk>, pass: Pass, meta: &Meta, is_flushed: bool) -> Self {
+    pub(super) fn new(disk: Rc<Disk>, pass: Pass, meta: &Meta, opener: Opener) -> Self {
         assert!(
             disk.connection(|other| other.part == pass.part).is_none(),
             "an export has one connection at a node"
         );
-        disk.gateway.last_clients.note(disk.id, pass.part, Ending::Nothing);
+        // The log knows an old vhost-user device, and refuses it.
+        if opener == Opener::Client {
+            disk.gateway.last_clients.note(disk.id, pass.part, Ending::Nothing);
+        }
+        let is_flushed = opener == Opener::Device { is_flushed: true };
         let router = Rc::new(Router::new(disk.clone(), pass, meta, is_flushed));
         disk.connections.borrow_mut().push(Rc::downgrade(&router));
         Self { router, cache: meta.cache, is_onlooker: Cell::new(true) }

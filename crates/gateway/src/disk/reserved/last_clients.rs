@@ -35,7 +35,7 @@ impl LastClients {
         }
     }
 
-    /// `None` if the part has had no client in this process.
+    /// `None` if the part has had no client in this process, or only vhost-user devices.
     pub(super) fn ending(&self, disk: DiskId, part: Position) -> Option<Ending> {
         self.0.borrow().get(&disk).filter(|last| last.part == part).map(|last| last.ending)
     }

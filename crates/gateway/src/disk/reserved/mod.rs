@@ -38,6 +38,15 @@ use self::router::Router;
 use super::{DEPARTURE_WAIT, Disk};
 use crate::{Gateway, Settle};
 
+/// What is asking for a reserved export.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Opener {
+    /// It shows only the export's name, so an old QEMU looks like the right one.
+    Client,
+    /// See [`kelpie_front::Exports::open_for_device`].
+    Device { is_flushed: bool },
+}
+
 /// What a connection shows to get onto a reserved disk. Once it has stopped being good, it never is again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Pass {
@@ -101,9 +110,10 @@ impl Gateway {
     }
 
     /// `migrate` judged this node by the address that it had then. It may since have moved to a forced-out host.
-    fn object_to_move(&self, meta: &Meta) -> Result<(), Error> {
+    fn object_to_move(&self, meta: &Meta, opener: Opener) -> Result<(), Error> {
         // The log knows an old vhost-user device, and a refusal would give the right one errors.
-        let Some(held) = meta.reservation.as_ref().filter(|held| !held.has_served_device) else {
+        let is_judged = |held: &&Reservation| opener == Opener::Client || !held.has_served_device;
+        let Some(held) = meta.reservation.as_ref().filter(is_judged) else {
             return Ok(());
         };
         let view = self.peers.view();
@@ -113,12 +123,12 @@ impl Gateway {
         if nodes.is_empty() { Ok(()) } else { Err(Refusal::ForcedOut { nodes }.into()) }
     }
 
-    /// `meta` is from [`Self::look_up`], and `is_flushed` as for [`kelpie_front::Exports::open_flushed`].
+    /// `meta` is from [`Self::look_up`].
     pub(crate) async fn connect(
         self: &Rc<Self>,
         export: ReservedExport,
         meta: &Meta,
-        is_flushed: bool,
+        opener: Opener,
         deadline: Instant,
     ) -> Result<Connection, Error> {
         self.rt()
@@ -126,14 +136,14 @@ impl Gateway {
             .await
             .map_err(|_| Error::Unavailable)?;
         let pass = self.pass_for(export, meta)?;
-        self.object_to_move(meta)?;
+        self.object_to_move(meta, opener)?;
         let disk = self.disk(export.disk);
         // The older connection always wins, or two QEMUs that reconnect would take turns to write.
         let is_free = || disk.connection(|other| other.part == pass.part).is_none().then_some(());
         if self.rt().timeout(DEPARTURE_WAIT, disk.changed.until(is_free)).await.is_err() {
             return Err(Refusal::InUse { node: self.peers.view().name_of(self.peers.me()) }.into());
         }
-        let connection = Connection::new(disk, pass, meta, is_flushed);
+        let connection = Connection::new(disk, pass, meta, opener);
         let started = self.rt().deadline(deadline, connection.start(meta)).await;
         started.map_err(|_| Error::Unavailable)?.map(|()| connection)
     }
