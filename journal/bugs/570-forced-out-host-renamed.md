@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address is then given to another member, that QEMU can get back in and overwrite newer data: if that member keeps its `--listen` address, or if it got its part before that `detach` and hasn't moved since. Stop a host's QEMUs before you reuse its address.
+Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address is then given to a member that keeps its `--listen` address, that QEMU can get back in and overwrite newer data. Stop a host's QEMUs before you reuse its address.
 
 ## How it showed
 
@@ -24,16 +24,19 @@ A member may also move after it has been granted its part, or so shortly before 
 Its own epoch has its address by then. It refuses every client until the operator has run `migrate --force` to it, which for a node that has a part only records that word.
 A vhost-user device is spared, once the reservation has served one: the log refuses an old device, and a refusal would give the right one errors. An NBD client of that reservation isn't.
 
+A node may also take the host, and get its part, before the `detach`. Judging it again then would stop every VM that had migrated to a newer node, so it is judged at the `migrate`.
+If the destination is newer than the other part, the writer asks that part's node about its client, as for [an unforced `detach`](512-qemu-away-for-a-detach.md). If that client may be trying to reconnect, or the node doesn't answer, `--force` is needed.
+A QEMU that is connected at its own node shows that the address is still that node's.
+
 ## What is left
 
 The cluster can't see an NBD address pass to a member that keeps its own name and `--listen` address, by `--nbd` alone or as a floating IP address.
-
-By reading, one more is left. A node that took the host, and then got its part, before the `detach` isn't judged again, or every VM that had migrated to a newer node would be stopped by its source's forced `detach`.
 
 ## Cost
 
 - Availability: after `detach --force`, every migration of that reservation to a node that is newer than the ended part needs `--force`, even if it is another host.
 - Availability: if a reservation has such a mark and its VM's own node then changes its `--listen` address, that VM can't reconnect over NBD until the operator has run `migrate --force` to that node.
+- Availability: migrating an NBD VM to a newer node needs `--force` if the source's node is silent, or has lost its client without seeing it leave. Speed: any other `migrate` to a newer node takes up to half a second longer, which is how long the source waits for a client to leave.
 - Format and protocol: one more field in a member, and a node's listing in `attach`, `migrate` and each part. `ForcedOut` names several nodes.
 
 ## Tests
@@ -42,6 +45,8 @@ By reading, one more is left. A node that took the host, and then got its part, 
 Bug 511's test is its control: an older node needs no `--force`.
 `a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_serves_it_only_on_the_operators_word` fails in the same way without the check at the opening. Its control is the same move after an unforced `detach`.
 `a_node_that_has_moved_lets_in_only_a_device_though_its_reservation_has_served_one` fails if the whole reservation is spared.
+`a_node_that_may_have_the_host_of_a_source_whose_qemu_is_away_gets_its_part_only_by_force` fails without the question to the source. `a_connected_vm_migrates_to_a_newer_node_without_force_...` is its control.
+The audit accepts that refusal only if there has been a fault since the source's part began, as a join is (`a_migration_fears_its_own_source_only_after_a_fault`). The swarm blames it if the source is connected and there has been none.
 `a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in` changes only `--nbd`, and is expected to fail.
 
 The swarm gives nodes new addresses. It replaces a VM that is refused for this reason after a `detach` and a fault, and still fails on any other refusal of a VM.

@@ -223,7 +223,7 @@ pub enum Refusal {
     )]
     Unconfirmed,
     #[error(
-        "node {} was detached by force or without having seen its client leave, so its old QEMU may still be trying \
+        "node {} was detached by force, or has lost a client without seeing it leave, so its old QEMU may still be trying \
          to reconnect on the destination's host, and would overwrite newer data; make sure that it has been stopped, \
          and add --force to a `kelpie disk migrate` to the destination",
         nodes.join(" and node ")

@@ -177,14 +177,23 @@ impl Reservation {
     }
 
     /// Those of [`Self::forced_out`] whose QEMUs this node might let back in, as it is listed now.
-    ///
-    /// A node that has stayed where it was granted its part has been judged already.
     pub fn forced_out_at(&self, node: &str, listing: Listing) -> Vec<String> {
-        let is_new_place = self.part_at(node).is_none_or(|part| listing.placed_in > part.listing.placed_in);
+        let is_new_place = self.is_new_place(node, listing);
         let may_be_there = self.forced_out.iter().filter(|&(name, mark)| {
             (name == node && !mark.is_vouched_for) || listing.is_newer_than(mark.epoch)
         });
         may_be_there.filter(|_| is_new_place).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Another node's part, if this node may have the host on which that was granted.
+    pub fn older_part(&self, node: &str, listing: Listing) -> Option<&Part> {
+        let is_older = |part: &&Part| part.node != node && listing.is_newer_than(part.listing.epoch);
+        self.parts.iter().find(is_older).filter(|_| self.is_new_place(node, listing))
+    }
+
+    /// A node that has stayed where it was granted its part has been judged already.
+    fn is_new_place(&self, node: &str, listing: Listing) -> bool {
+        self.part_at(node).is_none_or(|part| listing.placed_in > part.listing.placed_in)
     }
 
     /// No old QEMU is on this node's present host. That says nothing of other hosts, nor of one that it has left.

@@ -98,7 +98,10 @@ pub fn may_fear_old_vms(index: &Index, command: &Command) -> bool {
             // A node that has joined or moved since may be on that host, which takes a fault.
             let since = Span { start: term.part.span.start.saturating_sub(SLACK), end: command.span.end };
             let may_be_there = (node == to && later_parts == 0) || !index.calm(since);
-            may_be_there && term.may_end <= command.span.end && may_have_been_cut_off(index, term)
+            // The source's VM may be between two connections at any moment.
+            let is_source = node != to && term.ended >= command.span.start;
+            let was_cut_off = term.may_end <= command.span.end && may_have_been_cut_off(index, term);
+            may_be_there && (is_source || was_cut_off)
         })
     };
     !flags.contains(&"--force") && command.feared_nodes().into_iter().all(gives_cause)

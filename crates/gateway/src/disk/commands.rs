@@ -164,6 +164,9 @@ impl Disk {
             self.is_vacated().await;
         }
         if objection.is_none() && is_due {
+            objection = self.object_to_migration(session, &action).await;
+        }
+        if objection.is_none() && is_due {
             objection = match &action {
                 Action::Reservation(ReservationChange::Detach { force: false, .. })
                     if session.withholds_answered_writes() =>

@@ -1753,3 +1753,51 @@ fn an_nbd_qemu_that_was_away_for_a_detach_is_kept_out_though_its_reservation_has
         });
     }
 }
+
+#[test]
+fn a_node_that_may_have_the_host_of_a_source_whose_qemu_is_away_gets_its_part_only_by_force() {
+    for (has_part, is_source_back) in [(false, false), (false, true), (true, false)] {
+        Cluster::simulate(1, Layout::of(7), async |cluster| {
+            let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+            if has_part {
+                reserve(&cluster, "vm", migrate(2)).await.unwrap();
+            }
+            cluster.machine(0).kill();
+            move_node(&cluster, 2).await;
+            if is_source_back {
+                restart(&cluster, 0).await;
+                cluster.sleep(secs(10)).await;
+            }
+            let refusal = Refusal::ForcedOut { nodes: vec!["n0".into()] }.into();
+            let outcome = reserve(&cluster, "vm", migrate(2)).await;
+            if outcome.is_ok() {
+                // The new QEMU writes, and the old one gets in between two of its connections.
+                reserve(&cluster, "vm", detach(0)).await.unwrap();
+                let open = async || cluster.server(2).open(&export).await.unwrap();
+                for number in [3, 2] {
+                    open().await.write_fua(0, block(number)).await.unwrap();
+                }
+                assert_eq!(read_number(&open().await, 0).await, 3, "a detached QEMU overwrote saved data");
+            }
+            assert_eq!(outcome, Err(refusal));
+
+            let forced = ReservationCommand::Migrate { to: "n2".into(), socket: None, force: true };
+            for command in [forced, migrate(2), detach(0)] {
+                reserve(&cluster, "vm", command).await.unwrap();
+            }
+            assert_eq!(read_number(&cluster.server(2).open(&export).await.unwrap(), 0).await, 1);
+        });
+    }
+}
+
+#[test]
+fn a_connected_vm_migrates_to_a_newer_node_without_force_and_outlasts_its_sources_forced_detach() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        move_node(&cluster, 2).await;
+        for command in [migrate(2), detach(0)] {
+            reserve(&cluster, "vm", command).await.unwrap();
+        }
+        assert_eq!(read_number(&cluster.server(2).open(&export).await.unwrap(), 0).await, 1);
+    });
+}

@@ -206,10 +206,32 @@ fn a_migration_needs_force_only_if_the_named_nodes_vm_may_have_been_cut_off() {
         ];
         story.events.extend(commands.map(|(line, at, exit)| {
             let (span, exits) = (span(at, at), vec![Some(exit)]);
-            let said = "n3: node n0 was detached by force or without having seen its client leave".into();
+            let said =
+                "n3: node n0 was detached by force, or has lost a client without seeing it leave".into();
             Event::Command(Command { line, span, exits, took_effect: None, despite: None, said })
         }));
         if allowed { story.passes() } else { story.breaks(Rule::Command) }
+    }
+}
+
+#[test]
+fn a_migration_fears_its_own_source_only_after_a_fault() {
+    for has_fault in [false, true] {
+        let (mut story, _) = reserved(false, false);
+        if has_fault {
+            story.fault(FaultKind::Join, "n2", span(2, 3)).events.push(Event::Healthy(30 * SECOND));
+        }
+        let line = format!("disk migrate {} --to n2", Index::new(&story.events).volumes[&story.volume].name);
+        let (span, exits, said) = (span(200, 200), vec![Some(1)], "n3: node n0 was detached by force".into());
+        story.events.push(Event::Command(Command {
+            line,
+            span,
+            exits,
+            took_effect: None,
+            despite: None,
+            said,
+        }));
+        if has_fault { story.passes() } else { story.breaks(Rule::Command) }
     }
 }
 

@@ -114,6 +114,26 @@ impl Disk {
         }
     }
 
+    /// Why the action may not go ahead, if it is a migration to what may be the other part's host.
+    ///
+    /// A later detach of that part wouldn't keep its QEMU out, since the destination isn't judged again.
+    pub(in crate::disk) async fn object_to_migration(
+        &self,
+        session: &Session,
+        action: &Action,
+    ) -> Option<Refusal> {
+        let Action::Reservation(ReservationChange::Migrate { to, listing, force: false, .. }) = action else {
+            return None;
+        };
+        let held = session.head.borrow().reservation.clone()?;
+        let part = held.older_part(to, *listing)?;
+        let may_come_back = match self.presence_at(part).await {
+            Some(presence) => presence.may_come_back(&held, part),
+            None => !is_for_device(&held, part),
+        };
+        may_come_back.then(|| Refusal::ForcedOut { nodes: vec![part.node.clone()] })
+    }
+
     /// `None` if the part's node doesn't answer.
     async fn presence_at(&self, part: &Part) -> Option<Presence> {
         let peers = &self.gateway.peers;

@@ -73,7 +73,7 @@ struct Vm {
     is_spent: bool,
     /// The nodes to which a migration is known to need force.
     forced_out: BTreeSet<String>,
-    /// A detach has been sent. Until then, no old QEMU can be a reason to refuse a migration.
+    /// A detach has been sent. Until then, only the source's QEMU can be a reason to refuse a migration.
     has_detached: bool,
 }
 
@@ -297,8 +297,11 @@ impl Tenant {
         // A QEMU that has been cast off keeps its connection, and never makes another.
         let to = self.node_name(index);
         let force = vm.forced_out.contains(&to);
-        match self.commands.reserve(ReservationCommand::Migrate { to: to.clone(), socket: None, force }).await
-        {
+        let command = ReservationCommand::Migrate { to: to.clone(), socket: None, force };
+        let outcome = self.commands.reserve(command).await;
+        let is_source_connected = vm.hosts[0].is_well() && self.stage.is_calm_since(vm.reserved_at);
+        let may_need_force = !force && (vm.has_detached || !is_source_connected);
+        match outcome {
             (_, Some(grant)) => {
                 assert!(grant.export == vm.export, "wrong answer: a migration changed the export");
                 vm.forced_out.remove(&to);
@@ -306,11 +309,11 @@ impl Tenant {
             (Outcome::Unavailable | Outcome::Refused(Refusal::NoSuchNode), _) => return,
             (Outcome::RefusedOnRepeat(Refusal::NoSuchNode), _) => return vm.is_spent = true,
             // An earlier copy may have been granted before the node moved.
-            (Outcome::RefusedOnRepeat(Refusal::ForcedOut { .. }), _) if vm.has_detached && !force => {
+            (Outcome::RefusedOnRepeat(Refusal::ForcedOut { .. }), _) if may_need_force => {
                 return vm.is_spent = true;
             }
             // Its QEMUs say no goodbye, so even an unforced detach may seem to have left one behind.
-            (Outcome::Refused(Refusal::ForcedOut { .. }), _) if vm.has_detached && !force => {
+            (Outcome::Refused(Refusal::ForcedOut { .. }), _) if may_need_force => {
                 vm.forced_out.insert(to);
                 return;
             }
