@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address is then given to a member that keeps its `--listen` address, that QEMU can get back in and overwrite newer data. Stop a host's QEMUs before you reuse its address.
+Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address then reaches another member whose own flags don't change, as a floating IP address or a DNS name can, that QEMU can get back in and overwrite newer data. Stop a host's QEMUs before you reuse its address.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ The reservation remembered a node's name, but a QEMU reconnects to an address or
 
 ## Fix
 
-Each member has the epoch since which its name has had its address, and each part the epoch in which it was granted. A node that has joined or moved since a part was granted may be on that part's host.
+Each member has the epoch since which its name has had its addresses (`--listen`, `--nbd` and `--vm-nbd`), and each part the epoch in which it was granted. A node that has joined or moved since a part was granted may be on that part's host.
 So if that part was ended by force, `migrate` to such a node is refused too. The refusal names the old nodes, and `--force` is the operator's word for the destination's host alone ([bug 613](613-force-clears-another-hosts-mark.md)).
 
 Refusing only while the old name is no member wouldn't do: the host can join under a new name while its old one is still listed, as the test does.
@@ -30,14 +30,17 @@ A QEMU that is connected at its own node shows that the address is still that no
 
 ## What is left
 
-The cluster can't see an NBD address pass to a member that keeps its own name and `--listen` address, by `--nbd` alone or as a floating IP address.
+The cluster can't see an NBD address pass to a member whose flags stay the same, as a floating IP address or a DNS name can.
+
+Requiring `--force` for every `migrate` after a forced `detach` was thought through, and not built. It would be simpler, but wouldn't end this: the address can as well float to a node that has its part already, at any time.
+That node would have to refuse every NBD connection after any forced `detach`, its own VM's too, until the operator had sworn that the old QEMU was gone, which can't be known while its host is out of reach.
 
 ## Cost
 
 - Availability: after `detach --force`, every migration of that reservation to a node that is newer than the ended part needs `--force`, even if it is another host.
-- Availability: if a reservation has such a mark and its VM's own node then changes its `--listen` address, that VM can't reconnect over NBD until the operator has run `migrate --force` to that node.
+- Availability: if a reservation has such a mark and its VM's own node then changes its `--listen`, `--nbd` or `--vm-nbd` addresses, that VM can't reconnect over NBD until the operator has run `migrate --force` to that node.
 - Availability: migrating an NBD VM to a newer node needs `--force` if the source's node is silent, or has lost its client without seeing it leave. Speed: any other `migrate` to a newer node takes up to half a second longer, which is how long the source waits for a client to leave.
-- Format and protocol: one more field in a member, and a node's listing in `attach`, `migrate` and each part. `ForcedOut` names several nodes.
+- Format and protocol: two more fields in a member, and a node's listing in `attach`, `migrate` and each part. `ForcedOut` names several nodes.
 
 ## Tests
 
@@ -47,7 +50,8 @@ Bug 511's test is its control: an older node needs no `--force`.
 `a_node_that_has_moved_lets_in_only_a_device_though_its_reservation_has_served_one` fails if the whole reservation is spared.
 `a_node_that_may_have_the_host_of_a_source_whose_qemu_is_away_gets_its_part_only_by_force` fails without the question to the source. `a_connected_vm_migrates_to_a_newer_node_without_force_...` is its control.
 The audit accepts that refusal only if there has been a fault since the source's part began, as a join is (`a_migration_fears_its_own_source_only_after_a_fault`). The swarm blames it if the source is connected and there has been none.
-`a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in` changes only `--nbd`, and is expected to fail.
+`a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in` changes only `--nbd`, and was the expected failure until a member had a hash of its NBD addresses.
+`a_node_that_a_forced_out_hosts_address_floats_to_does_not_let_its_qemu_in` shows what is left, and is expected to fail.
 
 The swarm gives nodes new addresses. It replaces a VM that is refused for this reason after a `detach` and a fault, and still fails on any other refusal of a VM.
 

@@ -54,7 +54,9 @@ pub struct Member {
     /// Unique, and what placement hashes: an empty folder under an old name takes the old place.
     pub name: String,
     pub address: Address,
-    /// The epoch since which its name has had that address. Before that, its host may have been another member's.
+    /// A hash of the addresses at which it serves NBD.
+    pub nbd_hash: u64,
+    /// The epoch since which its name has had all of those addresses. Before that, they may have been another member's.
     pub placed_in: u64,
     pub host: String,
     pub rack: String,

@@ -339,6 +339,7 @@ mod tests {
             maintenance: false,
             sickness: None,
             damage_reports: 0,
+            nbd_hash: 0,
             placed_in: 0,
         });
         Table::new(&Epoch { members: members.collect(), ..Epoch::default() })

@@ -67,7 +67,7 @@ pub struct Part {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub epoch: u64,
-    /// The epoch since which its name has had its address.
+    /// The epoch since which its name has had its addresses, for peers and for NBD.
     pub placed_in: u64,
     /// Any other process of that node doesn't know of every client that it has had since.
     pub life: Life,

@@ -61,6 +61,7 @@ pub(crate) fn member(index: u64) -> Member {
         maintenance: false,
         sickness: None,
         damage_reports: 0,
+        nbd_hash: 0,
         placed_in: 0,
     }
 }

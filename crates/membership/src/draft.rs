@@ -95,7 +95,8 @@ impl<'a> Draft<'a> {
 
     /// Lists `entry`, in place of any member with its id or name, whose place and operator's marks it inherits.
     pub fn admit(&mut self, mut entry: Member) {
-        let unmoved = self.named(&entry.name).filter(|old| old.address == entry.address);
+        let is_unmoved = |old: &&Member| old.address == entry.address && old.nbd_hash == entry.nbd_hash;
+        let unmoved = self.named(&entry.name).filter(is_unmoved);
         entry.placed_in = unmoved.map_or(self.base.number + 1, |old| old.placed_in);
         if let Some(old) = self.named(&entry.name).or(self.member(entry.id)) {
             (entry.draining, entry.maintenance) = (old.draining, old.maintenance);

@@ -229,6 +229,7 @@ impl Ledger {
                 maintenance: false,
                 sickness: None,
                 damage_reports: 0,
+                nbd_hash: 0,
                 placed_in: 0,
             });
         }

@@ -31,7 +31,7 @@ mod start;
 mod verdict;
 mod wire;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,12 +40,13 @@ pub use contents::Contents;
 pub use heartbeats::Heartbeats;
 use kelpie_env::{Address, Env, FileError, Local};
 use kelpie_epoch::{Identity, Views};
-use kelpie_types::NodeId;
+use kelpie_types::{NodeId, codec};
 use node::Node;
 pub use operator::{Request, RequestError};
 pub use rejoin::renew_identity;
 pub use round::Awaited;
 pub use start::StartError;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The first byte of every request that this crate sends.
 pub const SERVICE: u8 = 0;
@@ -55,6 +56,8 @@ pub struct Config {
     pub name: String,
     /// Where the others reach this node.
     pub address: Address,
+    /// Where QEMUs reach it. One that another node has cut off may be trying any of these.
+    pub nbd_addresses: BTreeSet<String>,
     pub host: String,
     pub rack: String,
     pub weight: u32,
@@ -64,6 +67,12 @@ pub struct Config {
     pub bootstrap: bool,
     /// How long a node may be down before it is out.
     pub repair_after: Duration,
+}
+
+impl Config {
+    fn nbd_hash(&self) -> u64 {
+        xxh3_64(&codec::encode(&self.nbd_addresses))
+    }
 }
 
 /// A handle on this node's part in the membership.
@@ -142,12 +151,13 @@ impl Membership {
         self.0.views.subscribe()
     }
 
-    /// Returns once the epoch lists this node at this process's address. Until then, another process may be
+    /// Returns once the epoch lists this node at this process's addresses. Until then, another process may be
     /// paused on a copy of the folder, and would be the one to go on if it woke.
     pub async fn until_listed_here(&self) {
-        let (me, address) = (self.0.identity.node, &self.0.config.address);
-        let is_here = |view: &Rc<kelpie_epoch::View>| view.member(me).is_none_or(|it| it.address == *address);
-        let _ = self.views().wait_for(is_here).await;
+        let (me, config) = (self.0.identity.node, &self.0.config);
+        let is_here =
+            |it: &kelpie_epoch::Member| it.address == config.address && it.nbd_hash == config.nbd_hash();
+        let _ = self.views().wait_for(|view| view.member(me).is_none_or(is_here)).await;
     }
 
     /// Says that the peer at `from` has this epoch, which is fetched if it is news. Cheap to repeat.

@@ -121,6 +121,7 @@ impl Node {
             maintenance: false,
             sickness: None,
             damage_reports: 0,
+            nbd_hash: self.config.nbd_hash(),
             placed_in: 0,
         }
     }

@@ -271,6 +271,7 @@ impl Cluster {
         let membership = kelpie_membership::Config {
             name: member.name.clone(),
             address: member.machine.address(),
+            nbd_addresses: Default::default(),
             host: format!("h{}", member.host),
             rack: match self.layout.racks {
                 1 => String::new(),

@@ -21,6 +21,7 @@ pub fn epoch(hosts: u64, racks: u64) -> Epoch {
         maintenance: false,
         sickness: None,
         damage_reports: 0,
+        nbd_hash: 0,
         placed_in: 0,
     };
     Epoch { members: (0..hosts).map(member).collect(), ..Epoch::default() }

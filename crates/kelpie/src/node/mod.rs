@@ -195,6 +195,7 @@ fn config(settings: &Settings) -> Config {
     let membership = kelpie_membership::Config {
         name: settings.name.clone(),
         address: settings.advertise.as_str().into(),
+        nbd_addresses: settings.nbd.iter().chain(&settings.vm_nbd).map(ToString::to_string).collect(),
         host: settings.host.clone(),
         rack: settings.rack.clone(),
         weight: settings.weight,

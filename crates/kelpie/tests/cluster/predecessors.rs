@@ -228,6 +228,14 @@ fn forcing_a_migration_to_a_new_host_does_not_vouch_for_one_that_was_detached_by
     cluster.assert_holds(0, &export, &image);
 }
 
+/// It tries n0's address until it has written there, or has been refused for n0's sake.
+fn await_old_qemus_answer(cluster: &Cluster, export: &str) {
+    let try_write = || cluster.try_connect(0, export).map(|mut old| old.write(0, &[7; BLOCK]).unwrap());
+    let is_advised = |why: &String| why.contains("n0 was detached by force");
+    until("the old QEMU to be answered", try_write, |outcome| outcome.as_ref().err().is_none_or(is_advised))
+        .unwrap_or_default();
+}
+
 #[test]
 fn a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_serves_it_only_on_the_operators_word() {
     for is_forced_out in [true, false] {
@@ -244,13 +252,7 @@ fn a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_serves_it_only_on_
         cluster.revive(&[5]);
 
         if is_forced_out {
-            let try_write =
-                || cluster.try_connect(0, &export).map(|mut old| old.write(0, &[7; BLOCK]).unwrap());
-            let is_advised = |why: &String| why.contains("n0 was detached by force");
-            until("the old QEMU to be answered", try_write, |outcome| {
-                outcome.as_ref().err().is_none_or(is_advised)
-            })
-            .unwrap_or_default();
+            await_old_qemus_answer(&cluster, &export);
             assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
             cluster.try_via(5, "disk migrate vm --to n5").exits(1).says("has been stopped, and add --force");
             cluster.via(5, "disk migrate vm --to n5 --force");
@@ -260,9 +262,7 @@ fn a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_serves_it_only_on_
     }
 }
 
-// Known issue: bug 570.
 #[test]
-#[should_panic(expected = "the disk after the old QEMU's next try")]
 fn a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in() {
     let mut cluster = Cluster::start(6);
     let (export, mut image) = begin_migration(&cluster, "");
@@ -274,8 +274,7 @@ fn a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let
     cluster.stop(5);
     cluster.set_flag(5, "nbd", cluster.flag(0, "nbd").to_owned());
     cluster.revive(&[5]);
-    let mut old = eventually("the old QEMU to get in", || cluster.try_connect(0, &export));
-    old.write(0, &[7; BLOCK]).unwrap();
+    await_old_qemus_answer(&cluster, &export);
     assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
 }
 

@@ -93,6 +93,7 @@ impl Cluster {
         let config = Config {
             name: format!("n{index}"),
             address: machine.address(),
+            nbd_addresses: Default::default(),
             host: format!("h{index}"),
             rack: "r0".into(),
             weight: 1,

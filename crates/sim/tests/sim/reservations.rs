@@ -1801,3 +1801,20 @@ fn a_connected_vm_migrates_to_a_newer_node_without_force_and_outlasts_its_source
         assert_eq!(read_number(&cluster.server(2).open(&export).await.unwrap(), 0).await, 1);
     });
 }
+
+/// All that n2 sees of a floating IP address that has come from n0 is a client with the export's name.
+// Known issue: bug 570.
+#[test]
+#[should_panic(expected = "a detached QEMU overwrote saved data")]
+fn a_node_that_a_forced_out_hosts_address_floats_to_does_not_let_its_qemu_in() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        for command in [migrate(1), detach(0)] {
+            reserve(&cluster, "vm", command).await.unwrap();
+        }
+        let guest = cluster.server(1).open(&export).await.unwrap();
+        guest.write_fua(0, block(3)).await.unwrap();
+        let _ = reserve(&cluster, "vm", migrate(2)).await;
+        assert_kept_out(&cluster, 2, &export, &guest).await;
+    });
+}
