@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if a vhost-user VM is saved to a file without being paused first, its node is away when that save ends, and it is restored after `kelpie disk attach --force`, the guest may run with stale memory: if it had suspended, or if its node is away when the restore ends too. Pause a VM before you save it, as `virsh save` does, and discard a saved state when `disk show` or `disk attach` advises it.
+Known issue: if a vhost-user VM is saved to a file without being paused first, its node is away when that save ends, and it is restored after `kelpie disk attach --force`, the guest may run with stale memory if it had suspended. So may any other, if its node is away when the restore ends too, and it is restored to a clone or after a second forced `attach`. Pause a VM before you save it, as `virsh save` does, and discard a saved state when `disk show` or `disk attach` advises it.
 
 ## How it showed
 
@@ -26,6 +26,7 @@ On a hang-up QEMU drops the log of written pages unread, and gives the next sess
 - A QEMU that restores a saved VM looks like one that boots. So [bug 362](362-suspended-guest-lacks-pages.md)'s record is also made when a guest reads while it is *saved*, which is when its reservation has one part.
   Until a hand-over shows that QEMU has had those pages, every new QEMU is then tethered and held, at the same node too. The QEMU that was being saved may carry on, and reboot.
   If the reservation ends meanwhile, `attach` is refused without `--force`, and says to discard the saved state, as after [lost writes](112-suspended-guest-moves.md). So is a clone's, if its snapshot was taken meanwhile.
+- The operator may force that `attach`, and restore the state all the same. So new QEMUs stay tethered until a device has started. One that boots is let in, and a guest that arrives is held as before, even if its node is away.
 - An idle guest's rings would look the same at a later hand-over. So each start and stop puts a random number in each used ring, which the hand-over covers.
 
 ## Cost
@@ -42,6 +43,8 @@ A guest's first read in a live save waits for one commit, and a doubt has a new 
 the VM's next boot in a new QEMU is held and reported, and needs `attach --force`. A migration whose destination is detached while QEMU is still copying counts as a save.
 A clone of a snapshot that was taken during a live save needs `attach --force` once, even if that save ended well.
 
+After the forced `attach` that ends such a doubt, a restart of the node blocks a QEMU that has yet to start its device, and one before 7.2 fails to start. A second `attach --force` ends both. Format: one more flag in the device's state.
+
 ## Tests
 
 `a_page_that_was_written_before_a_restart_is_in_the_log_that_follows`, `a_guest_is_handed_over_only_once_qemu_has_read_the_log_of_pages` and `a_guest_that_left_while_its_node_was_away_does_not_fit_a_later_hand_over` fail without the fix.
@@ -57,6 +60,8 @@ The audit's own client now asks for the status, as QEMU 7.2 does, or it would be
 `a_guest_that_is_saved_as_it_runs_and_suspends_while_its_node_is_away_is_not_served` (the test driver; found by a review of bug 362's fix) and `a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_does_not_run` (a real guest) were expected failures.
 The second now reads during the save, since a guest that was given no data lacks none. It checks the report, and boots the VM as advised. A unit test has the rules for a save.
 `after_a_save_that_may_lack_pages_only_a_forced_attach_reserves_the_disk_or_its_clone` is in the simulator, with a save that is seen through as its control. All four fail if a save raises no doubt at its own node.
+
+`a_guest_that_is_saved_without_its_pages_does_not_run_under_a_new_reservation` (a real guest) was the next expected failure. It and `after_a_save_that_may_lack_pages_qemus_are_tethered_until_one_boots_or_attach_is_forced_again` fail if the forced `attach` ends the tethering.
 
 In the original case the file is right at the destination if the node is back. If it is away, the guest never runs there, and the file is right when the guest is resumed at the source.
 
@@ -90,11 +95,12 @@ The same holds for a snapshot, whose log knows even less.
 ## What is left
 
 The doubt about a save ends with `attach --force`, which is the operator's word that the saved state has been discarded. Something must end it, or the disk could never boot a VM again. After that, a QEMU that restores a suspended guest sends just what one that boots does,
-[as in bug 112](112-suspended-guest-moves.md), and so does any other until its guest has arrived.
+[as in bug 112](112-suspended-guest-moves.md). No refusal of restored state can end that: used rings are refused already, and a suspended guest shows none.
+Any other guest is held, unless its node is away as it arrives and its QEMU has no tether: on a clone, which isn't told the reason for its parent's doubt, after a second forced `attach`, or once another VM has booted.
 By reading, the same goes for a VM that is saved while its reservation has two parts and is restored at the source, for a bad save that is restored after a later good one, and for a `writethrough` disk whose salvage has lost the record. A guest that has unloaded its driver is [bug 550](550-unbound-guest-lacks-pages.md).
 What was tried for that was aimed at all of these, and failed. A VM that was paused for its save lacks no pages.
 
-`a_guest_that_is_saved_without_its_pages_does_not_run_under_a_new_reservation` is expected to fail. Once in 44 runs of its forerunner, the restored QEMU ended without a word before it could be asked whether its guest ran.
+`a_suspended_guest_that_was_saved_without_its_pages_does_not_wake_under_a_new_reservation` is expected to fail. Once in 44 runs of a forerunner of the real guest's test, the restored QEMU ended without a word before it could be asked whether its guest ran.
 The likeliest cause, though it wasn't shown, is that the guest lacked pages and crashed at once. So it is now restored paused, and judged by QEMU's answer to `cont`.
 
 By reading, a QEMU that was let go within 2 s of its node's crash, and takes over 3 s to reconnect, is wrongly reported as stranded until it has.

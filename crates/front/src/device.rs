@@ -95,6 +95,8 @@ pub struct DeviceState {
     /// The device that an arrival has displaced, until the disk is written.
     source: Option<Served>,
     doubt: Option<Doubt>,
+    /// A reservation ended while a saved state may have lacked pages, and no device has started since.
+    pub may_be_restored: bool,
     /// The node at which a migrating guest will not be run or served.
     pub stranded_at: Option<String>,
     /// The node at which a QEMU has connected and said nothing.
@@ -150,7 +152,10 @@ impl DeviceState {
     }
 
     /// No QEMU that has had a reservation's socket gets a later one through it.
-    pub fn note_end_of_reservation(&mut self) {
+    ///
+    /// One that `is_replaced` by force before any device has started may have had a QEMU that can't be tethered.
+    pub fn note_end_of_reservation(&mut self, is_replaced: bool) {
+        self.may_be_restored = self.doubts_saved_guest() || (self.may_be_restored && !is_replaced);
         self.doubt = None;
     }
 
@@ -251,6 +256,7 @@ impl DeviceState {
         let node = record.node.clone();
         match record.change {
             DeviceChange::Start(run, origin) => {
+                self.may_be_restored = false;
                 // A source whose QEMU only reconnects leaves the guest at the destination as it was.
                 self.stranded_at.take_if(|stranded| origin != Origin::Resume || *stranded == node);
                 self.silent_at.take_if(|silent| *silent == node);
@@ -391,7 +397,7 @@ mod tests {
         assert!(!is_held("a", |_| {}), "the source's VM may boot again");
         assert!(!is_held("b", |state| restart_and_stop(state, true)));
         assert!(!is_held("b", |state| parts(state, &["a"])), "the migration was called off");
-        assert!(!is_held("b", DeviceState::note_end_of_reservation));
+        assert!(!is_held("b", |state| state.note_end_of_reservation(true)));
         assert!(!is_held("b", |state| {
             change(state, "a", HandOver(run(1, 1), WHOLE)).unwrap();
             change(state, "a", Copy(run(1, 1), 1)).unwrap();

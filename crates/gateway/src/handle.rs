@@ -114,6 +114,10 @@ impl Gateway {
         if part.is_some_and(|part| meta.device.doubts_guest_at(&part.node)) {
             return Ok(true);
         }
+        // Or a saved state that the operator has kept would run unasked, if this node were away when it arrived.
+        if meta.device.may_be_restored {
+            return Ok(true);
+        }
         let [source, destination] = meta.reservation.as_ref().map_or(&[][..], |held| &held.parts) else {
             return Ok(false);
         };

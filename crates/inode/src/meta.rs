@@ -353,7 +353,7 @@ impl Meta {
         if token(&reservation) != token(&self.reservation) {
             // Whatever it may have lost is no concern of the next VM's.
             self.attached = None;
-            self.device.note_end_of_reservation();
+            self.device.note_end_of_reservation(reservation.is_some() && self.reservation.is_some());
         }
         self.reservation = reservation;
         let part = self.attached.and_then(|attached| attached.part);

@@ -1818,3 +1818,59 @@ fn a_node_that_a_forced_out_hosts_address_floats_to_does_not_let_its_qemu_in() {
         assert_kept_out(&cluster, 2, &export, &guest).await;
     });
 }
+
+/// A guest at n0 reads during a save that nobody sees through.
+async fn save_without_pages(cluster: &Cluster) {
+    let (export, _guest) = start_vm(cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+    boot_device(cluster, export.clone()).await;
+    let copy = DeviceChange::Copy(DeviceRun { device: 1, number: 1 }, 1);
+    change_device_at_n0(cluster, &export, copy).await.unwrap();
+}
+
+async fn change_device_at_n0(cluster: &Cluster, export: &str, change: DeviceChange) -> Result<(), Error> {
+    let export = export.to_owned();
+    cluster.server(0).call(async move |node| node.change_device(&export, change).await).await.unwrap()
+}
+
+async fn replace_vm_at_n0(cluster: &Cluster) -> String {
+    let (node, owner, socket, outage) = ("n0".into(), None, None, None);
+    let replace = ReservationCommand::Attach { node, owner, socket, outage, force: true };
+    reserve(cluster, "vm", replace).await.unwrap()
+}
+
+#[test]
+fn after_a_save_that_may_lack_pages_qemus_are_tethered_until_one_boots_or_attach_is_forced_again() {
+    for (is_detached, boots) in [(false, true), (true, true), (false, false)] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let is_tethered = async |export: &str| {
+                let (server, export) = (cluster.server(0), export.to_owned());
+                server.call(async move |node| node.awaits_guest(&export).await).await.unwrap().unwrap()
+            };
+            save_without_pages(&cluster).await;
+            if is_detached {
+                reserve(&cluster, "vm", detach(0)).await.unwrap();
+            }
+            let mut export = replace_vm_at_n0(&cluster).await;
+            assert!(is_tethered(&export).await, "a restored guest could run without its node being asked");
+            if boots {
+                let boot = DeviceChange::Start(DeviceRun { device: 2, number: 1 }, Origin::Boot);
+                change_device_at_n0(&cluster, &export, boot).await.unwrap();
+            } else {
+                export = replace_vm_at_n0(&cluster).await;
+            }
+            assert!(!is_tethered(&export).await);
+        });
+    }
+}
+
+// Known issue: bug 25.
+#[test]
+#[should_panic(expected = "a guest that had suspended wakes without its pages")]
+fn a_suspended_guest_that_was_saved_without_its_pages_does_not_wake_under_a_new_reservation() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        save_without_pages(&cluster).await;
+        let export = replace_vm_at_n0(&cluster).await;
+        let waking = change_device_at_n0(&cluster, &export, DeviceChange::Wake).await;
+        assert!(waking.is_err(), "a guest that had suspended wakes without its pages");
+    });
+}

@@ -631,15 +631,15 @@ fn a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_tim
     Vm::boot(&Vhost.attach(&cluster, 0, "--force")).run(&format!("{READ} >/dev/null"));
 }
 
-// Known issue: bug 25.
 #[test]
-#[should_panic(expected = "the guest runs, though its node was there neither to save it nor to restore it")]
 fn a_guest_that_is_saved_without_its_pages_does_not_run_under_a_new_reservation() {
     let (mut cluster, _sockets) = start("writethrough");
     let restored = save_and_restore_without_the_node(&mut cluster, |cluster| {
         Vhost.attach(cluster, 0, "--force");
     });
     let began = Instant::now();
-    let is_running = restored.resumes_unless(|| began.elapsed() > GIVE_UP / 2);
+    let is_running = restored.resumes_unless(|| began.elapsed() > Duration::from_secs(2));
     assert!(!is_running, "the guest runs, though its node was there neither to save it nor to restore it");
+    cluster.revive(&[0]);
+    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n0");
 }
