@@ -32,6 +32,8 @@ No node can close this. Take two histories that are the same up to the forced `a
 - Afterwards it hears [the same messages](205-reboot-does-not-end-a-loss.md#cause) in both. Nothing that it gave the first guest need come back: a reset clears the rings, the features and the in-flight records.
 - So it answers the flush in both, or in neither. In neither, the disk could never be used again.
 
+Refusing all restored state after a forced `attach` is no way out. A guest with used rings is refused already, and `-incoming` itself is never shown to a back end. Refusing unused rings is the second branch above.
+
 Offering a new feature bit after each loss was thought through, since Linux on waking asks for the features that it had before. But the specification lets a driver that wakes read them afresh, and one that boots ignore any, so that would prove nothing.
 
 ## Cost

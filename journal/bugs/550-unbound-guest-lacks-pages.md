@@ -27,8 +27,9 @@ Until then the guest runs. So does one that was saved, since that has no source 
 But QEMU reads the log only between its passes over memory, and the node can't make it do so sooner. One read of 4 KiB took 20.6 s in place of 24 ms, with 256 MiB of memory sent at 5 MiB/s, and at 100 kB/s it had no answer after three minutes.
 Every migration of a large VM would stop its reads for longer than the 30 s of promise S6, with no fault at all, so it was taken out before it had been shown to cure the bug.
 
-Two more were only thought through:
+Three more were only thought through:
 
+- Refusing incoming state after `attach --force` doesn't reach this. The migration has no such `attach`, and a guest without its driver brings no state and asks nothing that could be refused.
 - Blocking the destination as soon as the source's node is silent would narrow the window, but a guest can leave before that is noticed. To close it, QEMU's main loop would have to be let on one turn at a time, each on the source's word, which rests on the order in which it handles its events.
 - A tether at the source would keep QEMU from dropping the log, but it would never reconnect. Any crash of that node in a migration would then lose the VM.
 
