@@ -3,7 +3,7 @@
 //! Only the node mounts the ext4, in a mount namespace that vanishes with it.
 
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
@@ -29,17 +29,20 @@ impl Device {
     /// Drop it before its cluster, since a node that waits for a hung device can't be killed.
     pub fn new(cluster: &Cluster, name: &str) -> Self {
         let (image, folder) = (cluster.path(&format!("{name}.img")), cluster.path(&format!("{name}.fuse")));
-        let socket = format!("{}.sock", cluster.flag(0, "run-dir").replace("n0", name));
+        // A socket's path must be short, which the cluster's folder may not be.
+        let socket = Path::new(cluster.flag(0, "run-dir")).with_file_name(format!("{name}.sock"));
+        let pid_file = cluster.path(&format!("{name}.pid"));
         cluster.shell(&format!(
             "mkdir {name}.fuse && truncate -s 256M {name}.img && mkfs.ext4 -q -b 4096 {name}.img"
         ));
         // The image stands for a drive that keeps what it is given, so its own syncs would only take time.
-        let arguments = ["--format=raw", "--cache=unsafe", "--socket", &socket];
-        let server = spawn(Command::new("qemu-nbd").args(arguments).arg(&image), Signal::KILL);
-        eventually("a device's server to listen", || std::fs::metadata(&socket));
-        let arguments = ["--unix", &socket];
+        let mut server = Command::new("qemu-nbd");
+        server.args(["--format=raw", "--cache=unsafe", "--socket"]).arg(&socket);
+        let server = spawn(server.arg("--pid-file").arg(&pid_file).arg(&image), Signal::KILL);
+        // The socket has its file before it listens, and the client tries only once.
+        eventually("a device's server to listen", || pid_file.metadata());
         let fuse = spawn(
-            Command::new("nbdfuse").args(["-C", "1"]).arg(folder.join("disk")).args(arguments),
+            Command::new("nbdfuse").args(["-C", "1"]).arg(folder.join("disk")).arg("--unix").arg(&socket),
             Signal::TERM,
         );
         eventually("a device to appear", || folder.join("disk").metadata());
