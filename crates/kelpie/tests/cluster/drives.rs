@@ -3,6 +3,9 @@
 //! There are three nodes, so nobody can stand in for the one whose drive fails. How long guests wait is tested in
 //! the simulator, and printed here.
 
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -129,6 +132,32 @@ impl Rig {
         await_drive(&self.cluster, &self.path, wanted)
     }
 
+    /// Waits until a thread of the victim's stays in one call on the hung device. That the drive has stalled doesn't show
+    /// this, since a busy machine can stall it too.
+    fn await_stuck_thread(&self) {
+        let process = format!("/proc/{}", self.cluster.pid(VICTIM));
+        // A thread's count of context switches tells one wait from its next.
+        let wait_of = |thread: &Path| {
+            let call = fs::read_to_string(thread.join("syscall")).ok()?;
+            let descriptor = u32::from_str_radix(call.split(' ').nth(1)?.strip_prefix("0x")?, 16).ok()?;
+            let file = fs::read_link(format!("{process}/fd/{descriptor}")).ok()?;
+            let status = fs::read_to_string(thread.join("status")).ok()?;
+            let switches = status.split_once("voluntary_ctxt_switches")?.1;
+            let is_on_device = file.parent()?.file_name() == Path::new(&self.path).file_name();
+            (is_on_device && status.contains("State:\tD")).then(|| (thread.to_owned(), switches.to_owned()))
+        };
+        let waits = || -> BTreeSet<_> {
+            let threads = fs::read_dir(format!("{process}/task")).unwrap().map(Result::unwrap);
+            threads.filter_map(|thread| wait_of(&thread.path())).collect()
+        };
+        let look_twice = || {
+            let before = waits();
+            std::thread::sleep(Duration::from_secs(1));
+            (before, waits())
+        };
+        until("a thread to be stuck", look_twice, |(before, after)| !before.is_disjoint(after));
+    }
+
     /// A guest works through `trouble`, and then all is repaired, with the victim never having been down.
     fn outlasts(&self, image: Image, trouble: impl FnOnce(&Load)) -> Image {
         let load = Load::start(self.cluster.connect(0, "vm"), image);
@@ -212,7 +241,7 @@ fn is_restarted_beside_a_hung_drive(engine: &'static str) {
     rig.cluster.run(&format!("drive remove n1 {} --force", rig.path));
     rig.cluster.ask_to_stop(VICTIM);
     rig.cluster.abandon(VICTIM);
-    let is_free = || std::fs::File::open(rig.cluster.data(VICTIM)).unwrap().try_lock().is_ok();
+    let is_free = || fs::File::open(rig.cluster.data(VICTIM)).unwrap().try_lock().is_ok();
     until("the data folder to be free", is_free, |&is_free| is_free);
     for port in ["listen", "api"] {
         eventually("a port to be free", || std::net::TcpListener::bind(rig.cluster.flag(VICTIM, port)));
@@ -231,14 +260,15 @@ fn is_restarted_beside_a_hung_drive(engine: &'static str) {
 #[ignore = "needs root, FUSE and loop devices: run `scripts/test devices`"]
 fn a_node_with_a_hung_drive_can_be_killed_and_started_again() {
     let mut cluster = Cluster::plan(3, &[]);
-    // With this engine a thread is sure to be in the probe's sync once the drive has stalled.
     cluster.environment.push(("KELPIE_IO_ENGINE", "threads"));
-    let (rig, _) = Rig::launch(cluster);
+    let (mut rig, _) = Rig::launch(cluster);
     rig.device.hang();
     rig.await_drive(|drive| drive["state"] == "stalled");
+    rig.await_stuck_thread();
     rig.cluster.run(&format!("drive remove n1 {} --force", rig.path));
     kill_process(Pid::from_raw(rig.cluster.pid(VICTIM) as i32).unwrap(), Signal::KILL).unwrap();
-    let folder = std::fs::File::open(rig.cluster.data(VICTIM)).unwrap();
+    rig.cluster.abandon(VICTIM);
+    let folder = fs::File::open(rig.cluster.data(VICTIM)).unwrap();
     let is_free = |_| {
         std::thread::sleep(Duration::from_millis(100));
         folder.try_lock().is_ok()
@@ -311,7 +341,7 @@ fn a_drive_that_is_not_mounted_is_not_taken_for_an_empty_one() {
     rig.cluster.revive(&[VICTIM]);
     rig.cluster.assert_heals(&[("vm", &image)]);
     rig.assert_warns("missing (nothing is mounted at");
-    assert_eq!(std::fs::read_dir(&rig.path).unwrap().count(), 0);
+    assert_eq!(fs::read_dir(&rig.path).unwrap().count(), 0);
 
     rig.shell(&rig.device.mount(&rig.path));
     await_objects(&rig.cluster, &rig.path);
