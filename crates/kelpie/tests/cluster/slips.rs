@@ -168,8 +168,11 @@ fn two_racks_are_warned_of_until_there_is_a_third() {
     let third = cluster.plan_node();
     cluster.set_flag(third, "rack", "north");
     cluster.revive(&[third]);
-    assert_eq!(cluster.await_ok()["warnings"], json!([]));
+    let warnings = cluster.await_ok()["warnings"].to_string();
+    assert!(!warnings.contains("rack "), "{warnings}");
     assert_eq!(cluster.metric(third, "critical_racks"), 0);
+    // On a busy machine, a node may rightly be called short of CPU for a while.
+    cluster.await_status("every warning to go", |status| status["warnings"] == json!([]));
 }
 
 #[test]
