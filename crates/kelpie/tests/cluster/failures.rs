@@ -72,8 +72,11 @@ fn await_following(cluster: &Cluster, gateway: usize) -> Vec<usize> {
 #[test]
 fn a_log_that_followed_its_gateway_survives_that_and_another_keeper_and_goes_home() {
     let mut cluster = Cluster::start(8);
-    let image = cluster.fill("vm", 16 * MIB);
-    let homes = cluster.await_five_keepers("vm");
+    cluster.run("disk create vm --size 16M");
+    // Before the disk is filled, since the log follows that gateway too if the filling takes long.
+    let (homes, mut image) = (cluster.await_five_keepers("vm"), Image::zeros(16 * MIB));
+    image.scribble(&mut cluster.connect(0, "vm"), 0, 16 * MIB);
+    cluster.await_checkpoints();
     let gateway = cluster.other_than(&homes);
     let (load, other) =
         (Load::start(cluster.connect(gateway, "vm"), image), await_following(&cluster, gateway)[0]);
