@@ -79,8 +79,12 @@ impl Cluster {
         TcpStream::connect(("127.0.0.1", self.base_port + 3 * index)).is_ok()
     }
 
+    /// A dying process frees its ports and locks one by one, and has none once its last thread has ended.
     fn crash(&self, index: u16) {
-        signal(self.pid(index.into()), Signal::KILL);
+        let pid = self.pid(index.into());
+        signal(pid, Signal::KILL);
+        let is_zombie = |status: String| status.contains("(zombie)") && status.contains("Threads:\t1\n");
+        await_that(|| fs::read_to_string(format!("/proc/{pid}/status")).map_or(true, is_zombie));
         await_that(|| !self.is_listening(index));
     }
 }
