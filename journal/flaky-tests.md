@@ -25,6 +25,11 @@ One test that fails once in fifty runs makes CI useless, and running the suite a
 | `writing_ten_times_the_cache_...`, and `floods_on_every_port_...` | The same subtraction of peaks as in the test of trims | reading | a fall counts as no growth |
 | `a_device_that_returns_rubbish_gives_no_wrong_answer` | The scrambled ext4 began to fail writes only after the repair, and the last `check` reported that | sleeps | see below |
 | the expected failure of bug 360, and three more whose device is stopped as it arrives | `silent_at` could be left from an earlier connection, or be [false](bugs/481-slow-qemu-reported-silent.md), so the guest was resumed too soon | reading | they wait for the node to log it of the new connection |
+| the expected failure of bug 52 | Once in eight runs at a load of 140, the killed node let go of its folder. By its log, slowness had stalled the drive, which was removed before any thread was stuck on it | load | it also waits for a thread that stays in one call on the device |
+| all that use a failing device | Its socket's path was made by replacing `n0`, which one in 770 random folder names has too. And the socket has its file before it listens | reading | only the last name is replaced, and they wait for the server's pid file |
+| `two_racks_are_warned_of_...` | It wanted no warning at all at one moment, and two nodes were rightly called short of CPU | sleeps | the racks' warnings must be gone at that moment, and it waits for all to go |
+| `a_log_that_followed_its_gateway_...` | Filling the disk took over 3 s, so the log followed that gateway, and the test took those keepers for its homes | sleeps | it asks before the filling |
+| those of `up` and `down` that kill a node | The node was taken to be gone once one of its ports was closed | reading | they wait for its last thread |
 
 Nothing decides when ext4 finds out that its own structures are rubbish. So after the repair it is remounted to turn read-only when it does, which fails the drive. The next `check` must be clean unless the drive fails,
 and every byte is read through every node. Then the test makes ext4 find out, and after that failure there is no excuse for a bad copy.
@@ -50,6 +55,7 @@ None of these failed in CI. Each is a time that the system promises or chooses, 
 - `outages::` wants every error between 25 and 30 s, and any test fails if a request waits for 25 s.
 - A node that is told to stop waits only 10 s for a guest's migration or reboot, which three tests in `guests::` must finish in.
 - A plain `disk detach` waits only 500 ms for the node to see its QEMU leave.
+- `a_full_catalog_shard_...` has 180 s for 8,192 disks to be looked over after three restarts. The whole test takes about 25 s in CI. At a load of 85 on 24 cores the looking took 70 s, and once it overran.
 - `sickness::` wants no healthy node to be marked down.
 - A seed of the simulator has 120 s of real time. Two that need 25 and 31 s of CPU overran that at a load of 125 on 32 cores.
 - Two tests of `bench` need a load of 300 ms to be offered within a stall of 1.5 s.
