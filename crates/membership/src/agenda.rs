@@ -163,6 +163,10 @@ impl Agenda {
         if stale(entry.id) || namesake.is_some_and(stale) || ledger.is_former(entry.id) {
             return;
         }
+        // Its own epoch may be too old to show it the mistake.
+        if ledger.name_if_usurping(entry.id, &entry.name).is_some() {
+            return;
+        }
         let state = match (ledger.member(entry.id).map(|listed| listed.state), entry.state) {
             (Some(State::Up), State::Down) if !draft.can_spare(entry.id) => State::Up,
             // One that is out has waited already, and the voters may be short of its seat.

@@ -113,6 +113,13 @@ impl Ledger {
         self.members.iter().find(|member| member.name == name)
     }
 
+    /// The name that `node` is listed under, if `wanted` is another member's. Admitting it would end that member for
+    /// good, and only mixed-up folders ask for that.
+    pub fn name_if_usurping(&self, node: NodeId, wanted: &str) -> Option<&str> {
+        let listed = self.member(node)?;
+        (listed.name != wanted && self.named(wanted).is_some()).then_some(&listed.name)
+    }
+
     pub fn has_receipt(&self, order: u64) -> bool {
         self.receipts.iter().any(|receipt| receipt.order == order)
     }

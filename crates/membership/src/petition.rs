@@ -13,6 +13,7 @@ use crate::chair::WISH_HELD;
 use crate::heartbeats::{Findings, Hint};
 use crate::ledger::Ledger;
 use crate::node::{CALL_LIMIT, Node, Rival};
+use crate::start::check_name;
 use crate::wire::{Answer, Ask, Suspects, Wish};
 
 const RETRY: Duration = Duration::from_millis(200);
@@ -93,6 +94,9 @@ impl Node {
         let mut turn = 0;
         loop {
             let ledger = self.ledger();
+            if let Err(error) = check_name(&ledger, self.identity.node, &self.config.name) {
+                return self.env.rt.halt(&error.to_string()).await;
+            }
             let wish = match self.correction(&ledger) {
                 Some(entry) => Wish::Announce(entry),
                 None if self.must_outrun_rival(&ledger) => Wish::Advance,

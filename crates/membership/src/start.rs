@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kelpie_env::{Address, Env, FileError, NetError, Signal, race};
 use kelpie_epoch::{Identity, State};
-use kelpie_types::{ClusterId, Life};
+use kelpie_types::{ClusterId, Life, NodeId};
 use tokio::sync::watch;
 
 use crate::Config;
@@ -81,6 +81,11 @@ pub enum StartError {
     #[error("a node named {name} is already running at {address}; stop it, or choose another --name")]
     NameTaken { name: String, address: Address },
     #[error(
+        "the data folder is node {owner}'s, and {name} is another member; nothing was changed. Give --data the \
+         folder of {name}, or start this one with --name {owner}"
+    )]
+    WrongFolder { owner: String, name: String },
+    #[error(
         "this node was removed from the cluster. Keep its data folder, which may hold last copies: start once \
          with --rejoin, and it joins as a new node with its objects"
     )]
@@ -110,6 +115,14 @@ struct Survey {
     waiting: usize,
 }
 
+/// Fails if the folder is one member's, and the name another's.
+pub fn check_name(ledger: &Ledger, node: NodeId, name: &str) -> Result<(), StartError> {
+    match ledger.name_if_usurping(node, name) {
+        Some(owner) => Err(StartError::WrongFolder { owner: owner.into(), name: name.into() }),
+        None => Ok(()),
+    }
+}
+
 impl Node {
     pub async fn open(
         env: Env,
@@ -118,6 +131,8 @@ impl Node {
     ) -> Result<(Rc<Self>, Heartbeats), StartError> {
         let (saver, Record { node, ledger, acceptor, abandoned_for }) =
             open_folder(&env, &config, erase_logs).await?;
+        // Before anybody is called, or the others would take this address for the owner's.
+        check_name(&ledger, node, &config.name)?;
         if let Some(address) = &abandoned_for {
             config.join.push(address.clone());
             config.bootstrap = false;
@@ -325,6 +340,7 @@ impl Node {
                 self.saver.settled().await;
                 return Err(self.until_former().await);
             }
+            check_name(&ledger, self.identity.node, &self.config.name)?;
             if let Some(address) = self.namesake(&ledger).await {
                 return Err(StartError::NameTaken { name: self.config.name.clone(), address });
             }

@@ -108,6 +108,61 @@ fn a_member_that_any_voter_can_reach_keeps_its_name() {
     }
 }
 
+fn wrong_folder(owner: usize, name: usize) -> StartError {
+    StartError::WrongFolder { owner: format!("n{owner}"), name: format!("n{name}") }
+}
+
+#[test]
+fn a_members_folder_is_refused_under_another_members_name() {
+    for is_owner_running in [true, false] {
+        let mut cluster = Cluster::formed(1, 5);
+        let (ids, own) = ([1, 2].map(|index| cluster.id(index)), cluster.machine(2).drive().copy());
+        cluster.machine(2).kill();
+        cluster.machine(2).drive().restore(&cluster.machine(1).drive().copy());
+        if !is_owner_running {
+            cluster.machine(1).kill();
+        }
+        cluster.start(2);
+        cluster.run_for(secs(10));
+        assert_eq!(cluster.outcome(2), Some(Err(wrong_folder(1, 2))));
+        assert_eq!(cluster.machine(1).process().is_some(), is_owner_running);
+
+        cluster.machine(2).drive().restore(&own);
+        [1, 2].into_iter().for_each(|index| cluster.start(index));
+        cluster.settle(secs(30));
+        assert_eq!(ids.map(|id| cluster.newest().name_of(id).to_owned()), ["n1", "n2"]);
+    }
+}
+
+#[test]
+fn a_backup_from_before_a_member_joined_does_not_get_its_name() {
+    // Without a join address that answers, it runs on its stored epoch until it hears of a later one.
+    for join in ["n0:1", "nowhere:1"] {
+        let mut cluster = Cluster::formed(1, 6);
+        let (backup, late) = (cluster.machine(5).drive().copy(), cluster.add());
+        cluster.start(late);
+        cluster.settle(secs(10));
+        let ids = [5, late].map(|index| cluster.id(index));
+        [5, late].into_iter().for_each(|index| cluster.machine(index).kill());
+        cluster.machine(late).drive().restore(&backup);
+        cluster.hosts[late].config.join = vec![join.into()];
+        cluster.start(late);
+        cluster.run_for(secs(20));
+        assert_eq!(ids.map(|id| cluster.newest().name_of(id).to_owned()), ["n5", "n6"]);
+        assert!(cluster.machine(late).process().is_none(), "it runs on under the wrong name");
+    }
+}
+
+#[test]
+fn a_member_may_take_a_name_that_is_not_in_use() {
+    let mut cluster = Cluster::formed(1, 5);
+    let id = cluster.id(2);
+    cluster.hosts[2].config.name = "other".into();
+    cluster.start(2);
+    cluster.settle(secs(10));
+    assert_eq!(cluster.newest().name_of(id), "other");
+}
+
 #[test]
 fn two_clusters_never_merge() {
     let mut cluster = Cluster::formed(1, 3);

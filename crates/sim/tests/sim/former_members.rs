@@ -348,6 +348,43 @@ fn a_replaced_node_writes_nothing_to_its_successors_disk_though_the_keepers_lack
     });
 }
 
+#[test]
+fn folders_that_are_mixed_up_during_a_power_cut_lose_nothing() {
+    Cluster::simulate(0, Layout::of(6), async |cluster| {
+        let disks = ["a", "b", "c", "d"];
+        for name in disks {
+            write_slots(&create(&cluster, name, CacheMode::Writethrough, 0).await, 2, 1).await;
+        }
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        let swap_folders = || {
+            for pair in [[0, 1], [2, 3], [4, 5]] {
+                let [one, other] = pair.map(|node| cluster.machine(node).drive().copy());
+                cluster.machine(pair[0]).drive().restore(&other);
+                cluster.machine(pair[1]).drive().restore(&one);
+            }
+        };
+        swap_folders();
+        for nodes in [[0, 2, 4], [1, 3, 5]] {
+            nodes.into_iter().for_each(|node| cluster.start(node));
+            cluster.sleep(secs(10)).await;
+        }
+        for node in cluster.nodes() {
+            let reason = cluster.member(node).exit_reason();
+            assert!(
+                reason.as_ref().is_some_and(|it| it.contains("is another member")),
+                "n{node}: {reason:?}"
+            );
+        }
+
+        swap_folders();
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.until_healthy(RECOVERY).await;
+        for name in disks {
+            expect_slots(&cluster.server(0).open(name).await.unwrap(), 2, 1).await;
+        }
+    });
+}
+
 /// Each runs while the other is paused, so a seat that a writer has given up comes back.
 #[test]
 fn logs_settle_after_a_node_and_a_copy_of_its_folder_have_taken_turns() {
