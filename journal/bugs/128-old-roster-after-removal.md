@@ -27,4 +27,4 @@ That command, beyond two losses. It is also needed if health was ok while all of
 A tester ran the case on six real nodes, restoring by copying and in place. After the removal the disk was refused until `accept-loss`, and `dismiss-loss` and a restart didn't change that. With the awaited node resumed instead, all read right.
 
 The tester also found a gap, in both of two runs. If the later faults come just as health is `ok` after the reinstallation, the epoch's losses haven't been emptied yet, which takes up to 2 s. The removal still needs `--yes`, but the disk is then served as of the backups, with no salvage.
-Six seconds later it is refused. [Bug 127](127-keeper-restored-long-ago.md)'s fix holds `ok` back only for a node that is `out`, and not for one that was replaced or removed. It takes three losses.
+Six seconds later it is refused. [Bug 127](127-keeper-restored-long-ago.md)'s fix holds `ok` back only for a node that is `out`, and not for one that was replaced or removed. It takes three losses. That is [bug 691](691-ok-before-a-replacement-is-on-record.md).

@@ -276,7 +276,6 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [633](633-dead-waiting-client-keeps-its-disk.md) | A dead `--outage wait` client with a deep NBD queue keeps its disk | **partly fixed** |
 | [640](640-cancelled-migration-leaves-a-doubt.md) | After a cancelled migration and a restart of the source's node, a VM that boots at the destination is held | **partly fixed** |
 | [641](641-second-migration-after-a-loss.md) | A vhost-user guest that has lost cached writes is stranded by its second migration | fixed |
-| [670](670-bare-name-reads-fail-while-logged.md) | A vhost-user device with a bare name has its reads failed while its pages are logged | fixed |
 | [660](660-stray-beside-a-survivors-drive.md) | A new node that is given a lost host's drive and a survivor's destroys the data that had survived | fixed |
 | [661](661-stalled-data-store-misses-a-salvage.md) | A data directory's store that is stalled during `accept-loss` later destroys the data that had survived | fixed |
 | [662](662-survivors-spread-lost-blocks.md) | A block that could be read after `accept-loss` becomes an error when recovery catches up | **open** |
@@ -284,3 +283,6 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [664](664-lost-listing-of-a-reservation.md) | After `accept-loss`, the catalog may lack a reservation, and its path can go to another disk | **open** |
 | [665](665-flatten-strands-a-guest.md) | A flatten keeps a vhost-user guest from going back to its migration's source | fixed |
 | [666](666-patch-on-a-second-drive.md) | A node denies having a write that is in a patch on its second drive | fixed |
+| [670](670-bare-name-reads-fail-while-logged.md) | A vhost-user device with a bare name has its reads failed while its pages are logged | fixed |
+| [690](690-folder-under-another-members-name.md) | A member's folder that starts under another member's name ends that member, and saved writes are lost | fixed |
+| [691](691-ok-before-a-replacement-is-on-record.md) | Health is `ok` before the epoch records that a replaced or removed node has been done without | fixed |

@@ -86,11 +86,14 @@ impl RollCall<'_> {
         }
     }
 
-    /// Once health is ok without a node that is out, its folder is no longer one of the two losses. So the epoch must
-    /// show that first, or a roster that the node brings back wouldn't be known to be old.
+    /// Once health is ok without a node that is out or gone, its folder is no longer one of the two losses. So the epoch
+    /// must show that first, or a roster that the node brings back wouldn't be known to be old.
     pub fn unrecorded_repair(&self) -> Option<String> {
-        let listed = self.view.losses.folders.keys().filter_map(|&node| self.view.member(node));
-        name_some(listed)
+        let name = |(&node, host): (&NodeId, &String)| match self.view.member(node) {
+            Some(member) => member.name.clone(),
+            None => format!("the former node of {host}"),
+        };
+        list_some(Vec::from_iter(self.view.losses.folders.iter().map(name)).iter())
             .map(|names| format!("the epoch is yet to record that all is repaired without {names}"))
     }
 

@@ -504,6 +504,35 @@ fn a_roster_that_is_known_to_be_old_is_served_only_by_a_salvage() {
     });
 }
 
+#[test]
+fn a_roster_is_known_to_be_old_from_the_moment_that_health_is_ok_without_its_keeper() {
+    for seed in 0..4 {
+        Cluster::simulate(seed, layout(6, 3), async |cluster| {
+            let keepers = begin(&cluster).await;
+            let (restored, gone) = keepers.split_at(2);
+            let backups: Vec<_> =
+                restored.iter().map(|&index| cluster.machine(index).drive().copy()).collect();
+            let asked = cluster.nodes().find(|index| !keepers.contains(index)).unwrap();
+            cluster.destroy(gone[0]);
+            cluster.start(gone[0]);
+            for is_ok in [false, true] {
+                while (cluster.server(asked).status().await.unwrap().health == Health::Ok) != is_ok {
+                    cluster.sleep(QUIET / 100).await;
+                }
+            }
+            cluster.server(restored[0]).open("disk").await.unwrap().write(SLOT, block(2)).await.unwrap();
+            cluster.destroy(gone[0]);
+            restored.iter().zip(&backups).for_each(|(&index, backup)| restore(&cluster, index, backup));
+            cluster.sleep(RECOVERY).await;
+
+            administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, gone), yes: true }).await;
+            expect_refusal(&cluster, "`kelpie cluster accept-loss`", asked).await;
+            administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+            assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 1);
+        });
+    }
+}
+
 /// A node that never kept the disk's log has been out for long, and then the power fails.
 /// Gives a keeper, that node, and another keeper.
 async fn cut_power_with_a_bystander_out(cluster: &Cluster) -> [usize; 3] {
