@@ -26,3 +26,5 @@ A member that is renamed to a name which was freed while it was stopped is refus
 
 `folders_that_are_mixed_up_during_a_power_cut_lose_nothing`, in the simulator, checks the refusal, follows its advice and reads every block.
 `a_members_folder_is_refused_under_another_members_name` and `a_backup_from_before_a_member_joined_does_not_get_its_name` have the restores. All three fail without the fix.
+
+A test from the same lead had required that such a folder replace the member, in a case that lost nothing. That half is gone, and its half for an empty folder is unchanged.

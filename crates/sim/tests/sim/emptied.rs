@@ -45,29 +45,21 @@ fn no_write_is_saved_in_files_that_have_just_been_deleted() {
 
 /// Nothing tells this from a host that was reinstalled. The member that it replaces loses only its place.
 #[test]
-fn a_folder_that_is_started_under_a_stopped_members_name_costs_no_data() {
-    for is_empty in [true, false] {
-        Cluster::simulate(0, Layout::of(7), async |cluster| {
-            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 20, 1).await;
-            cluster.sleep(4 * QUIET).await;
-            let (replaced, usurper) = (5, cluster.add_named("n5".into(), 6));
-            [replaced, 6].into_iter().for_each(|node| cluster.machine(node).kill());
-            if !is_empty {
-                cluster.machine(usurper).drive().restore(&cluster.machine(6).drive().copy());
-            }
-            cluster.sleep(secs(10)).await;
-            cluster.start(usurper);
-            cluster.sleep(secs(30)).await;
-            cluster.start(replaced);
-            if is_empty {
-                cluster.start(6);
-            }
-            cluster.sleep(secs(30)).await;
-            assert!(cluster.member(replaced).exit_reason().is_some_and(|reason| reason.contains("replaced")));
+fn an_empty_folder_that_is_started_under_a_stopped_members_name_costs_no_data() {
+    Cluster::simulate(0, Layout::of(7), async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 20, 1).await;
+        cluster.sleep(4 * QUIET).await;
+        let (replaced, usurper) = (5, cluster.add_named("n5".into(), 6));
+        [replaced, 6].into_iter().for_each(|node| cluster.machine(node).kill());
+        cluster.sleep(secs(10)).await;
+        cluster.start(usurper);
+        cluster.sleep(secs(30)).await;
+        [replaced, 6].into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(30)).await;
+        assert!(cluster.member(replaced).exit_reason().is_some_and(|reason| reason.contains("replaced")));
 
-            cluster.until_healthy(RECOVERY).await;
-            expect_three_copies(&cluster, "disk").await;
-            expect_slots(&cluster.server(1).open("disk").await.unwrap(), 20, 1).await;
-        });
-    }
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+        expect_slots(&cluster.server(1).open("disk").await.unwrap(), 20, 1).await;
+    });
 }
