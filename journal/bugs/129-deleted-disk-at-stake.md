@@ -27,4 +27,4 @@ Working out the stakes reads the 16 shards' checkpoints once more.
 A tester ran the case twice on five real nodes, with a name that was used again, and deleted disks with and without clones. The removal needed no `--yes`, and all read right. A removal of three hosts still listed every live disk.
 
 But `status` has the same fault, which the fix doesn't reach. While the host is awaited, it says that giving keepers up "can lose saved writes, and takes `kelpie cluster accept-loss`", because of the deleted disk's log.
-That needs no rollback: it is enough that one host was off during the deletion. It isn't said without the deletion, or if every host saw that.
+That needs no rollback: it is enough that one host was off during the deletion. It isn't said without the deletion, or if every host saw that. That is [bug 692](692-status-fears-for-a-deleted-disk.md).

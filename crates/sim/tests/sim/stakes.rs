@@ -207,7 +207,8 @@ fn a_removal_within_two_losses_is_harmless_although_a_keeper_has_gone_back_to_be
 
 /// A disk is deleted, and after a power cut the catalog waits for a node that never returns. Either a rolled-back
 /// keeper has the disk's log, or the cut came so soon that the catalog's checkpoint lists the disk.
-fn remove_a_node_after_a_deletion(has_rollback: bool) {
+/// Gives the problems that the status named before the removal.
+fn remove_a_node_after_a_deletion(has_rollback: bool) -> Vec<String> {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         for disk in ["deleted", "disk"] {
             write_slots(&create(&cluster, disk, CacheMode::Writethrough, 0).await, 1, 1).await;
@@ -225,10 +226,21 @@ fn remove_a_node_after_a_deletion(has_rollback: bool) {
 
         let stakes = stakes(&cluster, &[4]).await;
         assert!(stakes.is_harmless(), "false alarm: {stakes:?}");
+        let problems = cluster.server(0).status().await.unwrap().problems;
         administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &[4]), yes: false }).await;
         cluster.until_healthy(RECOVERY).await;
         expect_slots(&open(&cluster, "disk").await, 1, 1).await;
-    });
+        problems
+    })
+}
+
+// Known issue: bug 692.
+#[test]
+#[should_panic(expected = "the status warns of a deleted disk's writes")]
+fn the_status_does_not_ask_for_accept_loss_because_of_a_deleted_disk() {
+    let problems = remove_a_node_after_a_deletion(true);
+    let warns = problems.iter().any(|problem| problem.contains("accept-loss"));
+    assert!(!warns, "the status warns of a deleted disk's writes: {problems:?}");
 }
 
 #[test]
