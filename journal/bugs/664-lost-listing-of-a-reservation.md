@@ -1,8 +1,6 @@
 # Bug 664: after `accept-loss`, the catalog may lack a reservation, and its path can go to another disk
 
-Status: open.
-
-Known issue: if a disk was attached in the last seconds before a loss that `accept-loss` lists its catalog shard for, `kelpie disk list` may not show that reservation. Should its node later lose both its folder and the notes beside its sockets, it doesn't bring that socket back, and lets another disk be attached at that path, which the VM then gets. After `accept-loss`, detach such disks and attach them again.
+Status: fixed.
 
 ## How it showed
 
@@ -13,13 +11,21 @@ Its node started without its list of sockets, another disk was attached at the V
 
 A disk's log tells the catalog of a change once, and records that it has. If a salvage of the shard loses that record, nothing repeats it until the disk's listing next changes. [Bug 605](605-attach-at-a-forgotten-path.md)'s check hears only the logs that the catalog lists at the node.
 
-## What was tried
+## Fix
 
-Bug 663's fix doesn't help, since the disk has its name. Nothing more was built. A remedy needs two parts, and looks possible:
+A node that has started doesn't take the catalog's word for a disk that is older than a salvage of its shard. It asks that disk's log too, before it concludes which sockets are its own (`reserved_here` in `node/src/sockets.rs`).
+A shard keeps for good the ids that each salvage skipped, so this needs no new record, and depends on neither the survey nor a dismissal. It also brings the forgotten socket back.
 
-- The survey would have each disk's log tell the catalog again, before the loss is cleared. That is a new record in every log, or a listing from outside its writer.
-- Until then, a node that restarts would have to hear every disk's log. Each node would so open every log of a cluster that has just lost hosts, and one harmed disk would keep them all from giving out paths.
+The listing itself isn't mended, which is [bug 667](667-list-lacks-a-reservation.md).
+
+## Cost
+
+Availability, only in a cluster whose catalog has been salvaged, but for as long as such disks exist. At each start a node asks each of their logs once, 16 at a time. Until all have answered it recalls no forgotten socket, and gives out no new path.
+One that is stopped, or has lost its log, has that effect on every node that starts, until it is deleted. A forced detach isn't enough. The refusal names the disk, and advises that.
+
+Sockets that a node remembers, and commands without a socket, are as before. In a cluster that has accepted any loss, a start also lists the catalog once more. No format or protocol changed.
 
 ## Tests
 
-`a_node_recalls_a_path_whose_listing_went_with_a_loss` is expected to fail. The advice to detach and attach again is only read.
+`a_node_recalls_a_path_whose_listing_went_with_a_loss` was the expected failure. Its node now forgets a second time, after recovery, and must then give out a free path.
+`a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it_is_deleted` draws the refusal, and follows its advice. The advice for a disk that has lost its log is only read, and real processes weren't tried.

@@ -280,7 +280,8 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [661](661-stalled-data-store-misses-a-salvage.md) | A data directory's store that is stalled during `accept-loss` later destroys the data that had survived | fixed |
 | [662](662-survivors-spread-lost-blocks.md) | A block that could be read after `accept-loss` becomes an error when recovery catches up | **open** |
 | [663](663-path-of-a-nameless-disk.md) | After `accept-loss`, a node gives the socket of a disk that lost its name to another disk | fixed |
-| [664](664-lost-listing-of-a-reservation.md) | After `accept-loss`, the catalog may lack a reservation, and its path can go to another disk | **open** |
+| [664](664-lost-listing-of-a-reservation.md) | After `accept-loss`, the catalog may lack a reservation, and its path can go to another disk | fixed |
+| [667](667-list-lacks-a-reservation.md) | After `accept-loss`, `disk list` may lack a reservation that still holds | **open** |
 | [665](665-flatten-strands-a-guest.md) | A flatten keeps a vhost-user guest from going back to its migration's source | fixed |
 | [666](666-patch-on-a-second-drive.md) | A node denies having a write that is in a patch on its second drive | fixed |
 | [670](670-bare-name-reads-fail-while-logged.md) | A vhost-user device with a bare name has its reads failed while its pages are logged | fixed |

@@ -162,6 +162,17 @@ impl Catalog {
         Ok(futures::future::try_join_all(shards).await?.concat())
     }
 
+    /// The disks that are older than a salvage of their shard, which may have lost changes to their listings.
+    pub async fn listed_before_salvages(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        let skipped = self.ids_in_doubt(deadline).await?;
+        let is_older = |disk| {
+            skipped.iter().any(|ids| shard_of_disk(ids.start) == shard_of_disk(disk) && disk < ids.end)
+        };
+        let mut disks = self.list(deadline).await?;
+        disks.retain(|disk| is_older(DiskId(disk.id)));
+        Ok(disks)
+    }
+
     /// Lists a disk whose id is in doubt, under a name that the shard makes up.
     pub async fn relist(
         &self,

@@ -16,6 +16,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_env::{FileError, Folder, Instant, small_file};
 use kelpie_front::{
     DiskSummary, Error, GuestSocket, Listeners, OutagePolicy, PATIENCE, Refusal, ReservedExport, Token,
@@ -32,6 +33,7 @@ const FILE: &str = "sockets";
 /// Each takes a file descriptor, and the whole file is written at every change.
 const SOCKETS_MAX: usize = 1024;
 const LOOK_TIMEOUT: Duration = Duration::from_secs(6);
+const LOGS_AT_ONCE: usize = 16;
 const RETRY: Duration = Duration::from_secs(2);
 /// For a command that never says how it ended. It has given up by then.
 const CLAIM_LASTS: Duration = PATIENCE;
@@ -95,6 +97,10 @@ enum Unlisted {
         "the search for disks that lost their names to `accept-loss` is unfinished; bring back or remove the nodes that don't answer, and try again"
     )]
     MayBeNameless,
+    #[error(
+        "`accept-loss` may have unlisted a reservation of disk {0}, whose log doesn't answer; try again, or, if that disk is stopped or has lost its log, end its VM and delete it with its snapshots"
+    )]
+    SilentLog(String),
 }
 
 pub(crate) struct Sockets {
@@ -105,6 +111,8 @@ pub(crate) struct Sockets {
     unconfirmed: RefCell<BTreeSet<DiskId>>,
     /// What each disk's log last named here, whether or not that is served.
     named: RefCell<BTreeMap<DiskId, GuestSocket>>,
+    /// The disks whose listings are in doubt, and whose logs have named no socket here since the node started.
+    ruled_out: RefCell<BTreeSet<DiskId>>,
     /// Every disk that was reserved here when the node started has answered.
     has_heard_all: Cell<bool>,
     /// The paths that have been checked for commands under way, with the disk and when the claim ends.
@@ -122,6 +130,7 @@ impl Sockets {
             served: RefCell::default(),
             unconfirmed: RefCell::default(),
             named: RefCell::default(),
+            ruled_out: RefCell::default(),
             has_heard_all: Cell::new(false),
             claims: RefCell::default(),
             updating: RefCell::default(),
@@ -283,7 +292,9 @@ impl Node {
                 match self.reserved_here(self.deadline()).await {
                     Ok(listed) => break listed,
                     Err(Unlisted::NoCatalog) => {}
-                    Err(Unlisted::MayBeNameless) => self.rt().sleep(self.rt().jitter(RETRY)).await,
+                    Err(Unlisted::MayBeNameless | Unlisted::SilentLog(_)) => {
+                        self.rt().sleep(self.rt().jitter(RETRY)).await
+                    }
                 }
             };
             let disks = listed.iter().map(|summary| DiskId(summary.id));
@@ -301,9 +312,36 @@ impl Node {
         futures::join!(known, forgotten, close_unwanted);
     }
 
+    /// A log tells the catalog of a reservation only once. So where a salvage may have lost that, the log is asked.
+    async fn reserved_here(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unlisted> {
+        let mut reserved = self.listed_here(deadline).await?;
+        if self.peers.view().losses_accepted == 0 {
+            return Ok(reserved);
+        }
+        let mut doubted =
+            self.catalog.listed_before_salvages(deadline).await.map_err(|_| Unlisted::NoCatalog)?;
+        doubted.retain(|it| {
+            !self.sockets.ruled_out.borrow().contains(&DiskId(it.id))
+                && reserved.iter().all(|listed| listed.id != it.id)
+        });
+        let mut answers = stream::iter(doubted)
+            .map(async |disk| match self.wanted_socket(DiskId(disk.id), deadline).await {
+                Ok(wanted) => Ok((disk, wanted)),
+                Err(_) => Err(Unlisted::SilentLog(disk.name)),
+            })
+            .buffer_unordered(LOGS_AT_ONCE);
+        while let Some((disk, wanted)) = answers.try_next().await? {
+            match wanted {
+                Some(_) => reserved.push(disk),
+                None => drop(self.sockets.ruled_out.borrow_mut().insert(DiskId(disk.id))),
+            }
+        }
+        Ok(reserved)
+    }
+
     /// A loss may have taken the name of a disk whose log still has its reservation, and the survey lists those only
     /// once recovery has ended.
-    async fn reserved_here(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unlisted> {
+    async fn listed_here(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unlisted> {
         let name = self.peers.view().name_of(self.peers.me());
         let list = async || self.catalog.reserved_at(&name, deadline).await.map_err(|_| Unlisted::NoCatalog);
         // First, since the catalog may answer only once the loss has been accepted.

@@ -1349,44 +1349,57 @@ fn a_node_that_has_yet_to_recall_a_path_gives_it_to_no_other_disk() {
     });
 }
 
-/// The catalog loses a VM's disk, or only its attach, and the disk's log loses nothing. Then the VM's node forgets its sockets.
+/// The catalog loses a VM's disk, or only its attach, and the disk's log loses nothing. Gives the disk and its export.
+async fn lose_a_listing(cluster: &Cluster, loses_name: bool) -> (&'static str, String) {
+    serve_sockets(cluster).await;
+    let create = || DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+    let mut names = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"].into_iter();
+    let (disk, keepers) = loop {
+        let disk = names.next().expect("some disk shares few keepers with its shard");
+        execute(cluster, disk, create()).await;
+        let disks = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
+        let id = disks.iter().find(|it| it.name == disk).unwrap().id;
+        let keepers = keepers_of_shard(cluster, id % kelpie_catalog::SHARDS).await;
+        let shared = locate(cluster, disk).await.0.iter().filter(|it| keepers.contains(it)).count();
+        if shared <= 2 && !keepers.contains(&0) {
+            break (disk, keepers);
+        }
+    };
+    let (lost, spared) = keepers.split_at(if loses_name { 5 } else { 3 });
+    cluster.halt_agreement(true);
+    spared.iter().for_each(|&node| cluster.machine(node).kill());
+    let export = attach_at(cluster, disk, SHARED).await.unwrap();
+    cluster.sleep(secs(1)).await;
+    lost.iter().for_each(|&node| cluster.machine(node).power_cut());
+    cluster.halt_agreement(false);
+    cluster.nodes().filter(|node| !lost.contains(node)).for_each(|node| cluster.start(node));
+    cluster.sleep(secs(20)).await;
+    let lost = lost.iter().map(|node| format!("n{node}")).collect();
+    administer(cluster, ClusterCommand::AcceptLoss { lost }).await;
+    (disk, export)
+}
+
+async fn forget_sockets(cluster: &Cluster) -> Rc<Paths> {
+    cluster.machine(0).kill();
+    cluster.machine(0).drive().remove_file("sockets");
+    restart(cluster, 0).await;
+    serve_sockets(cluster).await
+}
+
+/// The node forgets twice: while the loss stands, and long after.
 fn forget_a_path_after_a_loss(loses_name: bool) {
     Cluster::simulate(1, Layout::of(12), async |cluster| {
-        serve_sockets(&cluster).await;
-        let create = || DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
-        let mut names = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"].into_iter();
-        let (disk, keepers) = loop {
-            let disk = names.next().expect("some disk shares few keepers with its shard");
-            execute(&cluster, disk, create()).await;
-            let disks = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
-            let id = disks.iter().find(|it| it.name == disk).unwrap().id;
-            let keepers = keepers_of_shard(&cluster, id % kelpie_catalog::SHARDS).await;
-            let shared = locate(&cluster, disk).await.0.iter().filter(|it| keepers.contains(it)).count();
-            if shared <= 2 && !keepers.contains(&0) {
-                break (disk, keepers);
-            }
-        };
-        let (lost, spared) = keepers.split_at(if loses_name { 5 } else { 3 });
-        cluster.halt_agreement(true);
-        spared.iter().for_each(|&node| cluster.machine(node).kill());
-        let export = attach_at(&cluster, disk, SHARED).await.unwrap();
-        cluster.sleep(secs(1)).await;
-        lost.iter().for_each(|&node| cluster.machine(node).power_cut());
-        cluster.halt_agreement(false);
-        cluster.nodes().filter(|node| !lost.contains(node)).for_each(|node| cluster.start(node));
-        cluster.sleep(secs(20)).await;
-        let lost = lost.iter().map(|node| format!("n{node}")).collect();
-        administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
-
-        cluster.machine(0).kill();
-        cluster.machine(0).drive().remove_file("sockets");
-        restart(&cluster, 0).await;
-        let paths = serve_sockets(&cluster).await;
-        execute(&cluster, "other", create()).await;
-        let _ = attach_at(&cluster, "other", SHARED).await;
-        cluster.sleep(RECOVERY).await;
-        cluster.server(0).open(&export).await.expect("the reservation has ended");
-        assert_eq!(paths.0.borrow().get(SHARED), Some(&export), "the path serves another disk");
+        let (_, export) = lose_a_listing(&cluster, loses_name).await;
+        for other in ["other", "another"] {
+            let paths = forget_sockets(&cluster).await;
+            execute(&cluster, other, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })
+                .await;
+            let _ = attach_at(&cluster, other, SHARED).await;
+            cluster.sleep(RECOVERY).await;
+            cluster.server(0).open(&export).await.expect("the reservation has ended");
+            assert_eq!(paths.0.borrow().get(SHARED), Some(&export), "the path serves another disk");
+        }
+        attach_at(&cluster, "other", "/run/other").await.unwrap();
     });
 }
 
@@ -1395,11 +1408,46 @@ fn a_node_recalls_the_path_of_a_disk_whose_name_went_with_a_loss() {
     forget_a_path_after_a_loss(true);
 }
 
-// Known issue: bug 664.
 #[test]
-#[should_panic(expected = "the path serves another disk")]
 fn a_node_recalls_a_path_whose_listing_went_with_a_loss() {
     forget_a_path_after_a_loss(false);
+}
+
+#[cfg(feature = "sabotage")]
+#[test]
+fn a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it_is_deleted() {
+    use kelpie_env::sabotage::{self, Rule};
+
+    Cluster::simulate(1, Layout::of(12), async |cluster| {
+        let (disk, export) = lose_a_listing(&cluster, false).await;
+        cluster.sleep(RECOVERY).await;
+        execute(&cluster, "other", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let guest = cluster.server(0).open(&export).await.unwrap();
+        sabotage::set(&[Rule::GarbleDiskRecords]);
+        guest.write_fua(0, block(1)).await.unwrap();
+        sabotage::set(&[]);
+        let paths = forget_sockets(&cluster).await;
+        cluster.sleep(secs(30)).await;
+
+        let refusal = attach_at(&cluster, "other", SHARED).await.unwrap_err().to_string();
+        assert!(refusal.contains(&format!("disk {disk},")) && refusal.contains("delete it"), "{refusal}");
+        execute(&cluster, disk, DiskCommand::Delete { with_snapshots: true }).await;
+        let export = attach_at(&cluster, "other", SHARED).await.unwrap();
+        assert_eq!(paths.0.borrow()[SHARED], export);
+    });
+}
+
+// Known issue: bug 667.
+#[test]
+#[should_panic(expected = "the list lacks a reservation")]
+fn a_reservation_whose_listing_went_with_a_loss_is_listed_again() {
+    Cluster::simulate(1, Layout::of(12), async |cluster| {
+        let (disk, _) = lose_a_listing(&cluster, false).await;
+        cluster.sleep(RECOVERY).await;
+        let disks = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
+        let listed = disks.iter().find(|it| it.name == disk).unwrap();
+        assert_eq!(listed.reserved_at, ["n0"], "the list lacks a reservation");
+    });
 }
 
 #[test]
