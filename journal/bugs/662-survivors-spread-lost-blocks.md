@@ -16,12 +16,25 @@ With recovery running this mostly happens before the loss is accepted, and the b
 
 ## What was tried
 
-Bug 500's second fix screened a drive beside its node's own, and lost 17 slots of 20. Nothing more was built. Two remedies were thought through:
+Bug 500's second fix screened a drive beside its node's own, and lost 17 slots of 20.
+
+A guard in recovery was then built, and **failed**. Once a loss had been accepted, a node that had some of an object asked the disk's keepers for their salvages before each fetch (`pull` in `holder/src/recovery/intake.rs`).
+If the object was older than one, it took only the stretches that it lacked, cut as a screening cuts them (`Part::cut`), so that they replaced nothing.
+
+The first two tests below then passed, and so did the other 131 in `salvage`, `losses` and `old_sets`. But they leave three hosts, so the good copy is always on a home.
+With three new hosts in the place of the lost ones, blocks that had read well still became errors, and 8 slots of 20 ended so.
+
+The likely reason was read, and not traced. A node with no copy has nothing to cut against, so it may take the one with the lost record's block. Good and bad copies then have the same coverage, and a good one that is surplus is dropped on the word of bad ones.
+A full fix would have recovery compare such copies block by block, before it counts or drops one.
+
+The guard was not kept for the cases that it helps. It makes the repair of every existing copy wait for a majority of its log's keepers, for good, in a cluster that has accepted a loss. Nor can it save what recovery has merged before then.
+
+Two other remedies were only thought through:
 
 - Moving a label on only when the salvages have ended closes the lead's gap, but not the control's, nor that of a drive which leaves a moment later.
-- Every survivor could screen its copies after a salvage. But a screening trusts the copies of nodes that aren't screening, and here there would be none. Recovery would instead have to ask for a disk's salvages before each fetch, and cut what it takes as a screening does.
-  This looks possible. It is a change to the path of every repair, and it can't save what recovery has merged before the loss is accepted.
+- Every survivor could screen its copies after a salvage. But a screening trusts the copies of nodes that aren't screening, and here there would be none.
 
 ## Tests
 
-`a_survivors_drive_that_leaves_as_a_loss_is_accepted_destroys_no_block` and `a_survivors_drive_that_serves_throughout_a_salvage_destroys_no_block` are expected to fail. Both first check that no read gives a lost record's block.
+`a_survivors_drive_that_leaves_as_a_loss_is_accepted_destroys_no_block`, `a_survivors_drive_that_serves_throughout_a_salvage_destroys_no_block` and `hosts_that_replace_the_lost_ones_before_recovery_catches_up_destroy_no_block` are expected to fail.
+The last fails with the guard too. All first check that no read gives a lost record's block.

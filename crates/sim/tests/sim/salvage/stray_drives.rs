@@ -338,7 +338,7 @@ fn a_loss_is_not_accepted_while_a_data_directorys_store_is_stalled() {
 }
 
 /// A survivor's drive has the lost records' blocks, and serves as the loss is accepted. Recovery has yet to pass them on.
-fn keep_blocks_beside_a_drive_that_saw_the_loss(leaves: bool) {
+fn keep_blocks_beside_a_drive_that_saw_the_loss(leaves: bool, new_hosts: usize) {
     Cluster::simulate(1, layout(), async |cluster| {
         let left = lose_three_hosts_and_clear_a_survivor(&cluster).await;
         move_drive(&cluster, (LOST[0], PATH), (0, SPARE));
@@ -362,6 +362,10 @@ fn keep_blocks_beside_a_drive_that_saw_the_loss(leaves: bool) {
         let before = image(&cluster, 1, "disk", &offsets).await;
         assert!(has_kept(&left, &before), "{before:?}");
 
+        for _ in 0..new_hosts {
+            cluster.start(cluster.add(cluster.size()));
+            cluster.sleep(secs(10)).await;
+        }
         drive.mend();
         administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
         let after = slots(&cluster).await;
@@ -374,14 +378,22 @@ fn keep_blocks_beside_a_drive_that_saw_the_loss(leaves: bool) {
 #[test]
 #[should_panic(expected = "blocks were destroyed")]
 fn a_survivors_drive_that_leaves_as_a_loss_is_accepted_destroys_no_block() {
-    keep_blocks_beside_a_drive_that_saw_the_loss(true);
+    keep_blocks_beside_a_drive_that_saw_the_loss(true, 0);
 }
 
 // Known issue: bug 662.
 #[test]
 #[should_panic(expected = "blocks were destroyed")]
 fn a_survivors_drive_that_serves_throughout_a_salvage_destroys_no_block() {
-    keep_blocks_beside_a_drive_that_saw_the_loss(false);
+    keep_blocks_beside_a_drive_that_saw_the_loss(false, 0);
+}
+
+/// The only good copy may then be a surplus one.
+// Known issue: bug 662.
+#[test]
+#[should_panic(expected = "blocks were destroyed")]
+fn hosts_that_replace_the_lost_ones_before_recovery_catches_up_destroy_no_block() {
+    keep_blocks_beside_a_drive_that_saw_the_loss(false, LOST.len());
 }
 
 /// All that is left of the slots is on the survivors' drives. Each of those goes to a new node, beside a lost host's.
