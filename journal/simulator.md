@@ -173,3 +173,8 @@ It now also comes if the seed loses messages, and a set of exactly four really h
 
 A tester who read the change found it less strict than before, and wider than its reason. In the two seeds of five that lose messages, any set of four is excused, with no evidence that a lost message made it so.
 A bug that leaves a log with four keepers could hide there, though not in the other seeds. The checks of data are unchanged.
+
+## Refusals for fear of an old QEMU
+
+[Bug 570](bugs/570-forced-out-host-renamed.md)'s fixes added a refusal, which the swarm at first accepted after any detach, and then also after any fault. It now judges each node that the refusal names.
+That must be the source, or one for which a detach was sent. Unless it is the destination itself, there must also have been a fault since the disk was reserved, as only a fault moves a node. No seed's schedule changed.

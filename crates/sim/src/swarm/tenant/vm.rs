@@ -73,8 +73,8 @@ struct Vm {
     is_spent: bool,
     /// The nodes to which a migration is known to need force.
     forced_out: BTreeSet<String>,
-    /// A detach has been sent. Until then, only the source's QEMU can be a reason to refuse a migration.
-    has_detached: bool,
+    /// The nodes for which a detach has been sent. Only their QEMUs and the source's can be feared.
+    detached: BTreeSet<String>,
 }
 
 impl Tenant {
@@ -179,7 +179,7 @@ impl Tenant {
             hosts,
             is_spent: false,
             forced_out,
-            has_detached: false,
+            detached: BTreeSet::new(),
         };
         if let Some(old) = slot.take() {
             assert_ne!(old.export, new.export, "wrong answer: a new VM got the old one's export");
@@ -222,8 +222,9 @@ impl Tenant {
                     host.connection = Some((server, Rc::new(handle)));
                 }
                 // A fault has given its node a new address, which may be on a forced-out host.
-                Some(Err(Error::Refused(Refusal::ForcedOut { .. })))
-                    if vm.has_detached && !stage.is_calm_since(vm.reserved_at) =>
+                Some(Err(Error::Refused(Refusal::ForcedOut { nodes })))
+                    if nodes.iter().all(|node| vm.detached.contains(node))
+                        && !stage.is_calm_since(vm.reserved_at) =>
                 {
                     vm.is_spent = true
                 }
@@ -299,8 +300,13 @@ impl Tenant {
         let force = vm.forced_out.contains(&to);
         let command = ReservationCommand::Migrate { to: to.clone(), socket: None, force };
         let outcome = self.commands.reserve(command).await;
-        let is_source_connected = vm.hosts[0].is_well() && self.stage.is_calm_since(vm.reserved_at);
-        let may_need_force = !force && (vm.has_detached || !is_source_connected);
+        // Only a fault can put the destination on another node's host.
+        let may_have_moved = !self.stage.is_calm_since(vm.reserved_at);
+        let source = self.node_name(vm.hosts[0].index);
+        let may_be_feared = |node: &String| {
+            let has_old_qemu = vm.detached.contains(node) || *node == source;
+            !force && has_old_qemu && (*node == to || may_have_moved)
+        };
         match outcome {
             (_, Some(grant)) => {
                 assert!(grant.export == vm.export, "wrong answer: a migration changed the export");
@@ -309,11 +315,13 @@ impl Tenant {
             (Outcome::Unavailable | Outcome::Refused(Refusal::NoSuchNode), _) => return,
             (Outcome::RefusedOnRepeat(Refusal::NoSuchNode), _) => return vm.is_spent = true,
             // An earlier copy may have been granted before the node moved.
-            (Outcome::RefusedOnRepeat(Refusal::ForcedOut { .. }), _) if may_need_force => {
+            (Outcome::RefusedOnRepeat(Refusal::ForcedOut { nodes }), _)
+                if nodes.iter().all(may_be_feared) =>
+            {
                 return vm.is_spent = true;
             }
             // Its QEMUs say no goodbye, so even an unforced detach may seem to have left one behind.
-            (Outcome::Refused(Refusal::ForcedOut { .. }), _) if may_need_force => {
+            (Outcome::Refused(Refusal::ForcedOut { nodes }), _) if nodes.iter().all(may_be_feared) => {
                 vm.forced_out.insert(to);
                 return;
             }
@@ -335,7 +343,7 @@ impl Tenant {
     async fn detach(&mut self, vm: &mut Vm, which: usize) -> bool {
         let (stage, host) = (self.stage.clone(), &mut vm.hosts[which]);
         let force = stage.random().chance(0.5);
-        vm.has_detached = true;
+        vm.detached.insert(self.node_name(host.index));
         if force {
             host.doomed.set(true);
             vm.forced_out.insert(self.node_name(host.index));
