@@ -7,6 +7,7 @@ mod racks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 use std::rc::Rc;
 
 pub use balance::{Balancer, Plan, Usage, initial_weight};
@@ -195,9 +196,17 @@ pub struct Epoch {
     /// their calls are refused. So are those of a removed node whose name another has since taken. Any other that is
     /// removed may still save its guests' writes as it stops.
     pub barred: BTreeSet<NodeId>,
+    /// The numbers that were skipped each time that the cluster went on from copies of its voters' folders.
+    pub undone: Vec<Range<u64>>,
 }
 
 impl Epoch {
+    /// Whether an epoch with this number is of a history that a restore has undone. That history gave the same
+    /// positions to other writes, so nothing may be taken from a node that has had such an epoch.
+    pub fn has_undone(&self, number: u64) -> bool {
+        self.undone.iter().any(|skipped| skipped.contains(&number))
+    }
+
     pub fn member(&self, id: NodeId) -> Option<&Member> {
         self.members.binary_search_by_key(&id, |member| member.id).ok().map(|index| &self.members[index])
     }

@@ -14,6 +14,8 @@ use crate::{Request, RequestError};
 const RECEIPTS_KEPT: usize = 16;
 /// No count ever gets this far. A stored one that has is damage, and would overflow when added to.
 pub const COUNT_MAX: u64 = 1 << 62;
+/// An epoch that skips this many numbers or more undoes any that have them. A forced one skips fewer.
+pub const RESTORE_LEAP: u64 = 1_000_000;
 
 /// Names an epoch. The hash covers its whole history. Number 0 means "none".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -194,6 +196,8 @@ impl Ledger {
         next.receipts.extend(delta.receipt.clone().map(receipt));
         next.receipts.drain(..next.receipts.len().saturating_sub(RECEIPTS_KEPT));
         next.hash = xxh3_64(&codec::encode(delta));
+        let mut undone = self.undone.clone();
+        undone.extend((delta.number - self.number > RESTORE_LEAP).then_some(self.number + 1..delta.number));
         let is_establishing = next.is_established && !self.is_established;
         next.view = View::new(Epoch {
             cluster: if is_establishing { self.cluster.established_by(next.hash) } else { self.cluster },
@@ -208,6 +212,7 @@ impl Ledger {
             losses_accepted,
             given_up,
             barred,
+            undone,
         });
         next
     }

@@ -37,13 +37,17 @@ pub fn could_be_quorum(votes: &[Vote]) -> bool {
     count(votes, Vote::Gone) < QUORUM.min(votes.len())
 }
 
+/// Whether three have evidently forgotten what they knew, and so may be all who stored a decision.
+pub fn is_beyond_two_losses(votes: &[Vote]) -> bool {
+    count(votes, Vote::Copied) + count(votes, Vote::Gone) >= QUORUM
+}
+
 /// `is_confirmed` says that the epoch is known to be the newest that these voters had, or that it doesn't matter.
 pub fn is_quorum(votes: &[Vote], is_confirmed: bool) -> bool {
     let seated = count(votes, Vote::Seated);
     let everybody_answered = count(votes, Vote::Silent) == 0 && could_be_quorum(votes);
-    let is_beyond_two_losses = count(votes, Vote::Copied) + count(votes, Vote::Gone) >= QUORUM;
-    let is_in_doubt =
-        !is_confirmed && (is_beyond_two_losses || may_be_superseded(votes.len(), votes.len() - seated));
+    let is_in_doubt = !is_confirmed
+        && (is_beyond_two_losses(votes) || may_be_superseded(votes.len(), votes.len() - seated));
     seated >= QUORUM || (everybody_answered && !is_in_doubt)
 }
 

@@ -15,9 +15,9 @@ use kelpie_types::{Incarnation, NodeId};
 
 use crate::Request;
 use crate::acceptor::{Acceptor, Ballot, Proposal, Step};
-use crate::ledger::{Delta, Ledger};
+use crate::ledger::{Delta, Ledger, RESTORE_LEAP};
 use crate::node::{CALL_LIMIT, Node};
-use crate::quorum::{Vote, could_be_quorum, is_quorum};
+use crate::quorum::{Vote, could_be_quorum, is_beyond_two_losses, is_quorum};
 use crate::wire::{Answer, Ask, Envelope};
 
 /// For calls that wait for a sync.
@@ -25,6 +25,8 @@ pub const SYNC_TIMEOUT: Duration = Duration::from_secs(4);
 /// How often a step is sent to a voter that doesn't answer. All the copies fit in the shortest step.
 const COPIES_MAX: u32 = 4;
 const RESEND_INTERVAL: Duration = CALL_LIMIT.checked_div(COPIES_MAX).unwrap();
+/// A restore skips a random multiple of its leap, up to this, so that two restores of one backup differ.
+const RESTORE_LEAPS_MAX: u64 = 1000;
 
 /// The voters without whom no epoch can be decided.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -151,11 +153,25 @@ impl Round {
         self.take_synced_step(&Step::Prepare(ballot)).await?;
         let delta = match self.highest_accepted.take() {
             Some(earlier) => earlier.delta,
-            None => Rc::new(draft(&self.incarnations())),
+            None => Rc::new(self.leap_if_restored(draft(&self.incarnations()))),
         };
         assert_eq!(delta.parent, self.ledger.stamp(), "a proposal was made for another epoch");
         self.take_synced_step(&Step::Accept(Proposal { ballot, delta: delta.clone() })).await?;
         Ok(delta)
+    }
+
+    /// Voters that go on from backups may have forgotten later epochs. Their next one skips those numbers, which
+    /// outranks such epochs, and tells which folders have had one.
+    fn leap_if_restored(&self, mut delta: Delta) -> Delta {
+        let mut votes = self.votes();
+        if let Some((_, Request::AcceptLoss { .. })) = delta.receipt {
+            // Those that it gives up may have last copies, and are screened if they rejoin.
+            votes.retain(|&vote| vote != Vote::Gone);
+        }
+        if self.ledger.is_established && is_beyond_two_losses(&votes) {
+            delta.number += RESTORE_LEAP * (1 + self.node.env.rt.random() % RESTORE_LEAPS_MAX);
+        }
+        delta
     }
 
     fn incarnations(&self) -> Vec<(NodeId, Incarnation)> {

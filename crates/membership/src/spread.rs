@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kelpie_env::Address;
 
+use crate::StartError;
 use crate::acceptor::Acceptor;
 use crate::heartbeats::Plan;
 use crate::ledger::{Delta, Ledger, Stamp};
@@ -43,6 +44,10 @@ impl Node {
                     // It takes on only higher numbers, so the real ones have to catch up.
                     self.rival.set(self.rival.get().or(Some(Rival { hash: 0, since: self.now() })));
                     return self.changed.notify();
+                }
+                if ledger.has_undone(before.number) {
+                    // The stored epoch stays, so that every later start is refused too.
+                    return self.env.rt.halt(&StartError::Undone.to_string()).await;
                 }
                 self.history.borrow_mut().clear();
                 self.adopt(ledger);

@@ -95,6 +95,11 @@ pub enum StartError {
          once with --rejoin and a name that is not in use, and it joins as a new node with its objects"
     )]
     Replaced,
+    #[error(
+        "the cluster was restored to a backup, and this node's files are from after that backup, so they would \
+         overwrite what has been saved since. Set them aside, and start it with an empty folder and empty drives"
+    )]
+    Undone,
     /// The process must be started again, and needs no other flags.
     #[error("this node has given up its identity, and joins as a new one when it is started again")]
     IdentityGivenUp,

@@ -39,6 +39,7 @@ impl Peers {
         async move {
             let bytes = call.ok_or(absent)?.await?;
             match codec::decode_shared::<Result<(u64, C::Reply), Rejection>>(&bytes) {
+                Ok(Ok((epoch, _))) if this.view().has_undone(epoch) => Err(NetError::Unreachable.into()),
                 Ok(Ok((epoch, reply))) => {
                     this.notice_epoch(epoch, to);
                     Ok(reply)

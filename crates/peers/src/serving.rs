@@ -126,6 +126,9 @@ impl Peers {
         if view.barred.contains(&header.from) || view.is_replaced(header.from) {
             return envelope::reject(Rejection::WrongNode);
         }
+        if view.has_undone(header.epoch) {
+            return envelope::reject(Rejection::WrongNode);
+        }
         self.notice_epoch(header.epoch, header.from);
         self.notice_kind(header.kind);
         if header.kind == Kind::Relay as u8 {

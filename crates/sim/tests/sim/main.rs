@@ -40,6 +40,7 @@ mod regressions;
 mod removals;
 mod reservations;
 mod resting;
+mod restores;
 mod rig;
 #[cfg(feature = "sabotage")]
 mod sabotage;
