@@ -19,6 +19,7 @@ mod scope;
 mod seen_damage;
 mod strays;
 mod timeouts;
+mod unread;
 mod writes;
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -85,6 +86,8 @@ pub struct Drives {
     config: Config,
     data_folder: Rc<dyn Folder>,
     mounts: Rc<dyn Mounts>,
+    /// The node started on a copy of its data directory, so its drives may be from a backup too.
+    is_on_copy: bool,
     /// No drive but the data directory is served until this is known, since it may be another cluster's.
     cluster: Cell<Option<ClusterId>>,
     losses_accepted: Cell<u64>,
@@ -110,6 +113,7 @@ impl Drives {
         data_folder: Rc<dyn Folder>,
         mounts: Rc<dyn Mounts>,
         config: Config,
+        is_on_copy: bool,
     ) -> Result<Rc<Self>, StartError> {
         let entries = registry::load(&*data_folder, &config).await?;
         let drives = Rc::new(Self {
@@ -119,6 +123,7 @@ impl Drives {
             config,
             data_folder,
             mounts,
+            is_on_copy,
             cluster: Cell::default(),
             losses_accepted: Cell::default(),
             salvages: OnceCell::new(),

@@ -17,7 +17,6 @@ use crate::placement::Share;
 use crate::progress::Tracked;
 use crate::registry::Entry;
 use crate::scope::Scope;
-use crate::seen_damage::SeenDamage;
 use crate::timeouts::{OPEN_INTERVAL, START_GRACE, START_TIMEOUT};
 
 #[derive(Debug, thiserror::Error)]
@@ -76,7 +75,7 @@ impl Drives {
     pub(crate) async fn open_data_directory(&self, drive: &Drive) -> Result<(), OpenError> {
         let folder = Tracked::new(self.data_folder.clone());
         let store = Store::open(self.rt.clone(), folder.clone(), self.options()).await?;
-        let seen_damage = SeenDamage::load(folder.clone(), &store, self.new_finding()).await;
+        let seen_damage = self.load_seen_damage(folder.clone(), &store).await;
         drive.load(Volume::new(store, seen_damage, folder, Scope::new(&self.rt)));
         Ok(())
     }
@@ -85,7 +84,11 @@ impl Drives {
         self.set_state(drive, DriveState::Ok, None);
         let (this, watched, volume) = (self.clone(), drive.clone(), drive.volume().expect("it was opened"));
         drive.task.replace(Some(self.rt.task(async move {
-            futures::join!(this.label_store(&volume), this.watch(&watched, &volume));
+            futures::join!(
+                this.label_store(&volume),
+                this.read_unread_copies(&volume),
+                this.watch(&watched, &volume)
+            );
         })));
     }
 
@@ -162,7 +165,7 @@ impl Drives {
         };
         let folder = Tracked::new(folder);
         let store = Store::open(Rt(scope.clone()), folder.clone(), self.options()).await?;
-        let seen_damage = SeenDamage::load(folder.clone(), &store, self.new_finding()).await;
+        let seen_damage = self.load_seen_damage(folder.clone(), &store).await;
         let volume = Volume::new(store, seen_damage, folder, scope.clone());
         volume.losses_seen.set(Some(label.losses_seen));
         drive.load(volume.clone());
@@ -183,7 +186,12 @@ impl Drives {
             self.remember_mount_point(drive, mount_point).await;
             self.keep_label(&volume, label).await;
         };
-        futures::join!(keep_records, self.label_store(&volume), self.watch(drive, &volume));
+        futures::join!(
+            keep_records,
+            self.label_store(&volume),
+            self.read_unread_copies(&volume),
+            self.watch(drive, &volume)
+        );
         unreachable!("a drive is watched for as long as it is open")
     }
 

@@ -30,6 +30,8 @@ enum Saved {
     These(Vec<ObjectId>),
     /// Too many to list, so any copy may be among them.
     Any,
+    /// These, and the drive's other copies are [yet to be read](crate::unread).
+    Unread(Vec<ObjectId>),
 }
 
 /// One time that a copy on one drive was found damaged. A reading answers only the finding that there was when it
@@ -41,6 +43,7 @@ pub struct Finding(u64);
 pub(crate) struct SeenDamage {
     folder: Rc<dyn Folder>,
     copies: RefCell<BTreeMap<ObjectId, Finding>>,
+    is_unread: Cell<bool>,
     is_saved: Cell<bool>,
     saving: Mutex<()>,
 }
@@ -55,8 +58,9 @@ impl SeenDamage {
                 Saved::Any
             }
         };
+        let is_unread = matches!(saved, Saved::Unread(_));
         let (objects, is_saved) = match saved {
-            Saved::These(objects) => (objects, true),
+            Saved::These(objects) | Saved::Unread(objects) => (objects, true),
             Saved::Any => {
                 (store.scan(ObjectId::default(), usize::MAX).iter().map(|copy| copy.object).collect(), false)
             }
@@ -64,6 +68,7 @@ impl SeenDamage {
         Self {
             folder,
             copies: RefCell::new(objects.into_iter().map(|object| (object, finding)).collect()),
+            is_unread: Cell::new(is_unread),
             is_saved: Cell::new(is_saved),
             saving: Mutex::default(),
         }
@@ -73,7 +78,17 @@ impl SeenDamage {
         self.copies.borrow().get(&object).copied()
     }
 
-    fn add(&self, object: ObjectId, finding: Finding) {
+    pub fn is_unread(&self) -> bool {
+        self.is_unread.get()
+    }
+
+    pub fn set_unread(&self, is_unread: bool) {
+        if self.is_unread.replace(is_unread) != is_unread {
+            self.is_saved.set(false);
+        }
+    }
+
+    pub fn add(&self, object: ObjectId, finding: Finding) {
         if self.copies.borrow_mut().insert(object, finding).is_none() {
             self.is_saved.set(false);
         }
@@ -90,7 +105,7 @@ impl SeenDamage {
         !self.copies.borrow().is_empty() || !self.is_saved.get()
     }
 
-    async fn save(&self) {
+    pub async fn save(&self) {
         let _saving = self.saving.lock().await;
         if !self.is_saved.replace(true)
             && let Err(error) = self.write().await
@@ -103,6 +118,7 @@ impl SeenDamage {
     async fn write(&self) -> Result<(), FileError> {
         let count = self.copies.borrow().len();
         let saved = match count {
+            0..=LISTED_MAX if self.is_unread() => Saved::Unread(self.objects()),
             // Without a file there is none to rot, which would put every copy in doubt.
             0 if self.folder.list().await?.iter().any(|name| name == FILE) => {
                 return self.folder.remove(FILE).await;
@@ -190,7 +206,10 @@ impl Drives {
             for volume in self.serving().iter() {
                 for object in volume.seen_damage.objects() {
                     if let Some(finding) = volume.seen_damage.finding(object)
-                        && volume.attempt(is_gone_or_sound(&volume.store, object, &pacer)).await == Some(true)
+                        && volume
+                            .attempt(is_gone_or_sound(&volume.store, object, &pacer, BYTES_PER_SECOND))
+                            .await
+                            == Some(true)
                     {
                         volume.seen_damage.clear(object, finding);
                     }
@@ -200,7 +219,7 @@ impl Drives {
     }
 }
 
-async fn is_gone_or_sound(store: &Store, object: ObjectId, pacer: &Pacer) -> bool {
+pub(crate) async fn is_gone_or_sound(store: &Store, object: ObjectId, pacer: &Pacer, rate: u64) -> bool {
     // A crash would bring back a copy whose removal isn't saved.
     if store.info(object).is_none() {
         return !store.has_unsaved_removals();
@@ -208,7 +227,7 @@ async fn is_gone_or_sound(store: &Store, object: ObjectId, pacer: &Pacer) -> boo
     let mut next = Some(VerifyCursor::default());
     while let Some(from) = next {
         let Ok(step) = store.verify_step(object, from, OnDamage::Report).await else { return false };
-        pacer.pay(step.bytes_read, BYTES_PER_SECOND).await;
+        pacer.pay(step.bytes_read, rate).await;
         if step.has_unmarked_damage {
             return false;
         }

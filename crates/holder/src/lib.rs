@@ -98,6 +98,8 @@ pub struct HolderReport {
     /// Copies with damage that is being mended, and with damage that a check has only reported.
     pub damaged: u64,
     pub seen_damaged: u64,
+    /// Its files were restored or cut short, and it has yet to read them all.
+    pub has_unread_copies: bool,
     pub bytes_copied: u64,
     pub scrub: ScrubReport,
     pub checked_bytes: u64,
@@ -254,6 +256,7 @@ impl Holder {
             patches: self.store.incomplete().iter().filter(is_open_patch).count() as u64,
             damaged: self.store.damaged().len() as u64,
             seen_damaged: self.store.count_unmarked_damage(),
+            has_unread_copies: self.store.has_unread_copies(),
             bytes_copied: self.intake.bytes_copied(),
             scrub: self.scrubber.report(self.peers.rt().unix_time()),
             is_rejoining: self.rejoining.is_under_way.get(),

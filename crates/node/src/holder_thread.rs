@@ -47,6 +47,13 @@ pub(crate) struct HolderState {
     pub sent: Sent,
 }
 
+/// What the membership found in the folder.
+struct Start {
+    me: NodeId,
+    epoch: Epoch,
+    is_on_copy: bool,
+}
+
 /// The membership, as the holder's calls see it.
 struct Members {
     membership: Remote<Membership>,
@@ -110,11 +117,12 @@ impl HolderThread {
     ) -> Result<(Remote<Self>, Sibling), StartError> {
         let (me, mut views) = (membership.identity().node, membership.views());
         let epoch = Epoch::clone(&views.borrow_and_update());
+        let start = Start { me, epoch, is_on_copy: membership.is_on_copy() };
         let membership = Remote::new(&env.rt, Rc::new(membership.clone()));
         let (sender, opened) = oneshot::channel();
         env.threads.spawn_holder(Box::new(move |thread| {
             Box::pin(async move {
-                drop(sender.send(Self::open(thread, me, epoch, membership, config, scrub_period).await))
+                drop(sender.send(Self::open(thread, start, membership, config, scrub_period).await))
             })
         }));
         let (remote, sibling) = opened.await.expect("the thread lasts for as long as the process")?;
@@ -124,13 +132,12 @@ impl HolderThread {
 
     async fn open(
         Thread { rt, network, folder, mounts, serve }: Thread,
-        me: NodeId,
-        epoch: Epoch,
+        Start { me, epoch, is_on_copy }: Start,
         membership: Remote<Membership>,
         config: Config,
         scrub_period: Duration,
     ) -> Result<(Remote<Self>, Sibling), StartError> {
-        let store = Drives::open(rt.clone(), folder.clone(), mounts, config).await?;
+        let store = Drives::open(rt.clone(), folder.clone(), mounts, config, is_on_copy).await?;
         let is_rejoining = kelpie_holder::is_rejoining(&*folder).await?;
         let (views, receiver) = watch::channel(View::new(epoch));
         let moved = Rc::<RefCell<Moved>>::default();

@@ -24,6 +24,7 @@ pub struct Shared {
     pub rt: Rt,
     pub options: Cell<Options>,
     pub data: Pages,
+    pub was_cut_short: bool,
     pub log: Log,
     /// Held by whoever changes the log.
     pub appending: Mutex<()>,

@@ -51,6 +51,11 @@ impl Store {
         Ok(Self { shared, _tasks: Rc::new([writer, staging]) })
     }
 
+    /// Whether, when it was opened, its data files ended before some page that may be in use.
+    pub fn was_cut_short(&self) -> bool {
+        self.shared.was_cut_short
+    }
+
     /// The cluster whose objects it has, once it has been labelled.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.shared.log.cluster()

@@ -106,6 +106,7 @@ impl Node {
             may_have_lost_copies: has_unreported_restart
                 || !holder.all_drives_serve
                 || holder.damaged + holder.seen_damaged > 0
+                || holder.has_unread_copies
                 || self.is_unreported(ruined_copies),
             is_on_copy: self.membership.is_on_copy(),
             is_unproven_voter: self.membership.is_unproven_voter(),

@@ -233,6 +233,8 @@ impl RollCall<'_> {
             .map(|count| format!("{count} copies have damaged blocks, which are being replaced")),
         those(&|r| r.holder.seen_damaged > 0)
             .map(|names| format!("a check has found damaged copies on: {names}; run `kelpie check --repair`")),
+        those(&|r| r.holder.has_unread_copies)
+            .map(|names| format!("files that were restored or cut short are being read for damage on: {names}")),
         those(&|r| r.has_unreported_damage).map(|names| format!("copies have been found ruined on: {names}")),
         total(|r| r.keeper.unsettled).map(|count| {
             format!("{count} keeper seats wait for their log to be moved, replayed or re-trusted")

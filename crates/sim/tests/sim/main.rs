@@ -55,3 +55,4 @@ mod staging;
 mod stakes;
 mod storm;
 mod torn_write_back;
+mod unread_copies;

@@ -1,0 +1,118 @@
+//! A node starts with a store whose log names blocks that its data file doesn't have.
+
+use kelpie_fake::Drive;
+use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+const NODE: usize = 1;
+const DATA: &str = "store-data-0";
+const SLOTS: u64 = 8;
+
+/// Gives the node's data file from before the last writes. The node is left stopped.
+async fn begin(cluster: &Cluster, store: &Drive) -> Vec<u8> {
+    administer(cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+    let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+    fill_mebibytes(cluster, &guest, 4 * SLOTS, 1).await;
+    let earlier = store.read_file(DATA).unwrap().to_vec();
+    write_slots(&guest, SLOTS, 2).await;
+    drop(guest);
+    cluster.sleep(2 * QUIET).await;
+    cluster.machine(NODE).kill();
+    earlier
+}
+
+/// Makes the files what a backup has that took the data file first, and the log later.
+fn restore_torn_backup(store: &Drive, mut earlier: Vec<u8>) {
+    earlier.resize(store.read_file(DATA).unwrap().len(), 0);
+    store.write_file(DATA, earlier);
+    store.restore_files(&store.copy());
+}
+
+async fn expect_three_good_copies_once_healthy(cluster: &Cluster) {
+    cluster.start(NODE);
+    cluster.sleep(QUIET).await;
+    cluster.until_healthy(RECOVERY).await;
+    let server = cluster.server(0);
+    let check = server.call(async |node| node.check_disk("disk", CheckOptions::PLAIN).await);
+    let report = check.await.unwrap().unwrap();
+    assert!(report.degraded + report.lost == 0, "health was ok with damaged copies: {report:?}");
+}
+
+fn with_a_drive() -> Layout {
+    Layout { drives: 1, ..Layout::of(3) }
+}
+
+fn store_of(cluster: &Cluster) -> Drive {
+    let machine = cluster.machine(NODE);
+    cluster.layout.drive_paths().first().map_or(machine.drive(), |path| machine.mounted(path).unwrap())
+}
+
+#[test]
+fn health_is_not_ok_until_a_data_file_that_was_lost_or_cut_short_is_made_good() {
+    for layout in [Layout::of(3), with_a_drive()] {
+        for kept in [None, Some(1 << 20), Some(30 << 20)] {
+            Cluster::simulate(1, layout.clone(), async |cluster| {
+                let store = store_of(&cluster);
+                begin(&cluster, &store).await;
+                match kept {
+                    Some(bytes) => store.write_file(DATA, store.read_file(DATA).unwrap()[..bytes].to_vec()),
+                    None => store.remove_file(DATA),
+                }
+                expect_three_good_copies_once_healthy(&cluster).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn health_is_not_ok_until_a_backup_of_a_running_node_is_made_good() {
+    for layout in [Layout::of(3), with_a_drive()] {
+        Cluster::simulate(1, layout, async |cluster| {
+            let (store, data_directory) = (store_of(&cluster), cluster.machine(NODE).drive());
+            restore_torn_backup(&store, begin(&cluster, &store).await);
+            data_directory.restore_files(&data_directory.copy());
+            expect_three_good_copies_once_healthy(&cluster).await;
+        });
+    }
+}
+
+/// By the second start the folder no longer shows that it is a copy.
+#[test]
+fn a_restart_does_not_end_the_reading_of_a_restored_store() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        let store = store_of(&cluster);
+        restore_torn_backup(&store, begin(&cluster, &store).await);
+        store.set_bandwidth(2 << 20);
+        cluster.start(NODE);
+        let is_reading = async || {
+            let problems = cluster.server(0).status().await.unwrap().problems;
+            problems.iter().any(|it| it.contains("being read for damage on: n1"))
+        };
+        let begun = async {
+            while !is_reading().await {
+                cluster.sleep(secs(1)).await;
+            }
+        };
+        cluster.rt().timeout(RECOVERY, begun).await.expect("the copies are never read");
+        cluster.sleep(2 * QUIET).await;
+        assert!(is_reading().await);
+        cluster.machine(NODE).kill();
+        store.set_bandwidth(1 << 30);
+        expect_three_good_copies_once_healthy(&cluster).await;
+        cluster.sleep(QUIET).await;
+        assert!(!store.files().contains(&"seen-damage".into()), "it would all be read again");
+    });
+}
+
+// Known issue: bug 701.
+#[test]
+#[should_panic(expected = "health was ok with damaged copies")]
+fn health_is_not_ok_until_a_backup_of_one_running_drive_is_made_good() {
+    Cluster::simulate(1, with_a_drive(), async |cluster| {
+        let store = store_of(&cluster);
+        restore_torn_backup(&store, begin(&cluster, &store).await);
+        expect_three_good_copies_once_healthy(&cluster).await;
+    });
+}
