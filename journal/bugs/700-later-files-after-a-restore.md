@@ -42,6 +42,6 @@ Their files are kept, and they start again once the copies are off. Before, the 
 
 ## Tests
 
-In `sim/restores.rs`: `a_host_that_is_restored_to_a_later_backup_than_its_cluster_is_refused`, `a_host_with_later_files_that_starts_out_of_reach_gives_nothing_to_the_others` and `a_host_that_was_removed_instead_of_restored_cannot_rejoin_with_its_later_files`.
+In `sim/restores.rs`: `a_host_that_is_restored_to_a_later_backup_than_its_cluster_is_refused`, `a_host_with_later_files_that_starts_out_of_reach_gives_nothing_to_the_others` and `a_host_that_was_removed_instead_of_restored_cannot_rejoin_with_its_later_files`. All three fail without the fix, and the tester's cases pass with it.
 `a_host_may_go_back_again_to_the_backup_that_its_cluster_was_restored_to` is the control.
 `later_files_of_the_very_epoch_that_was_restored_overwrite_nothing` and `later_files_overwrite_nothing_in_a_cluster_that_went_back_to_snapshots_of_its_volumes` are expected to fail.
