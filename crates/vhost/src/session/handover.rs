@@ -4,6 +4,8 @@
 //! It can't be recorded before the stop is answered: if the node died in between, QEMU would drop its log of
 //! written pages unread, and finish the migration all the same. So a destination waits for the record.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -28,6 +30,8 @@ const LAST_LOOK: Duration = Duration::from_secs(1);
 pub(super) struct Handover {
     log_read: Fuse<LocalBoxFuture<'static, ()>>,
     recorded: Fuse<LocalBoxFuture<'static, ()>>,
+    /// The run has yet to be let in, or its writes to be saved.
+    needs_disk: Rc<Cell<bool>>,
     _moving: Option<Moving>,
 }
 
@@ -39,11 +43,20 @@ impl Handover {
         self.recorded.poll_unpin(cx)
     }
 
-    /// For when the session has ended.
-    pub async fn finish(self) {
-        if self.log_read.is_terminated() || timeout(LAST_LOOK, self.log_read).await.is_ok() {
-            let _ = timeout(PATIENCE, self.recorded).await;
+    /// For when the session has ended. A saved guest has no other way back, so the record outwaits any outage, unless
+    /// that would keep the node from stopping, or the disk from its next client.
+    pub async fn finish(mut self, disk: Rc<str>, is_node_stopping: bool) {
+        let is_log_read = self.log_read.is_terminated() || timeout(LAST_LOOK, self.log_read).await.is_ok();
+        if !is_log_read || timeout(PATIENCE, &mut self.recorded).await.is_ok() {
+            return;
         }
+        if is_node_stopping || self.needs_disk.get() {
+            return warn!(
+                disk = &*disk,
+                "cannot hand over a guest in an outage; if it was saved, it can't be restored"
+            );
+        }
+        self.recorded.await;
     }
 }
 
@@ -64,7 +77,9 @@ impl<E: Exports> Session<E> {
     pub(super) async fn end_run(&mut self, used_ring: u64) {
         let is_logging = self.memory.borrow().logging;
         let log = self.memory.borrow_mut().close_log(used_ring);
-        let is_whole = self.mark.standing() == Standing::Admitted && (log.is_some() || !is_logging);
+        // QEMU can forge its mark. If that were enough, it could pile up records for as long as an outage lasts.
+        let is_admitted = self.mark.standing() == Standing::Admitted && !self.attachment.is_deferred();
+        let is_whole = is_admitted && (log.is_some() || !is_logging);
         let mut is_refused = self.attachment.is_refused();
         let opening = self.attachment.stop();
         if is_logging {
@@ -77,6 +92,8 @@ impl<E: Exports> Session<E> {
         let (exports, target, unsaved) = (self.exports.clone(), self.target.clone(), self.unsaved.clone());
         let mut volume = self.attachment.volume().cloned();
         let (run, rings) = (self.mark.run(), self.stopped_rings);
+        let needs_disk = Rc::new(Cell::new(true));
+        let still_needs_disk = needs_disk.clone();
         let record = async move {
             if let Some(opening) = opening {
                 volume = opening.await;
@@ -91,6 +108,7 @@ impl<E: Exports> Session<E> {
                 }
             }
             drop(volume);
+            still_needs_disk.set(false);
             let parting = Parting { rings, has_lost_writes: unsaved.any(), is_copied: is_logging };
             let change = if is_refused {
                 DeviceChange::PassOn { run, rings }
@@ -110,6 +128,7 @@ impl<E: Exports> Session<E> {
         self.handover = Some(Handover {
             log_read: until_read(log).boxed_local().fuse(),
             recorded: record.boxed_local().fuse(),
+            needs_disk,
             _moving: is_logging.then(Moving::begin),
         });
     }

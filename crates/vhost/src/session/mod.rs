@@ -175,7 +175,9 @@ pub async fn run<E: Exports>(
     // Even a disk whose requests wait for ever mustn't keep the node from stopping.
     let saved = timeout(PATIENCE, session.save());
     // Nor may a hand-over keep the socket from the next QEMU, which may be the one that waits for it.
-    let handover = session.handover.take().map(|handover| tokio::task::spawn_local(handover.finish()));
+    let finishing =
+        session.handover.take().map(|it| it.finish(session.target.name.clone(), is_node_stopping));
+    let handover = finishing.map(tokio::task::spawn_local);
     let _ = saved.await;
     if let Some(handover) = handover.filter(|_| is_node_stopping) {
         let _ = handover.await;

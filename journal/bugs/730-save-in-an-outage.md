@@ -1,0 +1,36 @@
+# Bug 730: a vhost-user VM that is saved during an outage can't be restored
+
+Status: partly fixed.
+
+Known issue: if a vhost-user VM is saved or migrated while its node can't reach the disk's keepers, and that node is stopped before it can, the VM can't be restored or run at its destination, and has to be booted again; its disk is unharmed. The same goes if the outage lasts 25 s after its QEMU has quit, and the guest has unsaved writes or was resumed during it. Save VMs before you shut any hosts down.
+
+## How it showed
+
+A tester paused and saved an idle VM under QEMU 7.2, as `virsh save` does, while its node was cut off for 35 s. Once health was `ok` again, the restored VM was held and reported as `stranded_at`. After a cut of 10 s it ran.
+A migration that ended in such a cut left its guest running at neither end, once the source's QEMU had quit. So it went, with no fault, for a VM that was saved on the last of five hosts to be shut down. No data on the disk is lost or wrong.
+
+## Cause
+
+Once QEMU had gone, its node tried to commit the hand-over for only 25 s more, and then dropped it without a word (`vhost/session/handover.rs`).
+
+## Fix
+
+The node keeps trying until the log answers. A late hand-over is as safe as a delayed one: it names its run, and counts only if no device has started since.
+It is still given up after 25 s if the node is stopping, or if it holds the disk open, which would keep the next client out. Either is now logged.
+
+A run that the log was never asked about makes no hand-over, even if QEMU has forged its mark. Otherwise a QEMU could pile up records for as long as an outage lasts.
+
+## What is left
+
+The record is only in the node's memory. To outlast a stop it would have to be noted on a drive, and committed by the next process before any new start of a device. That wasn't tried.
+A hand-over that still needs the disk, to save cached writes or because its run has yet to be let in, would have to hold it for the whole outage. That case is known only by reading.
+
+## Cost
+
+A small task for each guest that left in an outage, until that ends. If it was migrating, a clean stop of its node takes 10 s longer meanwhile.
+
+## Tests
+
+`a_guest_that_leaves_in_a_long_outage_is_handed_over_once_that_has_ended` fails without the fix. `a_hand_over_that_comes_late_does_not_count_once_another_guest_has_run` holds the other side. The forged mark has no test.
+`a_guest_that_is_saved_in_an_outage_is_restored_after_its_node_has_stopped` is expected to fail.
+In the original cases, the saved VM and the migrated one now run, and read their data. The one that was saved at the shutdown is still held.
