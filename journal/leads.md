@@ -37,7 +37,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 None of these was run to a result.
 
-- A plain `detach` under a paused vhost-user VM, after its node's restart, may go through without `--force`. Bug 510 may have a vhost-user side.
+- Bug 510 may have a vhost-user side.
 - A keeper's entry that can't be decoded is taken for damage, and a survey turns any error into "data is lost".
 - If a socket's path has changed hands while both its note and the list are stale, a waiting vhost-user QEMU may be hung up on. A repeated `attach` doesn't make a removed socket again.
 - An export over an old image may lose that file's owner and mode.

@@ -36,7 +36,7 @@ pub use disk::{Opener, StagingPolicy};
 pub use handle::Handle;
 use kelpie_catalog::Catalog;
 use kelpie_env::{Local, Pacer, Rt};
-use kelpie_front::{DiskLoad, DiskRef, DiskSummary, NodeMetrics, Traffic};
+use kelpie_front::{DiskLoad, DiskRef, DiskSummary, Listeners, NodeMetrics, Traffic};
 use kelpie_holder::Objects;
 use kelpie_log::Logs;
 use kelpie_peers::Peers;
@@ -68,6 +68,7 @@ pub struct Gateway {
     window: window::Window,
     disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
     last_clients: disk::LastClients,
+    listeners: OnceCell<Rc<dyn Listeners>>,
     ledgers: meter::Ledgers,
     traffic: RefCell<Traffic>,
     staged_bytes: Cell<u64>,
@@ -108,6 +109,7 @@ impl Gateway {
             window: window::Window::new(peers.rt().clone()),
             disks: RefCell::default(),
             last_clients: disk::LastClients::default(),
+            listeners: OnceCell::new(),
             ledgers: meter::Ledgers::default(),
             traffic: RefCell::default(),
             staged_bytes: Cell::new(0),

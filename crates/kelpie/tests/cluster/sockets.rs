@@ -360,6 +360,11 @@ fn a_process_gets_a_later_reservation_through_its_vhost_socket_only_after_a_plai
         let flags = format!("--force --vhost {}", path.display());
         cluster.attach("vm", 0, &flags);
         let old = Some(greet_vhost(&path).unwrap()).filter(|_| !has_left);
+        if !has_left && !end.contains("--force") {
+            // Only a migration's part ends without force under a QEMU that is connected.
+            cluster.try_run(end).exits(1);
+            cluster.run("disk migrate vm --to n1");
+        }
         cluster.run(end);
         cluster.attach("vm", 0, &flags);
         drop(old);

@@ -1076,8 +1076,16 @@ fn a_salvaged_log_keeps_no_reservation() {
 
 /// The export that is served at each path.
 /// And the paths that have yet to be confirmed. Then whether any has been checked, and whether any has been closed.
+/// Last come the paths whose files have been removed, and the export that a paused QEMU is connected to.
 #[derive(Default)]
-struct Paths(RefCell<BTreeMap<String, String>>, RefCell<Vec<GuestSocket>>, Cell<bool>, Cell<bool>);
+struct Paths(
+    RefCell<BTreeMap<String, String>>,
+    RefCell<Vec<GuestSocket>>,
+    Cell<bool>,
+    Cell<bool>,
+    RefCell<Vec<String>>,
+    RefCell<Option<String>>,
+);
 
 impl Listeners for Paths {
     fn check(&self, socket: &GuestSocket) -> Result<(), String> {
@@ -1112,6 +1120,10 @@ impl Listeners for Paths {
     /// `/run/link` leads to `/run`.
     fn is_same_path(&self, one: &GuestSocket, other: &GuestSocket) -> bool {
         one.path.replace("/link/", "/") == other.path.replace("/link/", "/")
+    }
+
+    fn has_qemu(&self, export: &str) -> bool {
+        self.5.borrow().as_deref() == Some(export)
     }
 
     fn close(&self, socket: &GuestSocket, export: &str) {
@@ -1182,6 +1194,26 @@ async fn create_two(cluster: &Cluster) {
 
 async fn attach_at(cluster: &Cluster, disk: &'static str, path: &str) -> Result<String, Error> {
     reserve(cluster, disk, attach(0, OutagePolicy::Fail, Some(path))).await
+}
+
+#[test]
+fn a_paused_qemu_keeps_only_the_last_part_from_being_detached() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let paths = serve_sockets(&cluster).await;
+        create_two(&cluster).await;
+        let plain_detach = || ReservationCommand::Detach { node: "n0".into(), force: false };
+        for disk in ["one", "two"] {
+            paths.5.replace(attach_at(&cluster, disk, SHARED).await.ok());
+            let refusal = reserve(&cluster, disk, plain_detach()).await.err();
+            assert_eq!(refusal, Some(Refusal::InUse { node: "n0".into() }.into()));
+            if disk == "one" {
+                paths.5.take();
+            } else {
+                reserve(&cluster, disk, migrate(1)).await.unwrap();
+            }
+            reserve(&cluster, disk, plain_detach()).await.unwrap();
+        }
+    });
 }
 
 #[test]

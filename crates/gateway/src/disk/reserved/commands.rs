@@ -3,8 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use kelpie_front::{Protocol, Refusal};
+use futures::future::{join, join_all};
+use kelpie_front::{Listeners, Protocol, Refusal, ReservedExport, Token};
 use kelpie_inode::{Action, Part, Reservation, ReservationChange};
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{DiskId, Life, NodeId, Position};
@@ -26,6 +26,8 @@ pub(crate) struct HasClient {
     pub disk: DiskId,
     /// Its part of a reservation, if only that is of interest.
     pub part: Option<Position>,
+    /// The reservation's, if a vhost-user QEMU counts although it doesn't have the disk open.
+    pub token: Option<Token>,
 }
 
 impl Call for HasClient {
@@ -64,8 +66,14 @@ fn is_for_device(held: &Reservation, part: &Part) -> bool {
 }
 
 impl Gateway {
+    /// Lets a detach see the QEMUs that are at this node's sockets.
+    pub fn watch_sockets(&self, listeners: Rc<dyn Listeners>) {
+        assert!(self.listeners.set(listeners).is_ok(), "a node has one set of listeners");
+    }
+
     pub(crate) async fn has_client(self: Rc<Self>, _: NodeId, request: HasClient) -> Presence {
-        if self.is_connected(&request).await {
+        let (is_connected, has_qemu) = join(self.is_connected(&request), self.has_qemu(&request)).await;
+        if is_connected || has_qemu {
             return Presence::Connected;
         }
         match request.part.and_then(|part| self.last_clients.ending(request.disk, part)) {
@@ -74,6 +82,15 @@ impl Gateway {
             Some(Ending::Nothing) => Presence::Away,
             None => Presence::Unseen(self.logs.life()),
         }
+    }
+
+    async fn has_qemu(&self, request: &HasClient) -> bool {
+        let Some((listeners, token)) = self.listeners.get().zip(request.token) else { return false };
+        let export = ReservedExport { disk: request.disk, token }.name();
+        if listeners.has_qemu(&export) {
+            self.rt().sleep(DEPARTURE_WAIT).await;
+        }
+        listeners.has_qemu(&export)
     }
 
     async fn is_connected(self: &Rc<Self>, request: &HasClient) -> bool {
@@ -104,7 +121,9 @@ impl Disk {
         };
         let held = session.head.borrow().reservation.clone()?;
         let part = held.part_at(node)?;
-        match self.presence_at(part).await {
+        // A migration leaves a stopped QEMU at one of its two nodes. At the only one, that is the VM's own.
+        let token = (!held.is_migrating()).then_some(held.token);
+        match self.presence_at(part, token).await {
             None => Some(Refusal::NodeSilent { node: node.clone() }),
             Some(Presence::Connected) => Some(Refusal::InUse { node: node.clone() }),
             Some(presence) => {
@@ -127,7 +146,7 @@ impl Disk {
         };
         let held = session.head.borrow().reservation.clone()?;
         let part = held.older_part(to, *listing)?;
-        let may_come_back = match self.presence_at(part).await {
+        let may_come_back = match self.presence_at(part, None).await {
             Some(presence) => presence.may_come_back(&held, part),
             None => !is_for_device(&held, part),
         };
@@ -135,17 +154,17 @@ impl Disk {
     }
 
     /// `None` if the part's node doesn't answer.
-    async fn presence_at(&self, part: &Part) -> Option<Presence> {
+    async fn presence_at(&self, part: &Part, token: Option<Token>) -> Option<Presence> {
         let peers = &self.gateway.peers;
         let node = peers.view().named(&part.node)?.id;
-        let question = HasClient { disk: self.id, part: Some(part.id) };
+        let question = HasClient { disk: self.id, part: Some(part.id), token };
         peers.call_by_any_way(node, question, ANSWER_TIMEOUT, SILENCE).await.ok()
     }
 
     /// Why a disk may not be deleted whose log can't say where it is attached. That may be at any member.
     pub(in crate::disk) async fn object_to_blind_delete(&self) -> Option<Refusal> {
         let (peers, view) = (&self.gateway.peers, self.gateway.peers.view());
-        let question = HasClient { disk: self.id, part: None };
+        let question = HasClient { disk: self.id, part: None, token: None };
         let calls =
             view.members.iter().map(|it| peers.call_unless_dead(it.id, question.clone(), 2 * SILENCE));
         let mut silent = Vec::new();

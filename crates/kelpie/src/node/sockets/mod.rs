@@ -8,6 +8,8 @@ mod directories;
 mod note;
 mod process;
 mod socket;
+#[cfg(test)]
+mod tests;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -208,6 +210,10 @@ impl Listeners for Sockets {
         let real = |path| self.directories.resolve(path).ok();
         let has_same_name = one.file_name() == other.file_name();
         one == other || (has_same_name && real(one).is_some_and(|path| Some(path) == real(other)))
+    }
+
+    fn has_qemu(&self, export: &str) -> bool {
+        self.by_path.borrow().values().any(|socket| socket.has_qemu(export))
     }
 
     fn close(&self, socket: &GuestSocket, export: &str) {

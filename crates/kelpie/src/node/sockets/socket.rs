@@ -137,10 +137,22 @@ impl Socket {
         self.check_free()?;
         // The note comes first, so that the vhost folder never takes the socket for a request of its own.
         let bound = self.change_note(|note| note.service = Some(service)).and_then(|()| bind(&self.path));
-        let listener = bound.inspect_err(|_| _ = self.close())?;
-        let accepting = spawn_local(self.clone().accept(listener, servers.clone()));
-        self.accepting.replace(Some(accepting.abort_handle()));
+        self.accept_on(bound.inspect_err(|_| _ = self.close())?, servers);
         Ok(())
+    }
+
+    fn accept_on(self: &Rc<Self>, listener: GuardedListener, servers: &Rc<Servers>) {
+        let accepting = spawn_local(self.clone().accept(listener, servers.clone()));
+        if let Some(old) = self.accepting.replace(Some(accepting.abort_handle())) {
+            old.abort();
+        }
+    }
+
+    /// See [`kelpie_front::Listeners::has_qemu`].
+    pub fn has_qemu(&self, export: &str) -> bool {
+        let note = self.note.borrow();
+        let is_vhost = note.service.as_ref().is_some_and(|it| it.socket.protocol == Protocol::Vhost);
+        is_vhost && note.clients.iter().any(|client| client.connection.is_some() && client.export == export)
     }
 
     /// Connections that are open stay so.

@@ -1,0 +1,50 @@
+//! One socket of a node that has yet to join a cluster.
+
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::rc::Rc;
+
+use kelpie_front::{GuestSocket, OutagePolicy, Protocol};
+use tokio::sync::watch;
+use tokio::task::{LocalSet, yield_now};
+
+use super::{Joining, Note, Servers, Service, Socket};
+
+const EXPORT: &str = "_reserved";
+
+fn with_vhost_socket(test: impl AsyncFnOnce(&Rc<Socket>, &Path, &Rc<Servers>)) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    LocalSet::new().block_on(&runtime, async {
+        let (folder, exports) = (tempfile::tempdir().unwrap(), Rc::new(Joining::default()));
+        let nbd = kelpie_nbd::Server::new(exports.clone(), kelpie_nbd::Options::default());
+        let servers = Rc::new(Servers { exports, nbd, stopping: watch::Sender::new(false) });
+        let path = folder.path().join("vm");
+        let service = Service {
+            socket: GuestSocket { protocol: Protocol::Vhost, path: path.display().to_string() },
+            disk: "vm".into(),
+            export: EXPORT.into(),
+            outage: OutagePolicy::Fail,
+        };
+        let socket = Socket::new(&path, Note::new("n0"));
+        socket.listen(service, &servers).unwrap();
+        socket.confirm();
+        test(&socket, &path, &servers).await;
+    });
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    while !condition() {
+        yield_now().await;
+    }
+}
+
+#[test]
+fn a_qemu_counts_while_it_is_connected_although_it_has_started_no_ring() {
+    with_vhost_socket(async |socket, path, _| {
+        let qemu = UnixStream::connect(path).unwrap();
+        until(|| socket.has_qemu(EXPORT)).await;
+        assert!(!socket.has_qemu("_another"));
+        drop(qemu);
+        until(|| !socket.has_qemu(EXPORT)).await;
+    });
+}

@@ -1,0 +1,28 @@
+# Bug 731: a plain `detach` goes through under a paused vhost-user VM
+
+Status: fixed.
+
+## How it showed
+
+A tester paused a VM under QEMU 7.2, and then cancelled its migration, finished one, or restarted its node. Each time `disk detach` then ended the reservation without `--force`. The resumed guest got only errors, or its QEMU blocked. No data was wrong, but the disk could have been deleted or given away.
+
+## Cause
+
+A node counted only a client that had the disk open. A QEMU opens it when it starts the rings, and lets go when it stops them during a migration.
+
+## Fix
+
+For a reservation's only part, any QEMU that is connected to its vhost-user socket counts (`gateway/disk/reserved/commands.rs`).
+With two parts it doesn't, since a finished migration's source and an unused destination are stopped QEMUs too, and `detach` is the operator's word on which is the VM.
+
+## Cost
+
+A VM that has yet to run, or whose restored guest is held, has to be ended before a plain `detach`. One just after QEMU's end may take 0.5 s longer. Protocol: a new field in the question about clients.
+
+A QEMU that is between two tries to connect isn't seen, and `disk show` still has no `attached_to` for one that hasn't opened the disk.
+
+## Tests
+
+`a_paused_qemu_keeps_only_the_last_part_from_being_detached` fails without the fix. `a_qemu_counts_while_it_is_connected_although_it_has_started_no_ring` checks the real socket.
+`a_process_gets_a_later_reservation_through_its_vhost_socket_only_after_a_plain_detach` had relied on the bug in one case. That now expects the refusal, and then detaches a migration's part instead.
+In the three original cases the `detach` is refused, and the guest reads its data.
