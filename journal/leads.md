@@ -39,7 +39,7 @@ None of these was run to a result.
 
 - Bug 510 may have a vhost-user side.
 - A keeper's entry that can't be decoded is taken for damage, and a survey turns any error into "data is lost".
-- If a socket's path has changed hands while both its note and the list are stale, a waiting vhost-user QEMU may be hung up on. A repeated `attach` doesn't make a removed socket again.
+- If a socket's path has changed hands while both its note and the list are stale, a waiting vhost-user QEMU may be hung up on.
 - An export over an old image may lose that file's owner and mode.
 - A node that starts itself again after its package was upgraded may run the new program.
 - `kelpie up` gives up after 90 s if the cluster needs `accept-loss`.

@@ -292,3 +292,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [701](701-short-store-counts-as-good.md) | Health is `ok` for a node whose data file is missing, cut short, or from a backup of a running node | **partly fixed** |
 | [730](730-save-in-an-outage.md) | A vhost-user VM that is saved during an outage can't be restored | **partly fixed** |
 | [731](731-detach-under-a-paused-vm.md) | A plain `detach` goes through under a paused vhost-user VM | fixed |
+| [733](733-removed-socket.md) | A repeated `attach` succeeds although its socket has been removed | fixed |

@@ -165,6 +165,8 @@ pub trait Listeners: 'static {
     fn expected_at(&self, socket: &GuestSocket) -> Option<(GuestSocket, String)>;
     /// Whether these are one path, however each is spelt.
     fn is_same_path(&self, one: &GuestSocket, other: &GuestSocket) -> bool;
+    /// Makes a socket that has been opened again, if its file has been removed.
+    fn renew(&self, socket: &GuestSocket) -> Result<(), String>;
     /// Whether a QEMU is connected to the export's vhost-user socket. One whose guest is paused may not have it open.
     fn has_qemu(&self, export: &str) -> bool;
     /// Stops accepting there, if that is for `export`. Connections that are open stay so, and their volumes give

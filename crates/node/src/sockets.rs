@@ -240,6 +240,14 @@ impl Sockets {
         Ok(())
     }
 
+    fn renew(&self, served: &Served) -> Following {
+        let Err(cause) = self.listeners().and_then(|listeners| listeners.renew(&served.socket)) else {
+            return Following::Done;
+        };
+        tracing::warn!(disk = served.disk_name, cause, "cannot serve a VM's socket");
+        Following::Failed
+    }
+
     async fn load(&self) -> Option<BTreeMap<DiskId, Served>> {
         codec::decode(&small_file::load(&*self.folder, FILE).await.ok()??).ok()
     }
@@ -446,7 +454,7 @@ impl Node {
         };
         let is_unchanged = self.sockets.served.borrow().get(&disk) == wanted.as_ref();
         if is_unchanged && !self.sockets.unconfirmed.borrow().contains(&disk) {
-            return Following::Done;
+            return wanted.map_or(Following::Done, |served| self.sockets.renew(&served));
         }
         let Ok(obstacle) = self.obstacle(disk, wanted.as_ref()).await else {
             return Following::Unanswered;

@@ -1122,6 +1122,11 @@ impl Listeners for Paths {
         one.path.replace("/link/", "/") == other.path.replace("/link/", "/")
     }
 
+    fn renew(&self, socket: &GuestSocket) -> Result<(), String> {
+        self.4.borrow_mut().retain(|path| *path != socket.path);
+        Ok(())
+    }
+
     fn has_qemu(&self, export: &str) -> bool {
         self.5.borrow().as_deref() == Some(export)
     }
@@ -1194,6 +1199,18 @@ async fn create_two(cluster: &Cluster) {
 
 async fn attach_at(cluster: &Cluster, disk: &'static str, path: &str) -> Result<String, Error> {
     reserve(cluster, disk, attach(0, OutagePolicy::Fail, Some(path))).await
+}
+
+#[test]
+fn a_repeated_attach_makes_a_removed_socket_again() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let paths = serve_sockets(&cluster).await;
+        create_two(&cluster).await;
+        let export = attach_at(&cluster, "one", SHARED).await.unwrap();
+        paths.4.borrow_mut().push(SHARED.into());
+        assert_eq!(attach_at(&cluster, "one", SHARED).await, Ok(export));
+        assert!(paths.4.borrow().is_empty(), "it succeeded with nothing at the path");
+    });
 }
 
 #[test]

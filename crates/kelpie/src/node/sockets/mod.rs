@@ -212,6 +212,12 @@ impl Listeners for Sockets {
         one == other || (has_same_name && real(one).is_some_and(|path| Some(path) == real(other)))
     }
 
+    fn renew(&self, socket: &GuestSocket) -> Result<(), String> {
+        let found = self.directories.resolve(Path::new(&socket.path)).and_then(|path| self.at(&path));
+        let renewed = found.and_then(|found| Ok(found.renew(&self.servers)?));
+        renewed.map_err(|cause| format!("{}: {cause}", socket.path))
+    }
+
     fn has_qemu(&self, export: &str) -> bool {
         self.by_path.borrow().values().any(|socket| socket.has_qemu(export))
     }

@@ -141,6 +141,17 @@ impl Socket {
         Ok(())
     }
 
+    /// Listens anew if the socket's file has been removed. Whatever is at the path is left alone.
+    pub(super) fn renew(self: &Rc<Self>, servers: &Rc<Servers>) -> io::Result<()> {
+        let is_gone = fs::symlink_metadata(&self.path).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
+        if is_gone && self.accepting.borrow().is_some() {
+            // The note may have gone with it.
+            self.note.borrow().store(&self.path)?;
+            self.accept_on(bind(&self.path)?, servers);
+        }
+        Ok(())
+    }
+
     fn accept_on(self: &Rc<Self>, listener: GuardedListener, servers: &Rc<Servers>) {
         let accepting = spawn_local(self.clone().accept(listener, servers.clone()));
         if let Some(old) = self.accepting.replace(Some(accepting.abort_handle())) {

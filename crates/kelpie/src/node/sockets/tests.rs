@@ -1,10 +1,12 @@
 //! One socket of a node that has yet to join a cluster.
 
+use std::fs;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::rc::Rc;
 
 use kelpie_front::{GuestSocket, OutagePolicy, Protocol};
+use kelpie_vhost::note_path;
 use tokio::sync::watch;
 use tokio::task::{LocalSet, yield_now};
 
@@ -46,5 +48,16 @@ fn a_qemu_counts_while_it_is_connected_although_it_has_started_no_ring() {
         assert!(!socket.has_qemu("_another"));
         drop(qemu);
         until(|| !socket.has_qemu(EXPORT)).await;
+    });
+}
+
+#[test]
+fn a_socket_that_was_removed_is_made_again_with_its_note() {
+    with_vhost_socket(async |socket, path, servers| {
+        fs::remove_file(path).and_then(|()| fs::remove_file(note_path(path))).unwrap();
+        socket.renew(servers).unwrap();
+        assert!(note_path(path).exists());
+        let _qemu = UnixStream::connect(path).unwrap();
+        until(|| socket.has_qemu(EXPORT)).await;
     });
 }
