@@ -24,7 +24,7 @@ When it next started the device, the node hung up, since no features had been ag
 ## What is left
 
 Nothing can give QEMU its handlers back, and it reads nothing from the node meanwhile. So a start that it makes with no node there is never repeated, and it misses every later restart.
-By reading, such a QEMU also isn't told that its disk has grown, and aborts if a migration begins while its node is away. If it had never started the device, it no longer counts as new, and gets errors if the disk's last guest was at another node.
+By reading, such a QEMU also isn't told that its disk has grown, and aborts if a migration begins while its node is away. If it had never started the device, it no longer counts as new, and gets errors if the disk's last guest was at another node, which is [bug 732](732-first-start-after-a-restart.md).
 
 Debian's QEMU 7.2.22 and 10.0.2 (from bookworm-backports) were each run with Kelpie, and with their own `qemu-storage-daemon`:
 

@@ -293,3 +293,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [730](730-save-in-an-outage.md) | A vhost-user VM that is saved during an outage can't be restored | **partly fixed** |
 | [731](731-detach-under-a-paused-vm.md) | A plain `detach` goes through under a paused vhost-user VM | fixed |
 | [733](733-removed-socket.md) | A repeated `attach` succeeds although its socket has been removed | fixed |
+| [732](732-first-start-after-a-restart.md) | A VM that has yet to run when its node restarts gets only errors | **open** |
