@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if a vhost-user guest reads during a migration, and its node restarts before that is cancelled in QEMU or before the disk's log has heard of the cancellation, a VM that later boots at that migration's destination is held and reported as `stranded_at`, even after an orderly shutdown. Kill that QEMU, and boot it after `kelpie disk attach --force`. To avoid it, detach the destination when you cancel a migration.
+Known issue: if a vhost-user guest reads during a migration, and its node restarts before that is cancelled in QEMU or before the disk's log has heard of the cancellation, a VM that later boots at that migration's destination is held and reported as `stranded_at`, even after an orderly shutdown. Kill that QEMU, and boot it after `kelpie disk attach --force`. If it read after the destination had been detached, that goes for a boot at any node. To avoid both, cancel a migration in QEMU, and then detach its destination.
 
 ## How it showed
 

@@ -294,3 +294,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [731](731-detach-under-a-paused-vm.md) | A plain `detach` goes through under a paused vhost-user VM | fixed |
 | [733](733-removed-socket.md) | A repeated `attach` succeeds although its socket has been removed | fixed |
 | [732](732-first-start-after-a-restart.md) | A VM that has yet to run when its node restarts gets only errors | **open** |
+| [734](734-called-off-by-detach.md) | After a migration is called off with `detach`, the VM's next boot is held | fixed |
