@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if a vhost-user VM is saved or migrated while its node can't reach the disk's keepers, and that node is stopped before it can, the VM can't be restored or run at its destination, and has to be booted again; its disk is unharmed. The same goes if the outage lasts 25 s after its QEMU has quit, and the guest has unsaved writes or was resumed during it. Save VMs before you shut any hosts down.
+Known issue: if a vhost-user VM is saved or migrated while its node can't reach the disk's keepers, and that node is stopped before it can, the VM can't be restored or run at its destination, and has to be booted again; its disk is unharmed. The same goes if the outage lasts 25 s after its QEMU has quit, and the guest has unsaved writes, or was booted or resumed during it or in the second before. Save VMs before you shut any hosts down.
 
 ## How it showed
 
@@ -23,7 +23,8 @@ A run that the log was never asked about makes no hand-over, even if QEMU has fo
 ## What is left
 
 The record is only in the node's memory. To outlast a stop it would have to be noted on a drive, and committed by the next process before any new start of a device. That wasn't tried.
-A hand-over that still needs the disk, to save cached writes or because its run has yet to be let in, would have to hold it for the whole outage. That case is known only by reading.
+A hand-over that still needs the disk, to save cached writes or because its run has yet to be let in, would have to hold it for the whole outage. A VM that boots meanwhile could then be refused, and get only errors.
+A guest that has just booted counts as having unsaved writes until the node's first flush, which is within a second, even on a `writethrough` disk.
 
 ## Cost
 
@@ -33,4 +34,4 @@ A small task for each guest that left in an outage, until that ends. If it was m
 
 `a_guest_that_leaves_in_a_long_outage_is_handed_over_once_that_has_ended` fails without the fix. `a_hand_over_that_comes_late_does_not_count_once_another_guest_has_run` holds the other side. The forged mark has no test.
 `a_guest_that_is_saved_in_an_outage_is_restored_after_its_node_has_stopped` is expected to fail.
-In the original cases, the saved VM and the migrated one now run, and read their data. The one that was saved at the shutdown is still held.
+In the original cases, the saved VM now runs and reads its data. The one that was saved at the shutdown is still held. So is the migrated one, whose node was cut off within a second of its boot. With the cut 2 s later, it runs.
