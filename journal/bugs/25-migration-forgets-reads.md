@@ -86,6 +86,12 @@ A tester attacked the rule for a live save with real guests under QEMU 7.2, most
 The cost is wider than is said above. With no fault, a clone of a snapshot that is taken *after* a cancelled save needs `--force` too, until the guest is paused or rebooted. Once its node has been restarted cleanly, a pause no longer helps.
 `attach` at another node then advised discarding a later save of the paused guest, which was sound, and restored correctly after `--force`. The changed tests were only read, and are no less strict.
 
+A tester attacked the tether that outlasts a forced `attach`, with a real guest whose save had ended while its node was dead. It was restored four times in a row: with the node there, and with it killed, then after a `detach` and a plain `attach` elsewhere, and after a `migrate`.
+It was held and reported each time. Before the fix it ran in the last three. A VM then booted, and outlasted a restart of its node. A clone and a suspended guest weren't tried.
+Since [bug 640](640-cancelled-migration-leaves-a-doubt.md)'s fix, the costs of a cancelled save that the last tester found are gone: neither the clone nor the `attach` elsewhere needed `--force`.
+
+The changed test was only read. It now takes 2 s of silence for a held guest, where it waited 90 s, so on a busy machine a slow QEMU could pass for one. It checks the report too, and could ask QEMU once more after that.
+
 ## What was tried
 
 Every QEMU of a bare name was given a tether, since nothing tells a destination from one that is about to boot. A real guest then didn't run when it moved with both nodes away. But a guest that was left paused after its migration was lost

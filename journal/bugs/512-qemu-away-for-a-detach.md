@@ -69,3 +69,13 @@ This was before a hang-up was told from the disconnect request. A tester ended a
 It did, rightly, after the client's link was cut until the node gave it up, which was run once. TLS and a restart of the node weren't tried. The mark that this fix leaves can, by reading, be cleared wrongly as in [bug 570](570-forced-out-host-renamed.md#attack).
 
 The changed tests were only read. The audit is less strict: it now forces every migration that follows any `detach`, even an orderly one, so it wouldn't see one being refused wrongly. The others are as strict or stricter.
+
+A tester attacked the rule for a hang-up with a real `qemu-io`, whose connection a proxy closed or reset, on disks of both cache modes. The plain `migrate` was refused, and the data kept, in all 20 runs with a source, or a destination that had written or trimmed, even on an earlier connection.
+The four runs with a destination that had only read were overwritten, as is said above. So were all 24 before the fix.
+A real guest, over TCP and at a socket, needed no `--force` to migrate there and back, after two cancellations in a row, after a migration that was given up at its end, or back to a node that had been restarted.
+
+**One flow without any fault is newly refused.** A guest migrated from n0 to n1, n0's QEMU was ended with SIGTERM, and n0 was left attached. A migration back was cancelled, and n0 detached. The next `migrate` to n0 needed `--force`, in two runs of two.
+That destination is the first part, and an earlier QEMU wrote there, so the exception doesn't cover it. It went ahead before the fix, and if n0 was detached in between, as the guide has it.
+
+The changed tests were only read. The real guests' tests cover less: no NBD source is killed with SIGKILL any more. One case could still do that, expect the plain `migrate` back to be refused, force it, and check the files.
+The RAM disk counts a hang-up as a goodbye, so the NBD server's own tests can't tell the two apart, as a second counter would. The test in `predecessors.rs` does, and is stricter than it was.

@@ -70,3 +70,16 @@ One order of commands still gets past the marks; see [bug 613](613-force-clears-
 
 The changed tests were only read. The audit is stricter again: it tries the plain `migrate`, and judges a refusal during faults too.
 The swarm is less strict. It used to fail on any refusal of a VM, and now accepts this one after any `detach` and any fault, whether or not the node has moved. So it would miss a wrong refusal after a mere restart, and it never tries the advised `migrate --force`.
+
+A third tester found **one more order in which saved data is overwritten**, though the member's own flags change. n1 had its part, n0 died, and n1 was restarted with n0's address as a second `--nbd`. The old `qemu-io` got in there, since nothing had been detached yet.
+n0 was then detached by force, and a plain `migrate` to n2 went ahead. The old client's next write landed on what had been saved through n2, in two runs of two, while n1 refused new clients for fear of that very QEMU. It is the same without the newest fixes.
+With the `detach` before the restart, the client was refused and the data kept. The opening looks only at parts that have ended, the source is asked only at a `migrate`, and an open connection is never judged again.
+
+The question to the source also **refuses an idle NBD VM after a clean restart of its node**, because QEMU reconnects only for its next request. A real guest needed `--force` to migrate to a node that had just joined, and after a rolling restart that added `--vm-nbd` to every node, over TCP and at a socket.
+Neither did before. The refusal says to stop that QEMU, which is the VM to be moved, and not that one read by the guest is enough. An older destination needed no `--force`, nor did a guest that had read since.
+A vhost-user guest was never refused: not after that rolling restart, nor when its own node's addresses changed after a forced `detach`. The second tester's cases still held, with none of some 1,750 tries let in.
+
+The changed tests were only read. The audit is less strict than its rule: it lets a refusal name the source after any fault at any node, even if the source's client was connected throughout, or is a vhost-user device.
+It could ask for a join of the destination since the source's part began, and for an NBD source that was disturbed or lost its client. The swarm was as loose, and [now judges each node that is named](../simulator.md#refusals-for-fear-of-an-old-qemu).
+But any fault still stands for a move, so it would miss a wrong refusal of a connected source after a mere pause, which it blamed before unless there had been a `detach`. It could note when each node last joined or got a new address, and ask that of the destination.
+Its nodes never change their NBD addresses. The test in `predecessors.rs` is no less strict.

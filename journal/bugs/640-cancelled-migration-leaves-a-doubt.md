@@ -34,3 +34,10 @@ One commit for each cancelled migration in which the guest read. Nothing waits f
 `a_vm_boots_at_the_destination_of_a_cancelled_migration_after_a_restart_of_the_sources_node` was the expected failure. The original case was run again with a real guest under QEMU 7.2, and the VM booted. Bug 362's guest was still held when its node was killed.
 `a_guest_is_doubted_again_when_it_reads_in_the_migration_after_a_cancelled_one` and `a_cancellation_ends_only_the_doubt_of_its_own_copy` check what must still be held.
 `a_vm_boots_at_the_destination_of_a_migration_that_was_cancelled_after_a_restart_of_the_sources_node` is expected to fail.
+
+## Attack
+
+A tester cancelled two copies in which a real guest had read, under QEMU 7.2, and then ran [bug 362](362-suspended-guest-lacks-pages.md)'s case in a third: the guest read, its node was killed, and it suspended. It was held and reported in four runs of four.
+The cancelled copies went to a real destination that stayed attached, or to a pipe. In one run the other nodes were paused across the last cancellation and the start of the next copy, and in one the source's node was back before the end.
+The guest ran, with the right data in its cache, if its node stayed up, or was back before it suspended. This page's own case booted, as did a VM after a cancelled save and a restart of its node. Before the fix the first was held.
+Migrations there and back, with a cancellation between them, were neither held nor refused. The changed tests were only read, and are no less strict.

@@ -21,3 +21,8 @@ None.
 ## Tests
 
 `a_flatten_does_not_keep_a_guest_from_going_back_to_its_source` fails without the fix. `a_write_or_a_trim_at_the_destination_keeps_a_guest_from_going_back_to_its_source` holds the other side. QEMU wasn't tried.
+
+## Attack
+
+A tester ran it with a real guest under QEMU 7.2, once each way. The guest arrived and read, the clone was flattened, and the destination's node and QEMU were killed. After the `detach` the guest carried on at its source, with the right data. Before the fix it didn't.
+If it had written one block at the destination, the source was still refused. By reading, every write of a client has a serial.

@@ -21,3 +21,8 @@ None.
 ## Tests
 
 `a_device_with_a_bare_name_may_read_while_its_pages_are_logged` fails without the fix, with `ExportEnded`. The audit was run again, as [bug 362's page](362-suspended-guest-lacks-pages.md#attack) records.
+
+## Attack
+
+A tester found no way to bring a real QEMU 7.2 here. It refused to save a VM with a bare name, whose reads stayed right. `calc-dirty-rate` with a bitmap might log pages without a migration, but crashes an emulated QEMU even without a disk, and KVM wasn't at hand.
+By reading, a reserved disk still needs the record, and its bare name is still refused.
