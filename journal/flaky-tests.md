@@ -39,6 +39,10 @@ That test and the expected failures of bugs 25 and 360 each passed 12 runs in wh
 A tester read these last three changes. The waits for a silent QEMU are stricter, and the limits on memory are the same. The test of rubbish has gained a stage, but is looser at one step: if the drive fails,
 any failure of the `check` before that is excused, even a bad copy on another drive, which the next repair could hide. Every byte must still be right. So that `check` may now find bad copies only on that drive's node.
 
+A tester read the last five changes in the table and the one below, without running them. The test of bug 52 is stricter, since it fails if no thread gets stuck. Those of the device's socket, the log's homes, `up` and the packaged host assert what they did.
+The test of two racks is looser only as intended: a warning that isn't about racks may now outlast `ok`, but must still go.
+The tester also read what the fixes of bugs 623, 660, 661, 663, 666, 690 and 691 did to existing tests. One expected failure must now pass, and one test lost the half that required what bug 690 forbids. No other assertion changed.
+
 ## A test that depended on its machine
 
 `a_vms_user_reaches_its_own_disk_and_nothing_else` failed in CI, and had always passed before. It was no race. The README's quick start had been run on that machine in between, and a command that is given no secret

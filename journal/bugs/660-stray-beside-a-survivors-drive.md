@@ -25,4 +25,12 @@ Such a node's screening waits until the stray is removed. If a node with several
 ## Tests
 
 In `salvage::stray_drives`, `a_new_node_does_not_serve_a_stray_beside_a_survivors_drive`, `a_new_node_does_not_serve_a_stray_that_opens_after_a_survivors_drive` and `a_new_node_stops_serving_a_stray_when_a_survivors_drive_opens` lost those slots without the fix.
-Each then follows the advice, and reads every slot. Real processes weren't tried.
+Each then follows the advice, and reads every slot.
+
+## Attack
+
+A tester showed it on real processes, where 3 of 8 blocks that had read well became errors before the fix. With the fix the stray was refused and none was lost, on a new node and on a lost host that rejoins with a `--drive`. Two ways are left, in the same set-up. Neither gave a wrong read.
+
+- The survivors' drives are removed, and come back only after new nodes have screened the strays. Four runs of four lost 2 to 4 blocks of 8, whether the drives were added to those nodes or to their own. By reading, a screening that finds no other copy keeps the lost records' blocks, and recovery later merges them over the survivor's.
+  Nothing was lost if the survivors' drives came back first, or were only missing and never removed.
+- The lead is real: lost hosts with objects in their data directories were given the survivors' drives and `--rejoin`, and two runs lost 2 and 4 blocks. Without those drives they lost none.

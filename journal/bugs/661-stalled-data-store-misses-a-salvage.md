@@ -24,4 +24,9 @@ Protocol: a field in a node's report, within the wire version that had been rais
 
 ## Tests
 
-`a_loss_is_not_accepted_while_a_data_directorys_store_is_stalled` lost those slots without the fix. It follows the advice. Real processes weren't tried.
+`a_loss_is_not_accepted_while_a_data_directorys_store_is_stalled` lost those slots without the fix. It follows the advice.
+
+## Attack
+
+A tester froze the file system of a survivor's data directory, on real processes. Its store showed as `stalled`, and `accept-loss` was refused with the advice above. While it was frozen, `drive remove --force` ended after 20 s with an unknown outcome, as the cost implies.
+The removal took effect after the thaw, and `accept-loss` then went through. That store was empty, so the destruction itself wasn't shown.

@@ -23,4 +23,9 @@ Availability. While such a loss stands, a node that has restarted recalls no for
 
 ## Tests
 
-`a_node_recalls_the_path_of_a_disk_whose_name_went_with_a_loss` fails without the fix. The new refusal is only read, and real processes weren't tried.
+`a_node_recalls_the_path_of_a_disk_whose_name_went_with_a_loss` fails without the fix.
+
+## Attack
+
+A tester showed it on twelve real nodes: before the fix, another disk was given the path in two runs of two. With the fix that was refused, the socket came back, and other paths were given out.
+With one more member down, every new path was refused and the forgotten socket stayed away, as the cost says. After `dismiss-loss` the socket came back, other paths were given out, and the VM's was still refused. Nothing was found.

@@ -25,3 +25,7 @@ One more map is read for each further copy. No format or protocol changed.
 ## Tests
 
 `a_write_is_found_in_a_patch_that_has_yet_to_be_united_with_the_best_copy` fails without the fix. No whole cluster was taken through the case.
+
+## Attack
+
+A tester read the fix, and found nothing. The case was not run on real processes.

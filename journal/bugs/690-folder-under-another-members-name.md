@@ -28,3 +28,11 @@ A member that is renamed to a name which was freed while it was stopped is refus
 `a_members_folder_is_refused_under_another_members_name` and `a_backup_from_before_a_member_joined_does_not_get_its_name` have the restores. All three fail without the fix.
 
 A test from the same lead had required that such a folder replace the member, in a case that lost nothing. That half is gone, and its half for an empty folder is unchanged.
+
+## Attack
+
+A tester ran both original cases again on real processes. Each wrong folder was refused, no log was erased, and every saved block read well once the right folders were back.
+A backup from before the other member had joined was refused too, or halted once the others were up. Two members could still swap names by way of a third, and a backup from before that started at the third try, by following the refusals. A freed name was refused as the cost says.
+
+One way is left. With one folder emptied and the owner still switched off after a power cut, the tester followed the refusal's advice, and started the backup under its owner's name. After the other host's reinstallation and `confirm-voter`, all 16 saved blocks read as their old contents, `check` passed, and the intact original was refused.
+Under a name that isn't in use there is no refusal, and the result is the same. Each showed in two runs of two. The backup rolls its owner back, which is a third loss, and reads the same on the owner's own host. With the original started instead, nothing was lost.

@@ -22,3 +22,8 @@ Health isn't `ok` while the epoch lists any lost folder (`unrecorded_repair`).
 ## Tests
 
 `a_roster_is_known_to_be_old_from_the_moment_that_health_is_ok_without_its_keeper`, in the simulator, checks the refusal and the advice, and follows it. Without the fix it read zeros.
+
+## Attack
+
+A tester ran the original case again on real processes, with both ways of restoring. The disk was not served, and `status` asked for `accept-loss`.
+Health still became `ok` after a reinstallation, also beside a node in maintenance, after a drain and a removal, after a rejoin, and after removals down to three hosts. After a removal that took about 2 s. Nothing was found.
