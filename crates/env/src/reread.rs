@@ -33,11 +33,19 @@ impl Witness {
     /// Writes the page if it doesn't read well. All users of a folder share it.
     pub async fn open(rt: &Rt, folder: &dyn Folder) -> Result<Self, FileError> {
         let witness = Self { rt: rt.clone(), file: folder.open(NAME).await? };
-        if !witness.reads_well().await {
-            witness.file.write_synced(0, vec![PATTERN.repeat(ALIGNMENT / PATTERN.len()).into()]).await?;
+        if witness.renew().await? {
             folder.sync().await?;
         }
         Ok(witness)
+    }
+
+    /// Writes the page if it doesn't read well, as when it has rotted itself, and says whether it did.
+    pub async fn renew(&self) -> Result<bool, FileError> {
+        let is_due = !self.reads_well().await;
+        if is_due {
+            self.file.write_synced(0, vec![PATTERN.repeat(ALIGNMENT / PATTERN.len()).into()]).await?;
+        }
+        Ok(is_due)
     }
 
     /// Most of the page is enough, so that flipped bits don't silence it.

@@ -256,6 +256,12 @@ impl Drive {
         self.0.directory.borrow().cached[name].borrow_mut().flip_bit(offset, bit);
     }
 
+    /// Turns whole pages to zeros in place, so that a process that has the file open is affected too.
+    pub fn zero_pages(&self, name: &str, offset: u64, length: usize) {
+        let zeros = Edit::write(offset, vec![vec![0; length].into()]);
+        self.0.directory.borrow().cached[name].borrow_mut().spoil(&zeros);
+    }
+
     /// It may be less than is used already.
     pub fn set_capacity(&self, bytes: u64) {
         self.0.capacity.set(bytes);

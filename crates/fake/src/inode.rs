@@ -132,6 +132,12 @@ impl Inode {
         Ok(bytes.into())
     }
 
+    /// With no write behind it.
+    pub fn spoil(&mut self, edit: &Edit) {
+        self.cached.apply(edit);
+        self.durable.apply(edit);
+    }
+
     pub fn flip_bit(&mut self, offset: u64, bit: u8) {
         self.cached.flip_bit(offset, bit);
         self.durable.flip_bit(offset, bit);

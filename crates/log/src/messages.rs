@@ -286,6 +286,29 @@ impl Call for ReadMark {
     type Reply = Option<Mark>;
 }
 
+/// Names the body of a record or of a mark, which is the same at every keeper that has it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BodyId {
+    pub log: LogId,
+    /// Of the record, or of the last that the mark covers.
+    pub position: Position,
+    pub author: Generation,
+    pub is_mark: bool,
+}
+
+/// From a keeper whose own copy is damaged. It changes nothing, even if this one's is too.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadBody(pub BodyId);
+
+impl Call for ReadBody {
+    const KIND: Kind = Kind::ReadBody;
+    type Reply = Option<Bytes>;
+
+    fn lane(&self) -> Lane {
+        Lane::Guest
+    }
+}
+
 /// Asks what records a keeper has, without fencing it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListRecords(pub LogId);

@@ -210,6 +210,16 @@ impl Saver {
         self.progress.notify();
     }
 
+    /// A read that fails by chance, or meets a write, costs only a needless save.
+    pub async fn scrub(&self) {
+        for file in &self.files {
+            let read = file.read_uncached(0, (file.size() as usize).next_multiple_of(ALIGNMENT)).await;
+            if !read.is_ok_and(|bytes| unframe(&bytes).is_some()) {
+                return self.request();
+            }
+        }
+    }
+
     pub fn is_busy(&self) -> bool {
         self.saved.get() < self.requested.get()
     }

@@ -165,6 +165,11 @@ impl Membership {
         self.0.heard_of(number, from);
     }
 
+    /// Has the folder's identity and epoch written again if either copy doesn't read well.
+    pub async fn scrub(&self) {
+        self.0.saver.scrub().await
+    }
+
     /// While unfit, the node asks to be down. That is granted as long as three hosts stay up.
     pub fn set_fit(&self, fit: bool) {
         if self.0.fit.replace(fit) != fit {

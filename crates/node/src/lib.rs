@@ -93,6 +93,7 @@ pub struct Node {
     catalog: Rc<Catalog>,
     gateway: Rc<Gateway>,
     sockets: sockets::Sockets,
+    scrub_period: Duration,
     stopping: Cell<bool>,
     /// Of what recovery brings in.
     recovery_speed: RefCell<speed::Speed>,
@@ -192,6 +193,7 @@ impl Node {
             logs,
             catalog,
             sockets: sockets::Sockets::new(env.folder.clone()),
+            scrub_period: config.scrub_period,
             stopping: Cell::new(false),
             recovery_speed: RefCell::default(),
             harmed_disks: RefCell::default(),

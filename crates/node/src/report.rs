@@ -79,6 +79,12 @@ impl Node {
             let (me, suspect) = (view.name_of(self.peers.me()), view.name_of(suspect));
             problems.push(format!("{me} gets no answer from {suspect}"));
         }
+        if self.keeper.has_rot() {
+            problems.push(format!(
+                "{} is mending damage in its logs' files; if this lasts, see that it has room, and then restart it alone",
+                view.name_of(self.peers.me())
+            ));
+        }
         NodeReport {
             epoch: holder.epoch,
             holder: holder.report,

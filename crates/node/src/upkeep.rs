@@ -1,5 +1,5 @@
-//! Starting a node's background work, and the small rounds among it: recovery's speed, and
-//! what the catalog has left undone.
+//! Starting a node's background work, and the small rounds among it: recovery's speed, scrubbing
+//! the data folder, and what the catalog has left undone.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -16,6 +16,10 @@ const CHORES_AT_ONCE: usize = 16;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a reservation may stand. Burying one early only makes its maker fail, so a timer will do.
 const RESERVATION_LIFE: Duration = Duration::from_secs(30);
+/// The logs' files are small, and rot in three nodes' would stop every disk, so they are read far more often than objects.
+const REREAD_INTERVAL_MAX: Duration = Duration::from_secs(600);
+/// Until they are found sound, the pauses double from a tick to this.
+const MENDING_PAUSE_MAX: Duration = Duration::from_secs(30);
 
 impl Node {
     pub(crate) fn start_upkeep(self: &Rc<Self>) {
@@ -29,6 +33,23 @@ impl Node {
         self.rt().spawn(self.clone().report_damage());
         self.rt().spawn(self.clone().watch_fullness());
         self.rt().spawn(self.clone().keep_balance());
+        self.rt().spawn(self.clone().scrub_folder());
+    }
+
+    /// The holder's scrubber sees only to objects. Nothing else reads the rest of a quiet node's folder before a start.
+    async fn scrub_folder(self: Rc<Self>) {
+        loop {
+            self.rt().sleep((self.scrub_period / 2).min(REREAD_INTERVAL_MAX)).await;
+            if self.peers.view().settings.scrub_rate == Some(0) {
+                continue;
+            }
+            self.membership.scrub().await;
+            let mut pause = TICK;
+            while !self.keeper.scrub().await {
+                self.rt().sleep(pause).await;
+                pause = (2 * pause).min(MENDING_PAUSE_MAX);
+            }
+        }
     }
 
     async fn keep_in_touch_with_holder(self: Rc<Self>) {

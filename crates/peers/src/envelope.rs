@@ -29,6 +29,7 @@ pub enum Kind {
     IsWriting = 19,
     ListRecords = 28,
     DriveTime = 24,
+    ReadBody = 29,
 
     Read = 30,
     Merge = 31,

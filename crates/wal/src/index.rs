@@ -26,11 +26,21 @@ pub struct Segment {
     pub live_cost: u64,
     /// The parts written here that the cleaner has yet to look at, in order.
     pub unswept: VecDeque<PartId>,
+    /// A reread has found it damaged, though not in any live body. It is to be emptied and replaced.
+    pub is_unsound: bool,
 }
 
 impl Segment {
     pub fn new(listing: Listing, file: Rc<dyn File>, first_serial: u64) -> Self {
-        Self { listing, file, filled: 0, first_serial, live_cost: 0, unswept: VecDeque::new() }
+        Self {
+            listing,
+            file,
+            filled: 0,
+            first_serial,
+            live_cost: 0,
+            unswept: VecDeque::new(),
+            is_unsound: false,
+        }
     }
 }
 
@@ -103,6 +113,15 @@ impl Index {
     /// The entry's place, if it is all in one part.
     pub fn sole_place(&self, key: Key) -> Option<&Place> {
         self.places.get(self.entries.get(&key).filter(|last| last.index == 0)?)
+    }
+
+    pub fn places(&self) -> impl Iterator<Item = &Place> {
+        self.places.values()
+    }
+
+    /// The entries that these puts made, if they still stand.
+    pub fn keys_of(&self, puts: &Set<u64>) -> Vec<Key> {
+        self.entries.iter().filter(|(_, last)| puts.contains(&last.put)).map(|(&key, _)| key).collect()
     }
 
     pub fn heads(&self) -> impl Iterator<Item = (Key, Bytes)> {

@@ -120,6 +120,9 @@ impl Janitor {
             self.adjust(adjustment).await?;
         } else if self.cluster != self.shared.state.borrow().cluster {
             self.save(Vec::new()).await?;
+        } else if self.shared.state.borrow().is_manifest_due {
+            self.shared.state.borrow_mut().is_manifest_due = false;
+            self.save(Vec::new()).await?;
         } else if self.is_repaired() {
             self.damaged = false;
             self.save(Vec::new()).await?;
@@ -154,7 +157,9 @@ impl Janitor {
         match adjustment {
             Adjustment::Add { size } => {
                 // Or the files would grow at one end while they were slowly being cut down at the other.
-                let is_reusable = |it: &Segment| it.listing.size <= size && it.file.size() == it.listing.size;
+                let is_reusable = |it: &Segment| {
+                    !it.is_unsound && it.listing.size <= size && it.file.size() == it.listing.size
+                };
                 match self.unwanted.iter().position(is_reusable) {
                     Some(index) => {
                         let spare = self.unwanted.remove(index);

@@ -17,6 +17,7 @@ mod manifest;
 mod queue;
 mod reader;
 mod recovery;
+mod rereading;
 mod space;
 mod state;
 mod writer;
@@ -31,6 +32,7 @@ use kelpie_env::{FileError, Folder, Marker, Rt, Task};
 use kelpie_types::{ClusterId, Incarnation, LogId, Position};
 use serde::{Deserialize, Serialize};
 
+pub use crate::rereading::Condition;
 use crate::state::Shared;
 
 /// Heads stay in memory, and are written twice.
@@ -191,6 +193,26 @@ impl Wal {
         positions: &[Position],
     ) -> Vec<Result<Option<Bytes>, ReadError>> {
         reader::read_all(&self.shared, log, positions).await
+    }
+
+    /// The entry's body, if it reads well. Unlike [`read`](Self::read), no number of failures halts the node.
+    pub async fn peek(&self, key: Key) -> Option<Bytes> {
+        reader::read_once(&self.shared, key).await.ok()?
+    }
+
+    /// Reads the files back from the drive, and begins to replace those that are damaged. An error says nothing of them.
+    pub async fn reread(&self) -> Result<Condition, FileError> {
+        rereading::reread(&self.shared).await
+    }
+
+    /// Puts the entry again with a copy of its body, and says whether it did. It doesn't if the copy fails the entry's
+    /// checksums, the entry is being changed anyway, or there is no room.
+    pub fn mend(&self, key: Key, body: Bytes) -> bool {
+        let head = rereading::head_to_go_with(&self.shared.state.borrow(), key, &body);
+        let has_room = |head: &Bytes| self.room(head.len() + body.len()) == Room::Plenty;
+        let Some(head) = head.filter(has_room) else { return false };
+        self.put(key, head, body);
+        true
     }
 
     /// Whether a put with this many bytes of head and body can be taken now.

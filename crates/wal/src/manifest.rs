@@ -22,7 +22,7 @@ const FILE_SIZE: usize = 32 << 10;
 pub const SEGMENTS_MAX: usize = 1024;
 pub const SEGMENT_PREFIX: &str = "wal-";
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     /// Names the file.
     pub id: u64,

@@ -17,7 +17,7 @@ const GAP_MAX: u64 = 64 << 10;
 /// What is read for a caller stays in memory with its gaps, so those may only be the ends of frames.
 const SHARED_GAP_MAX: u64 = 2 * ALIGNMENT as u64;
 /// No read keeps the drive from an append for long.
-const READ_SIZE_MAX: u64 = 1 << 20;
+pub const READ_SIZE_MAX: u64 = 1 << 20;
 /// Failures further apart than this aren't the same trouble.
 const FAILURE_GAP_MAX: Duration = Duration::from_secs(10);
 
@@ -92,7 +92,7 @@ async fn read_run(shared: &Shared, run: &[(Key, Option<Place>)]) -> Vec<Result<O
     bodies
 }
 
-async fn read_once(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadError> {
+pub async fn read_once(shared: &Shared, key: Key) -> Result<Option<Bytes>, ReadError> {
     loop {
         let places: Vec<Place> = {
             let state = shared.state.borrow();
@@ -127,8 +127,11 @@ pub async fn fetch(shared: &Shared, mut places: &[Place]) -> Result<Option<Vec<B
             places = &places[1..];
             continue;
         }
+        // There may be a bad sector in a gap.
+        let is_unsound = shared.state.borrow().index.segment(first.segment).is_some_and(|it| it.is_unsound);
         let is_near = |pair: &&[Place]| {
-            pair[0].gap_to(&pair[1]).is_some_and(|gap| gap <= GAP_MAX)
+            !is_unsound
+                && pair[0].gap_to(&pair[1]).is_some_and(|gap| gap <= GAP_MAX)
                 && end_of(&pair[1]) - first.offset <= READ_SIZE_MAX
         };
         let run;

@@ -209,6 +209,7 @@ pub fn is_cleaning_due(state: &State, drive_free: u64) -> bool {
     oldest.live_cost <= oldest.listing.size / NEARLY_EMPTY
         || size > 2 * live + patience + MIB
         || state.index.oldest < state.repair_before
+        || closed(state).any(|segment| segment.is_unsound)
         || is_squeezing(state, drive_free)
 }
 
@@ -242,7 +243,7 @@ pub enum Adjustment {
 
 /// The next step towards holding the right amount of space, in segments of the right size.
 pub fn adjustment(state: &State, drive_free: u64) -> Option<Adjustment> {
-    let fits = |segment: &Segment| !is_oversized(state, segment);
+    let fits = |segment: &Segment| !is_oversized(state, segment) && !segment.is_unsound;
     let held: u64 = unclosed(state).filter(|segment| fits(segment)).map(usable).sum();
     let wanted = state.queue.cost() + cleaner_reserve(state, fits) + SMALL_RESERVE + state.demand.lead();
     if held < wanted || state.index.spares() == 0 {

@@ -81,6 +81,8 @@ pub struct State {
     pub sealed_before: u64,
     /// What the manifest is to be labelled with.
     pub cluster: Option<ClusterId>,
+    /// It is to be saved though nothing has changed, in case a copy has rotted.
+    pub is_manifest_due: bool,
     pub last_commit: Instant,
     /// When the frame that is being written was begun.
     pub writing_since: Option<Instant>,
@@ -108,6 +110,7 @@ impl State {
             next_serial,
             sealed_before: 0,
             cluster: None,
+            is_manifest_due: false,
             last_commit: Instant::default(),
             writing_since: None,
             close_before: repair_before,

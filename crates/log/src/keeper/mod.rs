@@ -5,6 +5,7 @@ mod bulk;
 mod contents;
 mod kept;
 mod loading;
+mod mending;
 mod orphans;
 mod pointers;
 mod recall;
@@ -40,6 +41,8 @@ pub struct Keeper {
     /// Part of every seat's tenure. Drawing a new one says of all logs at once that some of each may be lost.
     damage_id: u64,
     wal: Wal,
+    /// The last reread that came to an end found the file damaged.
+    has_rot: Cell<bool>,
     drive_time: DriveTime,
     bulk_limit: BulkLimit,
     started: Instant,
@@ -68,6 +71,7 @@ impl Keeper {
             started_on_copy,
             damage_id,
             wal,
+            has_rot: Cell::new(false),
             drive_time: DriveTime::default(),
             bulk_limit: BulkLimit::default(),
             to_examine: RefCell::new(logs.keys().copied().collect()),
@@ -81,6 +85,7 @@ impl Keeper {
         peers.serve(&keeper, Self::confirm);
         peers.serve(&keeper, Self::recall);
         peers.serve(&keeper, Self::read_mark);
+        peers.serve(&keeper, Self::read_body);
         peers.serve(&keeper, Self::list_records);
         peers.serve(&keeper, Self::point);
         peers.serve(&keeper, Self::dismiss);

@@ -42,6 +42,7 @@ mod reservations;
 mod resting;
 mod restores;
 mod rig;
+mod rotting_folders;
 #[cfg(feature = "sabotage")]
 mod sabotage;
 mod salvage;

@@ -4,5 +4,6 @@ mod crashes;
 mod damage;
 mod hiccups;
 mod incarnations;
+mod rereading;
 mod rig;
 mod space;

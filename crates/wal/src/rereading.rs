@@ -1,0 +1,133 @@
+//! Finding rot while the process runs, and so still has in memory all that the files should say, except for bodies.
+//!
+//! A start that finds a frame missing can't know what was in it, and must doubt every log. Until then the index
+//! knows, so it is enough to have the cleaner write what is live afresh. Nothing is given up on the word of a
+//! reread, and one that is mistaken costs only that copying.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use kelpie_env::{ALIGNMENT, File, FileError, yield_now};
+use kelpie_types::Set;
+
+use crate::frame::{Frame, PART_SIZE_MAX};
+use crate::index::Place;
+use crate::manifest::Listing;
+use crate::reader::READ_SIZE_MAX;
+use crate::state::{Shared, State};
+use crate::{Key, bad_sectors};
+
+/// What [`Wal::reread`](crate::Wal::reread) found.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Condition {
+    Sound,
+    /// Some segments are damaged, but no live body is. They are being replaced.
+    Rewriting,
+    /// These entries' bodies are damaged. Segments are replaced only once the entries have been mended or removed,
+    /// since the cleaner would give the bodies up, or halt.
+    Ruined(Vec<Key>),
+}
+
+pub async fn reread(shared: &Shared) -> Result<Condition, FileError> {
+    // Writing these again is as cheap as reading them.
+    shared.state.borrow_mut().is_manifest_due = true;
+    shared.upkeep_due.notify();
+    shared.witness.renew().await?;
+
+    let listings: Vec<Listing> = shared.state.borrow().index.segments.iter().map(|it| it.listing).collect();
+    let (mut unsound, mut ruined_puts) = (Vec::new(), Set::default());
+    for listing in listings {
+        if let Some(puts) = examine(shared, listing).await? {
+            unsound.push(listing);
+            ruined_puts.extend(puts);
+        }
+    }
+
+    let index = &mut shared.state.borrow_mut().index;
+    ruined_puts.extend(index.places().filter(|it| it.part.checksum.is_none()).map(|it| it.part.id.put));
+    let ruined = index.keys_of(&ruined_puts);
+    if !ruined.is_empty() {
+        return Ok(Condition::Ruined(ruined));
+    }
+    for segment in &mut index.segments {
+        segment.is_unsound = unsound.contains(&segment.listing);
+    }
+    shared.upkeep_due.notify();
+    Ok(if unsound.is_empty() { Condition::Sound } else { Condition::Rewriting })
+}
+
+/// If the segment is damaged, gives the puts whose live parts are.
+///
+/// Only the frames that were durable before the read are judged. Those stay as they are for as long as the segment
+/// is listed with the same salt, so nothing that is read counts unless it still is.
+async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, FileError> {
+    let look_up = || -> Option<(u64, Rc<dyn File>, u64)> {
+        let index = &shared.state.borrow().index;
+        let (number, segment) =
+            (index.oldest..).zip(&index.segments).find(|(_, it)| it.listing == listing)?;
+        Some((number, segment.file.clone(), segment.filled))
+    };
+    let Some((_, file, filled)) = look_up() else { return Ok(None) };
+    if let Ok(bytes) = read_in_pieces(&*file, listing.size).await
+        && has_all_frames(&bytes[..filled as usize], listing.salt).await
+    {
+        return Ok(None);
+    }
+    let read = bad_sectors::read_around(&shared.witness, &*file, listing.size as usize, |_| false).await;
+    let has_frames = match &read {
+        Ok((bytes, _)) => has_all_frames(&bytes[..filled as usize], listing.salt).await,
+        Err(_) => false,
+    };
+    let Some((number, ..)) = look_up() else { return Ok(None) };
+    let (bytes, bad_pages) = read?;
+    // A bad sector counts even where nothing is written, since a start can't tell that it hides no frame.
+    if has_frames && bad_pages.is_empty() {
+        return Ok(None);
+    }
+    let is_ruined = |place: &&Place| {
+        let (start, end) = (place.offset, place.offset + u64::from(place.part.length));
+        let is_unreadable = bad_pages.iter().any(|&page| page < end && start < page + ALIGNMENT as u64);
+        start < end && (is_unreadable || !place.part.is_intact(&bytes[start as usize..end as usize]))
+    };
+    let index = &shared.state.borrow().index;
+    let judged = index.places().filter(|place| place.segment == number && place.offset < filled);
+    Ok(Some(judged.filter(is_ruined).map(|place| place.part.id.put).collect()))
+}
+
+async fn read_in_pieces(file: &dyn File, length: u64) -> Result<Vec<u8>, FileError> {
+    let mut bytes = Vec::with_capacity(length as usize);
+    for offset in (0..length).step_by(READ_SIZE_MAX as usize) {
+        bytes.extend_from_slice(
+            &file.read_uncached(offset, READ_SIZE_MAX.min(length - offset) as usize).await?,
+        );
+    }
+    Ok(bytes)
+}
+
+/// Whether frames with sound bodies lie end to end through all of `bytes`.
+async fn has_all_frames(bytes: &[u8], salt: u64) -> bool {
+    let mut offset = 0;
+    while offset < bytes.len() as u64 {
+        let Some(mut frame) = Frame::find(bytes, salt, offset) else { return false };
+        if frame.extent.start != offset || !frame.verify(bytes) {
+            return false;
+        }
+        offset = frame.extent.end;
+        yield_now().await;
+    }
+    true
+}
+
+/// The entry's head, if `body` is its body as far as checksums remain to tell, and no change to it is queued.
+pub fn head_to_go_with(state: &State, key: Key, body: &[u8]) -> Option<Bytes> {
+    let (places, _) = state.index.look_up(key).filter(|_| state.queue.outcome(key).is_none())?;
+    let (mut pieces, mut label) = (body.chunks(PART_SIZE_MAX), None);
+    for Place { part, .. } in places {
+        let piece = pieces.next().unwrap_or_default();
+        if part.checksum.is_some() && !part.is_intact(piece) {
+            return None;
+        }
+        label = part.label.clone();
+    }
+    label.filter(|_| pieces.next().is_none()).map(|(_, head)| head)
+}
