@@ -1,14 +1,15 @@
 //! The operator's commands on nodes, including the one for when a majority is gone for good.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_epoch::View;
+use kelpie_epoch::{Member, State, View};
 use kelpie_front::{ClusterCommand, Error, Refusal};
 use kelpie_membership::{Awaited, Request, RequestError};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{LogId, NodeId};
+use kelpie_types::{COPIES, LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -46,7 +47,13 @@ impl Node {
     pub(crate) async fn change_cluster(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error> {
         let view = self.peers.view();
         let request = match command {
-            ClusterCommand::Drain { node, on } => Request::Drain { node: id_of(&view, &node)?, on },
+            ClusterCommand::Drain { node, on } => {
+                let node = id_of(&view, &node)?;
+                if on {
+                    self.check_room_without(&view, node).await?;
+                }
+                Request::Drain { node, on }
+            }
             ClusterCommand::Maintenance { node, on } => {
                 Request::Maintenance { node: id_of(&view, &node)?, on }
             }
@@ -80,6 +87,39 @@ impl Node {
             RequestError::Unknown => Error::Unknown,
             RequestError::Superseded => Refusal::Superseded.into(),
             RequestError::Refused(why) => Refusal::Unsafe { why }.into(),
+        })
+    }
+
+    /// Refuses a drain that would fill the other hosts, and so stop guests' writes. It goes only by what is known:
+    /// a host that doesn't answer may have any amount of room, and a failing one must still be possible to drain.
+    async fn check_room_without(&self, view: &View, node: NodeId) -> Result<(), Refusal> {
+        let takes_data = |member: &Member| member.state != State::Out && !member.draining;
+        let reports = self.reports(view, |member| member.state == State::Up, &[]).await;
+        let (mut used, mut room_by_host) = (0, BTreeMap::<&str, u64>::new());
+        for (member, report) in view.members.iter().zip(reports) {
+            let usage = report.map(|report| report.holder.usage());
+            used += usage.map_or(0, |usage| usage.used);
+            if member.id == node {
+                if !takes_data(member) || usage.is_none_or(|usage| usage.used == 0) {
+                    return Ok(());
+                }
+            } else if takes_data(member) {
+                let room = room_by_host.entry(&member.host).or_default();
+                *room = room.saturating_add(usage.map_or(u64::MAX, |usage| usage.recovery_limit()));
+            }
+        }
+        // A host has at most one copy of anything, however large it is.
+        let one_copy = used.div_ceil(COPIES as u64);
+        let room: u64 = room_by_host.values().map(|&room| room.min(one_copy)).sum();
+        // The voters have a better reason to refuse if too few hosts are left.
+        if room >= used || room_by_host.len() < COPIES {
+            return Ok(());
+        }
+        let (name, lacking) = (view.name_of(node), (used - room).div_ceil(1 << 20));
+        Err(Refusal::Unsafe {
+            why: format!(
+                "the other hosts lack {lacking}M of room for the copies on {name}; first delete data or add a node"
+            ),
         })
     }
 

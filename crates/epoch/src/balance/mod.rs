@@ -49,9 +49,18 @@ impl Usage {
         Self { used, capacity: used.saturating_add(free) }
     }
 
-    /// Whether recovery may add to it. The last fiftieth is left for guests' writes.
+    /// Whether recovery may add to it.
     pub fn has_room(&self) -> bool {
-        self.capacity - self.used >= (self.capacity / 50).max(1 << 20)
+        self.capacity - self.used >= self.left_for_guests()
+    }
+
+    /// The most that it would hold once recovery had added all it may.
+    pub fn recovery_limit(&self) -> u64 {
+        self.capacity.saturating_sub(self.left_for_guests()).max(self.used)
+    }
+
+    fn left_for_guests(&self) -> u64 {
+        (self.capacity / 50).max(1 << 20)
     }
 
     pub fn is_nearly_full(&self) -> bool {

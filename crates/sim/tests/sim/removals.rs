@@ -1,10 +1,12 @@
-//! `member remove` beside other commands, and beside its own earlier attempts.
+//! `member remove` beside other commands, and beside its own earlier attempts; and the drain before it.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error, ReservationCommand, Stakes};
+use kelpie_front::{
+    CacheMode, ClusterCommand, Control, DiskCommand, Error, Refusal, ReservationCommand, Stakes,
+};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
@@ -160,6 +162,28 @@ fn a_removal_and_an_attach_at_that_node_do_not_both_succeed() {
             };
             let (removed, attached) = futures::join!(server.administer(remove_n5()), attach);
             assert!(removed != Some(Ok(())) || attached.is_err(), "the disk is reserved at a removed node");
+        });
+    }
+}
+
+#[test]
+fn a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies() {
+    // In the second, the room is all on a host that has a copy of everything already.
+    for (sizes, fits) in [([100; 4], false), ([1000, 100, 100, 100], false), ([160; 4], true)] {
+        let drive_sizes = sizes.map(|mebibytes: u64| mebibytes << 20).into();
+        Cluster::simulate(1, Layout { drive_sizes, ..Layout::of(4) }, async |cluster| {
+            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            fill_mebibytes(&cluster, &guest, 96, 1).await;
+            cluster.until_healthy(RECOVERY).await;
+            let drain = ClusterCommand::Drain { node: "n3".into(), on: true };
+            match cluster.server(0).administer(drain).await.unwrap() {
+                Err(Error::Refused(Refusal::Unsafe { why })) => {
+                    assert!(!fits && why.contains("room"), "{why}")
+                }
+                outcome => assert!(fits && outcome.is_ok(), "{sizes:?}: {outcome:?}"),
+            }
+            cluster.until_healthy(RECOVERY).await;
+            fill_mebibytes(&cluster, &guest, 4, 2).await;
         });
     }
 }

@@ -1,0 +1,23 @@
+# Bug 721: a drain whose data can't fit fills every other host, and guests get `ENOSPC`
+
+Status: fixed.
+
+## How it showed
+
+A tester drained one of four hosts that were 82% full. Recovery filled the other three, and a VM's overwrites failed until the drain was cancelled. No data was lost.
+
+## Cause
+
+Only the number of hosts was checked.
+
+## Fix
+
+The node that takes the command asks the others for their usage, and refuses if the hosts that would remain can't hold all copies short of the fiftieth that is left for guests (`node/cluster.rs`). No host is counted on for more than one copy of everything.
+
+## Cost
+
+One round of reports for each drain. It is an estimate, made once: a host that doesn't answer is taken to have room, racks aren't considered, and writes or a second drain at the same moment can still fill the rest. `drain --cancel` ends that.
+
+## Tests
+
+`a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies`.
