@@ -51,7 +51,9 @@ impl IntoResponse for Fault {
             Self::Refused(
                 Refusal::NoSuchDisk | Refusal::NoSuchSnapshot | Refusal::NoSuchNode | Refusal::NoSuchDrive,
             ) => StatusCode::NOT_FOUND,
-            Self::Refused(Refusal::BadName { .. } | Refusal::BadSize { .. } | Refusal::BadOwner)
+            Self::Refused(
+                Refusal::BadName { .. } | Refusal::BadSize { .. } | Refusal::BadOwner | Refusal::WrongTicket,
+            )
             | Self::Malformed { .. } => StatusCode::BAD_REQUEST,
             Self::Refused(_) => StatusCode::CONFLICT,
             Self::Unavailable | Self::Joining | Self::Busy => StatusCode::SERVICE_UNAVAILABLE,

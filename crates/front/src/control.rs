@@ -115,7 +115,7 @@ pub enum ClusterCommand {
 ///
 /// A command that carries a ticket takes effect at most once, and not at all if a command on the same
 /// thing has taken effect since. That is what makes it safe to repeat one whose outcome is unknown.
-/// A refusal uses the ticket up.
+/// A refusal uses the ticket up, unless it is that the ticket is for another name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Ticket {
     /// Random, below 2^53 so that JSON carries it exactly.
@@ -123,6 +123,20 @@ pub struct Ticket {
     pub disk: Option<u64>,
     pub catalog_seen: u64,
     pub disk_seen: u64,
+    /// Of the name that it was taken for.
+    #[serde(default)]
+    pub name_checksum: u32,
+}
+
+impl Ticket {
+    pub fn checksum_of(name: &str) -> u32 {
+        kelpie_types::crc32c(name.as_bytes())
+    }
+
+    /// A command goes to the ticket's disk, so with another name's ticket it would change a disk that it doesn't name.
+    pub fn check_is_for(&self, name: &str) -> Result<(), Refusal> {
+        if self.name_checksum == Self::checksum_of(name) { Ok(()) } else { Err(Refusal::WrongTicket) }
+    }
 }
 
 /// A definite no: nothing was changed.
@@ -229,6 +243,8 @@ pub enum Refusal {
         nodes.join(" and node ")
     )]
     ForcedOut { nodes: Vec<String> },
+    #[error("the ticket was not taken for that name; take one that is")]
+    WrongTicket,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]

@@ -52,6 +52,7 @@ impl Control for Node {
                 disk: None,
                 catalog_seen,
                 disk_seen: 0,
+                name_checksum: Ticket::checksum_of(disk),
             };
             let Some(found) = found else { return Ok(ticket) };
             if self.is_log_gone(DiskId(found.id)).await {
@@ -72,6 +73,7 @@ impl Control for Node {
 
     async fn execute(&self, name: &str, command: DiskCommand, ticket: Ticket) -> Result<(), Error> {
         check_name(name)?;
+        ticket.check_is_for(name)?;
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk), self.deadline());
         let named = |snapshot: String| check_name(&snapshot).map(|()| snapshot);
         let action = match command {

@@ -28,6 +28,7 @@ impl Node {
         ticket: Ticket,
     ) -> Result<Option<Grant>, Error> {
         check_name(name)?;
+        ticket.check_is_for(name)?;
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.deadline());
         let change = self.prepare(name, command, ticket)?;
         let objection = self.check_target(disk, &change).await.err();

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_fake::Conditions;
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Refusal, Ticket};
+use kelpie_front::{
+    CacheMode, ClusterCommand, Control, DiskCommand, Error, Refusal, ReservationCommand, Ticket,
+};
 use kelpie_sim::{Cluster, Layout, Server};
 
 use crate::rig::*;
@@ -403,5 +405,23 @@ fn a_delete_that_is_repeated_after_the_log_has_gone_is_known_to_be_done() {
         assert_eq!(delete.send(&cluster.server(0)).await, Some(Ok(())));
         cluster.sleep(secs(1)).await;
         assert_eq!(delete.send(&cluster.server(1)).await, Some(Ok(())));
+    });
+}
+
+#[test]
+fn a_ticket_is_good_only_for_the_name_that_it_was_taken_for() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let server = cluster.server(0);
+        for disk in ["keep", "scratch"] {
+            execute(&cluster, disk, CREATE).await;
+        }
+        let delete = Repeatable::new(&server, "keep", DiskCommand::Delete { with_snapshots: true }).await;
+        let mistaken = Repeatable { disk: "scratch".into(), ..delete.clone() };
+        assert_eq!(mistaken.send(&server).await, Some(Err(Refusal::WrongTicket.into())));
+        let (detach, ticket) = (ReservationCommand::Detach { node: "n0".into(), force: true }, delete.ticket);
+        let outcome =
+            server.call(async move |node| node.reserve("scratch", detach, ticket).await.err()).await;
+        assert_eq!(outcome, Some(Some(Refusal::WrongTicket.into())));
+        assert_eq!(delete.send(&server).await, Some(Ok(())));
     });
 }

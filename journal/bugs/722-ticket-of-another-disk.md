@@ -1,0 +1,23 @@
+# Bug 722: with another disk's ticket, the API changes that disk instead of the one named
+
+Status: fixed.
+
+## How it showed
+
+A tester sent a delete to `/v1/disks/scratch/commands` with a ticket for `keep`. It answered 200, and deleted `keep`. The `kelpie` command can't make this mistake.
+
+## Cause
+
+A command goes to the disk in its ticket, so that it can't reach a later disk of the same name. Nothing compared that with the name in the path.
+
+## Fix
+
+A ticket has a checksum of its name, and commands on disks and reservations refuse one that doesn't match.
+
+## Cost
+
+One more field in a ticket, and the refusal `wrong_ticket`. A caller must pass the ticket on whole.
+
+## Tests
+
+`a_ticket_is_good_only_for_the_name_that_it_was_taken_for`.
