@@ -466,3 +466,38 @@ fn status_advises_removing_only_the_dead_host_beside_an_emptied_one() {
         });
     }
 }
+
+#[test]
+fn a_backup_from_before_a_removal_and_a_rejoin_rejoins_unasked() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 8, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        let machine = cluster.machine(5);
+        machine.kill();
+        let backup = machine.drive().copy();
+        cluster.sleep(secs(10)).await;
+        administer(&cluster, ClusterCommand::Remove { nodes: vec!["n5".into()], yes: false }).await;
+        // With nobody in its place, it stays removed.
+        for _ in 0..2 {
+            cluster.start(5);
+            cluster.sleep(secs(20)).await;
+            assert!(cluster.member(5).exit_reason().is_some_and(|it| it.contains("removed")));
+        }
+        cluster.prepare_to_rejoin(5).await;
+        cluster.start(5);
+        cluster.sleep(secs(20)).await;
+        cluster.until_healthy(RECOVERY).await;
+        write_slots(&open(&cluster, "disk").await, 8, 2).await;
+
+        machine.kill();
+        machine.drive().restore_files(&backup);
+        // The binary starts again by itself once it has given up its identity.
+        for _ in 0..2 {
+            cluster.start(5);
+            cluster.sleep(secs(20)).await;
+        }
+        assert_eq!(cluster.member(5).exit_reason(), None);
+        assert_eq!(cluster.until_healthy(RECOVERY).await.nodes.len(), 6);
+        expect_slots(&open(&cluster, "disk").await, 8, 2).await;
+    });
+}
