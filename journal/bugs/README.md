@@ -299,3 +299,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [721](721-drain-without-room.md) | A drain whose data can't fit fills every other host, and guests get `ENOSPC` | fixed |
 | [722](722-ticket-of-another-disk.md) | With another disk's ticket, the API changes that disk instead of the one named | fixed |
 | [723](723-backup-from-before-a-rejoin.md) | A node that was removed and rejoined won't start on an older backup | fixed |
+| [724](724-strangers-take-all-descriptors.md) | With a low limit on open files, idle connections crash a node or fail its drives | fixed |

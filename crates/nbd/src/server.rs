@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{Exports, Volume, is_reserved, loggable};
-use kelpie_turns::{Account, Budget, GuardedListener, GuardedStream, Polling};
+use kelpie_turns::{Account, Budget, GuardedListener, GuardedStream, Polling, share_of_descriptors};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -57,7 +57,7 @@ impl Default for Options {
             spool_directory: None,
             // One connection gets an eighth, which is QEMU's 16 requests at their largest.
             spool_size: 4 << 30,
-            connections_max: 4096,
+            connections_max: share_of_descriptors(4, 4096),
             handshake_time_max: Duration::from_secs(20),
             polling: Polling::On,
         }

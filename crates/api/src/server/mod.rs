@@ -19,6 +19,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use kelpie_front::{Control, Exports};
+use kelpie_turns::share_of_descriptors;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -79,7 +80,7 @@ async fn accept(listener: TcpListener, router: Router) {
             }
         };
         open.retain(|(task, _)| !task.is_finished());
-        if open.len() >= CONNECTIONS_MAX {
+        if open.len() >= share_of_descriptors(8, CONNECTIONS_MAX) {
             // The oldest stranger makes room, so that idle connections can't lock the operator out.
             let stranger = open.iter().position(|(_, trusted)| !trusted.0.load(Ordering::Relaxed));
             let Some((task, _)) = stranger.and_then(|index| open.remove(index)) else { continue };

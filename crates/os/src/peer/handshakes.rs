@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use futures::future::{AbortHandle, abortable};
+use kelpie_turns::share_of_descriptors;
 
 const HANDSHAKES_MAX: usize = 512;
 
@@ -35,7 +36,7 @@ impl Handshakes {
 
 impl Table {
     fn admit(&mut self, host: IpAddr, handle: AbortHandle) -> u64 {
-        if self.running.len() >= HANDSHAKES_MAX {
+        if self.running.len() >= share_of_descriptors(8, HANDSHAKES_MAX) {
             let oldest = self
                 .by_host
                 .iter()
@@ -68,6 +69,7 @@ mod tests {
 
     #[test]
     fn a_flood_evicts_only_its_own_oldest() {
+        crate::raise_file_limit();
         let mut table = Table::default();
         let mut admit = |host: u8| {
             let (handle, _) = AbortHandle::new_pair();
