@@ -36,3 +36,4 @@ The cleaner or a takeover can still meet a damaged body before a reread does, an
 
 `rotting_folders.rs` in the simulator has rot in one keeper after another, in four at once, in three that can't reach the others, and in the small files.
 `rereading.rs` in `wal` has random rot and bad sectors, reads that go wrong for a while, and rereads beside writing, cleaning and recycling, also on a slow drive.
+The tester's script, with real processes, no longer shows the fault.

@@ -21,3 +21,4 @@ One round of reports for each drain. It is an estimate, made once: a host that d
 ## Tests
 
 `a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies`.
+The tester's script, with real processes, no longer shows the fault.

@@ -21,3 +21,4 @@ One more field in a ticket, and the refusal `wrong_ticket`. A caller must pass t
 ## Tests
 
 `a_ticket_is_good_only_for_the_name_that_it_was_taken_for`.
+The tester's script, with real processes, no longer shows the fault.

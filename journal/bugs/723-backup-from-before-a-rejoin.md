@@ -21,3 +21,4 @@ None.
 ## Tests
 
 `a_backup_from_before_a_removal_and_a_rejoin_rejoins_unasked`.
+The tester's script, with real processes, no longer shows the fault.

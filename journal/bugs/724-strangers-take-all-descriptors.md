@@ -21,3 +21,4 @@ With a limit under 16,384, a node serves fewer than 4,096 NBD connections. A lim
 ## Tests
 
 A unit test has only the arithmetic. The flood itself needs real processes and chance, so it isn't among the tests.
+The tester's script, with real processes, no longer shows the fault.
