@@ -4,7 +4,7 @@
 //! cluster may serve its copies, unless a loss has been accepted behind its back.
 
 use kelpie_env::{FileError, Folder};
-use kelpie_types::ClusterId;
+use kelpie_types::{ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::mirrored;
@@ -38,6 +38,8 @@ pub struct Label {
     pub share: Share,
     /// How many losses its cluster had accepted when it was last served.
     pub losses_seen: u64,
+    /// The node that last served it.
+    pub served_by: Option<NodeId>,
 }
 
 impl Label {

@@ -33,7 +33,7 @@ use drive::{Drive, Volume};
 use kelpie_env::{FileError, Folder, Mounts, Rt, Signal};
 use kelpie_front::{DriveState, NodeDrives};
 pub use kelpie_store::peek_cluster as peek_store_cluster;
-use kelpie_types::{ClusterId, Partition};
+use kelpie_types::{ClusterId, NodeId, Partition};
 pub use label::{cluster_of, has_store, label_data_directory};
 pub use opening::Unusable;
 pub use seen_damage::Finding;
@@ -90,6 +90,7 @@ pub struct Drives {
     is_on_copy: bool,
     /// No drive but the data directory is served until this is known, since it may be another cluster's.
     cluster: Cell<Option<ClusterId>>,
+    node: Cell<Option<NodeId>>,
     losses_accepted: Cell<u64>,
     salvages: OnceCell<Box<dyn Salvages>>,
     is_being_screened: Cell<bool>,
@@ -125,6 +126,7 @@ impl Drives {
             mounts,
             is_on_copy,
             cluster: Cell::default(),
+            node: Cell::default(),
             losses_accepted: Cell::default(),
             salvages: OnceCell::new(),
             is_being_screened: Cell::default(),

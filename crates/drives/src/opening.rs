@@ -31,6 +31,10 @@ pub enum Unusable {
         "it was away when `accept-loss` was run, and its copies could destroy what survived; to bring them back, remove it and start a new node with it, as the runbook says under \"Drives that missed a loss\", or else empty it"
     )]
     Stray,
+    #[error(
+        "it comes from a node that is gone, and has copies of a disk whose log can't be taken over, which could destroy what survives of that; bring the log's keepers back, or run `kelpie cluster accept-loss`"
+    )]
+    Premature,
     #[error("{0}")]
     Halted(String),
     #[error(transparent)]
@@ -158,7 +162,7 @@ impl Drives {
         let label = match label {
             Some(label) => label,
             None => {
-                let label = Label { cluster: None, share: Share::default(), losses_seen: 0 };
+                let label = Label { cluster: None, share: Share::default(), losses_seen: 0, served_by: None };
                 label.save(&*folder).await?;
                 label
             }
@@ -200,6 +204,7 @@ impl Drives {
             let current = || Label {
                 cluster: self.cluster.get(),
                 losses_seen: self.losses_seen_after(label.losses_seen),
+                served_by: self.served_by_after(label.served_by),
                 ..label
             };
             let next = self.changed.until(|| Some(current()).filter(|&current| current != label)).await;
@@ -278,6 +283,9 @@ impl Drives {
         {
             return Err(Unusable::OtherCluster(other));
         }
+        if !drive.will_be_screened.get() && self.is_premature(volume, old.served_by).await {
+            return Err(Unusable::Premature);
+        }
         if !drive.will_be_screened.get() && self.is_stray(volume, old.losses_seen).await {
             return Err(Unusable::Stray);
         }
@@ -292,8 +300,12 @@ impl Drives {
         let is_twin = self.serving().iter().any(|other| other.share.get() == old.share);
         let share =
             if old.cluster.is_none() || is_twin { Share::of(self.rt.random(), usage) } else { old.share };
-        let label =
-            Label { cluster: Some(cluster), share, losses_seen: self.losses_seen_after(old.losses_seen) };
+        let label = Label {
+            cluster: Some(cluster),
+            share,
+            losses_seen: self.losses_seen_after(old.losses_seen),
+            served_by: self.served_by_after(old.served_by),
+        };
         if label != old {
             label.save(&*volume.folder).await?;
         }

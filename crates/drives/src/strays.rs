@@ -5,11 +5,16 @@
 //! serving when the loss was accepted. A node that rejoins screens its copies first, but only those on the drives that
 //! it started with. Any other node refuses such a **stray**. It mustn't screen one beside its own drives either: the
 //! mover unites their copies first, and its own may be the last good ones.
+//!
+//! The same blocks do the same harm if they come back before the salvage. So copies that another node had are held
+//! back for as long as one may be due.
+
+use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
 use kelpie_env::{Local, Runtime};
 use kelpie_front::DriveState;
-use kelpie_types::{DiskId, ObjectId};
+use kelpie_types::{DiskId, NodeId, ObjectId};
 
 use crate::Drives;
 use crate::drive::{Drive, Volume};
@@ -22,6 +27,19 @@ pub trait Salvages {
     /// The number of the last salvage of the disk's log, or 0. It is no less than the count of accepted losses was
     /// then. `None` if too few keepers answer.
     fn last(&self, disk: DiskId) -> Local<'_, Option<u64>>;
+
+    /// Whether the disk's log may need a salvage, or may have had one, beyond those of so many accepted losses.
+    fn may_be_due(&self, disk: DiskId, losses_accepted: u64) -> Local<'_, bool>;
+
+    /// Whether the node is up, so that a salvage wouldn't do without it.
+    fn is_survivor(&self, node: NodeId) -> Local<'_, bool>;
+}
+
+/// The disks that it has copies of.
+fn disks_on(volume: &Volume) -> impl Iterator<Item = DiskId> {
+    let first_from =
+        |disk| Some(volume.store.scan(ObjectId { disk, ..ObjectId::default() }, 1).first()?.object.disk);
+    std::iter::successors(first_from(DiskId(0)), move |disk| first_from(DiskId(disk.0.checked_add(1)?)))
 }
 
 impl Drives {
@@ -36,6 +54,11 @@ impl Drives {
         if self.losses_accepted.replace(losses_accepted) != losses_accepted {
             self.changed.notify();
         }
+    }
+
+    /// Must come before the first [`set_cluster`](Self::set_cluster).
+    pub fn set_node(&self, node: NodeId) {
+        self.node.set(Some(node));
     }
 
     /// The holder will screen the copies on the drives that are listed now, before it serves any.
@@ -70,14 +93,10 @@ impl Drives {
     /// Whether it has copies of a disk that was salvaged after the drive had last served. A loss that took no salvage
     /// is no reason to keep it out, and it may have the last copy of a saved write.
     pub(crate) async fn is_stray(&self, volume: &Volume, losses_seen: u64) -> bool {
-        let first_from =
-            |disk| Some(volume.store.scan(ObjectId { disk, ..ObjectId::default() }, 1).first()?.object.disk);
         let mut judged_as_of = losses_seen;
         while judged_as_of < self.losses_accepted.get() {
             judged_as_of = self.losses_accepted.get();
-            let disks = std::iter::successors(first_from(DiskId(0)), |disk| {
-                first_from(DiskId(disk.0.checked_add(1)?))
-            });
+            let disks = disks_on(volume);
             let salvages =
                 stream::iter(disks).map(|disk| self.last_salvage(disk)).buffer_unordered(DISKS_AT_ONCE);
             if salvages.any(async |number| number > losses_seen).await {
@@ -103,6 +122,38 @@ impl Drives {
         }
     }
 
+    /// Waits until a screening would know of every salvage that the copies here could undo.
+    pub async fn until_no_salvage_is_due(&self) {
+        let mut settled = BTreeSet::new();
+        loop {
+            // A drive may have opened meanwhile.
+            let open: Vec<_> = self.listed().iter().filter_map(|drive| drive.volume()).collect();
+            let disks: BTreeSet<_> = open.iter().flat_map(|volume| disks_on(volume)).collect();
+            drop(open);
+            if disks.is_subset(&settled) {
+                return;
+            }
+            if self.may_any_salvage_be_due(disks.difference(&settled).copied()).await {
+                self.rt.sleep(SALVAGES_RETRY).await;
+            } else {
+                settled.extend(disks);
+            }
+        }
+    }
+
+    /// Whether it was last served by a node that may be lost, and has copies of a disk that may need a salvage for that.
+    pub(crate) async fn is_premature(&self, volume: &Volume, served_by: Option<NodeId>) -> bool {
+        let Some(other) = served_by.filter(|_| served_by != self.node.get()) else { return false };
+        let salvages = self.changed.until(|| self.salvages.get()).await;
+        !salvages.is_survivor(other).await && self.may_any_salvage_be_due(disks_on(volume)).await
+    }
+
+    async fn may_any_salvage_be_due(&self, disks: impl Iterator<Item = DiskId>) -> bool {
+        let salvages = self.changed.until(|| self.salvages.get()).await;
+        let answers = stream::iter(disks).map(|disk| salvages.may_be_due(disk, self.losses_accepted.get()));
+        answers.buffer_unordered(DISKS_AT_ONCE).any(async |is_due| is_due).await
+    }
+
     async fn last_salvage(&self, disk: DiskId) -> u64 {
         let salvages = self.changed.until(|| self.salvages.get()).await;
         loop {
@@ -116,5 +167,10 @@ impl Drives {
     /// What the label of a drive that is serving should say. An unscreened one must stay a stray to other nodes.
     pub(crate) fn losses_seen_after(&self, before: u64) -> u64 {
         if self.is_being_screened.get() { before } else { self.losses_accepted.get().max(before) }
+    }
+
+    /// Likewise, it mustn't pass for a survivor's.
+    pub(crate) fn served_by_after(&self, before: Option<NodeId>) -> Option<NodeId> {
+        before.filter(|_| self.is_being_screened.get()).or(self.node.get())
     }
 }

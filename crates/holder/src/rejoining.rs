@@ -16,6 +16,7 @@
 //! that replace nothing which the others have.
 //!
 //! That they have all of it is shown only by reading their copies back. Until then it keeps its own, and waits.
+//! It waits as well while one of its disks has a log that may yet be salvaged, since nobody knows yet what that will lose.
 //! Nodes that rejoin together take turns at each object, so that it goes as if one had come after the other.
 
 use std::cell::{Cell, RefCell};
@@ -130,7 +131,12 @@ impl Holder {
     /// Returns once no copy is left, even after a crash, that could disagree with another node's.
     pub(crate) async fn screen_copies(&self, auditor: &dyn Auditor) {
         let rt = self.peers.rt();
-        while self.peers.view().losses_accepted > 0 && !self.screen_all(auditor).await {
+        loop {
+            // Each time, since a screening also waits for drives that have yet to open.
+            self.store.until_no_salvage_is_due().await;
+            if self.peers.view().losses_accepted == 0 || self.screen_all(auditor).await {
+                break;
+            }
             self.rejoining.awaited.borrow_mut().retain(|&object, _| self.store.info(object).is_some());
             rt.sleep(rt.jitter(RETRY)).await;
         }

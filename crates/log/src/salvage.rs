@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use kelpie_types::{LogId, Position};
+use kelpie_epoch::{State, View};
+use kelpie_types::{COPIES, LogId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::answers::{Answers, Trust};
@@ -58,11 +59,31 @@ impl Logs {
             .then(|| answers.roster.iter().flat_map(|it| it.salvages.clone()).collect())
             .ok_or(Unavailable)
     }
+
+    /// Whether the log may need a salvage, or may have had one, beyond those of the first `losses_accepted` losses.
+    pub async fn may_need_salvage(&self, log: LogId, losses_accepted: u64) -> bool {
+        let answers = self.poll(log, Purpose::Look).await;
+        let view = &answers.view;
+        let is_behind = view.losses_accepted != losses_accepted
+            || answers.by_node.values().any(|standing| standing.epoch > view.number);
+        let is_stranded = match answers.obstacle() {
+            Some(obstacle) => obstacle.too_many_lost && !answers.has_trusted_majority(),
+            None => answers.roster.is_none() && may_hide_a_stranded_log(view),
+        };
+        is_behind || is_stranded
+    }
+}
+
+/// Whether three nodes are lost or away, and one of them may yet return with a log that nobody else has.
+fn may_hide_a_stranded_log(view: &View) -> bool {
+    let down = view.members.iter().filter(|member| member.state == State::Down).count();
+    let is_one_out = view.losses.folders.keys().any(|&node| view.member(node).is_some());
+    (down > 0 || is_one_out) && down + view.losses.folders.len() >= COPIES
 }
 
 #[cfg(test)]
 mod tests {
-    use kelpie_epoch::{Epoch, View};
+    use kelpie_epoch::Epoch;
 
     use super::*;
     use crate::roster::Stamp;

@@ -105,6 +105,14 @@ impl Salvages for DiskLogs {
             Some(node.logs.salvages(disk.into()).await.ok()?.last().map_or(0, |it| it.number.into()))
         }))
     }
+
+    fn may_be_due(&self, disk: DiskId, losses_accepted: u64) -> Local<'_, bool> {
+        Box::pin(self.0.ask(async move |node| node.logs.may_need_salvage(disk.into(), losses_accepted).await))
+    }
+
+    fn is_survivor(&self, other: NodeId) -> Local<'_, bool> {
+        Box::pin(self.0.ask(async move |node| node.peers.view().is_up(other)))
+    }
 }
 
 impl HolderThread {
@@ -138,6 +146,7 @@ impl HolderThread {
         scrub_period: Duration,
     ) -> Result<(Remote<Self>, Sibling), StartError> {
         let store = Drives::open(rt.clone(), folder.clone(), mounts, config, is_on_copy).await?;
+        store.set_node(me);
         let is_rejoining = kelpie_holder::is_rejoining(&*folder).await?;
         let (views, receiver) = watch::channel(View::new(epoch));
         let moved = Rc::<RefCell<Moved>>::default();

@@ -212,7 +212,8 @@ impl RollCall<'_> {
         those(&|r| r.holder.is_rejoining).map(|names| {
             format!(
                 "rejoining, and serving no objects until those of salvaged disks are screened: {names}; that waits \
-                 for nodes that are down or out, and for drives that are out of use, to return or be removed"
+                 for nodes that are down or out, and for drives that are out of use, to return or be removed, and for \
+                 logs that have lost three keepers to get them back or go through `kelpie cluster accept-loss`"
             )
         }),
         name_some(view.members.iter().filter(|it| self.answers().any(|r| r.holder.rejoin_awaits.contains(&it.id))))

@@ -1,5 +1,6 @@
 //! `accept-loss` and its aftermath. Beyond two losses there may be errors, but no wrong data and no further loss.
 
+mod early_returns;
 mod full;
 mod given_up;
 mod holds;

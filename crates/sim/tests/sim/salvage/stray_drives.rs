@@ -61,10 +61,20 @@ async fn salvage(cluster: &Cluster) -> Vec<Option<u64>> {
     left
 }
 
-fn move_drive(cluster: &Cluster, from: (usize, &str), to: (usize, &str)) {
+pub(super) fn move_drive(cluster: &Cluster, from: (usize, &str), to: (usize, &str)) {
     let drive = cluster.machine(from.0).unmount(from.1).unwrap();
     cluster.machine(to.0).unmount(to.1);
     cluster.machine(to.0).mount(to.1, drive);
+}
+
+/// Gives a survivor a drive with the lost records' blocks, as if it had stored those itself.
+fn plant_lost_blocks(cluster: &Cluster) {
+    move_drive(cluster, (LOST[0], PATH), (0, SPARE));
+    let (planted, own) =
+        (cluster.machine(0).mounted(SPARE).unwrap(), cluster.machine(1).mounted(PATH).unwrap());
+    for name in ["label-a", "label-b"] {
+        planted.write_file(name, own.read_file(name).unwrap().to_vec());
+    }
 }
 
 async fn expect_a_new_node_to_bring_everything_back(cluster: &Cluster, drive: (usize, &str)) {
@@ -128,7 +138,12 @@ fn a_drive_that_has_served_since_a_salvage_can_be_added_to_another_node() {
 }
 
 /// Through the node itself, since the others may be unable to answer.
-async fn command(cluster: &Cluster, index: usize, path: &str, action: DriveAction) -> Result<(), Error> {
+pub(super) async fn command(
+    cluster: &Cluster,
+    index: usize,
+    path: &str,
+    action: DriveAction,
+) -> Result<(), Error> {
     let (name, path) = (cluster.member(index).name.clone(), path.to_owned());
     let change = async move |node: Rc<Node>| {
         let revision = node.drives(&name).await?.revision;
@@ -167,7 +182,7 @@ fn miss_the_salvage(absence: Absence) {
         machine.kill();
         move_drive(&cluster, (0, PATH), (1, SPARE));
         machine.mount_new(PATH);
-        move_drive(&cluster, (LOST[0], PATH), (0, SPARE));
+        plant_lost_blocks(&cluster);
         let drive = machine.mounted(SPARE).unwrap();
         cluster.start(0);
         cluster.sleep(secs(10)).await;
@@ -341,7 +356,7 @@ fn a_loss_is_not_accepted_while_a_data_directorys_store_is_stalled() {
 fn keep_blocks_beside_a_drive_that_saw_the_loss(leaves: bool, new_hosts: usize) {
     Cluster::simulate(1, layout(), async |cluster| {
         let left = lose_three_hosts_and_clear_a_survivor(&cluster).await;
-        move_drive(&cluster, (LOST[0], PATH), (0, SPARE));
+        plant_lost_blocks(&cluster);
         let drive = cluster.machine(0).mounted(SPARE).unwrap();
         cluster.start(0);
         cluster.sleep(secs(10)).await;

@@ -1,0 +1,155 @@
+//! What comes back before the loss is accepted destroys no more than what comes back after.
+
+use kelpie_front::{CacheMode, ClusterCommand, DriveAction};
+use kelpie_sim::{Cluster, Layout};
+
+use super::rejoining::{holders_of, image};
+use super::stray_drives::{command, move_drive};
+use super::{accept_loss, names};
+use crate::rig::*;
+
+const SLOTS: u64 = 20;
+const PATH: &str = "/drives/0";
+const SPARE: &str = "/spare";
+
+fn layout(drives: usize) -> Layout {
+    Layout { drives, ..Layout::of(8) }
+}
+
+/// Every slot saves a 1. Those that another host holds then save a 2 on three keepers alone, which are lost.
+/// Gives those, and a survivor.
+async fn lose_three_keepers(cluster: &Cluster) -> (Vec<usize>, usize) {
+    let voters = cluster.server(0).status().await.unwrap().voters;
+    drop(create(cluster, "disk", CacheMode::Writethrough, 0).await);
+    let mut lost = locate(cluster, "disk").await.0;
+    lost.sort_by_key(|&node| voters.contains(&cluster.member(node).name));
+    lost.truncate(3);
+    let guest = cluster.server(lost[0]).open("disk").await.unwrap();
+    write_slots(&guest, SLOTS, 1).await;
+    cluster.sleep(4 * QUIET).await;
+    let others = Vec::from_iter(cluster.nodes().filter(|node| !lost.contains(node)));
+    let mut shared = Vec::new();
+    for slot in 0..SLOTS {
+        shared.extend(holders_of(cluster, slot).await.iter().any(|it| others.contains(it)).then_some(slot));
+    }
+    others.iter().for_each(|&node| cluster.machine(node).kill());
+    for slot in shared {
+        write_block(&guest, slot * SLOT, 2).await;
+    }
+    cluster.sleep(8 * QUIET).await;
+    lost.iter().for_each(|&node| cluster.machine(node).power_cut());
+    others.iter().for_each(|&node| cluster.start(node));
+    cluster.sleep(secs(30)).await;
+    (lost, others[0])
+}
+
+/// Also restarts the nodes, so that no cache answers for the copies.
+async fn slots(cluster: &Cluster, survivor: usize) -> Vec<Option<u64>> {
+    cluster.sleep(RECOVERY).await;
+    cluster.nodes().filter(|&node| cluster.try_server(node).is_some()).for_each(|node| cluster.start(node));
+    cluster.sleep(secs(10)).await;
+    image(cluster, survivor, "disk", &Vec::from_iter((0..SLOTS).map(|slot| slot * SLOT))).await
+}
+
+async fn expect_nothing_destroyed(cluster: &Cluster, survivor: usize) {
+    assert_eq!(slots(cluster, survivor).await, [Some(1); SLOTS as usize], "blocks were destroyed");
+    cluster.until_healthy(RECOVERY).await;
+    expect_three_copies(cluster, "disk").await;
+}
+
+#[test]
+fn hosts_that_rejoin_before_the_loss_is_accepted_destroy_no_block() {
+    for drives in [0, 1] {
+        Cluster::simulate(1, layout(drives), async |cluster| {
+            let (lost, survivor) = lose_three_keepers(&cluster).await;
+            administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &lost), yes: true }).await;
+            lost.iter().for_each(|&node| cluster.start(node));
+            cluster.sleep(secs(10)).await;
+            for node in lost {
+                cluster.prepare_to_rejoin(node).await;
+                cluster.start(node);
+            }
+            cluster.sleep(RECOVERY).await;
+            let problems = cluster.server(survivor).status().await.unwrap().problems;
+            administer(&cluster, accept_loss(&cluster, &[])).await;
+            expect_nothing_destroyed(&cluster, survivor).await;
+            assert!(problems.iter().any(|it| it.starts_with("rejoining") && it.contains("accept-loss")));
+        });
+    }
+}
+
+#[test]
+fn a_new_node_that_has_a_lost_hosts_drive_before_the_loss_is_accepted_destroys_no_block() {
+    Cluster::simulate(1, layout(1), async |cluster| {
+        let (lost, survivor) = lose_three_keepers(&cluster).await;
+        let newcomer = cluster.add(cluster.size());
+        move_drive(&cluster, (lost[0], PATH), (newcomer, PATH));
+        cluster.start(newcomer);
+        cluster.sleep(RECOVERY).await;
+        administer(&cluster, accept_loss(&cluster, &lost)).await;
+        cluster.sleep(secs(30)).await;
+
+        // Its drive opened only once it had joined, and so is a stray by now.
+        let nodes = cluster.server(survivor).status().await.unwrap().nodes;
+        let mut causes = nodes.into_iter().flat_map(|node| node.drives).filter_map(|drive| drive.cause);
+        assert!(causes.any(|cause| cause.contains("start a new node with it")), "it is served");
+        let next = cluster.add(cluster.size());
+        cluster.machine(newcomer).kill();
+        move_drive(&cluster, (newcomer, PATH), (next, PATH));
+        let removal = ClusterCommand::Remove { nodes: names(&cluster, &[newcomer]), yes: true };
+        administer(&cluster, removal).await;
+        cluster.start(next);
+        expect_nothing_destroyed(&cluster, survivor).await;
+    });
+}
+
+/// Gives why it isn't served, if it isn't.
+async fn add_lost_drive(cluster: &Cluster, lost: usize, survivor: usize) -> Option<String> {
+    move_drive(cluster, (lost, PATH), (survivor, SPARE));
+    command(cluster, survivor, SPARE, DriveAction::Add).await.unwrap();
+    cluster.sleep(secs(30)).await;
+    // A restart mustn't make it the survivor's own.
+    cluster.start(survivor);
+    cluster.sleep(RECOVERY).await;
+    cause(cluster, survivor).await
+}
+
+async fn cause(cluster: &Cluster, survivor: usize) -> Option<String> {
+    let nodes = cluster.server(survivor).status().await.unwrap().nodes;
+    nodes.into_iter().flat_map(|node| node.drives).find(|drive| drive.path == SPARE).unwrap().cause
+}
+
+#[test]
+fn a_lost_hosts_drive_that_is_added_before_the_loss_is_accepted_destroys_no_block() {
+    Cluster::simulate(1, layout(1), async |cluster| {
+        let (lost, survivor) = lose_three_keepers(&cluster).await;
+        let before = add_lost_drive(&cluster, lost[0], survivor).await;
+        administer(&cluster, accept_loss(&cluster, &lost)).await;
+        cluster.sleep(secs(30)).await;
+        let after = cause(&cluster, survivor).await;
+
+        command(&cluster, survivor, SPARE, DriveAction::Remove { force: true }).await.unwrap();
+        let newcomer = cluster.add(cluster.size());
+        move_drive(&cluster, (survivor, SPARE), (newcomer, PATH));
+        cluster.start(newcomer);
+        expect_nothing_destroyed(&cluster, survivor).await;
+        assert!(before.is_some_and(|cause| cause.contains("run `kelpie cluster accept-loss`")));
+        assert!(after.is_some_and(|cause| cause.contains("start a new node with it")));
+    });
+}
+
+#[test]
+fn a_drive_that_was_held_back_is_served_once_a_keeper_returns() {
+    Cluster::simulate(1, layout(1), async |cluster| {
+        let (lost, survivor) = lose_three_keepers(&cluster).await;
+        assert!(add_lost_drive(&cluster, lost[0], survivor).await.is_some());
+        cluster.destroy(lost[0]);
+        cluster.machine(lost[0]).mount_new(PATH);
+        lost.iter().for_each(|&node| cluster.start(node));
+        cluster.until_healthy(RECOVERY).await;
+        assert_eq!(cause(&cluster, survivor).await, None);
+        // Only the three hold the first slot.
+        let after = slots(&cluster, survivor).await;
+        assert!(after[0] == Some(1) && after[1..] == [Some(2); SLOTS as usize - 1], "{after:?}");
+    });
+}

@@ -1,0 +1,32 @@
+# Bug 712: lost hosts or drives that come back before `accept-loss` destroy the data that had survived
+
+Status: fixed.
+
+## How it showed
+
+A tester had three of a disk's keepers save and write back 16 blocks while the other hosts were down, and then lost those three. They were removed and rejoined, or one's drive was added to a survivor, and only then was the loss accepted.
+All 16 blocks gave errors for good. In the other order they read as their older contents.
+
+## Cause
+
+Screening ([bug 18](18-returning-hosts-replace-blocks.md)) and the refusal of strays ([bug 500](500-stray-drive-after-a-salvage.md)) went by salvages that had happened. With none yet, the copies were served, and recovery merged the lost records' blocks over those that the later salvage went back to.
+
+## Fix
+
+Copies that another node had are held back while the log of any of their disks may need a salvage, which is when three of its keepers are lost or silent. The keepers are asked, so no timer decides it.
+
+- A node that rejoins waits for that before it screens. A new node's used drives may open only after its screening, and then the next rule holds them back.
+- A drive's label names the node that last served it. If that is another node, and isn't up, the drive isn't served meanwhile, also after a restart. Then it is served if the keepers have returned, and is a stray if the loss was accepted.
+
+`status` and `drive list` say what they wait for. A drive from a node that is up is served as before: its copies were in service anyway, and holding it back would make a stray of it.
+What survivors have stored themselves, or were given before the third keeper fell silent, is [bug 662](662-survivors-spread-lost-blocks.md).
+
+## Cost
+
+Availability: such a node or drive serves no copy of any disk while one of its disks has three keepers away. It goes on by itself when they return. Each asks once for every disk's log.
+Format: a field in a drive's label, within the folder format that had been raised already.
+
+## Tests
+
+In `salvage/early_returns.rs`: hosts that rejoin, a new node with a lost host's drive, and a drive that is added, each before the loss is accepted; and a drive that is served once the keepers return.
+The tests of bugs 500 and 662 gave a survivor the lost records' blocks by adding a lost host's drive. They now give that drive a survivor's label first.
