@@ -56,4 +56,5 @@ mod staging;
 mod stakes;
 mod storm;
 mod torn_write_back;
+mod unmounted;
 mod unread_copies;
