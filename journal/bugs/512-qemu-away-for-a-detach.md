@@ -47,6 +47,7 @@ By reading, the same is left if another client with the export's name comes and 
 - A process that is shut out of a socket needs a new path, or the export's name.
 - Availability: if a node restarts during a migration, and is detached before a client has come and gone there, migrating to it again needs `--force`, even if it never had a client.
 - Availability: if an NBD QEMU is killed with SIGKILL or crashes, at a migration's source or at a destination that has written, migrating back to that node needs `--force`. So does any other client that leaves without the disconnect request.
+- Availability: so does repeating a cancelled migration back to a node that was never detached after the guest left it, which an attack found. The guide's steps detach it.
 - A node keeps a few dozen bytes for each reserved disk that it has served since it started.
 - Format and protocol: a part has its node's life, and `HasClient` has five answers.
 

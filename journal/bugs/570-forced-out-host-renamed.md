@@ -28,6 +28,8 @@ A node may also take the host, and get its part, before the `detach`. Judging it
 If the destination is newer than the other part, the writer asks that part's node about its client, as for [an unforced `detach`](512-qemu-away-for-a-detach.md). If that client may be trying to reconnect, or the node doesn't answer, `--force` is needed.
 A QEMU that is connected at its own node shows that the address is still that node's.
 
+An attack found one more order: a node that had its part moved to the other part's host *before* the `detach`, and the old QEMU connected there and stayed. So the check at the opening fears the other part too, as well as the ended ones.
+
 ## What is left
 
 The cluster can't see an NBD address pass to a member whose flags stay the same, as a floating IP address or a DNS name can.
@@ -40,6 +42,8 @@ That node would have to refuse every NBD connection after any forced `detach`, i
 - Availability: after `detach --force`, every migration of that reservation to a node that is newer than the ended part needs `--force`, even if it is another host.
 - Availability: if a reservation has such a mark and its VM's own node then changes its `--listen`, `--nbd` or `--vm-nbd` addresses, that VM can't reconnect over NBD until the operator has run `migrate --force` to that node.
 - Availability: migrating an NBD VM to a newer node needs `--force` if the source's node is silent, or has lost its client without seeing it leave. Speed: any other `migrate` to a newer node takes up to half a second longer, which is how long the source waits for a client to leave.
+- Availability: an idle NBD VM hasn't reconnected since its node's last restart, so it counts as lost in that way, with no fault. The refusal says what to do then, and any request from the guest also ends it.
+- Availability: a node that changes its addresses during a migration refuses NBD clients until `migrate` to it has been repeated.
 - Format and protocol: two more fields in a member, and a node's listing in `attach`, `migrate` and each part. `ForcedOut` names several nodes.
 
 ## Tests
@@ -51,6 +55,7 @@ Bug 511's test is its control: an older node needs no `--force`.
 `a_node_that_may_have_the_host_of_a_source_whose_qemu_is_away_gets_its_part_only_by_force` fails without the question to the source. `a_connected_vm_migrates_to_a_newer_node_without_force_...` is its control.
 The audit accepts that refusal only if there has been a fault since the source's part began, as a join is (`a_migration_fears_its_own_source_only_after_a_fault`). The swarm blames it if the source is connected and there has been none.
 `a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in` changes only `--nbd`, and was the expected failure until a member had a hash of its NBD addresses.
+`a_node_that_moves_during_a_migration_serves_it_only_once_it_is_judged_again` fails without the fear of the other part, with the old write on the disk.
 `a_node_that_a_forced_out_hosts_address_floats_to_does_not_let_its_qemu_in` shows what is left, and is expected to fail.
 
 The swarm gives nodes new addresses. It replaces a VM that is refused for this reason after a `detach` and a fault, and still fails on any other refusal of a VM.

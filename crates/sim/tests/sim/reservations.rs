@@ -1971,3 +1971,29 @@ fn a_suspended_guest_that_was_saved_without_its_pages_does_not_wake_under_a_new_
         assert!(waking.is_err(), "a guest that had suspended wakes without its pages");
     });
 }
+
+/// Once the old QEMU is connected there, no later detach of its own node would cut it off.
+#[test]
+fn a_node_that_moves_during_a_migration_serves_it_only_once_it_is_judged_again() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        reserve(&cluster, "vm", migrate(2)).await.unwrap();
+        cluster.machine(0).kill();
+        move_node(&cluster, 2).await;
+        let old = cluster.server(2).open(&export).await;
+        for command in [detach(0), migrate(1)] {
+            reserve(&cluster, "vm", command).await.unwrap();
+        }
+        let guest = cluster.server(1).open(&export).await.unwrap();
+        guest.write_fua(0, block(3)).await.unwrap();
+        if let Ok(old) = &old {
+            let _ = old.write_fua(0, block(2)).await;
+        }
+        assert_eq!(read_number(&guest, 0).await, 3, "a detached QEMU overwrote saved data");
+        assert_eq!(old.err(), Some(Refusal::ForcedOut { nodes: vec!["n0".into()] }.into()));
+
+        let forced = ReservationCommand::Migrate { to: "n2".into(), socket: None, force: true };
+        reserve(&cluster, "vm", forced).await.unwrap();
+        assert_eq!(read_number(&cluster.server(2).open(&export).await.unwrap(), 0).await, 3);
+    });
+}

@@ -109,7 +109,8 @@ impl Gateway {
         }
     }
 
-    /// `migrate` judged this node by the address that it had then. It may since have moved to a forced-out host.
+    /// `migrate` judged this node by the address that it had then. It may since have moved to a forced-out host, or to
+    /// the other part's, whose QEMU would stay connected here when that part was detached.
     fn object_to_move(&self, meta: &Meta, opener: Opener) -> Result<(), Error> {
         // The log knows an old vhost-user device, and a refusal would give the right one errors.
         let is_judged = |held: &&Reservation| opener == Opener::Client || !held.has_served_device;
@@ -119,7 +120,9 @@ impl Gateway {
         let view = self.peers.view();
         let me = view.member(self.peers.me()).ok_or(Error::Unavailable)?;
         let listing = Listing { epoch: view.number, placed_in: me.placed_in, life: me.life };
-        let nodes = held.forced_out_at(&me.name, listing);
+        let mut nodes = held.forced_out_at(&me.name, listing);
+        let other = held.older_part(&me.name, listing).map(|part| part.node.clone());
+        nodes.extend(other.filter(|other| !nodes.contains(other)));
         if nodes.is_empty() { Ok(()) } else { Err(Refusal::ForcedOut { nodes }.into()) }
     }
 

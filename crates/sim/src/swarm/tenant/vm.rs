@@ -209,6 +209,8 @@ impl Tenant {
 
     /// Connects the QEMU on one of the VM's hosts if need be, and gives it a client that isn't yet busy.
     async fn client_on(&mut self, vm: &mut Vm, which: usize, watched_era: Option<Era>) -> Option<Rc<Client>> {
+        let other = vm.hosts.get(1 - which).map(|other| self.node_name(other.index));
+        let may_be_feared = |node: &String| vm.detached.contains(node) || other.as_ref() == Some(node);
         let (stage, host) = (self.stage.clone(), &mut vm.hosts[which]);
         let size = self.disk().size;
         host.connection.take_if(|(server, _)| !server.process.is_alive());
@@ -223,8 +225,7 @@ impl Tenant {
                 }
                 // A fault has given its node a new address, which may be on a forced-out host.
                 Some(Err(Error::Refused(Refusal::ForcedOut { nodes })))
-                    if nodes.iter().all(|node| vm.detached.contains(node))
-                        && !stage.is_calm_since(vm.reserved_at) =>
+                    if nodes.iter().all(may_be_feared) && !stage.is_calm_since(vm.reserved_at) =>
                 {
                     vm.is_spent = true
                 }
