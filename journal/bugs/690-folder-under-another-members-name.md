@@ -36,3 +36,5 @@ A backup from before the other member had joined was refused too, or halted once
 
 One way is left. With one folder emptied and the owner still switched off after a power cut, the tester followed the refusal's advice, and started the backup under its owner's name. After the other host's reinstallation and `confirm-voter`, all 16 saved blocks read as their old contents, `check` passed, and the intact original was refused.
 Under a name that isn't in use there is no refusal, and the result is the same. Each showed in two runs of two. The backup rolls its owner back, which is a third loss, and reads the same on the owner's own host. With the original started instead, nothing was lost.
+
+The refusal now advises an empty folder too, and the owner's name only for the owner's newest folder. A backup that is started under its owner's name, or an unused one, is a rollback of that node, and counts as one of the two losses.

@@ -82,7 +82,8 @@ pub enum StartError {
     NameTaken { name: String, address: Address },
     #[error(
         "the data folder is node {owner}'s, and {name} is another member; nothing was changed. Give --data the \
-         folder of {name}, or start this one with --name {owner}"
+         folder of {name}, or an empty one. Start this one with --name {owner} only if it is {owner}'s newest: \
+         a backup would take the place of that"
     )]
     WrongFolder { owner: String, name: String },
     #[error(
