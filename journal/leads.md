@@ -5,7 +5,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 ## Lost or wrong data
 
 - A node that rejoins screens only its best copy of an object, and then drops them all. So a patch on a second drive, which there is no room to unite with that copy, may be dropped unoffered (bug 666).
-- A lost host that keeps objects in its data directory, and is given a survivor's drive before `--rejoin`, may unite the two before it screens them. That store has no label to compare (bug 660).
 
 ## Stops and needless errors
 

@@ -1,6 +1,8 @@
 # Bug 660: a new node that is given a lost host's drive and a survivor's destroys the data that had survived
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: After `accept-loss`, a lost host's drive can still turn blocks that read well into errors: if its new node screens it while a survivor's drive is removed, and that is added again later, or if a lost host that has objects in its data directory rejoins with a survivor's drive. No read is wrong. Bring back every drive that has served since the loss first, and to a node that is already a member.
 
 ## How it showed
 
@@ -16,7 +18,14 @@ A node that screens took every drive that it started with. Its mover united thei
 Before any drive serves on a node that screens, the labels of all its open drives that have copies are compared. One that has seen fewer losses than another is judged as on any other node, and is halted if it has missed a salvage (`drives/strays.rs`).
 So the order in which they open doesn't matter. `drive list` points to the runbook.
 
-A data directory's store has no label, and isn't compared. By reading, a lost host that is given a survivor's drive, and then started with `--rejoin`, can still unite the two: see [the leads](../leads.md).
+## What is left
+
+An attack on this fix showed two more ways, on real processes.
+
+- A survivor's drive is removed, and comes back only after the stray has been screened. The screening found no other copy, and so kept the lost records' blocks, which recovery then merges over the survivor's.
+- A data directory's store has no label, and isn't compared. A lost host that is given a survivor's drive, and then started with `--rejoin`, unites the two.
+
+The first ends as [bug 662](662-survivors-spread-lost-blocks.md) does, and the guard that was built for that failed. Nothing more was built for either. The runbook gives the safe order.
 
 ## Cost
 

@@ -276,14 +276,14 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [633](633-dead-waiting-client-keeps-its-disk.md) | A dead `--outage wait` client with a deep NBD queue keeps its disk | **partly fixed** |
 | [640](640-cancelled-migration-leaves-a-doubt.md) | After a cancelled migration and a restart of the source's node, a VM that boots at the destination is held | **partly fixed** |
 | [641](641-second-migration-after-a-loss.md) | A vhost-user guest that has lost cached writes is stranded by its second migration | fixed |
-| [660](660-stray-beside-a-survivors-drive.md) | A new node that is given a lost host's drive and a survivor's destroys the data that had survived | fixed |
+| [660](660-stray-beside-a-survivors-drive.md) | A new node that is given a lost host's drive and a survivor's destroys the data that had survived | **partly fixed** |
 | [661](661-stalled-data-store-misses-a-salvage.md) | A data directory's store that is stalled during `accept-loss` later destroys the data that had survived | fixed |
 | [662](662-survivors-spread-lost-blocks.md) | A block that could be read after `accept-loss` becomes an error when recovery catches up | **open** |
 | [663](663-path-of-a-nameless-disk.md) | After `accept-loss`, a node gives the socket of a disk that lost its name to another disk | fixed |
 | [664](664-lost-listing-of-a-reservation.md) | After `accept-loss`, the catalog may lack a reservation, and its path can go to another disk | fixed |
-| [667](667-list-lacks-a-reservation.md) | After `accept-loss`, `disk list` may lack a reservation that still holds | **open** |
 | [665](665-flatten-strands-a-guest.md) | A flatten keeps a vhost-user guest from going back to its migration's source | fixed |
 | [666](666-patch-on-a-second-drive.md) | A node denies having a write that is in a patch on its second drive | fixed |
+| [667](667-list-lacks-a-reservation.md) | After `accept-loss`, `disk list` may lack a reservation that still holds | **open** |
 | [670](670-bare-name-reads-fail-while-logged.md) | A vhost-user device with a bare name has its reads failed while its pages are logged | fixed |
 | [690](690-folder-under-another-members-name.md) | A member's folder that starts under another member's name ends that member, and saved writes are lost | fixed |
 | [691](691-ok-before-a-replacement-is-on-record.md) | Health is `ok` before the epoch records that a replaced or removed node has been done without | fixed |
@@ -292,8 +292,8 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [701](701-short-store-counts-as-good.md) | Health is `ok` for a node whose data file is missing, cut short, or from a backup of a running node | **partly fixed** |
 | [730](730-save-in-an-outage.md) | A vhost-user VM that is saved during an outage can't be restored | **partly fixed** |
 | [731](731-detach-under-a-paused-vm.md) | A plain `detach` goes through under a paused vhost-user VM | fixed |
-| [733](733-removed-socket.md) | A repeated `attach` succeeds although its socket has been removed | fixed |
 | [732](732-first-start-after-a-restart.md) | A VM that has yet to run when its node restarts gets only errors | **open** |
+| [733](733-removed-socket.md) | A repeated `attach` succeeds although its socket has been removed | fixed |
 | [734](734-called-off-by-detach.md) | After a migration is called off with `detach`, the VM's next boot is held | fixed |
 | [720](720-rot-in-keepers-files.md) | Rot in running keepers' files adds up under `ok`, and can lose every disk | fixed |
 | [721](721-drain-without-room.md) | A drain whose data can't fit fills every other host, and guests get `ENOSPC` | fixed |

@@ -467,3 +467,34 @@ fn a_new_node_does_not_serve_a_stray_that_opens_after_a_survivors_drive() {
 fn a_new_node_stops_serving_a_stray_when_a_survivors_drive_opens() {
     start_beside_a_stray(PROMPT, SLOW);
 }
+
+// Known issue: bug 660.
+#[test]
+#[should_panic(expected = "blocks were destroyed")]
+fn a_stray_that_is_screened_while_the_survivors_drives_are_away_destroys_no_block() {
+    Cluster::simulate(1, Layout { drives: 2, ..layout() }, async |cluster| {
+        const SECOND: &str = "/drives/1";
+        for node in cluster.nodes() {
+            command(&cluster, node, SECOND, DriveAction::Remove { force: true }).await.unwrap();
+        }
+        let left = lose_three_hosts(&cluster, async || pause_recovery(&cluster).await).await;
+        assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &LOST)).await, Some(Ok(())));
+        assert_eq!(slots(&cluster).await, left);
+
+        for survivor in SPARED {
+            command(&cluster, survivor, SECOND, DriveAction::Add).await.unwrap();
+            command(&cluster, survivor, PATH, DriveAction::Remove { force: true }).await.unwrap();
+        }
+        let newcomer = cluster.add(cluster.size());
+        move_drive(&cluster, (LOST[0], PATH), (newcomer, PATH));
+        cluster.start(newcomer);
+        cluster.sleep(secs(60)).await;
+        for survivor in SPARED {
+            command(&cluster, survivor, PATH, DriveAction::Add).await.unwrap();
+        }
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        let after = slots(&cluster).await;
+        assert!(!after.contains(&Some(2)), "a lost record's block was read: {after:?}");
+        assert!(has_kept(&left, &after), "blocks were destroyed: {after:?}");
+    });
+}
