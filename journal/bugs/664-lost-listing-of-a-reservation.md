@@ -29,3 +29,9 @@ Sockets that a node remembers, and commands without a socket, are as before. In 
 
 `a_node_recalls_a_path_whose_listing_went_with_a_loss` was the expected failure. Its node now forgets a second time, after recovery, and must then give out a free path.
 `a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it_is_deleted` draws the refusal, and follows its advice. The advice for a disk that has lost its log is only read, and real processes weren't tried.
+
+## Attack
+
+A tester gave up three of eight real nodes, which salvaged shards of a catalog with 30 disks, a snapshot and a clone. A node that had lost its list of sockets recalled them, refused a path that was taken, and gave out new ones, also with one other host down. After a plain restart it did so with two down. Fifteen clients on another node kept their connections.
+Nothing was found. No listing was lost in that run, and no disk was stopped.
+The former expected failure keeps its assertions, makes them twice, and adds one.

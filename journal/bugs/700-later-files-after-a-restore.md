@@ -45,3 +45,15 @@ Their files are kept, and they start again once the copies are off. Before, the 
 In `sim/restores.rs`: `a_host_that_is_restored_to_a_later_backup_than_its_cluster_is_refused`, `a_host_with_later_files_that_starts_out_of_reach_gives_nothing_to_the_others` and `a_host_that_was_removed_instead_of_restored_cannot_rejoin_with_its_later_files`. All three fail without the fix, and the tester's cases pass with it.
 `a_host_may_go_back_again_to_the_backup_that_its_cluster_was_restored_to` is the control.
 `later_files_of_the_very_epoch_that_was_restored_overwrite_nothing` and `later_files_overwrite_nothing_in_a_cluster_that_went_back_to_snapshots_of_its_volumes` are expected to fail.
+
+## Attack
+
+A tester, on real processes, copied the folders of eight hosts under load three times: after a stop, a kill and a rolling stop, with two hosts starting only after `confirm-voter`. No node was refused, and every block read well.
+
+**One stray host can stop every healthy one**, since the higher leap wins on one node's word.
+
+- A backup was tried out of the cluster's reach, with `confirm-voter`. Later one real host was started on that tried folder, and the other four stopped, in two runs of two. Before the fix all five ran and read well, as they do now with the untouched backup. This is a single loss, so here the fix does more harm than the bug did.
+- A cluster was restored to a backup from before an earlier leap, which a restore or a mere move of its folders had made. A host that was off was removed, and later booted. The earlier leap was the longer, as it is half of the time, so the four healthy nodes stopped and the stale one ran. That showed once after a restore and once after a move.
+
+Nothing was lost once the stray was stopped and the others started. But each healthy node says to set its files aside and start empty, and following that would give up every write since the backup.
+The fix changed no existing test.

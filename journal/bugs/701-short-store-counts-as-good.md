@@ -36,3 +36,9 @@ Format: another form of `seen-damage`. Protocol: a flag in a node's report. Neit
 
 In `sim/unread_copies.rs`: `health_is_not_ok_until_a_data_file_that_was_lost_or_cut_short_is_made_good`, `health_is_not_ok_until_a_backup_of_a_running_node_is_made_good` and `a_restart_does_not_end_the_reading_of_a_restored_store`. All three fail without the fix, and the tester's cases pass with it.
 `health_is_not_ok_until_a_backup_of_one_running_drive_is_made_good` is expected to fail.
+
+## Attack
+
+A tester killed two of five real nodes ten times under load, and no store was taken for short. A data file that was removed, one that was cut short, and a backup of a running node each began one reading, which two later restarts didn't repeat.
+Health became `ok` each time, `check` found nothing degraded or lost, and every block read well after two other hosts were emptied. Nothing was found.
+The fix changed two unit tests only by a new argument.

@@ -30,3 +30,18 @@ Format: a field in a drive's label, within the folder format that had been raise
 
 In `salvage/early_returns.rs`: hosts that rejoin, a new node with a lost host's drive, and a drive that is added, each before the loss is accepted; and a drive that is served once the keepers return.
 The tests of bugs 500 and 662 gave a survivor the lost records' blocks by adding a lost host's drive. They now give that drive a survivor's label first.
+
+## Attack
+
+A tester reran the original case on real processes, with the rejoin first, with unmounted folders, and with `accept-loss` first. All 16 blocks read as their older contents each time, as they did when a drive was added first and at most one of the lost hosts was a voter.
+
+**The bug is still there in two ways.** Each lost all 16 blocks, in every run:
+
+- Three of the lost hosts are voters, as in any cluster of five. No epoch can then say that they are down, so their drives pass for those of nodes that are up, and `drive add` serves them. That was run twice with five hosts and twice with eight. In the other order 15 blocks read well.
+- The rejoining hosts don't hear the two surviving keepers for their first 12 s. No roster is heard and no member is down, which passes for a disk without a log. That was run twice.
+
+**A copy of a deleted disk can hold a node or a drive back**, though no log is stopped. One host was off in maintenance, two others died and were removed in turn, and a disk was deleted. One of the two then rejoined and served nothing, and the other's drive stayed `missing`, until the first host was back.
+A deleted disk has no roster, and removed hosts count as lost until an all-clear, which doesn't come while a host is down. The messages advise `accept-loss`, which would give up the healthy host. Reads stayed right, so this is milder than the bug.
+Without the deletion, or before the fix, the node rejoined at once. If health had been `ok` since the removals, a rejoin and a moved drive both went through with two hosts down.
+
+The two changed tests keep all their assertions. They no longer add an unaltered drive of a lost host, which the new tests do.
