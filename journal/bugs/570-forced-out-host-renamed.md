@@ -88,3 +88,12 @@ The changed tests were only read. The audit is less strict than its rule: it let
 It could ask for a join of the destination since the source's part began, and for an NBD source that was disturbed or lost its client. The swarm was as loose, and [now judges each node that is named](../simulator.md#refusals-for-fear-of-an-old-qemu).
 But any fault still stands for a move, so it would miss a wrong refusal of a connected source after a mere pause, which it blamed before unless there had been a `detach`. It could note when each node last joined or got a new address, and ask that of the destination.
 Its nodes never change their NBD addresses. The test in `predecessors.rs` is no less strict.
+
+A fourth tester ran the third's order again, with the fear of the other part. The old `qemu-io` was refused and the data kept, in two runs of two; without that fix it was overwritten.
+So it was refused when the source took its dead destination's address, through a repeated `attach`, that node's return elsewhere and its plain `detach`. A move before the migration, a restart in place and an emptied folder brought no refusal.
+
+**A migration's source that is restarted with one more `--vm-nbd` now hangs its running NBD guest, and the refusal's advice doesn't free it**, in two runs of two. That is new, but milder than the bug: nothing is lost. Health stays `ok`.
+The node's log says to force a `migrate` to the destination, which succeeds and changes nothing. It takes a `migrate` to the *source*, with `--force` if the destination has restarted too. The guide for guests names this refusal only after a forced `detach`.
+
+The changed checker was only read. The swarm is less strict than just before, and than the rule needs: after any fault, it lets either node of a migration refuse its VM for fear of the other, whether or not it has moved.
+So it would miss that refusal after a mere restart. Its earlier change, to judge each node that is named, only made it stricter.

@@ -35,3 +35,13 @@ A small task for each guest that left in an outage, until that ends. If it was m
 `a_guest_that_leaves_in_a_long_outage_is_handed_over_once_that_has_ended` fails without the fix. `a_hand_over_that_comes_late_does_not_count_once_another_guest_has_run` holds the other side. The forged mark has no test.
 `a_guest_that_is_saved_in_an_outage_is_restored_after_its_node_has_stopped` is expected to fail.
 In the original cases, the saved VM now runs and reads its data. The one that was saved at the shutdown is still held. So is the migrated one, whose node was cut off within a second of its boot. With the cut 2 s later, it runs.
+
+## Attack
+
+A tester saved or migrated six real guests under QEMU 7.2 while their node was cut off, and ended the cut over a minute after their QEMUs had quit. No late hand-over did harm that a prompt one wouldn't.
+A saved VM ran, and was held when it was restored again. So ran one that was restored at another node during the cut, after `attach --force`, and a migration's destination whose source had been detached by force.
+A saved state was held once another guest had booted during the cut, at the same node or another, and the cached writes of the guest at the other node were kept. In another run, a guest that was saved with unsaved writes was held.
+A saved VM was restored over what an NBD client had written meanwhile, as it is without a cut: only a vhost-user guest voids a hand-over. The waiting node used about 1% of a core, and stopped in 0.3 s, or 10.4 s if a guest had been migrating.
+
+**A stop that comes after QEMU has gone drops the hand-over without a warning**, in two runs of two, although the fix is said to log that. The node looks only once at whether it is stopping, as the session ends. That is no worse than before.
+The commit changed no existing test.

@@ -26,3 +26,11 @@ A QEMU that is between two tries to connect isn't seen, and `disk show` still ha
 `a_paused_qemu_keeps_only_the_last_part_from_being_detached` fails without the fix. `a_qemu_counts_while_it_is_connected_although_it_has_started_no_ring` checks the real socket.
 `a_process_gets_a_later_reservation_through_its_vhost_socket_only_after_a_plain_detach` had relied on the bug in one case. That now expects the refusal, and then detaches a migration's part instead.
 In the three original cases the `detach` is refused, and the guest reads its data.
+
+## Attack
+
+A tester paused a real guest under QEMU 7.2. A plain `detach` was refused after one crash of its node and after two, once an unused destination had been detached, and after its socket had been made again. Of two that were sent at once, one for each part, the source's was refused.
+It went through at once after a saved, held or unstarted QEMU had been killed, and at a finished migration's source. A disk could still be unplugged, detached and plugged in again. That needs the `chardev` removed, as it did before.
+
+**One paused QEMU is still missed**, in two runs of two. Its node had restarted, and its `attach` was then repeated with another path. The old socket forgets its protocol as it closes, though its connection stays open. It is the same without the fix.
+The changed test was only read. It still checks that a connected process isn't released, and now checks the refusal too.

@@ -21,3 +21,8 @@ None.
 ## Tests
 
 `a_vm_boots_again_after_a_migration_that_was_cancelled_once_its_destination_had_been_detached` fails without that fix. In the original case the VM now boots.
+
+## Attack
+
+A tester detached the destination while QEMU 7.2 copied a real guest, which then read. The copy was cancelled, or failed because the destination's QEMU was killed. After a restart of the node, the VM booted both times.
+After a third such copy the guest read during a save, and its node was killed. That saved state was held, and the next `attach` without `--force` was refused. The commit changed no existing test.
