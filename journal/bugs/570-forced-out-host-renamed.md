@@ -53,7 +53,8 @@ Bug 511's test is its control: an older node needs no `--force`.
 `a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_serves_it_only_on_the_operators_word` fails in the same way without the check at the opening. Its control is the same move after an unforced `detach`.
 `a_node_that_has_moved_lets_in_only_a_device_though_its_reservation_has_served_one` fails if the whole reservation is spared.
 `a_node_that_may_have_the_host_of_a_source_whose_qemu_is_away_gets_its_part_only_by_force` fails without the question to the source. `a_connected_vm_migrates_to_a_newer_node_without_force_...` is its control.
-The audit accepts that refusal only if there has been a fault since the source's part began, as a join is (`a_migration_fears_its_own_source_only_after_a_fault`). The swarm blames it if the source is connected and there has been none.
+The audit lets a refusal name another node than the destination only if the destination has joined since that node's part began, or if a fault could have left the part with an older epoch (`a_migration_fears_its_own_source_only_if_the_destination_may_seem_newer`). None of its faults gives a member new addresses.
+The swarm blames it if the source is connected and there has been none.
 `a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in` changes only `--nbd`, and was the expected failure until a member had a hash of its NBD addresses.
 `a_node_that_moves_during_a_migration_serves_it_only_once_it_is_judged_again` fails without the fear of the other part, with the old write on the disk.
 `a_node_that_a_forced_out_hosts_address_floats_to_does_not_let_its_qemu_in` shows what is left, and is expected to fail.
@@ -84,8 +85,8 @@ The question to the source also **refuses an idle NBD VM after a clean restart o
 Neither did before. The refusal says to stop that QEMU, which is the VM to be moved, and not that one read by the guest is enough. An older destination needed no `--force`, nor did a guest that had read since.
 A vhost-user guest was never refused: not after that rolling restart, nor when its own node's addresses changed after a forced `detach`. The second tester's cases still held, with none of some 1,750 tries let in.
 
-The changed tests were only read. The audit is less strict than its rule: it lets a refusal name the source after any fault at any node, even if the source's client was connected throughout, or is a vhost-user device.
-It could ask for a join of the destination since the source's part began, and for an NBD source that was disturbed or lost its client. The swarm was as loose, and [now judges each node that is named](../simulator.md#refusals-for-fear-of-an-old-qemu).
+The changed tests were only read. The audit let a refusal name the source after any fault at any node, and [now asks for a join of the destination](#tests), or a grant that may have lagged.
+Given that, it still doesn't ask whether the source's client was connected throughout, or is a vhost-user device. The swarm was as loose, and [now judges each node that is named](../simulator.md#refusals-for-fear-of-an-old-qemu).
 But any fault still stands for a move, so it would miss a wrong refusal of a connected source after a mere pause, which it blamed before unless there had been a `detach`. It could note when each node last joined or got a new address, and ask that of the destination.
 Its nodes never change their NBD addresses. The test in `predecessors.rs` is no less strict.
 

@@ -4,8 +4,8 @@ use super::index::{Index, Session, Term};
 use super::report::{Report, Rule, seconds};
 use super::service::SLACK;
 use crate::history::{
-    Admission, Attach, Command, Ending, FaultKind, Front, Id, Kind, Micros, NEVER, Part, Reply, Request,
-    SECOND, Span, Target, Volume,
+    Admission, Attach, Command, Ending, Fault, FaultKind, Front, Id, Kind, Micros, NEVER, Part, Reply,
+    Request, SECOND, Span, Target, Volume,
 };
 
 /// How long after the last cached write its gateway records that all are saved.
@@ -95,9 +95,12 @@ pub fn may_fear_old_vms(index: &Index, command: &Command) -> bool {
     let gives_cause = |node: &str| {
         let is_there = |term: &&&Term| term.part.node == node && Some(term.part.reservation) == reservation;
         earlier.iter().rev().filter(is_there).enumerate().any(|(later_parts, term)| {
-            // A node that has joined or moved since may be on that host, which takes a fault.
-            let since = Span { start: term.part.span.start.saturating_sub(SLACK), end: command.span.end };
-            let may_be_there = (node == to && later_parts == 0) || !index.calm(since);
+            let grant = Span { start: term.part.span.start.saturating_sub(SLACK), ..term.part.span };
+            let may_be_there = if node == to {
+                later_parts == 0 || !index.calm(Span { end: command.span.end, ..grant })
+            } else {
+                may_seem_newer(index, to, grant, command.span.end)
+            };
             // The source's VM may be between two connections at any moment.
             let is_source = node != to && term.ended >= command.span.start;
             let was_cut_off = term.may_end <= command.span.end && may_have_been_cut_off(index, term);
@@ -105,6 +108,20 @@ pub fn may_fear_old_vms(index: &Index, command: &Command) -> bool {
         })
     };
     !flags.contains(&"--force") && command.feared_nodes().into_iter().all(gives_cause)
+}
+
+/// Whether by `now` the node may have joined in a later epoch than the one in which a part was granted.
+///
+/// No fault gives a member other addresses: a start that fails never announces itself, and a replaced folder isn't admitted.
+fn may_seem_newer(index: &Index, node: &str, grant: Span, now: Micros) -> bool {
+    use FaultKind::{Empty, Join, Older};
+    let is_its_join = |fault: &Fault| fault.kind == Join && fault.nodes.iter().any(|it| it == node);
+    let has_joined = index.faults.iter().any(|(fault, _)| is_its_join(fault) && fault.span.start <= now);
+    // Any fault can keep the granting node in an epoch from before that join. Only these can leave it without a
+    // founding member, or without the part's own node.
+    let may_lag = |fault: &Fault| has_joined || matches!(fault.kind, Empty | Older | Join);
+    !index.calm_but_for(Span { end: now, ..grant }, |fault| !is_its_join(fault))
+        || !index.calm_but_for(grant, |fault| !may_lag(fault))
 }
 
 /// Whether the part was ended by force, or its node may not have seen its last client disconnect.

@@ -215,11 +215,31 @@ fn a_migration_needs_force_only_if_the_named_nodes_vm_may_have_been_cut_off() {
 }
 
 #[test]
-fn a_migration_fears_its_own_source_only_after_a_fault() {
-    for has_fault in [false, true] {
+fn a_migration_fears_its_own_source_only_if_the_destination_may_seem_newer() {
+    use FaultKind::{Empty, Join, Kill, Older, Pause};
+    // The part is granted at 100 s, and each fault is felt for 20 s.
+    let cases: [(&[_], _); 11] = [
+        (&[], false),
+        (&[(Join, "n2", 150)], true),
+        (&[(Join, "n3", 150)], false),
+        (&[(Kill, "n2", 150), (Empty, "n2", 150), (Older, "n2", 150)], false),
+        (&[(Join, "n2", 10)], false),
+        (&[(Join, "n2", 10), (Pause, "n3", 150)], false),
+        (&[(Join, "n2", 90)], true),
+        (&[(Join, "n2", 10), (Pause, "n3", 90)], true),
+        (&[(Pause, "n3", 90)], false),
+        (&[(Older, "n3", 90)], true),
+        (&[(Join, "n0", 90)], true),
+    ];
+    for (faults, allowed) in cases {
         let (mut story, _) = reserved(false, false);
-        if has_fault {
-            story.fault(FaultKind::Join, "n2", span(2, 3)).events.push(Event::Healthy(30 * SECOND));
+        for event in &mut story.events {
+            if let Event::Part(part) = event {
+                part.span = span(100, 100);
+            }
+        }
+        for &(kind, node, at) in faults {
+            story.fault(kind, node, span(at, at + 1)).events.push(Event::Healthy((at + 20) * SECOND));
         }
         let line = format!("disk migrate {} --to n2", Index::new(&story.events).volumes[&story.volume].name);
         let (span, exits, said) = (span(200, 200), vec![Some(1)], "n3: node n0 was detached by force".into());
@@ -231,7 +251,7 @@ fn a_migration_fears_its_own_source_only_after_a_fault() {
             despite: None,
             said,
         }));
-        if has_fault { story.passes() } else { story.breaks(Rule::Command) }
+        if allowed { story.passes() } else { story.breaks(Rule::Command) }
     }
 }
 
