@@ -79,4 +79,4 @@ A real guest, over TCP and at a socket, needed no `--force` to migrate there and
 That destination is the first part, and an earlier QEMU wrote there, so the exception doesn't cover it. It went ahead before the fix, and if n0 was detached in between, as the guide has it.
 
 The changed tests were only read. The real guests' tests cover less: no NBD source is killed with SIGKILL any more. One case could still do that, expect the plain `migrate` back to be refused, force it, and check the files.
-The RAM disk counts a hang-up as a goodbye, so the NBD server's own tests can't tell the two apart, as a second counter would. The test in `predecessors.rs` does, and is stricter than it was.
+The RAM disk counted a hang-up as a goodbye. It now counts them apart, and the NBD server's `only_the_disconnect_request_is_a_goodbye` checks both. The test in `predecessors.rs` is stricter than it was.

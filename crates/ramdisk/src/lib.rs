@@ -109,6 +109,7 @@ pub struct RamDisk {
     clients: watch::Sender<usize>,
     most_clients: Cell<usize>,
     goodbyes: Cell<usize>,
+    hang_ups: Cell<usize>,
     other_clients: Cell<u64>,
     /// How many volumes are holding other clients back.
     holds: watch::Sender<usize>,
@@ -240,9 +241,14 @@ impl RamDisk {
         self.most_clients.get()
     }
 
-    /// How many clients are known to have left of their own accord.
+    /// How many clients have said that they are leaving.
     pub fn goodbyes(&self) -> usize {
         self.goodbyes.get()
+    }
+
+    /// How many connections have been closed or reset from the client's side.
+    pub fn hang_ups(&self) -> usize {
+        self.hang_ups.get()
     }
 
     pub async fn until_clients(&self, count: usize) {
@@ -362,7 +368,7 @@ impl Volume for RamVolume {
     }
 
     fn note_hang_up(&self) {
-        self.note_goodbye();
+        self.0.hang_ups.update(|count| count + 1);
     }
 
     fn other_clients(&self) -> u64 {
