@@ -90,7 +90,7 @@ A tester attacked the tether that outlasts a forced `attach`, with a real guest 
 It was held and reported each time. Before the fix it ran in the last three. A VM then booted, and outlasted a restart of its node. A clone and a suspended guest weren't tried.
 Since [bug 640](640-cancelled-migration-leaves-a-doubt.md)'s fix, the costs of a cancelled save that the last tester found are gone: neither the clone nor the `attach` elsewhere needed `--force`.
 
-The changed test was only read. It now takes 2 s of silence for a held guest, where it waited 90 s, so on a busy machine a slow QEMU could pass for one. It checks the report too, and could ask QEMU once more after that.
+The changed test was only read. It took 2 s of silence for a held guest, where it had waited 90 s, so on a busy machine a slow QEMU could pass for one. It now asks QEMU again once the guest has been reported as stranded.
 
 ## What was tried
 

@@ -637,9 +637,13 @@ fn a_guest_that_is_saved_without_its_pages_does_not_run_under_a_new_reservation(
     let restored = save_and_restore_without_the_node(&mut cluster, |cluster| {
         Vhost.attach(cluster, 0, "--force");
     });
-    let began = Instant::now();
-    let is_running = restored.resumes_unless(|| began.elapsed() > Duration::from_secs(2));
-    assert!(!is_running, "the guest runs, though its node was there neither to save it nor to restore it");
+    let resumes = || {
+        let began = Instant::now();
+        restored.resumes_unless(|| began.elapsed() > Duration::from_secs(2))
+    };
+    assert!(!resumes(), "the guest runs, though its node was there neither to save it nor to restore it");
     cluster.revive(&[0]);
     until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n0");
+    // A QEMU that was only slow has had all this time.
+    assert!(!resumes(), "the guest runs, though it is reported as stranded");
 }
