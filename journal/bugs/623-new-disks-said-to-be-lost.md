@@ -41,4 +41,4 @@ After the first fix, a tester ran six nodes, of which one was silent and two had
 With a create every 0.5 s it was 1 question of 14, and with none 0 of 14. Clones do it too. Nothing was lost, and the removal went ahead once the creates had stopped.
 
 After the second fix, another tester asked 78 times in that cluster while three clients created disks, and 8 times while they cloned. No disk was named, against 14 questions of 16 before the fix. Two real removals went ahead at the first try.
-While the clients also deleted their disks, 10 questions of 78 named one of those. Wherever the text was kept, it "could not be looked over in time". That is a needless refusal too, and wasn't traced.
+While the clients also deleted their disks, 10 questions of 78 named one of those. Wherever the text was kept, it "could not be looked over in time". That is [bug 740](740-deleted-disks-said-to-be-at-stake.md).

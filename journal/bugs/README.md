@@ -303,3 +303,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [710](710-three-unmounted-hosts.md) | Three hosts that start before their data file system is mounted lose saved writes | **open** |
 | [711](711-unmounted-beside-a-dead-host.md) | Hosts that start unmounted while another is dead can lose saved writes | **open** |
 | [712](712-copies-return-before-the-salvage.md) | Lost hosts or drives that come back before `accept-loss` destroy the data that had survived | fixed |
+| [740](740-deleted-disks-said-to-be-at-stake.md) | `member remove` asks for `--yes` over a disk that is deleted while it runs | fixed |

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use holdings::{Examine, Holdings, ListHoldings, Verdict};
-use kelpie_catalog::{Catalog, Recalled, SHARDS};
+use kelpie_catalog::{Catalog, Fate, Recalled, SHARDS};
 use kelpie_epoch::{Member, State, View};
 use kelpie_front::{DiskRef, Stakes};
 use kelpie_holder::StagedWrite;
@@ -259,6 +259,7 @@ impl Node {
                     Verdict::Unknown => stakes.unexamined.push(refer(disk)),
                 }
             }
+            self.strike_off_deleted(&mut stakes).await;
         }
         for disks in
             [&mut stakes.last_copies, &mut stakes.latest_writes, &mut stakes.unexamined, &mut stakes.in_use]
@@ -296,6 +297,24 @@ impl Node {
             Catalog::dead_in(shard, &self.checkpoint_of(shard, left).await?, &left.records, disks)
         };
         join_all((0..SHARDS).map(LogId).map(recall)).await.into_iter().flatten().flatten().collect()
+    }
+
+    /// A disk that has been deleted since the members answered looks like one that is lost.
+    async fn strike_off_deleted(&self, stakes: &mut Stakes) {
+        let deadline = self.rt().now() + CATALOG_TIMEOUT;
+        let lists = [&mut stakes.last_copies, &mut stakes.latest_writes, &mut stakes.unexamined];
+        let named: BTreeSet<_> = lists.iter().flat_map(|list| list.iter().map(|disk| disk.id)).collect();
+        let mut dead = BTreeSet::new();
+        for id in named {
+            match self.rt().deadline(deadline, self.catalog.fate(DiskId(id), deadline)).await {
+                Ok(Ok(Fate::Dead)) => _ = dead.insert(id),
+                Ok(Ok(_)) => {}
+                _ => break,
+            }
+        }
+        for list in lists {
+            list.retain(|disk| !dead.contains(&disk.id));
+        }
     }
 
     async fn checkpoint_of(&self, shard: LogId, left: &Remainder) -> Option<Bytes> {

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kelpie_front::{
     CacheMode, ClusterCommand, Control, DiskCommand, Error, Refusal, ReservationCommand, Stakes,
 };
@@ -120,6 +121,34 @@ fn a_disk_that_loses_all_its_keepers_is_at_stake_among_creations() {
         for stakes in stakes_among_creations(&cluster, &keepers).await {
             assert!(stakes.last_copies.iter().any(|it| it.name.as_deref() == Some("saved")), "{stakes:?}");
         }
+    });
+}
+
+#[test]
+fn a_disk_that_is_deleted_while_a_dead_node_is_awaited_is_not_at_stake() {
+    const DISKS: u64 = 40;
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        cluster.machine(5).set_isolated(true);
+        cluster.sleep(secs(3)).await;
+        for node in [1, 2] {
+            cluster.start(node);
+            cluster.sleep(secs(10)).await;
+        }
+        let server = cluster.server(0);
+        for disk in 0..DISKS {
+            assert_eq!(server.execute(&format!("disk-{disk}"), CREATE).await, Ok(()));
+        }
+        // So that the catalog's checkpoints lag its records.
+        let slow = Duration::from_millis(50);
+        (0..5).for_each(|node| cluster.machine(node).drive().set_latency(slow..=slow));
+        let delete = async |disk: u64| {
+            cluster.sleep(Duration::from_millis(1000 + 25 * disk)).await;
+            let command = DiskCommand::Delete { with_snapshots: false };
+            assert_eq!(server.execute(&format!("disk-{disk}"), command).await, Ok(()));
+        };
+        let stakes = server.call(async |node| node.stakes(&["n5".into()]).await);
+        let stakes = futures::join!(stakes, join_all((0..DISKS).map(delete))).0.unwrap().unwrap();
+        assert!(stakes.is_harmless(), "{stakes:?}");
     });
 }
 
