@@ -37,3 +37,14 @@ The cleaner or a takeover can still meet a damaged body before a reread does, an
 `rotting_folders.rs` in the simulator has rot in one keeper after another, in four at once, in three that can't reach the others, and in the small files.
 `rereading.rs` in `wal` has random rot and bad sectors, reads that go wrong for a while, and rereads beside writing, cleaning and recycling, also on a slow drive.
 The tester's script, with real processes, no longer shows the fault.
+
+## Attack
+
+A tester ran real processes with `--scrub-period 10s`, and damaged the files about 55 times: zeroed, overwritten with junk, or cut short, on one or two nodes at once. That was beside checked writes, kills in mid-mend, pauses, partitions and takeovers, and on keepers that had fallen behind.
+No block was lost or read wrong, and health always came back to `ok`. Rot on full drives was mended, as were two bad sectors on each of three nodes in turn. With no damage, 3.5 GiB of bursts and ten kills on ext4 raised no false alarm. Power cuts in mid-mend weren't tried.
+
+Two kinds of damage still add up under `ok`. Each showed in two runs of two, and neither is worse than before the fix.
+
+- **More than 64 bad pages in a segment.** The reread ends in an error, which is logged but doesn't count as a finding. With 100 adjacent pages bad on three nodes, health stayed `ok` for the 150 s that it was watched, and `check --repair` passed. At a restart the three nodes exited, and every disk was unavailable.
+  Fewer pages are slow, since each takes over a second to prove, at every reread: with 30, health stayed `ok` for 45 s, and they weren't mended after 90 s.
+- **A segment that is cut short.** A reread doesn't look at a file's length, but a start does. With the spares of three nodes cut in turn, nothing was logged, and after a restart every log needed `accept-loss`. Under load, a node that had mended cut files still found short ones at its next start.

@@ -22,3 +22,9 @@ One round of reports for each drain. It is an estimate, made once: a host that d
 
 `a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies`.
 The tester's script, with real processes, no longer shows the fault.
+
+## Attack
+
+A tester ran drains on real processes, beside a VM's checked writes. Two that fitted, one with only 18M of 400M to spare on each host, ended with no error. A second drain, begun 3 s after a first and with no room for both, was refused.
+
+The drain of a node that is down isn't checked, since its usage is unknown. With four hosts 82% full, it filled the other three in two runs of two, as before the fix. The VM's light load got no error.

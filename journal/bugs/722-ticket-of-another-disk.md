@@ -22,3 +22,8 @@ One more field in a ticket, and the refusal `wrong_ticket`. A caller must pass t
 
 `a_ticket_is_good_only_for_the_name_that_it_was_taken_for`.
 The tester's script, with real processes, no longer shows the fault.
+
+## Attack
+
+A tester sent a create, delete, resize, flatten, snapshot and rollback with another name's ticket to real processes. Each was refused, as were a name in another case and a ticket without its checksum. A ticket that had been refused still worked for its own name, and one for a deleted disk didn't reach its successor.
+The `kelpie` command's clone, flatten, rollback, resize, attach and detach still worked. Nothing was found.

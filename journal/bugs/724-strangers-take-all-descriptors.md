@@ -22,3 +22,8 @@ With a limit under 16,384, a node serves fewer than 4,096 NBD connections. A lim
 
 A unit test has only the arithmetic. The flood itself needs real processes and chance, so it isn't among the tests.
 The tester's script, with real processes, no longer shows the fault.
+
+## Attack
+
+A tester flooded the NBD, API and peer ports of a real node at once, for 15 s, with a limit of 1,024 and two drives. That was repeated with connections that opened a disk, and with four NBD listeners.
+The node was never seen with more than 613 files open, `status` answered, and a VM that was already connected got no error. Nothing was found.
