@@ -79,7 +79,12 @@ impl Node {
             let (me, suspect) = (view.name_of(self.peers.me()), view.name_of(suspect));
             problems.push(format!("{me} gets no answer from {suspect}"));
         }
-        if self.keeper.has_rot() {
+        if self.keeper.reread_failed() {
+            problems.push(format!(
+                "{} can't read its logs' files back; if this lasts, replace its drive before you restart another node",
+                view.name_of(self.peers.me())
+            ));
+        } else if self.keeper.has_rot() {
             problems.push(format!(
                 "{} is mending damage in its logs' files; if this lasts, see that it has room, and then restart it alone",
                 view.name_of(self.peers.me())

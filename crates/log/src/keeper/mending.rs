@@ -21,7 +21,9 @@ const READ_BODY_TIMEOUT: Duration = Duration::from_secs(5);
 impl Keeper {
     /// Reads all of the file back, and begins to mend what is damaged. Says whether it was found sound.
     pub async fn scrub(&self) -> bool {
-        let condition = match self.wal.reread().await {
+        let outcome = self.wal.reread().await;
+        self.reread_failed.set(outcome.is_err());
+        let condition = match outcome {
             Ok(condition) => condition,
             Err(error) => {
                 tracing::warn!(%error, "the keeper's files can't be reread just now");
@@ -44,6 +46,11 @@ impl Keeper {
     /// Whether the file has damage that is yet to be mended.
     pub fn has_rot(&self) -> bool {
         self.has_rot.get()
+    }
+
+    /// Whether the last reread failed, so that the file may have any damage.
+    pub fn reread_failed(&self) -> bool {
+        self.reread_failed.get()
     }
 
     async fn mend(&self, key: Key) {

@@ -43,6 +43,7 @@ pub struct Keeper {
     wal: Wal,
     /// The last reread that came to an end found the file damaged.
     has_rot: Cell<bool>,
+    reread_failed: Cell<bool>,
     drive_time: DriveTime,
     bulk_limit: BulkLimit,
     started: Instant,
@@ -72,6 +73,7 @@ impl Keeper {
             damage_id,
             wal,
             has_rot: Cell::new(false),
+            reread_failed: Cell::new(false),
             drive_time: DriveTime::default(),
             bulk_limit: BulkLimit::default(),
             to_examine: RefCell::new(logs.keys().copied().collect()),

@@ -88,3 +88,17 @@ fn rot_in_both_copies_of_a_small_file_does_not_add_up() {
         }
     });
 }
+
+#[test]
+fn a_keeper_that_cannot_reread_its_files_says_so_until_it_can() {
+    with_idle_disks(async |cluster| {
+        let drive = cluster.machine(0).drive();
+        drive.blank_reads();
+        cluster.sleep(secs(PERIOD)).await;
+        let status = cluster.server(0).status().await.unwrap();
+        let is_said = status.problems.iter().any(|it| it.contains("can't read its logs' files back"));
+        assert!(status.health != Health::Ok && is_said, "{status:?}");
+        drive.mend_reads();
+        cluster.until_healthy(secs(35)).await;
+    });
+}
