@@ -304,3 +304,5 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [711](711-unmounted-beside-a-dead-host.md) | Hosts that start unmounted while another is dead can lose saved writes | **open** |
 | [712](712-copies-return-before-the-salvage.md) | Lost hosts or drives that come back before `accept-loss` destroy the data that had survived | fixed |
 | [740](740-deleted-disks-said-to-be-at-stake.md) | `member remove` asks for `--yes` over a disk that is deleted while it runs | fixed |
+| [725](725-reread-that-fails.md) | A keeper's files that can't be reread leave health `ok`, and are never mended | fixed |
+| [726](726-segments-cut-short.md) | Segments that are cut short under running keepers add up under `ok` | fixed |

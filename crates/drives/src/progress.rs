@@ -107,6 +107,10 @@ impl File for Tracked<dyn File> {
         self.inner.size()
     }
 
+    fn size_uncached(&self) -> Outcome<u64> {
+        self.inner.size_uncached()
+    }
+
     fn birth_time(&self) -> Option<u64> {
         self.inner.birth_time()
     }

@@ -24,6 +24,8 @@ pub enum FileError {
 /// Operations that are under way together may take effect in any order.
 pub trait File {
     fn size(&self) -> u64;
+    /// Asks the file system, so unlike [`size`](Self::size) it shows that somebody else has cut the file short.
+    fn size_uncached(&self) -> Local<'static, Result<u64, FileError>>;
     /// When it was created, in nanoseconds, if the file system says. A copy of it has another, and a renaming keeps it.
     fn birth_time(&self) -> Option<u64>;
     /// Holes, and whatever lies past the end, read as zeros.

@@ -262,6 +262,11 @@ impl Drive {
         self.0.directory.borrow().cached[name].borrow_mut().spoil(&zeros);
     }
 
+    /// Likewise in place.
+    pub fn cut_short(&self, name: &str, size: u64) {
+        self.0.directory.borrow().cached[name].borrow_mut().spoil(&Edit::Truncate(size));
+    }
+
     /// It may be less than is used already.
     pub fn set_capacity(&self, bytes: u64) {
         self.0.capacity.set(bytes);

@@ -252,6 +252,10 @@ impl File for OpenFile {
         self.opened.inode.borrow().cached.size
     }
 
+    fn size_uncached(&self) -> Outcome<u64> {
+        Box::pin(std::future::ready(Ok(self.size())))
+    }
+
     fn birth_time(&self) -> Option<u64> {
         Some(self.opened.inode.borrow().birth_time)
     }

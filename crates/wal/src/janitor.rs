@@ -109,8 +109,11 @@ impl Janitor {
             std::iter::from_fn(|| self.shared.state.borrow_mut().index.retire_oldest()).collect();
         if !retired.is_empty() {
             self.shared.upkeep_due.notify();
-            // A file that was found truncated isn't worth keeping.
-            let (whole, stumps) = retired.into_iter().partition(|it| it.listing.size >= SEGMENT_SIZE_MIN);
+            // A file that was found truncated isn't worth keeping. Nor is a damaged one, if there is room for another.
+            let has_room = |size| self.shared.folder.free_space() >= FREE_PER_UNWANTED_MIN * size;
+            let (whole, stumps) = retired.into_iter().partition(|it| {
+                it.listing.size >= SEGMENT_SIZE_MIN && !(it.is_unsound && has_room(it.listing.size))
+            });
             self.recycle(whole).await?;
             self.delete_files(stumps).await?;
         } else if !self.unwanted.is_empty() && self.drive_is_short() {

@@ -68,7 +68,10 @@ async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, 
         Some((number, segment.file.clone(), segment.filled))
     };
     let Some((_, file, filled)) = look_up() else { return Ok(None) };
-    if let Ok(bytes) = read_in_pieces(&*file, listing.size).await
+    // What is cut off reads as zeros, but a start can't tell that it had no frame.
+    let is_short = file.size_uncached().await? < listing.size;
+    if !is_short
+        && let Ok(bytes) = read_in_pieces(&*file, listing.size).await
         && has_all_frames(&bytes[..filled as usize], listing.salt).await
     {
         return Ok(None);
@@ -78,10 +81,18 @@ async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, 
         Ok((bytes, _)) => has_all_frames(&bytes[..filled as usize], listing.salt).await,
         Err(_) => false,
     };
+    let has_many_bad_sectors =
+        read.is_err() && shared.witness.has_bad_sector(&*file, 0, listing.size as usize).await;
     let Some((number, ..)) = look_up() else { return Ok(None) };
+    let is_judged = |place: &&Place| place.segment == number && place.offset < filled;
+    if has_many_bad_sectors {
+        let judged = shared.state.borrow().index.places().filter(is_judged).cloned().collect();
+        let ruined = read_one_by_one(shared, &*file, judged).await;
+        return Ok(look_up().map(|_| ruined));
+    }
     let (bytes, bad_pages) = read?;
     // A bad sector counts even where nothing is written, since a start can't tell that it hides no frame.
-    if has_frames && bad_pages.is_empty() {
+    if has_frames && bad_pages.is_empty() && !is_short {
         return Ok(None);
     }
     let is_ruined = |place: &&Place| {
@@ -90,8 +101,22 @@ async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, 
         start < end && (is_unreadable || !place.part.is_intact(&bytes[start as usize..end as usize]))
     };
     let index = &shared.state.borrow().index;
-    let judged = index.places().filter(|place| place.segment == number && place.offset < filled);
-    Ok(Some(judged.filter(is_ruined).map(|place| place.part.id.put).collect()))
+    Ok(Some(index.places().filter(is_judged).filter(is_ruined).map(|place| place.part.id.put).collect()))
+}
+
+/// Reads parts as the cleaner would from an unsound segment, and gives the puts of those that don't read well.
+async fn read_one_by_one(shared: &Shared, file: &dyn File, places: Vec<Place>) -> Vec<u64> {
+    let mut ruined = Vec::new();
+    for Place { part, offset, .. } in places.iter().filter(|place| place.part.length > 0) {
+        let skipped = *offset as usize % ALIGNMENT;
+        let end = skipped + part.length as usize;
+        let is_intact = |bytes: &Bytes| part.is_intact(&bytes[skipped..end]);
+        let (start, length) = (offset - skipped as u64, end.next_multiple_of(ALIGNMENT));
+        if !shared.witness.read_surely(file, start, length, is_intact).await.is_ok_and(|it| is_intact(&it)) {
+            ruined.push(part.id.put);
+        }
+    }
+    ruined
 }
 
 async fn read_in_pieces(file: &dyn File, length: u64) -> Result<Vec<u8>, FileError> {

@@ -80,6 +80,10 @@ impl File for DataFile {
         self.stored.size()
     }
 
+    fn size_uncached(&self) -> Outcome<u64> {
+        self.run(Stored::size_uncached)
+    }
+
     fn birth_time(&self) -> Option<u64> {
         self.stored.birth_time
     }

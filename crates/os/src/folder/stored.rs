@@ -76,6 +76,10 @@ impl Stored {
         self.size.load(SeqCst)
     }
 
+    pub fn size_uncached(&self) -> Result<u64, FileError> {
+        self.file.metadata().map(|metadata| metadata.len()).map_err(file_error)
+    }
+
     /// Answered from memory, so the event loop may ask.
     pub fn is_removed(&self) -> bool {
         let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;

@@ -134,6 +134,9 @@ impl File for StandIn<Rc<dyn File>> {
     fn size(&self) -> u64 {
         self.real.size()
     }
+    fn size_uncached(&self) -> Done<u64> {
+        self.real.size_uncached()
+    }
     fn birth_time(&self) -> Option<u64> {
         self.real.birth_time()
     }

@@ -166,6 +166,9 @@ impl File for Metered<Rc<dyn File>> {
     fn size(&self) -> u64 {
         self.0.size()
     }
+    fn size_uncached(&self) -> Done<u64> {
+        self.0.size_uncached()
+    }
     fn birth_time(&self) -> Option<u64> {
         self.0.birth_time()
     }

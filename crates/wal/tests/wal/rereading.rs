@@ -104,3 +104,49 @@ fn rot_that_has_been_mended_costs_the_next_start_nothing() {
     }
     assert!(mended > 50, "{mended}");
 }
+
+/// Harms each segment of files that have had some use. Mending must leave a start nothing to find.
+fn mend_segments_after(harm: impl Fn(&Rig, &str, u64)) {
+    for seed in 0..20 {
+        let mut rig = Rig::new(seed);
+        rig.work(10 + rig.below(200));
+        rig.put(key(9, 1), 4096);
+        rig.sync();
+        rig.world.run_for(2 * SECOND);
+        for name in rig.drive.files().iter().filter(|name| name.starts_with("wal-")) {
+            harm(&rig, name, rig.drive.read_file(name).unwrap().len() as u64 / 4096);
+        }
+        assert!(mend(&rig), "seed {seed}: nothing was found");
+        rig.world.run_for(SECOND);
+        assert!(rig.machine.process().is_some(), "seed {seed}: it halted");
+        rig.machine.power_cut();
+        rig.reopen_and_check();
+    }
+}
+
+#[test]
+fn segments_with_more_bad_sectors_than_a_start_reads_around_are_replaced() {
+    mend_segments_after(|rig, name, pages| {
+        let first = rig.below(2) * rig.below(pages - 100);
+        (first..first + 100).for_each(|page| rig.drive.break_sector(name, page * 4096));
+    });
+}
+
+#[test]
+fn segments_that_are_cut_short_are_replaced() {
+    mend_segments_after(|rig, name, pages| rig.drive.cut_short(name, rig.below(2) * rig.below(pages) * 4096));
+}
+
+/// A busy writer could take a recycled one before the next reread, time after time.
+#[test]
+fn a_damaged_segment_is_not_recycled() {
+    let mut rig = Rig::new(0);
+    rig.put(key(0, 1), 4096);
+    rig.sync();
+    for name in rig.drive.files().iter().filter(|name| name.starts_with("wal-")) {
+        rig.drive.cut_short(name, 65_536);
+    }
+    assert_eq!(reread(&rig), Ok(Condition::Rewriting));
+    rig.world.run_for(10 * SECOND);
+    assert_eq!(reread(&rig), Ok(Condition::Sound));
+}

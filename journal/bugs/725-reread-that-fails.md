@@ -1,0 +1,26 @@
+# Bug 725: a keeper's files that can't be reread leave health `ok`, and are never mended
+
+Status: fixed.
+
+## How it showed
+
+An attack on [bug 720](720-rot-in-keepers-files.md)'s fix made 100 adjacent pages of a segment unreadable on three idle nodes. Health stayed `ok` for 15 scrub periods. After a restart of all, every disk was unavailable.
+
+## Cause
+
+A reread gave up at a segment's 65th bad page, as a start does, and a reread that failed was only logged.
+
+## Fix
+
+- A node whose last reread failed says so in `status`, so health isn't `ok` (`log/keeper/mending.rs`).
+- A segment counts as damaged if its reads fail again and again while the witness's never do. Its live parts are then read one by one, and those that don't read well are fetched from other keepers, as for any rot (`wal/rereading.rs`).
+
+## Cost
+
+A passing read error that defeats a reread lowers health until the next. That comes after a second at first, and after 30 s at most.
+
+Proving the first 64 bad pages still takes about 80 s for each such segment in each reread, and a finding is reported only when its reread ends. A node that is restarted before it has mended such a segment still can't start.
+
+## Tests
+
+`a_keeper_that_cannot_reread_its_files_says_so_until_it_can` and `segments_with_more_bad_sectors_than_a_start_reads_around_are_replaced`. Both fail without the fix.
