@@ -21,7 +21,7 @@ Every ten minutes, or twice in a `--scrub-period` that is shorter, a node reread
 - **Bodies** aren't in memory, so a damaged one is first fetched from another keeper of its log (`log/keeper/mending.rs`). It must be the same record or mark, and pass the entry's checksums.
 - **The manifest** is saved again. So are the identity and the witness, if they don't read well.
 
-Health isn't `ok` from a finding until a reread is clean.
+Health isn't `ok` from a finding until a reread is clean. An attack on this fix found two gaps: bugs [725](725-reread-that-fails.md) and [726](726-segments-cut-short.md).
 
 The tester suggested halting, or taking the start's path for damage. Either gives up the node's seats, so three nodes that found rot together would stop logs that were being served. Here nothing is given up, by the keeper that asks or the one that answers.
 
@@ -36,6 +36,9 @@ The cleaner or a takeover can still meet a damaged body before a reread does, an
 
 `rotting_folders.rs` in the simulator has rot in one keeper after another, in four at once, in three that can't reach the others, and in the small files.
 `rereading.rs` in `wal` has random rot and bad sectors, reads that go wrong for a while, and rereads beside writing, cleaning and recycling, also on a slow drive.
+
+They were first run without the fix after it had been committed, with the node's rereading switched off and `Wal::reread` made to answer `Sound`. All four in the simulator failed, and so did the one with random rot.
+The other two in `wal` passed, as they should: they check only that nothing else is taken for rot.
 The tester's script, with real processes, no longer shows the fault.
 
 ## Attack

@@ -20,7 +20,7 @@ One round of reports for each drain. It is an estimate, made once: a host that d
 
 ## Tests
 
-`a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies`.
+`a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies`. With the check switched off, after the fix had been committed, it failed: the drain was accepted.
 The tester's script, with real processes, no longer shows the fault.
 
 ## Attack

@@ -20,7 +20,7 @@ One more field in a ticket, and the refusal `wrong_ticket`. A caller must pass t
 
 ## Tests
 
-`a_ticket_is_good_only_for_the_name_that_it_was_taken_for`.
+`a_ticket_is_good_only_for_the_name_that_it_was_taken_for`. With both checks switched off, after the fix had been committed, it failed at the delete. The check on reservations wasn't switched off alone.
 The tester's script, with real processes, no longer shows the fault.
 
 ## Attack
