@@ -1,8 +1,6 @@
 # Bug 710: three hosts that start before their data file system is mounted lose saved writes
 
-Status: open.
-
-Known issue: three hosts that start before their data file system is mounted replace themselves, and their real folders then lose their logs, so saved writes can be lost. Keep a node from starting unmounted, as the runbook says under "A dead data directory".
+Status: fixed. What is left is [bug 711](711-unmounted-beside-a-dead-host.md).
 
 ## How it showed
 
@@ -11,17 +9,26 @@ After the `accept-loss` that `status` then asked for, six of six flushed writes 
 
 ## Cause
 
-The voters admit any number of empty folders in members' places, as long as at most two are voters. A replacement is final, so the third one gave up the last copy of some records, on no evidence but an empty folder.
+The voters admitted any number of empty folders in members' places, as long as at most two were voters. A replacement is final, so the third one gave up the last copy of some records, on no evidence but an empty folder.
 
-## What was tried
+## Fix
 
-A rule was built by which the voters don't replace a third host's folder while the epoch's losses list two other hosts' that were replaced. That node waits, and `status` advises mounting its folder, or `member remove`.
-It saved every write in the tester's script and in the simulator, and 288 seeds of the swarm passed. Two tests that empty three hosts before health is ok had to follow the advice.
+The voters don't replace a third host's folder while the epoch's losses list two other hosts' that were replaced. That node waits, and `status` says why. It is admitted once its old folder is back, once `member remove` or `accept-loss` has given that up,
+or once it has gone out and health has been ok without it. The first two still lose their logs, which is within two losses. The rule only narrows what voters propose, so the model is unchanged.
 
-It was left out because ten of the membership's own tests failed with it. The likely reason is that they replace voters one after another, with no surveyor to clear the losses between. That wasn't confirmed. The rule looks right, and those tests would need such a step.
+The tester also suggested not erasing logs unasked. That wasn't built: a replaced folder's logs can never count again, so it would keep bytes that nothing reads.
 
-The tester also suggested not erasing logs unasked. That wasn't built: a replaced folder's logs can never count again. [Bug 711](711-unmounted-beside-a-dead-host.md) is what the rule would leave.
+## Cost
+
+Availability, beyond two losses only: a third host that is emptied before health has been ok waits for an operator or for `repair-after`, even if no log needs it. If something else keeps health from being ok, the first two stay on the list however long ago they were.
 
 ## Tests
 
-`three_hosts_that_start_unmounted_lose_no_saved_write` is expected to fail. It passed with the rule.
+`three_hosts_that_start_unmounted_lose_no_saved_write` checks the wait, the advice, and every slot after the advice is followed. `a_third_empty_folder_joins_once_the_old_one_is_given_up` follows the other advice.
+`a_third_hosts_folder_is_not_replaced_before_a_repair` checks what counts.
+
+A test in `losses.rs` had three drives replaced in turn with no operator. It now checks the wait and the advice, follows that, and then checks as before that the disk is named as harmed, and every slot too.
+`an_emptied_hosts_data_survives_its_other_two_holders_before_that_host_has_filled` likewise follows the advice for its third host.
+
+Ten of the membership's own tests replace three hosts or more in all, and their nodes have no surveyor, so the third waited for ever. They now give its all-clear (`record_repair`) where every member is up: between a storm's rounds, and after replacements.
+Their seeds, limits and faults are as they were, but the extra epoch shifts what a storm's seed does in its later rounds.

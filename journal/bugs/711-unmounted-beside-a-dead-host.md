@@ -10,7 +10,7 @@ A developer varied [bug 710](710-three-unmounted-hosts.md)'s test. One of the th
 
 ## Cause
 
-An unmounted folder looks just like an emptied one, and promise O1 has that take its place unasked. The rule that was tried for bug 710 counts only replacements, so these two are admitted, and the dead host is the third loss.
+An unmounted folder looks just like an emptied one, and promise O1 has that take its place unasked. Bug 710's rule counts only replacements, so these two are admitted, and the dead host is the third loss.
 
 ## What was tried
 

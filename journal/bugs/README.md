@@ -300,7 +300,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [722](722-ticket-of-another-disk.md) | With another disk's ticket, the API changes that disk instead of the one named | fixed |
 | [723](723-backup-from-before-a-rejoin.md) | A node that was removed and rejoined won't start on an older backup | fixed |
 | [724](724-strangers-take-all-descriptors.md) | With a low limit on open files, idle connections crash a node or fail its drives | fixed |
-| [710](710-three-unmounted-hosts.md) | Three hosts that start before their data file system is mounted lose saved writes | **open** |
+| [710](710-three-unmounted-hosts.md) | Three hosts that start before their data file system is mounted lose saved writes | fixed |
 | [711](711-unmounted-beside-a-dead-host.md) | Hosts that start unmounted while another is dead can lose saved writes | **open** |
 | [712](712-copies-return-before-the-salvage.md) | Lost hosts or drives that come back before `accept-loss` destroy the data that had survived | fixed |
 | [740](740-deleted-disks-said-to-be-at-stake.md) | `member remove` asks for `--yes` over a disk that is deleted while it runs | fixed |

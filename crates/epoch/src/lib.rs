@@ -248,6 +248,18 @@ impl Epoch {
         self.replaced.contains(&id)
     }
 
+    /// Whether replacing `member`, beside `others`, would make three hosts whose folders were replaced before a repair.
+    ///
+    /// A replaced folder's logs never count again, and any three hosts may be the only ones with a saved write. An
+    /// empty folder doesn't show that the old one is gone: its file system may just not be mounted.
+    pub fn is_third_replacement(&self, member: &Member, others: &[&Member]) -> bool {
+        let is_counted_on = |it: &Member| it.state != State::Out || self.losses.folders.contains_key(&it.id);
+        let earlier = self.losses.folders.iter().filter(|&(&node, _)| self.is_replaced(node));
+        let mut hosts: BTreeSet<_> = earlier.map(|(_, host)| host).collect();
+        hosts.extend(others.iter().filter(|it| is_counted_on(it)).map(|it| &it.host));
+        is_counted_on(member) && hosts.insert(&member.host) && hosts.len() >= COPIES
+    }
+
     /// Whether the node was removed or replaced. The cluster has gone on without its promises, so it never counts again.
     pub fn is_former(&self, id: NodeId) -> bool {
         self.is_removed(id) || self.is_replaced(id)

@@ -167,6 +167,9 @@ impl Agenda {
         if ledger.name_if_usurping(entry.id, &entry.name).is_some() {
             return;
         }
+        if draft.must_keep_waiting(entry) {
+            return;
+        }
         let state = match (ledger.member(entry.id).map(|listed| listed.state), entry.state) {
             (Some(State::Up), State::Down) if !draft.can_spare(entry.id) => State::Up,
             // One that is out has waited already, and the voters may be short of its seat.

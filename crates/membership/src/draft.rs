@@ -109,6 +109,16 @@ impl<'a> Draft<'a> {
         self.put(entry);
     }
 
+    /// Whether `entry` would take the place of a member that only an operator may give up.
+    pub fn must_keep_waiting(&self, entry: &Member) -> bool {
+        let is_replaced = |it: &&Member| self.member(it.id).is_none() && !self.removed.contains(&it.id);
+        let displaced = self.base.named(&entry.name).filter(|old| old.id != entry.id);
+        displaced.is_some_and(|old| {
+            let others: Vec<_> = self.base.members.iter().filter(is_replaced).collect();
+            self.base.is_third_replacement(old, &others)
+        })
+    }
+
     fn three_hosts_without(&self, node: NodeId, counts: impl Fn(&Member) -> bool) -> bool {
         let mut hosts = BTreeSet::new();
         self.members().filter(|member| member.id != node && counts(member)).any(|member| {
@@ -282,6 +292,33 @@ mod tests {
         assert_eq!(draft.order(1, &late), Err(Objection::FurtherLosses));
         assert!(draft.order(1, &Request::ClearLosses { serial: three.losses.serial }).is_ok());
         assert!(draft.finish(|_| false).losses.is_empty());
+    }
+
+    #[test]
+    fn a_third_hosts_folder_is_not_replaced_before_a_repair() {
+        let emptied = |ledger: &Ledger, name| Member {
+            id: NodeId(100 + ledger.number),
+            ..ledger.named(name).expect("it is listed").clone()
+        };
+        let waits = |ledger: &Ledger, name| Draft::new(ledger).must_keep_waiting(&emptied(ledger, name));
+        let edit = |ledger: &Ledger, change: &dyn Fn(&mut Draft)| {
+            let mut draft = Draft::new(ledger);
+            change(&mut draft);
+            ledger.apply(&draft.finish(|_| false))
+        };
+        // Hosts that are away may return, and one that is removed may have been drained.
+        let start = Ledger::sample(9, 1).with(State::Out, [6, 7]);
+        let start = edit(&start, &|it| it.order(1, &Request::Remove { nodes: vec![NodeId(8)] }).unwrap());
+        let one = edit(&start, &|it| it.admit(emptied(&start, "n0")));
+        assert!(!waits(&start, "n0") && !waits(&one, "n1"));
+        let two = edit(&one, &|it| {
+            it.admit(emptied(&one, "n1"));
+            assert!(it.must_keep_waiting(&emptied(&start, "n2")), "two share an epoch");
+        });
+        assert!(waits(&two, "n2") && waits(&two, "n6") && !waits(&two, "n0"));
+        assert!(!Draft::new(&two).must_keep_waiting(two.named("n2").unwrap()), "it has only restarted");
+        let all_clear = Request::ClearLosses { serial: two.losses.serial };
+        assert!(!waits(&edit(&two, &|it| it.order(2, &all_clear).unwrap()), "n2"));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Links between healthy nodes that stay broken, or stay unreliable.
 
 use crate::harness::network::in_namespaces;
-use crate::harness::{Cluster, MIB, OBJECT, number};
+use crate::harness::{Cluster, MIB, OBJECT, number, until};
 
 /// The only way between the two that are left is through the emptied one, which they have yet to admit.
 #[test]
@@ -74,7 +74,13 @@ fn an_emptied_hosts_data_survives_its_other_two_holders_before_that_host_has_fil
         cluster.assert_holds(cluster.other_than(&holders), "vm", &image);
 
         cluster.drop_no_packets(emptied);
-        cluster.revive(doomed);
+        // Health was never ok between the three losses, so the last empty folder waits for the operator's word.
+        cluster.revive(&doomed[..1]);
+        cluster.spawn(doomed[1]);
+        let advice = format!("in the old folders of: n{}.", doomed[1]);
+        cluster.await_status("the third to wait", |status| status["problems"].to_string().contains(&advice));
+        cluster.run(&format!("member remove n{} --yes", doomed[1]));
+        until("it to join", || cluster.metric(doomed[1], "joined"), |&joined| joined == 1);
         cluster.assert_heals(&[("vm", &image)]);
         cluster.await_three_copies_and_no_more();
     });

@@ -158,6 +158,7 @@ fn weather_out(seed: u64, weather: Weather) {
     }
     let mut storm = Storm { cluster, weather, victims: Vec::new(), copies: Vec::new() };
     for _ in 0..3 {
+        storm.cluster.record_repair();
         storm.copies = storm.cluster.hosts.iter().map(|host| host.machine.drive().copy()).collect();
         storm.victims = storm.cluster.voters()[..2].to_vec();
         storm.cluster.world.set_conditions(Conditions::faulty([0.0, 0.01, 0.05][storm.below(3)]));

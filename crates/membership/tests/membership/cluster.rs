@@ -259,6 +259,20 @@ impl Cluster {
         self.settle(limit);
     }
 
+    /// Stands in for a node's surveyor, which records that replaced folders are repaired once no member is down.
+    /// Without that a third would not be replaced.
+    #[track_caller]
+    pub fn record_repair(&self) {
+        let view = self.newest();
+        assert!(view.members.iter().all(|member| member.state == State::Up), "seed {}", self.seed);
+        if view.losses.folders.keys().any(|&node| view.is_replaced(node)) {
+            let is_surveyor = |&index: &usize| view.surveyor() == Some(self.id(index));
+            let via = self.running().into_iter().find(is_surveyor).expect("the surveyor runs");
+            let all_clear = Request::ClearLosses { serial: view.losses.serial };
+            assert_eq!(self.request(via, all_clear), Ok(()), "seed {}", self.seed);
+        }
+    }
+
     /// Starts again the nodes that have given up their identities, as the real ones do. Says whether there were any.
     pub fn restart_as_new(&mut self) -> bool {
         let has_given_up = |&index: &usize| self.outcome(index) == Some(Err(StartError::IdentityGivenUp));

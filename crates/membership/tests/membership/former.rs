@@ -55,6 +55,7 @@ fn meet_again(story: Story, losses: &[Loss]) {
         cluster.run_for(secs(20));
     }
     assert!(later.iter().all(|&index| cluster.outcome(index) == Some(Ok(()))), "{story:?}");
+    cluster.record_repair();
     assert_eq!(cluster.request(0, Request::ScrubRate(Some(7))), Ok(()));
     cluster.run_for(secs(1));
 

@@ -60,7 +60,11 @@ fn three_that_were_replaced_one_by_one_make_no_epoch_with_two_that_are_lost() {
     for emptied in 0..=2 {
         let mut cluster = five();
         let backups = back_up(&cluster);
-        let successors = [2, 3, 4].map(|old| replace(&mut cluster, old));
+        let successors = [2, 3, 4].map(|old| {
+            let new = replace(&mut cluster, old);
+            cluster.record_repair();
+            new
+        });
         assert_eq!(cluster.request(0, Request::ScrubRate(Some(7))), Ok(()));
         cluster.run_for(secs(1));
 

@@ -105,6 +105,7 @@ fn voters_that_are_rebooted_or_emptied_in_turn_need_an_operator_if_they_are_thre
                 3 => cluster.settle_once_confirmed((turn + 1) % count, secs(5)),
                 _ => _ = cluster.settle(secs(5)),
             }
+            cluster.record_repair();
         }
     }
 }

@@ -202,7 +202,8 @@ impl Node {
     /// and one that is out wasn't asked. Also gives those that run on an empty folder.
     async fn running_after_all(&self, roll: &RollCall<'_>) -> (Vec<NodeId>, Vec<NodeId>) {
         let has_waits = roll.answers().any(|report| !report.keeper.awaited.is_empty());
-        if !has_waits && roll.awaited.is_none() && roll.silent().next().is_none() {
+        let may_be_kept_out = roll.unheard().any(|member| roll.view.is_third_replacement(member, &[]));
+        if !has_waits && !may_be_kept_out && roll.awaited.is_none() && roll.silent().next().is_none() {
             return Default::default();
         }
         let unheard = || roll.unheard().map(|member| member.id);

@@ -112,6 +112,13 @@ impl RollCall<'_> {
                 .map(|names| format!("not answering: {names}")),
             name_some(self.unheard().filter(|member| self.is_emptied(member)))
                 .map(|names| format!("running on an empty folder, and waiting to be admitted: {names}")),
+            name_some(self.unheard().filter(|member| self.is_emptied(member) && !self.is_replaceable(member))).map(|names| {
+                format!(
+                    "two hosts' folders were replaced and are yet to be repaired, so the last copies of saved writes \
+                     may be in the old folders of: {names}. If a data file system isn't mounted, mount it and restart \
+                     the node. If the old folder is gone for good, `kelpie member remove` lets the empty one join"
+                )
+            }),
             view.mass_failure.then(|| "so many nodes are down that their data is not being re-copied".into()),
         ];
         problems.into_iter().flatten().chain(self.sicknesses(State::Down, "down")).collect()
@@ -126,7 +133,12 @@ impl RollCall<'_> {
 
     /// While agreement is halted, a node that keepers take to be down may be answering.
     fn missing_keepers<'a>(&'a self, stranded: &'a Stranded) -> impl Iterator<Item = &'a Member> {
-        self.unheard().filter(|member| stranded.awaited.contains(&member.id) && !self.is_emptied(member))
+        self.unheard().filter(|member| stranded.awaited.contains(&member.id) && !self.is_replaceable(member))
+    }
+
+    /// Whether an empty folder will take its place without an operator.
+    fn is_replaceable(&self, member: &Member) -> bool {
+        self.is_emptied(member) && !self.view.is_third_replacement(member, &[])
     }
 
     fn is_emptied(&self, member: &Member) -> bool {

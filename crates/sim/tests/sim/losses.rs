@@ -123,17 +123,34 @@ fn a_disk_that_has_lost_a_list_of_its_snapshots_is_stopped_and_can_be_deleted() 
 }
 
 #[test]
-fn three_drives_replaced_faster_than_recovery_are_noticed_without_an_operator() {
+fn the_third_of_three_drives_replaced_faster_than_recovery_waits_and_the_loss_is_noticed() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (doomed, _) = fill(&cluster, 0).await;
+        let (doomed, slots) = fill(&cluster, 0).await;
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
-        for index in doomed {
+        for &index in &doomed {
             cluster.destroy(index);
             cluster.start(index);
             cluster.sleep(secs(30)).await;
         }
         administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        let third = cluster.member(doomed[2]).name.clone();
+        for _ in 0..240 {
+            let status = cluster.any_server().await.status().await.unwrap();
+            let is_advice = |it: &String| it.contains(&third) && it.contains("`kelpie member remove`");
+            assert!(status.health != Health::Ok && status.problems.iter().any(is_advice), "{status:?}");
+            cluster.sleep(secs(1) / 2).await;
+        }
+        assert!(cluster.try_server(doomed[2]).is_none(), "it was admitted");
+
+        administer(&cluster, ClusterCommand::Remove { nodes: vec![third], yes: true }).await;
         expect_named_as_harmed(&cluster).await;
+        let guest = cluster.server(doomed[2]).open("disk").await.unwrap();
+        let reads = (0..SLOTS).map(async |slot| {
+            let expected = (!slots.contains(&slot)).then(|| block(1));
+            let found = guest.read(slot * SLOT, BLOCK).await.ok();
+            assert!(found.as_deref() == expected.as_deref(), "slot {slot}");
+        });
+        futures::future::join_all(reads).await;
     });
 }
 

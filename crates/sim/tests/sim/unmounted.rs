@@ -69,9 +69,7 @@ async fn accept_any_loss(cluster: &Cluster) {
     }
 }
 
-// Known issue: bug 710.
 #[test]
-#[should_panic(expected = "a third folder was replaced")]
 fn three_hosts_that_start_unmounted_lose_no_saved_write() {
     // The last waits for longer than it takes to go out.
     for (seed, pause) in [(0, secs(0)), (1, secs(0)), (2, secs(90))] {
@@ -86,6 +84,21 @@ fn three_hosts_that_start_unmounted_lose_no_saved_write() {
             expect_three_copies(&cluster, "disk").await;
         });
     }
+}
+
+#[test]
+fn a_third_empty_folder_joins_once_the_old_one_is_given_up() {
+    Cluster::simulate(0, Layout::of(8), async |cluster| {
+        let three = lose_power(&cluster).await;
+        start_unmounted(&cluster, &three).await;
+        let third = expect_one_to_wait(&cluster).await;
+        let nodes = vec![cluster.member(third).name.clone()];
+        administer(&cluster, ClusterCommand::Remove { nodes, yes: true }).await;
+        cluster.sleep(secs(30)).await;
+        assert!(cluster.try_server(third).is_some(), "it still waits");
+        accept_any_loss(&cluster).await;
+        expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
+    });
 }
 
 // Known issue: bug 711.
