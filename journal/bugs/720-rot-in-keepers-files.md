@@ -21,7 +21,7 @@ Every ten minutes, or twice in a `--scrub-period` that is shorter, a node reread
 - **Bodies** aren't in memory, so a damaged one is first fetched from another keeper of its log (`log/keeper/mending.rs`). It must be the same record or mark, and pass the entry's checksums.
 - **The manifest** is saved again. So are the identity and the witness, if they don't read well.
 
-Health isn't `ok` from a finding until a reread is clean. An attack on this fix found two gaps: bugs [725](725-reread-that-fails.md) and [726](726-segments-cut-short.md).
+Health isn't `ok` from a finding until a reread is clean.
 
 The tester suggested halting, or taking the start's path for damage. Either gives up the node's seats, so three nodes that found rot together would stop logs that were being served. Here nothing is given up, by the keeper that asks or the one that answers.
 
@@ -46,7 +46,7 @@ The tester's script, with real processes, no longer shows the fault.
 A tester ran real processes with `--scrub-period 10s`, and damaged the files about 55 times: zeroed, overwritten with junk, or cut short, on one or two nodes at once. That was beside checked writes, kills in mid-mend, pauses, partitions and takeovers, and on keepers that had fallen behind.
 No block was lost or read wrong, and health always came back to `ok`. Rot on full drives was mended, as were two bad sectors on each of three nodes in turn. With no damage, 3.5 GiB of bursts and ten kills on ext4 raised no false alarm. Power cuts in mid-mend weren't tried.
 
-Two kinds of damage still add up under `ok`. Each showed in two runs of two, and neither is worse than before the fix.
+Two kinds of damage still added up under `ok`, each in two runs of two. They have since been fixed, as bugs [725](725-reread-that-fails.md) and [726](726-segments-cut-short.md), though bad pages are as slow to prove. As they were found:
 
 - **More than 64 bad pages in a segment.** The reread ends in an error, which is logged but doesn't count as a finding. With 100 adjacent pages bad on three nodes, health stayed `ok` for the 150 s that it was watched, and `check --repair` passed. At a restart the three nodes exited, and every disk was unavailable.
   Fewer pages are slow, since each takes over a second to prove, at every reread: with 30, health stayed `ok` for 45 s, and they weren't mended after 90 s.

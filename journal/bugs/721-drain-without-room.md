@@ -1,6 +1,8 @@
 # Bug 721: a drain whose data can't fit fills every other host, and guests get `ENOSPC`
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: if a node is down, `member drain` of it isn't refused when the other hosts lack room for its copies, so recovery can fill them and guests' writes can fail. Nothing is lost. Run `drain --cancel`, and make room.
 
 ## How it showed
 
@@ -28,3 +30,4 @@ The tester's script, with real processes, no longer shows the fault.
 A tester ran drains on real processes, beside a VM's checked writes. Two that fitted, one with only 18M of 400M to spare on each host, ended with no error. A second drain, begun 3 s after a first and with no room for both, was refused.
 
 The drain of a node that is down isn't checked, since its usage is unknown. With four hosts 82% full, it filled the other three in two runs of two, as before the fix. The VM's light load got no error.
+No fix has been tried, since a refusal would rest on a guess at that node's usage. `a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room` is expected to fail.

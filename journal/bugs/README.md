@@ -296,7 +296,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [733](733-removed-socket.md) | A repeated `attach` succeeds although its socket has been removed | fixed |
 | [734](734-called-off-by-detach.md) | After a migration is called off with `detach`, the VM's next boot is held | fixed |
 | [720](720-rot-in-keepers-files.md) | Rot in running keepers' files adds up under `ok`, and can lose every disk | fixed |
-| [721](721-drain-without-room.md) | A drain whose data can't fit fills every other host, and guests get `ENOSPC` | fixed |
+| [721](721-drain-without-room.md) | A drain whose data can't fit fills every other host, and guests get `ENOSPC` | **partly fixed** |
 | [722](722-ticket-of-another-disk.md) | With another disk's ticket, the API changes that disk instead of the one named | fixed |
 | [723](723-backup-from-before-a-rejoin.md) | A node that was removed and rejoined won't start on an older backup | fixed |
 | [724](724-strangers-take-all-descriptors.md) | With a low limit on open files, idle connections crash a node or fail its drives | fixed |

@@ -216,3 +216,19 @@ fn a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies() {
         });
     }
 }
+
+// Known issue: bug 721.
+#[test]
+#[should_panic(expected = "the drain was accepted")]
+fn a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room() {
+    Cluster::simulate(1, Layout { drive_sizes: vec![100 << 20; 4], ..Layout::of(4) }, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        fill_mebibytes(&cluster, &guest, 96, 1).await;
+        cluster.until_healthy(RECOVERY).await;
+        cluster.machine(3).kill();
+        cluster.sleep(secs(10)).await;
+        let drain = ClusterCommand::Drain { node: "n3".into(), on: true };
+        let outcome = cluster.server(0).administer(drain).await.unwrap();
+        assert!(outcome.is_err(), "the drain was accepted");
+    });
+}
