@@ -28,7 +28,8 @@ A node may also take the host, and get its part, before the `detach`. Judging it
 If the destination is newer than the other part, the writer asks that part's node about its client, as for [an unforced `detach`](512-qemu-away-for-a-detach.md). If that client may be trying to reconnect, or the node doesn't answer, `--force` is needed.
 A QEMU that is connected at its own node shows that the address is still that node's.
 
-An attack found one more order: a node that had its part moved to the other part's host *before* the `detach`, and the old QEMU connected there and stayed. So the check at the opening fears the other part too, as well as the ended ones.
+An attack found one more order: a node that had its part moved to the other part's host *before* the `detach`, and the old QEMU connected there and stayed. So the check at the opening asks about the other part's client too.
+At first it refused without asking. That hung a source's VM with no fault, and failed two tests that expect a moved node to serve.
 
 ## What is left
 
@@ -43,7 +44,7 @@ That node would have to refuse every NBD connection after any forced `detach`, i
 - Availability: if a reservation has such a mark and its VM's own node then changes its `--listen`, `--nbd` or `--vm-nbd` addresses, that VM can't reconnect over NBD until the operator has run `migrate --force` to that node.
 - Availability: migrating an NBD VM to a newer node needs `--force` if the source's node is silent, or has lost its client without seeing it leave. Speed: any other `migrate` to a newer node takes up to half a second longer, which is how long the source waits for a client to leave.
 - Availability: an idle NBD VM hasn't reconnected since its node's last restart, so it counts as lost in that way, with no fault. The refusal says what to do then, and any request from the guest also ends it.
-- Availability: a node that changes its addresses during a migration refuses NBD clients until `migrate` to it has been repeated.
+- Availability: a node that changes its addresses during a migration refuses NBD clients while the other node is silent or has lost its client, until `migrate --force` to it. Each opening there takes up to half a second longer.
 - Format and protocol: two more fields in a member, and a node's listing in `attach`, `migrate` and each part. `ForcedOut` names several nodes.
 
 ## Tests
