@@ -16,7 +16,7 @@ Once QEMU had gone, its node tried to commit the hand-over for only 25 s more, a
 ## Fix
 
 The node keeps trying until the log answers. A late hand-over is as safe as a delayed one: it names its run, and counts only if no device has started since.
-It is still given up after 25 s if the node is stopping, or if it holds the disk open, which would keep the next client out. Either is now logged.
+It is still given up after 25 s if the node is stopping, or if it holds the disk open, which would keep the next client out. Either is now logged, except where the node is stopped only after QEMU has gone.
 
 A run that the log was never asked about makes no hand-over, even if QEMU has forged its mark. Otherwise a QEMU could pile up records for as long as an outage lasts.
 

@@ -34,3 +34,5 @@ It went through at once after a saved, held or unstarted QEMU had been killed, a
 
 **One paused QEMU is still missed**, in two runs of two. Its node had restarted, and its `attach` was then repeated with another path. The old socket forgets its protocol as it closes, though its connection stays open. It is the same without the fix.
 The changed test was only read. It still checks that a connected process isn't released, and now checks the refusal too.
+
+A connection at a path that has been closed now counts too. `a_qemu_counts_although_its_reservation_has_gone_to_another_path` fails without that.

@@ -162,8 +162,10 @@ impl Socket {
     /// See [`kelpie_front::Listeners::has_qemu`].
     pub fn has_qemu(&self, export: &str) -> bool {
         let note = self.note.borrow();
-        let is_vhost = note.service.as_ref().is_some_and(|it| it.socket.protocol == Protocol::Vhost);
-        is_vhost && note.clients.iter().any(|client| client.connection.is_some() && client.export == export)
+        // One that has been closed still has its connections.
+        let may_be_vhost = note.service.as_ref().is_none_or(|it| it.socket.protocol == Protocol::Vhost);
+        may_be_vhost
+            && note.clients.iter().any(|client| client.connection.is_some() && client.export == export)
     }
 
     /// Connections that are open stay so.

@@ -61,3 +61,13 @@ fn a_socket_that_was_removed_is_made_again_with_its_note() {
         until(|| socket.has_qemu(EXPORT)).await;
     });
 }
+
+#[test]
+fn a_qemu_counts_although_its_reservation_has_gone_to_another_path() {
+    with_vhost_socket(async |socket, path, _| {
+        let _qemu = UnixStream::connect(path).unwrap();
+        until(|| socket.has_qemu(EXPORT)).await;
+        socket.close().unwrap();
+        assert!(socket.has_qemu(EXPORT), "a detach would need no force");
+    });
+}
