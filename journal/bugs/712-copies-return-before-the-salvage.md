@@ -45,3 +45,11 @@ A deleted disk has no roster, and removed hosts count as lost until an all-clear
 Without the deletion, or before the fix, the node rejoined at once. If health had been `ok` since the removals, a rejoin and a moved drive both went through with two hosts down.
 
 The two changed tests keep all their assertions. They no longer add an unaltered drive of a lost host, which the new tests do.
+
+## After the attack
+
+All three were then fixed (`node/holder_thread.rs`, `log/salvage.rs`). A drive's former node counts as a survivor only if it answers. A log's silent homes count as away, whatever the epoch says. And a disk that the catalog calls dead holds nothing back.
+Their tests are `a_dead_voters_drive_is_held_back_although_no_epoch_can_say_that_it_is_down`, `hosts_that_rejoin_out_of_reach_of_the_last_keepers_destroy_no_block` and `a_deleted_disks_copies_hold_no_drive_back_while_a_host_is_away`.
+
+`a_drive_that_was_held_back_is_served_once_a_keeper_returns` wanted the drive served at the first `ok`. Nothing promises that: health doesn't count on a drive that has never served, and it is tried every 5 s.
+The test had passed by the phase of that timer, which the new questions shifted. It now allows 10 s, and still reads every slot.

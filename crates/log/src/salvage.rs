@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kelpie_epoch::{State, View};
+use kelpie_epoch::State;
 use kelpie_types::{COPIES, LogId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -68,22 +68,24 @@ impl Logs {
             || answers.by_node.values().any(|standing| standing.epoch > view.number);
         let is_stranded = match answers.obstacle() {
             Some(obstacle) => obstacle.too_many_lost && !answers.has_trusted_majority(),
-            None => answers.roster.is_none() && may_hide_a_stranded_log(view),
+            None => answers.roster.is_none() && may_hide_a_stranded_log(log, &answers),
         };
         is_behind || is_stranded
     }
 }
 
 /// Whether three nodes are lost or away, and one of them may yet return with a log that nobody else has.
-fn may_hide_a_stranded_log(view: &View) -> bool {
-    let down = view.members.iter().filter(|member| member.state == State::Down).count();
+fn may_hide_a_stranded_log(log: LogId, answers: &Answers) -> bool {
+    let (view, homes) = (&answers.view, answers.view.keepers(log.partition()));
+    let is_silent_home = |node| homes.contains(&node) && !answers.by_node.contains_key(&node);
+    let down = view.members.iter().filter(|it| it.state == State::Down || is_silent_home(it.id)).count();
     let is_one_out = view.losses.folders.keys().any(|&node| view.member(node).is_some());
     (down > 0 || is_one_out) && down + view.losses.folders.len() >= COPIES
 }
 
 #[cfg(test)]
 mod tests {
-    use kelpie_epoch::Epoch;
+    use kelpie_epoch::{Epoch, View};
 
     use super::*;
     use crate::roster::Stamp;

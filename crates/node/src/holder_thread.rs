@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kelpie_catalog::Fate;
 use kelpie_drives::{Config, Drives, Salvages, StartError};
 use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service, Thread};
 use kelpie_epoch::{Epoch, View, Views};
@@ -23,6 +24,9 @@ use kelpie_types::{DiskId, NodeId, ObjectId, Position};
 use tokio::sync::{oneshot, watch};
 
 use crate::Node;
+
+/// Silence only keeps returning copies waiting for another try.
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Moved = BTreeMap<NodeId, Address>;
 
@@ -107,11 +111,18 @@ impl Salvages for DiskLogs {
     }
 
     fn may_be_due(&self, disk: DiskId, losses_accepted: u64) -> Local<'_, bool> {
-        Box::pin(self.0.ask(async move |node| node.logs.may_need_salvage(disk.into(), losses_accepted).await))
+        Box::pin(self.0.ask(async move |node| {
+            // A deleted disk's log is nowhere, just as one is whose keepers are all away.
+            node.logs.may_need_salvage(disk.into(), losses_accepted).await
+                && node.catalog.fate(disk, node.rt().now() + QUESTION_TIMEOUT).await != Ok(Fate::Dead)
+        }))
     }
 
     fn is_survivor(&self, other: NodeId) -> Local<'_, bool> {
-        Box::pin(self.0.ask(async move |node| node.peers.view().is_up(other)))
+        // With three voters dead, no epoch can say that they are down.
+        Box::pin(self.0.ask(async move |node| {
+            node.peers.view().is_up(other) && node.peers.ping(other, QUESTION_TIMEOUT).await
+        }))
     }
 }
 

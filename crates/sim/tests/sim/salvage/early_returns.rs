@@ -1,6 +1,6 @@
 //! What comes back before the loss is accepted destroys no more than what comes back after.
 
-use kelpie_front::{CacheMode, ClusterCommand, DriveAction};
+use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, DriveAction};
 use kelpie_sim::{Cluster, Layout};
 
 use super::rejoining::{holders_of, image};
@@ -19,11 +19,17 @@ fn layout(drives: usize) -> Layout {
 /// Every slot saves a 1. Those that another host holds then save a 2 on three keepers alone, which are lost.
 /// Gives those, and a survivor.
 async fn lose_three_keepers(cluster: &Cluster) -> (Vec<usize>, usize) {
+    let (lost, survivor, _) = lose_three_of_five_keepers(cluster).await;
+    (lost, survivor)
+}
+
+/// Also gives the other two.
+async fn lose_three_of_five_keepers(cluster: &Cluster) -> (Vec<usize>, usize, Vec<usize>) {
     let voters = cluster.server(0).status().await.unwrap().voters;
     drop(create(cluster, "disk", CacheMode::Writethrough, 0).await);
     let mut lost = locate(cluster, "disk").await.0;
     lost.sort_by_key(|&node| voters.contains(&cluster.member(node).name));
-    lost.truncate(3);
+    let spared = lost.split_off(3);
     let guest = cluster.server(lost[0]).open("disk").await.unwrap();
     write_slots(&guest, SLOTS, 1).await;
     cluster.sleep(4 * QUIET).await;
@@ -40,7 +46,7 @@ async fn lose_three_keepers(cluster: &Cluster) -> (Vec<usize>, usize) {
     lost.iter().for_each(|&node| cluster.machine(node).power_cut());
     others.iter().for_each(|&node| cluster.start(node));
     cluster.sleep(secs(30)).await;
-    (lost, others[0])
+    (lost, others[0], spared)
 }
 
 /// Also restarts the nodes, so that no cache answers for the copies.
@@ -147,9 +153,76 @@ fn a_drive_that_was_held_back_is_served_once_a_keeper_returns() {
         cluster.machine(lost[0]).mount_new(PATH);
         lost.iter().for_each(|&node| cluster.start(node));
         cluster.until_healthy(RECOVERY).await;
+        // Health doesn't count on such a drive, which is tried every 5 s. The try that is under way may yet fail.
+        cluster.sleep(secs(10)).await;
         assert_eq!(cause(&cluster, survivor).await, None);
         // Only the three hold the first slot.
         let after = slots(&cluster, survivor).await;
         assert!(after[0] == Some(1) && after[1..] == [Some(2); SLOTS as usize - 1], "{after:?}");
+    });
+}
+
+#[test]
+fn a_deleted_disks_copies_hold_no_drive_back_while_a_host_is_away() {
+    Cluster::simulate(1, layout(1), async |cluster| {
+        for disk in ["disk", "deleted"] {
+            write_slots(&create(&cluster, disk, CacheMode::Writethrough, 0).await, SLOTS, 1).await;
+        }
+        cluster.sleep(4 * QUIET).await;
+        // No all-clear comes while it is down, so the epoch goes on listing the two removals.
+        administer(&cluster, ClusterCommand::Maintenance { node: "n7".into(), on: true }).await;
+        cluster.machine(7).kill();
+        for node in [5, 6] {
+            cluster.machine(node).kill();
+            cluster.sleep(secs(10)).await;
+            administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &[node]), yes: true }).await;
+            cluster.sleep(RECOVERY).await;
+        }
+        execute(&cluster, "deleted", DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.sleep(RECOVERY).await;
+
+        assert_eq!(add_lost_drive(&cluster, 5, 0).await, None, "it is held back");
+        expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
+    });
+}
+
+#[test]
+fn a_dead_voters_drive_is_held_back_although_no_epoch_can_say_that_it_is_down() {
+    Cluster::simulate(1, Layout { drives: 1, ..Layout::of(5) }, async |cluster| {
+        let (lost, survivor) = lose_three_keepers(&cluster).await;
+        cluster.start(cluster.add(cluster.size()));
+        move_drive(&cluster, (lost[0], PATH), (survivor, SPARE));
+        command(&cluster, survivor, SPARE, DriveAction::Add).await.unwrap();
+        cluster.sleep(RECOVERY).await;
+        administer(&cluster, accept_loss(&cluster, &lost)).await;
+        cluster.sleep(secs(30)).await;
+
+        command(&cluster, survivor, SPARE, DriveAction::Remove { force: true }).await.unwrap();
+        let newcomer = cluster.add(cluster.size());
+        move_drive(&cluster, (survivor, SPARE), (newcomer, PATH));
+        cluster.start(newcomer);
+        expect_nothing_destroyed(&cluster, survivor).await;
+    });
+}
+
+#[test]
+fn hosts_that_rejoin_out_of_reach_of_the_last_keepers_destroy_no_block() {
+    Cluster::simulate(1, layout(0), async |cluster| {
+        let (lost, survivor, spared) = lose_three_of_five_keepers(&cluster).await;
+        administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &lost), yes: true }).await;
+        lost.iter().for_each(|&node| cluster.start(node));
+        cluster.sleep(secs(10)).await;
+        for &node in &lost {
+            cluster.prepare_to_rejoin(node).await;
+        }
+        for keeper in spared {
+            lost.iter().for_each(|&node| cluster.world.cut(&cluster.machine(node), &cluster.machine(keeper)));
+        }
+        lost.iter().for_each(|&node| cluster.start(node));
+        cluster.sleep(secs(12)).await;
+        cluster.world.heal();
+        cluster.sleep(RECOVERY).await;
+        administer(&cluster, accept_loss(&cluster, &[])).await;
+        expect_nothing_destroyed(&cluster, survivor).await;
     });
 }
