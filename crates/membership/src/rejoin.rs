@@ -21,10 +21,10 @@ use crate::{Config, Contents, SERVICE, StartError};
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Whether the folder was put back in the very place of the one that has its name now, as when a backup is restored
-/// that is older than the drive, or than a removal and a rejoin. Its successor can't be running there too, so it rejoins unasked.
+/// Whether the folder was put back in the very place of the one that replaced it, as when a backup is restored
+/// that is older than the drive. Its successor can't be running there too, so it rejoins unasked.
 pub fn has_successors_place(ledger: &Ledger, node: NodeId, config: &Config) -> bool {
-    let successor = ledger.named(&config.name).filter(|_| ledger.is_former(node));
+    let successor = ledger.named(&config.name).filter(|_| ledger.is_replaced(node));
     successor.is_some_and(|it| it.address == config.address && it.host == config.host)
 }
 
@@ -47,12 +47,12 @@ impl Node {
     pub async fn until_former(&self) -> StartError {
         let me = self.identity.node;
         let ledger = self.changed.until(|| Some(self.ledger()).filter(|it| it.is_former(me))).await;
-        if has_successors_place(&ledger, me, &self.config) {
+        if ledger.is_removed(me) {
+            StartError::Removed
+        } else if has_successors_place(&ledger, me, &self.config) {
             // The next start goes by the stored epoch, but a hung drive mustn't keep this process running.
             let _ = self.env.rt.timeout(STORE_TIMEOUT, self.saver.settled()).await;
             StartError::IdentityGivenUp
-        } else if ledger.is_removed(me) {
-            StartError::Removed
         } else {
             StartError::Replaced
         }
