@@ -290,7 +290,8 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [692](692-status-fears-for-a-deleted-disk.md) | `status` says that a harmless removal takes `accept-loss`, because of a deleted disk | **open** |
 | [700](700-later-files-after-a-restore.md) | After a cluster is restored to a backup, one host with later files overwrites saved writes | **partly fixed** |
 | [701](701-short-store-counts-as-good.md) | Health is `ok` for a node whose data file is missing, cut short, or from a backup of a running node | **partly fixed** |
-| [710](710-three-unmounted-hosts.md) | Three hosts that start before their data file system is mounted lose saved writes | **open** |
+| [702](702-a-stray-stops-the-cluster.md) | One host from the other side of a restore stops every healthy node, and each is told to empty itself | fixed |
+| [710](710-three-unmounted-hosts.md) | Three hosts that start before their data file system is mounted lose saved writes | fixed |
 | [711](711-unmounted-beside-a-dead-host.md) | Hosts that start unmounted while another is dead can lose saved writes | **open** |
 | [712](712-copies-return-before-the-salvage.md) | Lost hosts or drives that come back before `accept-loss` destroy the data that had survived | fixed |
 | [720](720-rot-in-keepers-files.md) | Rot in running keepers' files adds up under `ok`, and can lose every disk | fixed |
@@ -298,11 +299,11 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [722](722-ticket-of-another-disk.md) | With another disk's ticket, the API changes that disk instead of the one named | fixed |
 | [723](723-backup-from-before-a-rejoin.md) | A node that was removed and rejoined won't start on an older backup | **open** |
 | [724](724-strangers-take-all-descriptors.md) | With a low limit on open files, idle connections crash a node or fail its drives | fixed |
+| [725](725-reread-that-fails.md) | A keeper's files that can't be reread leave health `ok`, and are never mended | fixed |
+| [726](726-segments-cut-short.md) | Segments that are cut short under running keepers add up under `ok` | fixed |
 | [730](730-save-in-an-outage.md) | A vhost-user VM that is saved during an outage can't be restored | **partly fixed** |
 | [731](731-detach-under-a-paused-vm.md) | A plain `detach` goes through under a paused vhost-user VM | fixed |
 | [732](732-first-start-after-a-restart.md) | A VM that has yet to run when its node restarts gets only errors | **open** |
 | [733](733-removed-socket.md) | A repeated `attach` succeeds although its socket has been removed | fixed |
 | [734](734-called-off-by-detach.md) | After a migration is called off with `detach`, the VM's next boot is held | fixed |
 | [740](740-deleted-disks-said-to-be-at-stake.md) | `member remove` asks for `--yes` over a disk that is deleted while it runs | fixed |
-| [725](725-reread-that-fails.md) | A keeper's files that can't be reread leave health `ok`, and are never mended | fixed |
-| [726](726-segments-cut-short.md) | Segments that are cut short under running keepers add up under `ok` | fixed |

@@ -200,6 +200,15 @@ pub struct Epoch {
     pub undone: Vec<Range<u64>>,
 }
 
+/// An epoch that skips this many numbers or more undoes any that have them. A forced one skips fewer.
+pub const RESTORE_LEAP: u64 = 1_000_000;
+
+/// Whether a restore lies between the epochs with these numbers. Then they may be of different histories, and their
+/// nodes take nothing from each other until the lower has caught up. Half a leap allows for the epochs made since.
+pub fn is_leap_apart(one: u64, other: u64) -> bool {
+    one.abs_diff(other) > RESTORE_LEAP / 2
+}
+
 impl Epoch {
     /// Whether an epoch with this number is of a history that a restore has undone. That history gave the same
     /// positions to other writes, so nothing may be taken from a node that has had such an epoch.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use kelpie_epoch::{Epoch, Losses, Member, Settings, View};
+use kelpie_epoch::{Epoch, Losses, Member, RESTORE_LEAP, Settings, View};
 use kelpie_types::{COPIES, ClusterId, NodeId, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,8 +14,6 @@ use crate::{Request, RequestError};
 const RECEIPTS_KEPT: usize = 16;
 /// No count ever gets this far. A stored one that has is damage, and would overflow when added to.
 pub const COUNT_MAX: u64 = 1 << 62;
-/// An epoch that skips this many numbers or more undoes any that have them. A forced one skips fewer.
-pub const RESTORE_LEAP: u64 = 1_000_000;
 
 /// Names an epoch. The hash covers its whole history. Number 0 means "none".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,13 +1,13 @@
 //! The state that a node's membership tasks share, and its calls in both directions.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{Address, Env, Instant, NetError, Signal};
-use kelpie_epoch::{Identity, Member, State, View};
+use kelpie_epoch::{Identity, Member, State, View, is_leap_apart};
 use kelpie_types::{NodeId, codec};
 use tokio::sync::watch;
 
@@ -65,6 +65,10 @@ pub struct Node {
     pub history: RefCell<VecDeque<Rc<Delta>>>,
     /// No new fetch starts before this, unless the last one ends.
     pub next_fetch: Cell<Instant>,
+    /// The same for epochs beyond a restore's leap, so that a stray can't crowd out the real news.
+    pub next_far_fetch: Cell<Instant>,
+    /// The nodes that have been reported for an epoch that undoes this node's.
+    pub strays: RefCell<BTreeSet<NodeId>>,
     /// Members met at an address that isn't in the epoch yet. Voters that have all moved need this.
     pub moved: RefCell<BTreeMap<NodeId, Address>>,
     /// The last node of another, established cluster that called.
@@ -216,6 +220,9 @@ impl Node {
             return;
         }
         self.heard_of(peer.stamp.number, &peer.address);
+        if is_leap_apart(peer.stamp.number, self.ledger().number) {
+            return;
+        }
         self.agenda.borrow_mut().downtime.meet(peer.node, self.now());
         let ledger = self.ledger();
         if let Some(member) = ledger.member(peer.node)
@@ -252,6 +259,9 @@ impl Node {
                 let (ledger, moved) = (self.ledger(), self.moved.borrow());
                 let moved = ledger.voters.iter().filter_map(|&id| Some((id, moved.get(&id)?.clone())));
                 Answer::Hello { moved: moved.collect() }
+            }
+            Ask::Wish(_) | Ask::Report { .. } if is_leap_apart(from.stamp.number, self.ledger().number) => {
+                Answer::Misdirected
             }
             Ask::Wish(wish) => self.take_wish(&from, wish).await,
             Ask::Report { seen, serial, suspects } => {

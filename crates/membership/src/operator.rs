@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use kelpie_epoch::{Member, State};
+use kelpie_epoch::{Member, State, is_leap_apart};
 use kelpie_types::{Incarnation, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -239,8 +239,13 @@ impl Node {
         while let Ok(Some(answer)) = self.env.rt.deadline(deadline, answers.next()).await {
             peers.extend(answer.ok().filter(|peer| self.is_ours(peer)));
         }
-        if let Some(newest) = peers.iter().max_by_key(|peer| peer.stamp.number) {
+        peers.sort_by_key(|peer| peer.stamp.number);
+        for newest in peers.iter().rev() {
             self.fetch(&newest.address).await;
+            // A stray's epoch may have the highest number, and isn't taken on.
+            if !is_leap_apart(newest.stamp.number, self.ledger().number) {
+                break;
+            }
         }
         peers.iter().map(|peer| peer.node).collect()
     }

@@ -10,12 +10,12 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, race};
-use kelpie_epoch::Member;
+use kelpie_epoch::{Member, RESTORE_LEAP, is_leap_apart};
 use kelpie_types::{Incarnation, NodeId};
 
 use crate::Request;
 use crate::acceptor::{Acceptor, Ballot, Proposal, Step};
-use crate::ledger::{Delta, Ledger, RESTORE_LEAP};
+use crate::ledger::{Delta, Ledger};
 use crate::node::{CALL_LIMIT, Node};
 use crate::quorum::{Vote, could_be_quorum, is_beyond_two_losses, is_quorum};
 use crate::wire::{Answer, Ask, Envelope};
@@ -340,6 +340,8 @@ impl Node {
                     Reply::Silent
                 }
             }
+            // Its epoch may never be taken on, so the round can't wait for that.
+            _ if self.is_ours(&from) && is_leap_apart(from.stamp.number, epoch.number) => Reply::Silent,
             _ if self.is_ours(&from) && from.stamp.number > epoch.number => Reply::NewerEpoch,
             _ if from.is_successor_of(voter, ledger) => {
                 Reply::From(Speaker::Successor(from.node), Acceptor::default())

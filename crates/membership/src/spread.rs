@@ -3,14 +3,17 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kelpie_env::Address;
+use kelpie_epoch::{Member, is_leap_apart};
 
 use crate::StartError;
 use crate::acceptor::Acceptor;
 use crate::heartbeats::Plan;
 use crate::ledger::{Delta, Ledger, Stamp};
-use crate::node::{Node, Phase, Rival};
-use crate::wire::{Answer, Ask};
+use crate::node::{CALL_LIMIT, Node, Phase, Rival};
+use crate::quorum::QUORUM;
+use crate::wire::{Answer, Ask, Sender};
 
 /// A node that is further behind than this gets the whole epoch.
 const HISTORY_KEPT: usize = 32;
@@ -21,11 +24,12 @@ pub const FETCH_LIMIT: Duration = Duration::from_secs(5);
 impl Node {
     pub fn heard_of(self: &Rc<Self>, number: u64, from: &Address) {
         let have = self.ledger.borrow().number;
+        let next_fetch = if is_leap_apart(number, have) { &self.next_far_fetch } else { &self.next_fetch };
         // A node without an epoch takes its first only from a join address.
-        if have == 0 || number <= have || self.now() < self.next_fetch.get() {
+        if have == 0 || number <= have || self.now() < next_fetch.get() {
             return;
         }
-        self.next_fetch.set(self.now() + FETCH_LATE);
+        next_fetch.set(self.now() + FETCH_LATE);
         let (node, from) = (self.clone(), from.clone());
         self.env.rt.spawn(async move { node.fetch(&from).await });
     }
@@ -47,7 +51,7 @@ impl Node {
                 }
                 if ledger.has_undone(before.number) {
                     // The stored epoch stays, so that every later start is refused too.
-                    return self.env.rt.halt(&StartError::Undone.to_string()).await;
+                    return self.halt_if_undone(&before, &reply.from).await;
                 }
                 self.history.borrow_mut().clear();
                 self.adopt(ledger);
@@ -56,6 +60,28 @@ impl Node {
         }
         if self.ledger().number > before.number {
             self.next_fetch.set(self.now());
+        }
+    }
+
+    /// `peer`'s epoch undoes `mine`, but it may be the stray itself: a copy that was tried out, or a host that missed a
+    /// later restore. So this node stops only if three of its own voters say the same, which two losses can't make them.
+    async fn halt_if_undone(self: &Rc<Self>, mine: &Ledger, peer: &Sender) {
+        if self.strays.borrow_mut().insert(peer.node) {
+            tracing::warn!(
+                name = peer.name,
+                address = %peer.address,
+                "that node and this one are on different sides of a restore, and refuse each other"
+            );
+        }
+        let ask = async |voter: &Member| {
+            let reply = self.ask(&self.address_of(voter), Ask::Fetch, CALL_LIMIT).await.ok()?;
+            let agrees = matches!(reply.body, Answer::Whole(theirs) if theirs.has_undone(mine.number));
+            (agrees && reply.from.node == voter.id).then(|| voter.name.clone())
+        };
+        let answers = join_all(mine.voters.iter().filter_map(|&id| mine.member(id)).map(ask)).await;
+        let voters: Vec<_> = answers.into_iter().flatten().collect();
+        if voters.len() >= QUORUM {
+            self.env.rt.halt(&StartError::Undone { voters }.to_string()).await
         }
     }
 

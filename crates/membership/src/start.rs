@@ -98,9 +98,12 @@ pub enum StartError {
     Replaced,
     #[error(
         "the cluster was restored to a backup, and this node's files are from after that backup, so they would \
-         overwrite what has been saved since. Set them aside, and start it with an empty folder and empty drives"
+         overwrite what has been saved since. So say {}. Erase nothing yet: check that those hosts are the real \
+         cluster, and not copies that were being tried out, and that the disks have the data that you want. If they \
+         are copies, stop them and start this node again. Otherwise set its files aside, and start it empty",
+        voters.join(", ")
     )]
-    Undone,
+    Undone { voters: Vec<String> },
     /// The process must be started again, and needs no other flags.
     #[error("this node has given up its identity, and joins as a new one when it is started again")]
     IdentityGivenUp,
@@ -172,6 +175,8 @@ impl Node {
             views: watch::Sender::new(Ledger::blank(ClusterId::default()).view()),
             history: RefCell::default(),
             next_fetch: Cell::default(),
+            next_far_fetch: Cell::default(),
+            strays: RefCell::default(),
             moved: RefCell::default(),
             unanswered: RefCell::default(),
             relaying: RefCell::default(),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Lane, Local, Message, race};
+use kelpie_epoch::is_leap_apart;
 use kelpie_types::{Map, NodeId, codec};
 use tokio::sync::oneshot;
 
@@ -130,6 +131,10 @@ impl Peers {
             return envelope::reject(Rejection::WrongNode);
         }
         self.notice_epoch(header.epoch, header.from);
+        // Only the caller's epoch, which is now being fetched, tells whether it is of this node's history.
+        if header.epoch > view.number && is_leap_apart(header.epoch, view.number) {
+            return envelope::reject(Rejection::Busy);
+        }
         self.notice_kind(header.kind);
         if header.kind == Kind::Relay as u8 {
             self.count_relay();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use kelpie_env::{Address, Datagrams};
+use kelpie_epoch::is_leap_apart;
 use kelpie_types::{ClusterId, Life, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +104,8 @@ impl Watcher {
             Body::Ping(challenge) if self.beats_ignored < BEATS_STUCK => {
                 self.send(&Peer { id: from, address }, Body::Answer(challenge));
             }
+            // A node whose calls are refused must be marked down.
+            Body::Answer(_) if is_leap_apart(stamp.number, self.plan.stamp.number) => {}
             Body::Answer(Challenge { life, beat }) if life == self.link.life && beat <= self.beat => {
                 if let Some(watch) = self.watches.get_mut(&from) {
                     watch.answered = watch.answered.max(Some(beat));

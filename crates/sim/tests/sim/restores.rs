@@ -1,7 +1,7 @@
 //! A whole cluster goes back to Monday's backup, and saves new writes. Then one host turns up with Tuesday's files.
 
 use kelpie_fake::{Drive, DriveImage};
-use kelpie_front::{CacheMode, ClusterCommand};
+use kelpie_front::{CacheMode, ClusterCommand, Health, NodeState};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -143,6 +143,74 @@ fn a_host_may_go_back_again_to_the_backup_that_its_cluster_was_restored_to() {
     });
 }
 
+async fn epoch_of(cluster: &Cluster, node: usize) -> u64 {
+    cluster.server(node).status().await.expect("the node runs").epoch
+}
+
+/// The others neither stop nor take on the strays' epoch, and agree on one in which those aren't up.
+async fn expect_shunned(cluster: &Cluster, strays: &[usize], before: u64) {
+    cluster.sleep(secs(30)).await;
+    let healthy: Vec<_> = cluster.nodes().filter(|node| !strays.contains(node)).collect();
+    for &node in &healthy {
+        assert_eq!(cluster.member(node).exit_reason(), None, "a stray has stopped a healthy node");
+        let status = cluster.server(node).status().await.expect("the node runs");
+        assert!((before..before + 10).contains(&status.epoch), "epoch {before} became {}", status.epoch);
+        for listed in &status.nodes {
+            let is_stray = strays.contains(&cluster.index_of(&listed.name));
+            assert_eq!(listed.state == NodeState::Up, !is_stray, "{} is {:?}", listed.name, listed.state);
+        }
+        assert_eq!(status.health == Health::Ok, status.nodes.len() == healthy.len(), "{:?}", status.problems);
+        let guest = cluster.server(node).open("disk").await.expect("the disk won't open");
+        expect_slots(&guest, SLOTS, WEDNESDAY).await;
+    }
+}
+
+/// Monday's backup is tried out, and the real cluster goes on. Then real hosts start on the folders of that trial.
+#[test]
+fn hosts_that_start_on_the_folders_of_a_restore_drill_stop_nobody() {
+    for strays in [&[LATE][..], &[LATE, 4]] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let [monday, tuesday] = live_until_tuesday(&cluster, 1).await;
+            restore_all(&cluster, &monday).await;
+            save(&cluster, TUESDAY).await;
+            let drill = back_up(&cluster);
+            cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+            cluster.nodes().for_each(|node| restore(&cluster, node, Drive::restore, &tuesday));
+            cluster.until_healthy(RECOVERY).await;
+            save(&cluster, WEDNESDAY).await;
+            let before = epoch_of(&cluster, 0).await;
+            strays.iter().for_each(|&node| restore(&cluster, node, Drive::restore_files, &drill));
+            expect_shunned(&cluster, strays, before).await;
+        });
+    }
+}
+
+/// Either restore may have leapt further.
+#[test]
+fn a_removed_host_that_missed_a_second_restore_stops_nobody() {
+    let stray_was_higher = (0..6).map(|seed| {
+        Cluster::simulate(seed, Layout::of(5), async |cluster| {
+            let [monday, _] = live_until_tuesday(&cluster, 1).await;
+            restore_all(&cluster, &monday).await;
+            save(&cluster, TUESDAY).await;
+            let first = epoch_of(&cluster, LATE).await;
+            cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+            let others = cluster.nodes().filter(|&node| node != LATE);
+            others.for_each(|node| restore(&cluster, node, Drive::restore_files, &monday));
+            cluster.sleep(secs(10)).await;
+            let nodes = vec![cluster.member(LATE).name.clone()];
+            administer(&cluster, ClusterCommand::Remove { nodes, yes: true }).await;
+            cluster.until_healthy(RECOVERY).await;
+            save(&cluster, WEDNESDAY).await;
+            let second = epoch_of(&cluster, 0).await;
+            cluster.start(LATE);
+            expect_shunned(&cluster, &[LATE], second).await;
+            first > second
+        })
+    });
+    assert!(stray_was_higher.filter(|&it| it).count() > 0, "no seed has the case");
+}
+
 // Known issue: bug 700.
 #[test]
 #[should_panic(expected = "the undone history is back")]
@@ -167,5 +235,22 @@ fn later_files_overwrite_nothing_in_a_cluster_that_went_back_to_snapshots_of_its
         save(&cluster, WEDNESDAY).await;
         restore(&cluster, LATE, Drive::restore, &tuesday);
         expect_wednesday(&cluster).await;
+    });
+}
+
+// Known issue: bug 700.
+#[test]
+#[should_panic(expected = "the drill's history was adopted")]
+fn a_cluster_that_still_has_the_epoch_of_its_backup_ignores_the_folder_of_a_drill() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let [monday, tuesday] = live_until_tuesday(&cluster, 0).await;
+        restore_all(&cluster, &monday).await;
+        let (drill, leapt) = (back_up(&cluster), epoch_of(&cluster, LATE).await);
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        for node in cluster.nodes() {
+            restore(&cluster, node, Drive::restore, if node == LATE { &drill } else { &tuesday });
+        }
+        cluster.sleep(secs(30)).await;
+        assert!(epoch_of(&cluster, 0).await < leapt, "the drill's history was adopted");
     });
 }

@@ -1,0 +1,38 @@
+# Bug 702: One host from the other side of a restore stops every healthy node, and each is told to empty itself
+
+Status: fixed.
+
+## How it showed
+
+An attack on [bug 700](700-later-files-after-a-restore.md)'s fix found it, on real processes. A backup was tried out of the cluster's reach, and later one real host was started on that tried folder. The other four stopped, and each said to start it with an empty folder and empty drives.
+The same happened when a host that had missed a second restore, and was removed, booted with the longer leap. Nothing was lost, but following that advice would have given up every write since the backup.
+
+## Cause
+
+Bug 700's fix made a node stop as soon as any one peer had an epoch whose gap held its own. The lower of two histories is always in the higher one's gap, and that says nothing of which is the real one.
+
+## Fix
+
+A node that meets such an epoch doesn't take it on, and logs the peer once. It stops only if three of its own epoch's voters each answer with such an epoch (`spread.rs`). Two losses can't make three, and a node that was removed or replaced is no voter.
+The message names those voters, and says what to check before anything is erased.
+
+A stray may now run on, so nothing is taken from a node whose epoch is a leap away, in either direction (`is_leap_apart`):
+
+- Its calls are refused (`peers`), and so are its wishes and reports. Its address isn't noted.
+- Its heartbeats don't count, so it is marked down, and health says so.
+- As a voter it counts as silent. Otherwise its higher number would end every round.
+- Its epoch is fetched on a timer of its own, and a census looks past it, so that it can't hide real news.
+
+A node that has merely missed its own cluster's leap fetches that epoch, and is then heard as before.
+
+## Cost
+
+No format or message changed. A node that is yet to get its cluster's leap turns calls away as busy until it has.
+A stray that fewer than three of its voters contradict, or whose leap is the longer, keeps running, refused, until somebody stops it. That is always so in a cluster of three. While it runs, each node that it calls fetches its epoch and asks the voters, up to three times a second.
+
+A node whose epoch is no later than the backup's can't tell a drill from its own future, and still follows it, as it did before either fix. That is left under bug 700.
+
+## Tests
+
+In `sim/restores.rs`: `hosts_that_start_on_the_folders_of_a_restore_drill_stop_nobody`, with one stray and with two, and `a_removed_host_that_missed_a_second_restore_stops_nobody`. Both fail without the fix. No existing test changed.
+The tester's three cases, with real processes, no longer show the fault.
