@@ -36,3 +36,24 @@ A node whose epoch is no later than the backup's can't tell a drill from its own
 
 In `sim/restores.rs`: `hosts_that_start_on_the_folders_of_a_restore_drill_stop_nobody`, with one stray and with two, and `a_removed_host_that_missed_a_second_restore_stops_nobody`. Both fail without the fix. No existing test changed.
 The tester's three cases, with real processes, no longer show the fault.
+
+## Attack
+
+A tester ran this fix and bug 700's on real processes, and compared some cases with a build that has neither. The drill, the second restore and the restore to before a move now stop nobody, and read well.
+
+Ordinary moves and restores did no harm. In none of these was a node refused, or a read wrong:
+
+- Ten moves of all folders in a row under load, with eight hosts and with three, with reboots and cuts during `confirm-voter`. Two of the eight started late each time. The epoch passed 2^32.
+- Three voters' folders were moved while guests ran on other hosts, three times.
+- All folders and all addresses changed at once, and two hosts started late.
+- Five hosts went back to Monday, to Tuesday, to Monday again, and then to their original folders.
+- Five hosts, and eight, were stopped in turn for their backups, restored, and all started before `confirm-voter`.
+
+**One restore is worse off than with neither fix.** Ten idle hosts were backed up one after another, the voters first, and all were restored. `status` asked for `confirm-voter` once the voters ran, and it was given before the other five had started.
+Four of those had a later epoch. They stopped at their start, and the disk wouldn't open, in three runs of three. With neither fix a second `confirm-voter` was enough, and all 64 blocks read well, in two of two.
+Restoring all ten again, and starting them before the confirmation, gave all 64 too. But the message doesn't offer that. Emptying the four, as it advises, took `accept-loss`, and lost 2 of 64 objects.
+It takes more than five hosts, an epoch between their backups, and a confirmation that is earlier than the runbook says. `confirm-voter` could ask for `--yes` while a member is silent.
+
+A stray can also draw in a newcomer. A host that was emptied, and joined by way of a running stray, took on its epoch. It waited to be admitted even after the stray was wiped, until it was emptied again. The other three served on.
+
+Both fixes are worth keeping: they turn silently overwritten writes into a stop, which the same backups can end. This fix changed no existing test.

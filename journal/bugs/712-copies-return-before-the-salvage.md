@@ -53,3 +53,9 @@ Their tests are `a_dead_voters_drive_is_held_back_although_no_epoch_can_say_that
 
 `a_drive_that_was_held_back_is_served_once_a_keeper_returns` wanted the drive served at the first `ok`. Nothing promises that: health doesn't count on a drive that has never served, and it is tried every 5 s.
 The test had passed by the phase of that timer, which the new questions shifted. It now allows 10 s, and still reads every slot.
+
+## Attack on the second fix
+
+A tester reran the first attack's cases on real processes, and none showed its fault. A dead voter's drive was held back, twice with five hosts and twice with eight, and so were hosts that rejoined without hearing the last keepers, twice.
+The original case was run five times, and once with a minority of voters lost. In each run at least 14 of 16 blocks read as their older contents. In the ten runs that had noted the holders beforehand or lost nothing, a block failed only if all three of its holders were lost. Two other runs lost one block and two.
+With a host in maintenance and a disk deleted, the rejoin and the moved drive both went through at once. Reading the code found no way for the catalog to call a disk dead whose copies are still needed.

@@ -21,3 +21,7 @@ Without the change they exit, and nothing is lost. A node can't tell that mistak
 ## Tests
 
 `a_backup_from_before_a_removal_and_a_rejoin_rejoins_unasked` is expected to fail.
+
+## Attack
+
+After the undoing, a tester reran the case of the three wrong mounts twice, on real processes. The three exited as removed. With the right drives back, health was `ok` without `accept-loss`, and all 16 saved blocks read well.
