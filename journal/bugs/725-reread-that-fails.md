@@ -24,3 +24,11 @@ Proving the first 64 bad pages still takes about 80 s for each such segment in e
 ## Tests
 
 `a_keeper_that_cannot_reread_its_files_says_so_until_it_can` and `segments_with_more_bad_sectors_than_a_start_reads_around_are_replaced`. Both fail without the fix.
+
+## Attack
+
+A tester ran the first case again, and once more with 256 bad pages and 60 disks. Health fell, all three nodes were mended, and nothing was missing after a restart of all. A drive that failed every read for 15 s was named in `status`, and health was `ok` again 7 s after that ended.
+No healthy keeper was taken for damaged in 6.5 GiB of bursts on ext4, with nine kills.
+
+The wait for a finding grows with the damage, and health is `ok` meanwhile, although the node is already logging bad sectors. It was 44 s for 30 pages, about 100 s for one segment, and 368 s when all four segments of a node were unreadable.
+That node wasn't yet mended after 600 s, and couldn't start when it was restarted then.

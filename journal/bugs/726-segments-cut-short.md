@@ -21,3 +21,8 @@ One `fstat` for each segment in a reread. On a drive with less free space than 1
 ## Tests
 
 `segments_that_are_cut_short_are_replaced` and `a_damaged_segment_is_not_recycled`. Each fails without its half of the fix.
+
+## Attack
+
+A tester ran the first case again: each cut was found and mended, and the restart of all found no damage. Segments were then cut 16 times beside two busy disks, with pauses and kills, and 6 times on a drive with 15 MiB free.
+No read was wrong, and no start that followed a mending found a short segment. Nothing new was found.

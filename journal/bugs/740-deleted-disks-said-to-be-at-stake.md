@@ -24,3 +24,10 @@ When some disk's data is at stake, the question takes one query more for each su
 
 `a_disk_that_is_deleted_while_a_dead_node_is_awaited_is_not_at_stake` fails without the fix. `a_disk_that_loses_all_its_keepers_is_at_stake_among_creations` checks that a real loss is still named.
 The original case was run again with a test build, and named no disk in 30 questions. Nor did that build without the fix, so this shows little.
+
+## Attack
+
+A tester ran the first case again with a release build, and no disk was named in 50 questions. Nor in 50 more, in which the deleted disks also had data, snapshots and clones. No build without the fix was run beside it.
+
+Then three of eight hosts were killed, with the only copies of some disks, while clients went on creating and deleting others. `member remove` and `accept-loss` were asked 30 times with the catalog whole, and 14 times with four of its shards stopped.
+Every answer named each disk that `disk locate` had shown to be at stake, and a deleted disk whose clone still needed it. None named a disk that came and went.
