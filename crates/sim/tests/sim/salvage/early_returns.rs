@@ -144,22 +144,29 @@ fn a_lost_hosts_drive_that_is_added_before_the_loss_is_accepted_destroys_no_bloc
     });
 }
 
+/// Health doesn't count on such a drive, which is tried every 5 s. The keepers return at several points between two tries.
 #[test]
 fn a_drive_that_was_held_back_is_served_once_a_keeper_returns() {
-    Cluster::simulate(1, layout(1), async |cluster| {
-        let (lost, survivor) = lose_three_keepers(&cluster).await;
-        assert!(add_lost_drive(&cluster, lost[0], survivor).await.is_some());
-        cluster.destroy(lost[0]);
-        cluster.machine(lost[0]).mount_new(PATH);
-        lost.iter().for_each(|&node| cluster.start(node));
-        cluster.until_healthy(RECOVERY).await;
-        // Health doesn't count on such a drive, which is tried every 5 s. The try that is under way may yet fail.
-        cluster.sleep(secs(10)).await;
-        assert_eq!(cause(&cluster, survivor).await, None);
-        // Only the three hold the first slot.
-        let after = slots(&cluster, survivor).await;
-        assert!(after[0] == Some(1) && after[1..] == [Some(2); SLOTS as usize - 1], "{after:?}");
-    });
+    for phase in [0, 2, 4, 6] {
+        Cluster::simulate(1, layout(1), async |cluster| {
+            let (lost, survivor) = lose_three_keepers(&cluster).await;
+            assert!(add_lost_drive(&cluster, lost[0], survivor).await.is_some());
+            cluster.sleep(secs(phase)).await;
+            cluster.destroy(lost[0]);
+            cluster.machine(lost[0]).mount_new(PATH);
+            lost.iter().for_each(|&node| cluster.start(node));
+            cluster.until_healthy(RECOVERY).await;
+            let next_try = cluster.rt().now() + secs(5);
+            expect_three_copies(&cluster, "disk").await;
+            while let Some(cause) = cause(&cluster, survivor).await {
+                assert!(cluster.rt().now() < next_try, "phase {phase}: {cause}");
+                cluster.sleep(secs(1) / 10).await;
+            }
+            // Only the three hold the first slot.
+            let after = slots(&cluster, survivor).await;
+            assert!(after[0] == Some(1) && after[1..] == [Some(2); SLOTS as usize - 1], "{after:?}");
+        });
+    }
 }
 
 #[test]
