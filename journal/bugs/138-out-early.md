@@ -25,3 +25,5 @@ Such a voter may put a node out later than it could have. The others aren't held
 ## Attack
 
 A tester cut a voter off while a real node came up and was killed again, with `--repair-after 10s`. The node was out 14 s after that kill, and 9.3 s after a poll had first seen it down. The poll is too coarse to judge the last second. Nothing was found, in one run.
+
+A later tester found that `a_seed_that_once_put_a_node_out_early` now passes without the fix, since other changes have shifted what its seed does. Four minutes of other seeds didn't show the bug either.

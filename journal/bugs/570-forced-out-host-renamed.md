@@ -99,3 +99,18 @@ The node's log says to force a `migrate` to the destination, which succeeds and 
 
 The changed checker was only read. The swarm is less strict than just before, and than the rule needs: after any fault, it lets either node of a migration refuse its VM for fear of the other, whether or not it has moved.
 So it would miss that refusal after a mere restart. Its earlier change, to judge each node that is named, only made it stricter.
+
+A fifth tester attacked the question at the opening, and found that **the other node can vouch wrongly, and saved data is then overwritten**, though n1's own flags change. The answer is about a part's last client, which needn't be the old QEMU.
+Each time a real `qemu-io` at n0 came to reach n1, the destination, and was let in. n0 was then detached by force, a plain `migrate` to n2 went ahead, and the old client's next write landed on what had been saved through n2. Each of these did so in three runs of three:
+
+- n0 was restarted on another NBD address and n1 took the old one, after one `qemu-img info` through n0. Without that look the old client was refused.
+- The same, with a second QEMU connected at n0 instead.
+- A relay's address passed from n0 to n1, and n0 wasn't told that its connection was dead. When it was told, the old client was refused.
+- n0 was told, but `qemu-img info` then looked through it.
+
+That is new with the question: a build that refuses without asking kept the data in all four. A node that has itself moved shouldn't vouch, which would end the first two. The others need open connections to be judged again when a part is forced out.
+
+The hang is gone. A real guest at a moved source read on while its destination had had no QEMU, had one connected, or had seen it ended or killed. It waited while the destination's node was paused, and went on with it.
+After that node's restart it took `migrate --force` to the source, as the guide says. A moved destination served a whole migration, and the third tester's order was still refused.
+
+The audit's narrower excuse accepts nothing that the old one refused, by a reading of both. Its test passes.

@@ -57,3 +57,5 @@ It takes more than five hosts, an epoch between their backups, and a confirmatio
 A stray can also draw in a newcomer. A host that was emptied, and joined by way of a running stray, took on its epoch. It waited to be admitted even after the stray was wiped, until it was emptied again. The other three served on.
 
 Both fixes are worth keeping: they turn silently overwritten writes into a stop, which the same backups can end. This fix changed no existing test.
+
+Another tester switched the fix off, so that no epochs were a leap apart and one peer's word stopped a node. Both new tests then failed with "a stray has stopped a healthy node", and the other tests of restores passed.

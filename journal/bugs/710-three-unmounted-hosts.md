@@ -42,3 +42,12 @@ A tester ran the first case again, and no write was lost. The third host also wa
   With that node switched off until health was `ok`, it joined at once, in 2 of 2. `member remove` ends it too.
 - If three hosts have run unmounted past an `ok`, and are then all mounted, the third rightly waits. But `status` advises mounting it, and the last copies are in the folder under the mount point. Unmounting it brought back six writes of six.
 - With three hosts, `status` also advises `confirm-voter` while the third waits. That succeeds, and changes nothing.
+
+A tester who hadn't written the change checked the changed tests. The all-clear was needed: without it the same ten membership tests fail. No limit, seed or assertion of theirs changed, and it adds one, that every member is up.
+It stands in for what the surveyor does, and comes only where the cluster has settled. No storm now begins with replaced folders unrepaired, so none tests the wait.
+
+The all-clear shifts the later rounds of eleven of the twelve pinned seeds; 453 gets none. But seeds 453 and 14660 had stopped showing their bugs already: each passes with its own fix taken out, also with this rule and the all-clear taken out.
+The other ten weren't tried in that way. `a_voter_gives_up_its_round_once_another_has_decided_the_epoch` passes without its fix too, as does every membership test outside the random storms, so nothing is known to guard that fix.
+
+The tests in `losses.rs` and `links.rs` had to change, since they expected the third folder to be admitted unasked. They keep every check of data and health, and the first adds a check of each slot. Two other tests in `losses.rs` still have a loss noticed with no operator.
+The second's `member remove` also went through without its `--yes`, in one run.

@@ -52,10 +52,15 @@ All three were then fixed (`node/holder_thread.rs`, `log/salvage.rs`). A drive's
 Their tests are `a_dead_voters_drive_is_held_back_although_no_epoch_can_say_that_it_is_down`, `hosts_that_rejoin_out_of_reach_of_the_last_keepers_destroy_no_block` and `a_deleted_disks_copies_hold_no_drive_back_while_a_host_is_away`.
 
 `a_drive_that_was_held_back_is_served_once_a_keeper_returns` wanted the drive served at the first `ok`. Nothing promises that: health doesn't count on a drive that has never served, and it is tried every 5 s.
-The test had passed by the phase of that timer, which the new questions shifted. It now allows 10 s, and still reads every slot.
+The test had passed by the phase of that timer, which the new questions shifted. It then allowed 10 s, and still read every slot.
 
 ## Attack on the second fix
 
 A tester reran the first attack's cases on real processes, and none showed its fault. A dead voter's drive was held back, twice with five hosts and twice with eight, and so were hosts that rejoined without hearing the last keepers, twice.
 The original case was run five times, and once with a minority of voters lost. In each run at least 14 of 16 blocks read as their older contents. In the ten runs that had noted the holders beforehand or lost nothing, a block failed only if all three of its holders were lost. Two other runs lost one block and two.
 With a host in maintenance and a disk deleted, the rejoin and the moved drive both went through at once. Reading the code found no way for the catalog to call a disk dead whose copies are still needed.
+
+Another tester checked the tests. Each of the three new ones fails when its own part of the fix is taken out, and only then.
+
+The old `a_drive_that_was_held_back_is_served_once_a_keeper_returns` was indeed wrong: without those three parts it failed too, for six of ten moments at which the keepers might return. With them the drive was served at most 3.1 s after the first `ok`, so 10 s was more than it needed.
+It now has four such moments, the old one among them, allows the 5 s between two tries, and checks that the first `ok` already has three copies of everything.

@@ -36,3 +36,8 @@ It went through at once after a saved, held or unstarted QEMU had been killed, a
 The changed test was only read. It still checks that a connected process isn't released, and now checks the refusal too.
 
 A connection at a path that has been closed now counts too. `a_qemu_counts_although_its_reservation_has_gone_to_another_path` fails without that.
+
+A second tester paused real guests, restarted their node, and changed their paths: once, twice, there and back, by `migrate`, to an NBD socket elsewhere, and with the old path given to another disk's vhost-user socket. Each plain `detach` was refused, the guest read on, and the `detach` went through once QEMU had been killed.
+
+**A paused QEMU is still missed if its own path now serves NBD**, for the same disk or another, in two runs of two. The `detach` went through and the guest got errors. The check goes by the path's present protocol, and not by the connection's.
+Conversely, an NBD connection that has never opened the disk, at a path that was left, now holds up a plain `detach` until it closes.
