@@ -16,7 +16,7 @@ A disk's log tells the catalog of a change once, and records that it has. If a s
 A node that has started doesn't take the catalog's word for a disk that is older than a salvage of its shard. It asks that disk's log too, before it concludes which sockets are its own (`reserved_here` in `node/src/sockets.rs`).
 A shard keeps for good the ids that each salvage skipped, so this needs no new record, and depends on neither the survey nor a dismissal. It also brings the forgotten socket back.
 
-The listing itself isn't mended, which is [bug 667](667-list-lacks-a-reservation.md).
+Mending the listing itself is [bug 667](667-list-lacks-a-reservation.md).
 
 ## Cost
 

@@ -1,8 +1,8 @@
 # Bug 667: after `accept-loss`, `disk list` may lack a reservation that still holds
 
-Status: open.
+Status: partly fixed.
 
-Known issue: if a disk was attached in the last seconds before a loss that `accept-loss` lists its catalog shard for, `kelpie disk list` may not show that reservation, although it still holds. After `accept-loss`, detach such disks and attach them again.
+Known issue: if a disk was attached in the last seconds before a loss that `accept-loss` lists its catalog shard for, `kelpie disk list` may not show that reservation until the disk's log has answered, and so never while that disk is stopped. Deleting it is then not refused, so end its VM first.
 
 ## How it showed
 
@@ -10,13 +10,28 @@ It is what the fix of [bug 664](664-lost-listing-of-a-reservation.md) leaves, an
 
 ## Cause
 
-A disk's log tells the catalog of a change once. If a salvage of the shard loses that record, nothing repeats it until the disk's listing next changes.
+A disk's log tells the catalog of a change once. If a salvage of the shard loses that record, nothing repeated it until the disk's listing next changed.
 The deletion of a stopped disk goes by the listing too, so such a reservation doesn't prevent it.
 
-## What was tried
+## Fix
 
-Nothing was built for the listing. The survey could pass on what each log says, as of that log's last position. That looks possible, but a dismissed loss has no survey.
+A shard's salvage marks each of its entries, and a marked disk is a chore of the shard's owner (`Chore::Repeat`). That asks the disk's log for its listing, passes it on, and clears the mark. The marks are in the shard's state, so this depends on neither the survey nor a dismissal, and reaches disks that have no writer.
+
+A disk's state now keeps the position of the last change to its listing, and the repeat carries that. So it is the very update that was lost, and can't outrank a later one. A lost resize or flatten is repeated by the same update.
+
+## What is left
+
+A stopped disk's log can't be replayed, and the catalog has lost its only other record of the reservation. The chore stays, for a release that can replay it.
+Any other listing is stale from the salvage until its chore is done. Chores are looked for every second.
+
+## Cost
+
+After a shard's salvage, each of its disks' logs is asked once, 16 at a time. One that is stopped or lost is asked in every round until the disk is deleted, and may add 3 s to that round, which delays the other chores.
+Format: a field in a disk's state, one in a shard's entry, and a new record of the catalog. Neither version was raised again.
 
 ## Tests
 
-`a_reservation_whose_listing_went_with_a_loss_is_listed_again` is expected to fail. The advice to detach and attach again is only read.
+`a_reservation_whose_listing_went_with_a_loss_is_listed_again` was the expected failure. It now also dismisses the loss, and detaches afterwards. `a_listing_is_asked_for_until_it_has_been_repeated_since_the_last_salvage` covers the marks.
+`a_stopped_disks_reservation_is_listed_after_a_loss` is expected to fail. Real processes weren't tried.
+
+Bug 664's `a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it_is_deleted` needs a listing that stays lost. So its disk now stops before the loss is accepted, and not after recovery. Its assertions are the same.

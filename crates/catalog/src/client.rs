@@ -240,6 +240,16 @@ impl Catalog {
         self.change(disk, Change::Update(disk, listing), deadline).await
     }
 
+    /// Ends a [`Chore::Repeat`](crate::Chore::Repeat).
+    pub async fn note_repeated(
+        &self,
+        disk: DiskId,
+        salvage: u16,
+        deadline: Instant,
+    ) -> Result<(), Unanswered> {
+        self.change(disk, Change::Repeated { disk, salvage }, deadline).await
+    }
+
     /// Passes on a forced detach that a stopped disk's log has committed at `position`.
     pub async fn detach(
         &self,

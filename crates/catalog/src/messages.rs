@@ -92,6 +92,11 @@ pub(crate) enum Change {
         node: String,
         position: Position,
     },
+    /// The disk's listing has been repeated since the shard's salvage of this number.
+    Repeated {
+        disk: DiskId,
+        salvage: u16,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

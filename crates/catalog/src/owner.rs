@@ -212,13 +212,13 @@ impl Catalog {
         let shards: Vec<_> = self.owned.borrow().values().cloned().collect();
         for owned in shards {
             let is_reservation = |chore: &Chore| matches!(chore, Chore::Creating(_));
-            let (reservations, releases): (Vec<_>, Vec<_>) =
+            let (reservations, others): (Vec<_>, Vec<_>) =
                 owned.shard.borrow().chores().partition(is_reservation);
             all.extend(reservations);
-            if !releases.is_empty()
+            if !others.is_empty()
                 && self.peers.rt().timeout(CHORES_PATIENCE, owned.commit()).await == Ok(Ok(()))
             {
-                all.extend(releases);
+                all.extend(others);
             }
         }
         all

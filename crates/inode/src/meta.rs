@@ -51,6 +51,8 @@ pub struct Meta {
     pub written: bool,
     /// The latest change that the catalog may not know of.
     pub unlisted: Option<Position>,
+    /// The last change that the catalog was to hear of, or zero. A catalog that has lost it is told of it again.
+    pub listing_changed: Position,
     /// No later record points to a staged object born before this. The writer sets it at each checkpoint.
     pub staging_horizon: Position,
     /// Whatever the horizon, their staged objects aren't dead. The writer sets them at each checkpoint.
@@ -135,6 +137,7 @@ impl Meta {
             deleted: false,
             written: false,
             unlisted: None,
+            listing_changed: Position::ZERO,
             staging_horizon: Position::ZERO,
             lost_writes: Vec::new(),
         }
@@ -321,6 +324,7 @@ impl Meta {
                 let ended = self.remove_unneeded_snapshots();
                 if listing(self) != before {
                     self.unlisted = Some(position);
+                    self.listing_changed = position;
                 }
                 // A thousand clones at once must not push every other command out of memory.
                 if let Some(subject) = action.subject().filter(|_| !matches!(**action, Action::Hold { .. })) {

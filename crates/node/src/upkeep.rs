@@ -88,6 +88,11 @@ impl Node {
                                 let _ = self.catalog.forget(clone, deadline).await;
                             }
                         }
+                        Chore::Repeat { disk, salvage } => {
+                            if self.gateway.repeat_listing(disk, deadline).await.is_ok() {
+                                let _ = self.catalog.note_repeated(disk, salvage, deadline).await;
+                            }
+                        }
                     }
                 });
             work.await;

@@ -44,6 +44,8 @@ pub enum Chore {
     Creating(DiskId),
     /// Lift the dead clone's hold, then forget it.
     Release { clone: DiskId, parent: DiskId },
+    /// Get the disk's listing from its log again, which tells of a change only once.
+    Repeat { disk: DiskId, salvage: u16 },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +64,8 @@ struct Entry {
     listing: Listing,
     /// The command that published it.
     ticket: Option<u64>,
+    /// The salvage that may have lost a change to its listing, until that has been repeated.
+    stale_since: Option<u16>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -182,7 +186,15 @@ impl Shard {
             Change::Refuse { ref name, ticket, seen } => {
                 return Answer::Published(self.refuse(name, ticket, seen));
             }
-            Change::Salvaged { number } => self.skip_ids(number),
+            Change::Salvaged { number } => {
+                self.skip_ids(number);
+                self.entries.values_mut().for_each(|entry| entry.stale_since = Some(number));
+            }
+            Change::Repeated { disk, salvage } => {
+                if let Some(entry) = self.entries.get_mut(&disk) {
+                    entry.stale_since.take_if(|since| *since == salvage);
+                }
+            }
             Change::Abandon(disk) => self.abandon(disk),
             Change::Doubt(disk) => self.doubt(disk),
             Change::Update(disk, ref listing) => self.update(disk, listing),
@@ -202,7 +214,13 @@ impl Shard {
         let disk = self.next;
         self.next.0 += ID_STRIDE;
         let summary = DiskSummary { id: disk.0, ..draft.clone() };
-        let entry = Entry { phase: Phase::Creating, summary, listing: Listing::default(), ticket: None };
+        let entry = Entry {
+            phase: Phase::Creating,
+            summary,
+            listing: Listing::default(),
+            ticket: None,
+            stale_since: None,
+        };
         let replaced = self.entries.insert(disk, entry);
         assert!(replaced.is_none(), "id {disk} is handed out twice");
         disk
@@ -364,9 +382,14 @@ impl Shard {
         assert!(disk < self.next, "{disk} is in doubt, and yet to be handed out");
         self.list(name.clone(), disk);
         let summary = DiskSummary { name, ..summary.clone() };
-        let replaced = self
-            .entries
-            .insert(disk, Entry { phase: Phase::Listed, summary, listing: listing.clone(), ticket: None });
+        let entry = Entry {
+            phase: Phase::Listed,
+            summary,
+            listing: listing.clone(),
+            ticket: None,
+            stale_since: None,
+        };
+        let replaced = self.entries.insert(disk, entry);
         assert!(replaced.is_none(), "{disk} was in doubt, and had an entry");
         if listing.deleted {
             self.unlist(disk);
@@ -385,6 +408,7 @@ impl Shard {
         self.entries.iter().filter_map(|(&disk, entry)| match (entry.phase, &entry.summary.parent) {
             (Phase::Creating, _) => Some(Chore::Creating(disk)),
             (Phase::Buried, Some(parent)) => Some(Chore::Release { clone: disk, parent: DiskId(parent.id) }),
+            (Phase::Listed, _) => entry.stale_since.map(|salvage| Chore::Repeat { disk, salvage }),
             _ => None,
         })
     }

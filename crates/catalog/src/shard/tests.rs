@@ -215,3 +215,18 @@ fn only_the_last_deletions_are_remembered_and_a_repeat_changes_none() {
     }
     assert_eq!(shard.deletions, deletions[1..].to_vec());
 }
+
+#[test]
+fn a_listing_is_asked_for_until_it_has_been_repeated_since_the_last_salvage() {
+    let mut shard = Shard::new(LogId(0));
+    let Change::Reserve(draft) = reserve("a", false) else { unreachable!() };
+    let disk = shard.reserve(&draft);
+    shard.publish(disk, "a", 1, 0).unwrap();
+    assert_eq!(shard.chores().next(), None);
+    shard.apply(&Change::Salvaged { number: 1 });
+    shard.apply(&Change::Salvaged { number: 2 });
+    shard.apply(&Change::Repeated { disk, salvage: 1 });
+    assert_eq!(Vec::from_iter(shard.chores()), [Chore::Repeat { disk, salvage: 2 }]);
+    shard.apply(&Change::Repeated { disk, salvage: 2 });
+    assert_eq!(shard.chores().next(), None);
+}

@@ -4,16 +4,16 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use kelpie_catalog::Listing;
-use kelpie_env::race;
-use kelpie_front::PATIENCE;
+use kelpie_env::{Instant, race};
+use kelpie_front::{Error, PATIENCE};
 use kelpie_holder::Garbage;
-use kelpie_inode::{Action, Op};
+use kelpie_inode::{Action, Meta, Op};
 use kelpie_log::Deposed;
-use kelpie_types::Position;
+use kelpie_types::{DiskId, Position};
 
 use super::Disk;
 use super::session::Session;
-use crate::Gateway;
+use crate::{Gateway, Settle};
 
 /// How long a writer with no client stays, in case another command follows.
 const LINGER: Duration = Duration::from_secs(2);
@@ -28,6 +28,24 @@ pub(super) struct Told {
     listed: Cell<Position>,
     /// The disk has its tombstone.
     pub buried: Cell<bool>,
+}
+
+fn listing_of(meta: &Meta) -> Listing {
+    Listing {
+        as_of: meta.listing_changed,
+        size: meta.size,
+        flat: !meta.inherits,
+        deleted: meta.deleted,
+        reserved_at: meta.reserved_at(),
+    }
+}
+
+impl Gateway {
+    /// Sends the catalog the last update that the disk's writer sent it. One that has heard that ignores it.
+    pub async fn repeat_listing(&self, disk: DiskId, deadline: Instant) -> Result<(), Error> {
+        let meta = self.describe_log(disk, Settle::No, deadline).await?.meta;
+        self.catalog.update(disk, listing_of(&meta), deadline).await.map_err(|_| Error::Unavailable)
+    }
 }
 
 impl Disk {
@@ -49,15 +67,8 @@ impl Disk {
                 }
                 continue;
             }
-            let as_of = meta.unlisted.unwrap_or_default();
-            let listing = Listing {
-                as_of,
-                size: meta.size,
-                flat: !meta.inherits,
-                deleted: meta.deleted,
-                reserved_at: meta.reserved_at(),
-            };
-            if catalog.update(self.id, listing, rt.now() + PATIENCE).await.is_err() {
+            let as_of = meta.listing_changed;
+            if catalog.update(self.id, listing_of(&meta), rt.now() + PATIENCE).await.is_err() {
                 continue;
             }
             session.told.listed.set(as_of);

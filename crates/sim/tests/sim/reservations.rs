@@ -1400,6 +1400,15 @@ fn a_node_that_has_yet_to_recall_a_path_gives_it_to_no_other_disk() {
 
 /// The catalog loses a VM's disk, or only its attach, and the disk's log loses nothing. Gives the disk and its export.
 async fn lose_a_listing(cluster: &Cluster, loses_name: bool) -> (&'static str, String) {
+    lose_a_listing_after(cluster, loses_name, async |_| {}).await
+}
+
+/// `meanwhile` is given the export, just before the loss is accepted.
+async fn lose_a_listing_after(
+    cluster: &Cluster,
+    loses_name: bool,
+    meanwhile: impl AsyncFnOnce(&str),
+) -> (&'static str, String) {
     serve_sockets(cluster).await;
     let create = || DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
     let mut names = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"].into_iter();
@@ -1423,6 +1432,7 @@ async fn lose_a_listing(cluster: &Cluster, loses_name: bool) -> (&'static str, S
     cluster.halt_agreement(false);
     cluster.nodes().filter(|node| !lost.contains(node)).for_each(|node| cluster.start(node));
     cluster.sleep(secs(20)).await;
+    meanwhile(&export).await;
     let lost = lost.iter().map(|node| format!("n{node}")).collect();
     administer(cluster, ClusterCommand::AcceptLoss { lost }).await;
     (disk, export)
@@ -1462,19 +1472,44 @@ fn a_node_recalls_a_path_whose_listing_went_with_a_loss() {
     forget_a_path_after_a_loss(false);
 }
 
+/// The disk is stopped before the loss is accepted, so its log can't repeat the listing.
 #[cfg(feature = "sabotage")]
-#[test]
-fn a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it_is_deleted() {
+async fn lose_a_stopped_disks_listing(cluster: &Cluster) -> &'static str {
     use kelpie_env::sabotage::{self, Rule};
 
-    Cluster::simulate(1, Layout::of(12), async |cluster| {
-        let (disk, export) = lose_a_listing(&cluster, false).await;
-        cluster.sleep(RECOVERY).await;
-        execute(&cluster, "other", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
-        let guest = cluster.server(0).open(&export).await.unwrap();
+    let stop = async |export: &str| {
+        let guest = cluster.server(0).open(export).await.unwrap();
         sabotage::set(&[Rule::GarbleDiskRecords]);
         guest.write_fua(0, block(1)).await.unwrap();
         sabotage::set(&[]);
+        cluster.machine(0).kill();
+        cluster.start(0);
+        cluster.sleep(secs(20)).await;
+    };
+    let (disk, _) = lose_a_listing_after(cluster, false, stop).await;
+    cluster.sleep(RECOVERY).await;
+    disk
+}
+
+// Known issue: bug 667.
+#[cfg(feature = "sabotage")]
+#[test]
+#[should_panic(expected = "the list lacks a reservation")]
+fn a_stopped_disks_reservation_is_listed_after_a_loss() {
+    Cluster::simulate(1, Layout::of(12), async |cluster| {
+        let disk = lose_a_stopped_disks_listing(&cluster).await;
+        let disks = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
+        let listed = disks.iter().find(|it| it.name == disk).unwrap();
+        assert_eq!(listed.reserved_at, ["n0"], "the list lacks a reservation");
+    });
+}
+
+#[cfg(feature = "sabotage")]
+#[test]
+fn a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it_is_deleted() {
+    Cluster::simulate(1, Layout::of(12), async |cluster| {
+        let disk = lose_a_stopped_disks_listing(&cluster).await;
+        execute(&cluster, "other", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
         let paths = forget_sockets(&cluster).await;
         cluster.sleep(secs(30)).await;
 
@@ -1486,17 +1521,25 @@ fn a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it_is_dele
     });
 }
 
-// Known issue: bug 667.
+/// A loss that is dismissed has no survey.
 #[test]
-#[should_panic(expected = "the list lacks a reservation")]
 fn a_reservation_whose_listing_went_with_a_loss_is_listed_again() {
-    Cluster::simulate(1, Layout::of(12), async |cluster| {
-        let (disk, _) = lose_a_listing(&cluster, false).await;
-        cluster.sleep(RECOVERY).await;
-        let disks = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
-        let listed = disks.iter().find(|it| it.name == disk).unwrap();
-        assert_eq!(listed.reserved_at, ["n0"], "the list lacks a reservation");
-    });
+    for is_dismissed in [false, true] {
+        Cluster::simulate(1, Layout::of(12), async move |cluster| {
+            let (disk, _) = lose_a_listing(&cluster, false).await;
+            if is_dismissed {
+                administer(&cluster, ClusterCommand::DismissLoss).await;
+            }
+            cluster.sleep(RECOVERY).await;
+            let reserved_at = async || {
+                let disks = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
+                disks.into_iter().find(|it| it.name == disk).unwrap().reserved_at
+            };
+            assert_eq!(reserved_at().await, ["n0"], "the list lacks a reservation");
+            reserve(&cluster, disk, detach(0)).await.unwrap();
+            assert!(reserved_at().await.is_empty(), "the repeat has outranked a later change");
+        });
+    }
 }
 
 #[test]
