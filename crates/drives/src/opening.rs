@@ -79,7 +79,7 @@ impl Drives {
     pub(crate) async fn open_data_directory(&self, drive: &Drive) -> Result<(), OpenError> {
         let folder = Tracked::new(self.data_folder.clone());
         let store = Store::open(self.rt.clone(), folder.clone(), self.options()).await?;
-        let seen_damage = self.load_seen_damage(folder.clone(), &store).await;
+        let seen_damage = self.load_seen_damage(folder.clone(), &store, self.is_on_copy).await;
         drive.load(Volume::new(store, seen_damage, folder, Scope::new(&self.rt)));
         Ok(())
     }
@@ -169,7 +169,8 @@ impl Drives {
         };
         let folder = Tracked::new(folder);
         let store = Store::open(Rt(scope.clone()), folder.clone(), self.options()).await?;
-        let seen_damage = self.load_seen_damage(folder.clone(), &store).await;
+        let is_copy = self.may_be_from_backup(&*folder).await;
+        let seen_damage = self.load_seen_damage(folder.clone(), &store, is_copy).await;
         let volume = Volume::new(store, seen_damage, folder, scope.clone());
         volume.losses_seen.set(Some(label.losses_seen));
         drive.load(volume.clone());
@@ -193,7 +194,7 @@ impl Drives {
         futures::join!(
             keep_records,
             self.label_store(&volume),
-            self.read_unread_copies(&volume),
+            self.read_and_note_origin(&volume),
             self.watch(drive, &volume)
         );
         unreachable!("a drive is watched for as long as it is open")

@@ -23,6 +23,8 @@ pub const PROBES_TO_RETURN: u32 = 3;
 /// A drive that has refused a write for want of room is taken for full this long.
 pub const FULL_MEMORY: Duration = Duration::from_secs(5);
 
+/// How often a drive's sign of its origin is made afresh. A backup that is older is told even if it is restored in place.
+pub const ORIGIN_INTERVAL: Duration = Duration::from_secs(600);
 /// Between tries at opening a drive.
 pub const OPEN_INTERVAL: Duration = Duration::from_secs(5);
 /// Between questions to a log's keepers about its salvages.

@@ -7,22 +7,34 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{Folder, Pacer};
+use kelpie_env::{Folder, Pacer, birthmark};
 use kelpie_store::Store;
 use kelpie_types::ObjectId;
 
 use crate::Drives;
 use crate::drive::Volume;
 use crate::seen_damage::{SeenDamage, is_gone_or_sound};
+use crate::timeouts::ORIGIN_INTERVAL;
 
 /// For each drive.
 const BYTES_PER_SECOND: u64 = 200 << 20;
+/// Shows that a drive's files are copies. A data directory has a file of its own for that, which says more.
+const ORIGIN: &str = "drive-origin";
 
 impl Drives {
+    pub(crate) async fn may_be_from_backup(&self, drive_folder: &dyn Folder) -> bool {
+        self.is_on_copy || birthmark::is_copy(drive_folder, ORIGIN).await
+    }
+
     /// Saves any new doubt at once, since its cause won't show at the next start.
-    pub(crate) async fn load_seen_damage(&self, folder: Rc<dyn Folder>, store: &Store) -> SeenDamage {
+    pub(crate) async fn load_seen_damage(
+        &self,
+        folder: Rc<dyn Folder>,
+        store: &Store,
+        is_copy: bool,
+    ) -> SeenDamage {
         let seen_damage = SeenDamage::load(folder, store, self.new_finding()).await;
-        if (self.is_on_copy || store.was_cut_short()) && store.usage().objects > 0 {
+        if (is_copy || store.was_cut_short()) && store.usage().objects > 0 {
             tracing::warn!("a store's files are copies or were cut short, so all its blocks will be read");
             seen_damage.set_unread(true);
             seen_damage.save().await;
@@ -48,6 +60,18 @@ impl Drives {
         }
         volume.seen_damage.set_unread(false);
         self.changed.notify();
+    }
+
+    /// The sign of a copy stays until the copies have been read, so no crash before that can lose the doubt.
+    pub(crate) async fn read_and_note_origin(&self, volume: &Volume) {
+        self.read_unread_copies(volume).await;
+        loop {
+            self.changed.until(|| volume.is_serving().then_some(())).await;
+            if let Err(error) = birthmark::renew(&*volume.folder, ORIGIN).await {
+                tracing::debug!(%error, "can't note a drive's origin");
+            }
+            self.rt.sleep(ORIGIN_INTERVAL).await;
+        }
     }
 
     async fn mark_any_damage(&self, volume: &Volume, object: ObjectId, pacer: &Pacer) {

@@ -5,6 +5,7 @@
 //! the simulator runs the code that ships. Protocol crates must therefore never use std's clock,
 //! threads, randomly seeded hash maps, or a `select!` that isn't biased.
 
+pub mod birthmark;
 mod bounds;
 mod files;
 mod network;

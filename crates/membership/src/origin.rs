@@ -1,7 +1,7 @@
 //! Telling that the data folder was put together from copies of its files, as by a restore from a backup.
 //!
-//! A small file holds its own birth time, which no tool that copies files can set. It is made afresh in every
-//! epoch, so an older one is told even if it was copied over the present one in place.
+//! Its [`birthmark`] is made afresh in every epoch, so an older one is told even if it was copied over the present
+//! one in place.
 //!
 //! A snapshot of the volume keeps birth times, and some file systems have none. So finding no sign proves nothing,
 //! and a sign only ever makes a node count for less. Inode and device numbers aren't used, since a reboot may change
@@ -9,25 +9,15 @@
 
 use std::rc::Rc;
 
-use kelpie_env::{FileError, Folder, small_file};
-use kelpie_types::codec;
+use kelpie_env::{Folder, birthmark};
 
 use crate::ledger::Ledger;
 use crate::node::Node;
 
 const NAME: &str = "origin";
 
-/// Changes nothing. A file that can't be read is no sign, or a bad read could keep a cluster from starting.
 pub async fn is_copy(folder: &dyn Folder) -> bool {
-    let births = async {
-        let noted: Option<u64> = codec::decode(&small_file::load(folder, NAME).await.ok()??).ok()?;
-        noted.zip(folder.open(NAME).await.ok()?.birth_time())
-    };
-    births.await.is_some_and(|(noted, actual)| noted != actual)
-}
-
-async fn renew(folder: &dyn Folder) -> Result<(), FileError> {
-    small_file::save_with(folder, NAME, |file| codec::encode(&file.birth_time()).to_vec()).await
+    birthmark::is_copy(folder, NAME).await
 }
 
 impl Node {
@@ -47,7 +37,7 @@ impl Node {
             if self.started_on_copy && noted == 0 && folder.remove(NAME).await.is_ok() {
                 let _ = folder.sync().await;
             }
-            if let Err(error) = renew(folder).await {
+            if let Err(error) = birthmark::renew(folder, NAME).await {
                 tracing::debug!(%error, "can't note the folder's origin");
             }
             noted = epoch;

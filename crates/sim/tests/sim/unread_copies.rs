@@ -1,5 +1,7 @@
 //! A node starts with a store whose log names blocks that its data file doesn't have.
 
+use std::time::Duration;
+
 use kelpie_fake::Drive;
 use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control};
 use kelpie_sim::{Cluster, Layout};
@@ -10,8 +12,8 @@ const NODE: usize = 1;
 const DATA: &str = "store-data-0";
 const SLOTS: u64 = 8;
 
-/// Gives the node's data file from before the last writes. The node is left stopped.
-async fn begin(cluster: &Cluster, store: &Drive) -> Vec<u8> {
+/// Gives the node's data file from before the last writes.
+async fn write_twice(cluster: &Cluster, store: &Drive) -> Vec<u8> {
     administer(cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
     let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
     fill_mebibytes(cluster, &guest, 4 * SLOTS, 1).await;
@@ -19,6 +21,12 @@ async fn begin(cluster: &Cluster, store: &Drive) -> Vec<u8> {
     write_slots(&guest, SLOTS, 2).await;
     drop(guest);
     cluster.sleep(2 * QUIET).await;
+    earlier
+}
+
+/// The same, and the node is left stopped.
+async fn begin(cluster: &Cluster, store: &Drive) -> Vec<u8> {
+    let earlier = write_twice(cluster, store).await;
     cluster.machine(NODE).kill();
     earlier
 }
@@ -106,13 +114,80 @@ fn a_restart_does_not_end_the_reading_of_a_restored_store() {
     });
 }
 
-// Known issue: bug 701.
 #[test]
-#[should_panic(expected = "health was ok with damaged copies")]
 fn health_is_not_ok_until_a_backup_of_one_running_drive_is_made_good() {
     Cluster::simulate(1, with_a_drive(), async |cluster| {
         let store = store_of(&cluster);
         restore_torn_backup(&store, begin(&cluster, &store).await);
         expect_three_good_copies_once_healthy(&cluster).await;
+    });
+}
+
+/// The data directory shows that it is a copy only at the first start.
+#[test]
+fn a_restored_drive_is_read_although_its_node_restarts_before_it_opens() {
+    Cluster::simulate(1, with_a_drive(), async |cluster| {
+        let (store, machine) = (store_of(&cluster), cluster.machine(NODE));
+        restore_torn_backup(&store, begin(&cluster, &store).await);
+        machine.drive().restore_files(&machine.drive().copy());
+        let restored = store.copy();
+        store.wipe();
+        store.write_file("not-a-drive", vec![0]);
+        cluster.start(NODE);
+        cluster.sleep(secs(20)).await;
+        machine.kill();
+        store.restore(&restored);
+        expect_three_good_copies_once_healthy(&cluster).await;
+    });
+}
+
+/// The node runs on for so long after the backup, which is then copied over the drive's files.
+fn restore_a_drive_in_place(after: Duration) {
+    Cluster::simulate(1, with_a_drive(), async move |cluster| {
+        let store = store_of(&cluster);
+        let mut earlier = write_twice(&cluster, &store).await;
+        let backup = store.copy();
+        cluster.sleep(after).await;
+        cluster.machine(NODE).kill();
+        store.restore_files_in_place(&backup);
+        earlier.resize(store.read_file(DATA).unwrap().len(), 0);
+        store.write_file(DATA, earlier);
+        expect_three_good_copies_once_healthy(&cluster).await;
+    });
+}
+
+#[test]
+fn health_is_not_ok_until_a_backup_that_was_copied_over_a_drive_is_made_good() {
+    restore_a_drive_in_place(secs(600));
+}
+
+// Known issue: bug 701.
+#[test]
+#[should_panic(expected = "health was ok with damaged copies")]
+fn health_is_not_ok_until_a_backup_that_was_copied_over_a_drive_at_once_is_made_good() {
+    restore_a_drive_in_place(Duration::ZERO);
+}
+
+/// The drive is so slow that a reading would be seen.
+#[test]
+fn a_drive_is_not_read_after_a_crash_or_a_power_cut_nor_twice_after_a_restore() {
+    Cluster::simulate(1, with_a_drive(), async |cluster| {
+        let (store, machine) = (store_of(&cluster), cluster.machine(NODE));
+        restore_torn_backup(&store, begin(&cluster, &store).await);
+        expect_three_good_copies_once_healthy(&cluster).await;
+        cluster.sleep(QUIET).await;
+        store.set_bandwidth(2 << 20);
+        for is_power_cut in [false, true, true] {
+            if is_power_cut {
+                machine.power_cut()
+            } else {
+                machine.kill()
+            }
+            cluster.start(NODE);
+            for _ in 0..200 {
+                cluster.sleep(Duration::from_millis(100)).await;
+                assert!(!store.files().contains(&"seen-damage".into()), "it is taken for a copy");
+            }
+        }
     });
 }

@@ -19,12 +19,12 @@ fn layout(drives: usize) -> Layout {
 /// Every slot saves a 1. Those that another host holds then save a 2 on three keepers alone, which are lost.
 /// Gives those, and a survivor.
 async fn lose_three_keepers(cluster: &Cluster) -> (Vec<usize>, usize) {
-    let (lost, survivor, _) = lose_three_of_five_keepers(cluster).await;
+    let (lost, survivor, ..) = lose_three_of_five_keepers(cluster).await;
     (lost, survivor)
 }
 
-/// Also gives the other two.
-async fn lose_three_of_five_keepers(cluster: &Cluster) -> (Vec<usize>, usize, Vec<usize>) {
+/// Also gives the other two, and the slots that saved a 2.
+async fn lose_three_of_five_keepers(cluster: &Cluster) -> (Vec<usize>, usize, Vec<usize>, Vec<u64>) {
     let voters = cluster.server(0).status().await.unwrap().voters;
     drop(create(cluster, "disk", CacheMode::Writethrough, 0).await);
     let mut lost = locate(cluster, "disk").await.0;
@@ -39,14 +39,14 @@ async fn lose_three_of_five_keepers(cluster: &Cluster) -> (Vec<usize>, usize, Ve
         shared.extend(holders_of(cluster, slot).await.iter().any(|it| others.contains(it)).then_some(slot));
     }
     others.iter().for_each(|&node| cluster.machine(node).kill());
-    for slot in shared {
+    for slot in &shared {
         write_block(&guest, slot * SLOT, 2).await;
     }
     cluster.sleep(8 * QUIET).await;
     lost.iter().for_each(|&node| cluster.machine(node).power_cut());
     others.iter().for_each(|&node| cluster.start(node));
     cluster.sleep(secs(30)).await;
-    (lost, others[0], spared)
+    (lost, others[0], spared, shared)
 }
 
 /// Also restarts the nodes, so that no cache answers for the copies.
@@ -149,7 +149,7 @@ fn a_lost_hosts_drive_that_is_added_before_the_loss_is_accepted_destroys_no_bloc
 fn a_drive_that_was_held_back_is_served_once_a_keeper_returns() {
     for phase in [0, 2, 4, 6] {
         Cluster::simulate(1, layout(1), async |cluster| {
-            let (lost, survivor) = lose_three_keepers(&cluster).await;
+            let (lost, survivor, _, shared) = lose_three_of_five_keepers(&cluster).await;
             assert!(add_lost_drive(&cluster, lost[0], survivor).await.is_some());
             cluster.sleep(secs(phase)).await;
             cluster.destroy(lost[0]);
@@ -162,9 +162,8 @@ fn a_drive_that_was_held_back_is_served_once_a_keeper_returns() {
                 assert!(cluster.rt().now() < next_try, "phase {phase}: {cause}");
                 cluster.sleep(secs(1) / 10).await;
             }
-            // Only the three hold the first slot.
-            let after = slots(&cluster, survivor).await;
-            assert!(after[0] == Some(1) && after[1..] == [Some(2); SLOTS as usize - 1], "{after:?}");
+            let saved = (0..SLOTS).map(|slot| Some(if shared.contains(&slot) { 2 } else { 1 }));
+            assert_eq!(slots(&cluster, survivor).await, Vec::from_iter(saved));
         });
     }
 }
@@ -215,7 +214,7 @@ fn a_dead_voters_drive_is_held_back_although_no_epoch_can_say_that_it_is_down() 
 #[test]
 fn hosts_that_rejoin_out_of_reach_of_the_last_keepers_destroy_no_block() {
     Cluster::simulate(1, layout(0), async |cluster| {
-        let (lost, survivor, spared) = lose_three_of_five_keepers(&cluster).await;
+        let (lost, survivor, spared, _) = lose_three_of_five_keepers(&cluster).await;
         administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &lost), yes: true }).await;
         lost.iter().for_each(|&node| cluster.start(node));
         cluster.sleep(secs(10)).await;
