@@ -1,6 +1,46 @@
 # Checks of the promises
 
-Each of [the 92 promises](../docs/promise-list.md) is checked from outside, without reading the source. Every node is its own process, in its own network namespace, on one machine.
+Each of [the 92 promises](../docs/promise-list.md) is checked from outside. Every node is its own process, in its own network namespace, on one machine.
+
+## Commit 843134b
+
+The recorder and probes of 0e18f11's [second check](#commit-0e18f11-again) were run three times, with new seeds, on eight cores. The source was read too, to aim more probes at NBD, vhost-user and migration.
+No random run of the recorder lost a saved write, or gave a wrong read or a wrong snapshot. **Two aimed probes did give a running guest wrong data** (findings 1 and 2).
+
+| Checker | Runs | Passed | Requests | Faults | Violations |
+|---|--:|--:|--:|--:|---|
+| The recorder, on 5 to 7 hosts (seeds from 881001, 883001 and 885001) | 45 | 45 | 6,021,773 | 505 | none |
+| Probes, 43 kinds, many with QEMU 7.2 (the seeds that follow those) | 127 | 58 | 345,157 | 317 | 34 of findings 1 to 7; and 75 of bugs 30, 78, 80, 111, 135, 205, 230, 284, 296, 306, 360, 512, 523, 533, 534, 629, 633, 640, 730 and 732 |
+
+The recorder's guests made 4,935 snapshots and 1,468 migrations. Its judge caught five kinds of forgery, in a bare and a `writeback` disk's history, and a forged snapshot in the second.
+
+A violation was put down to a bug only if that bug's known issue describes it. So the first cases of bugs 512, 535, 640 and 730 now had to pass, and did, as did those of 731, 733 and 734. What is left of 512, 640 and 730 got probes of its own.
+
+No known issue described these. Each repeats, and passes without its trigger. The last was shown apart from the runs above.
+
+1. **After a clean restart of its node, a vhost-user guest that has a snapshot reads a later snapshot of the same name**, with no error (D8, D17). The node opens the name afresh, and lets in every device of a snapshot.
+2. **A vhost-user guest with a bare name carries on over a rollback** that was made while its node was stopped, and reads older data than it had saved (D4). The log still names its device.
+3. With no fault, a vhost-user guest that was migrated while paused hangs, if it is resumed 1 to 2 s after its source was detached (R9). The node has just hung up, as in [bug 360](bugs/360-paused-migration-misses-restarts.md), and QEMU 7.2 has yet to reconnect. A random walk met it too.
+4. With no fault, if a guest that has read during a live save is paused and at once resumed, and the save is cancelled, the VM's next boot is held (R3). By reading, the resumption drops the hand-over that would have ended the doubt. It showed in two runs of three.
+5. If QEMU is killed during a live save in which its guest has read, the VM's next boot is held. So is one at the destination, if it was migrating (R3). Bugs 25 and 362 have that as a cost.
+6. If a vhost-user QEMU is killed while the limits of its `writeback` disk hold writes back, the next can't start, and `detach` is refused, for 6 s in this case (R3, R11). By reading, the node's last flush waits for those limits, for up to 25 s.
+7. After an NBD QEMU has been killed at a migration's source, migrating back needs `--force`, even at a reservation's socket (R9). Bug 512 has that as a cost. The random walks met it in the first run, and then gave `--force`.
+8. [Bug 732](bugs/732-first-start-after-a-restart.md) also shows at the same node, if the disk's last guest had lost cached writes (S10).
+
+In all, 18 promises were seen broken: D4, D8, D15, D17, D23, S5, S6, S7, S10, S13, S18, R2, R3, R5, R9, R11, C11 and O6. The other open bugs weren't aimed at, and [still break their promises](#verdicts).
+`kelpie-audit`, the power cuts that tear sectors, the runbook and the salvages weren't repeated.
+
+## Commit 0e18f11, again
+
+Three more runs, with new seeds. The last two added TLS, stopped clocks and drives that are drained or emptied to the recorder, and probes with real QEMUs. No random run of the recorder lost a saved write, or gave a wrong read or a wrong snapshot.
+
+| Checker | Runs | Passed | Requests | Faults | Violations |
+|---|--:|--:|--:|--:|---|
+| The recorder, on 5 to 7 hosts (seeds from 771001, 773001 and 775001) | 42 | 42 | 5,686,293 | 489 | none |
+| Probes, 36 kinds (the seeds that follow those) | 90 | 42 | 311,387 | 199 | 79: what are now bugs 730 to 734; and bugs 30, 78, 80, 111, 135, 205, 230, 284, 296, 306, 360, 512, 523, 533, 534, 629, 633 and 640 |
+
+The new bugs lost no data: [730](bugs/730-save-in-an-outage.md) (R3, R9), [731](bugs/731-detach-under-a-paused-vm.md) (R11), [732](bugs/732-first-start-after-a-restart.md) (S10), [733](bugs/733-removed-socket.md) (C1) and [734](bugs/734-called-off-by-detach.md) (R3).
+In all, 17 promises were seen broken: the 15 below, with R3 and C1.
 
 ## Commit 0e18f11
 
@@ -15,7 +55,7 @@ The recorder and probes of 8ced6af were run again, with new seeds, on eight core
 In all, 15 promises were seen broken: D4, D15, D23, S5, S6, S7, S10, S13, S18, R2, R5, R9, R11, C11 and O6. The probes of bugs 30 and 512 overwrite saved data, as their known issues say.
 Of the five findings below, only the third still showed, and only over TCP (bug 633). The probe of bug 535 passed too.
 
-The other open bugs weren't aimed at, and [still break their promises](#verdicts). `kelpie-audit`, the runbook and the salvages weren't repeated, and no clock was stopped.
+The other open bugs weren't aimed at, and still break their promises. `kelpie-audit`, the runbook and the salvages weren't repeated, and no clock was stopped.
 
 ## Commit 8ced6af
 
@@ -236,65 +276,65 @@ Each was run once, which proves little about a race.
 
 ## Verdicts
 
-At 0e18f11, 33 held, 22 were checked in part, **30 are broken**, and 7 weren't checked. **"Held" means only that these runs didn't break it.**
+At 843134b, 29 held, 22 were checked in part, **38 are broken**, and 3 weren't checked. **"Held" means only that these runs didn't break it.**
 
-A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs were seen in [the check of 0e18f11](#commit-0e18f11). "Open" ones weren't, and are taken from their own pages at that commit.
-Bugs 113, 114 and 295 break what the guide offered, and have no id here. The verdicts that aren't "broken", and their notes, also rest on the wider check of ad240e2. What is marked "earlier" rests on that alone.
+A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs, and the findings, were seen in [the check of 843134b](#commit-843134b). "Open" ones weren't, and are taken from their own pages at that commit.
+Bugs 113, 114 and 295 break what the guide offered, and have no id here. The verdicts that aren't "broken", and their notes, also rest on the wider checks of ad240e2 and 0e18f11. What is marked "earlier" rests on those alone.
 
 | Id | Verdict | Notes |
 |---|---|---|
 | D1 | held | |
-| D2 | **broken** | Open: 2, 127, 130, 136. These runs lost no saved write. |
-| D3 | held | Reboots, and cuts on drives that tear sectors. |
-| D4 | **broken** | Shown: 30. Open: 2, 25, 127, 130, 136, 512, 550, 570. The random runs had no wrong read. |
+| D2 | **broken** | Open: 2, 127, 130, 136, 700, 701, 711. These runs lost no saved write. |
+| D3 | held | Crashes and reboots. Earlier: cuts on drives that tear sectors. |
+| D4 | **broken** | Shown: 30, and finding 2. Open: 2, 25, 127, 130, 136, 512, 550, 570, 700, 711. The random runs had no wrong read. |
 | D5 | **broken** | Open: 127, 130. Not met in these runs. |
 | D6 | held | |
 | D7 | held | |
-| D8 | held | |
+| D8 | **broken** | Shown: finding 1. |
 | D9 | held | A forced attach was taken to excuse the loss of cached writes. |
 | D10 | held | SIGTERM with every keeper dead, too, for up to 35 s. |
-| D11 | **broken** | Open: 2, 127, 130, 136. Not met in these runs. |
-| D12 | **broken** | Open: 30. Not met in these runs. |
+| D11 | **broken** | Open: 2, 127, 130, 136, 700. Not met in these runs. |
+| D12 | **broken** | Open: 30, 662. Not met in these runs. |
 | D13 | held | |
 | D14 | held | With the probes of bug 590. |
 | D15 | **broken** | Shown: 534. Held from 512 bytes to 32 MiB. |
 | D16 | held | |
-| D17 | held | |
+| D17 | **broken** | Shown: finding 1. |
 | D18 | held | |
 | D19 | held | |
-| D20 | in part | Pauses of up to 45 s. No clock was stopped. |
+| D20 | in part | Pauses of up to 35 s, and clocks that stopped for up to 9 s. |
 | D21 | in part | No more than two hosts were lost. Earlier: fourteen salvages, before the fix of bug 430. |
 | D22 | in part | Placement, and clusters of three hosts. |
 | D23 | **broken** | Shown: 205. Open: 112. |
 | S1 | held | |
 | S2 | held | Timed only without faults. |
 | S3 | in part | Only some takeovers were timed. |
-| S4 | in part | No clock was stopped. |
+| S4 | held | With stopped clocks too. |
 | S5 | **broken** | Shown: 306. Open: 77, 142, 245, 246, 591. |
 | S6 | **broken** | Shown: 78, 296. |
-| S7 | **broken** | Shown: 284. Open: 165, 186, 220, 629. |
+| S7 | **broken** | Shown: 284, 629. Open: 165, 186, 220. |
 | S8 | held | |
 | S9 | held | |
-| S10 | **broken** | Shown: 111. Open: 54, 55, 296, 360. |
+| S10 | **broken** | Shown: 111, 360, 732, and finding 8. Open: 54, 55, 296. |
 | S11 | **broken** | Open: 175, 178, 603. Not met in these runs. |
 | S12 | **broken** | Open: 186. Held in these runs, within two losses. |
-| S13 | **broken** | Shown: 135, 205. Open: 381, 640. |
-| S14 | not checked | |
+| S13 | **broken** | Shown: 135, 205, 640. Open: 381. |
+| S14 | held | Ten snapshots and clones, beside a writer. |
 | S15 | in part | Busy cores; no aimed overload. |
 | S16 | in part | Bridged, one-way, flapping and lossy links, a few times. |
 | S17 | **broken** | Open: 52. Not met in these runs. |
 | S18 | **broken** | Shown: 230, 523, 633. Open: 165, 166, 220, 612, 631. |
 | R1 | held | |
 | R2 | **broken** | Shown: 80, and only with cached writes. On full drives, 523. |
-| R3 | held | |
+| R3 | **broken** | Shown: 730, and findings 4 to 6. |
 | R4 | held | |
 | R5 | **broken** | Shown: 512. Open: 570. |
 | R6 | **broken** | Open: 85, 112, 205. Not met in these runs. |
 | R7 | held | |
 | R8 | held | |
-| R9 | **broken** | Shown: 111. Open: 25, 297, 360, 550, 640. |
+| R9 | **broken** | Shown: 111, 730, and findings 3 and 7. Open: 25, 297, 360, 550, 640. |
 | R10 | **broken** | Open: 591. Not met in these runs. |
-| R11 | **broken** | Shown: 633. |
+| R11 | **broken** | Shown: 633, and finding 6. |
 | R12 | held | |
 | R13 | in part | Clones only. |
 | C1 | held | |
@@ -302,15 +342,15 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. The ver
 | C3 | held | With the racing deletes of bug 535. |
 | C4 | held | Earlier: under a paused gateway too. |
 | C5 | in part | It passed on healthy clusters. Earlier: it named what salvages had lost. |
-| C6 | held | Two more nodes were lost after `ok`, again and again. |
-| C7 | held | |
-| C8 | **broken** | Open: 130, 204, 382, 623, 624. No false warning in these runs. |
+| C6 | **broken** | Open: 701. Held in these runs, where two more nodes were lost after `ok`, again and again. |
+| C7 | **broken** | Open: 667. Held in these runs. |
+| C8 | **broken** | Open: 130, 204, 382, 624. No false warning in these runs. |
 | C9 | in part | Drains finished and lost nothing; copies weren't counted meanwhile. |
 | C10 | **broken** | Open: 625. Not aimed at in these runs. |
 | C11 | **broken** | Shown: 533. |
 | X1 | **broken** | Open: 41, which can give away the dashboard's key. Only the API was probed, and it held. |
 | X2 | in part | Earlier: the API, not heartbeats. |
-| X3 | not checked | |
+| X3 | held | In a capture of every packet. |
 | X4 | held | |
 | X5 | in part | Not the randomness. |
 | X6 | in part | A few paths outside the folder. |
@@ -323,15 +363,15 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. The ver
 | L3 | in part | After deletes only. |
 | L4 | not checked | |
 | L5 | not checked | Nine hosts at most. |
-| O1 | held | |
+| O1 | **broken** | Open: 723. Held in these runs. |
 | O2 | in part | Earlier: the scripts of bugs 11 and 12. |
 | O3 | in part | Earlier: maintenance, only for a few seconds. |
-| O4 | held | |
-| O5 | in part | Earlier: the audit's `drives`, and the runbook's table. Not another cluster's drive. |
-| O6 | **broken** | Shown: 135. Open: 136, 186. |
-| O7 | not checked | |
+| O4 | **broken** | Open: 721. Held in these runs. |
+| O5 | in part | Drives were drained, emptied, removed and added. Not another cluster's drive. |
+| O6 | **broken** | Shown: 135. Open: 136, 186, 692. |
+| O7 | in part | A sick network, not a sick drive. |
 | O8 | in part | Earlier: rot was mended, in the audit's `rot` too. Not the period. |
 | O9 | in part | A folder in use. Earlier: a name in use, and another cluster's folder. |
-| O10 | in part | Earlier: every disk was whole after `--rejoin`. Bugs 231, 390, 392, 420, 430 and 431 have been fixed since, and their cases weren't run. |
+| O10 | **broken** | Open: 660, 662. Not aimed at in these runs. |
 | O11 | in part | Earlier: the loss, not the warning. |
-| O12 | not checked | |
+| O12 | in part | New ports, for one node and then for all. |
