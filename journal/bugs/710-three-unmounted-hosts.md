@@ -16,7 +16,7 @@ The voters admitted any number of empty folders in members' places, as long as a
 The voters don't replace a third host's folder while the epoch's losses list two other hosts' that were replaced. That node waits, and `status` says why. It is admitted once its old folder is back, once `member remove` or `accept-loss` has given that up,
 or once it has gone out and health has been ok without it. The first two still lose their logs, which is within two losses. The rule only narrows what voters propose, so the model is unchanged.
 
-The tester also suggested not erasing logs unasked. That wasn't built: a replaced folder's logs can never count again, so it would keep bytes that nothing reads.
+The tester also suggested not erasing logs unasked. That was built later, for bug 711: they never count again, but a salvage reads them.
 
 ## Cost
 

@@ -292,7 +292,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [701](701-short-store-counts-as-good.md) | Health is `ok` for a node whose data file is missing, cut short, or from a backup of a running node | **partly fixed** |
 | [702](702-a-stray-stops-the-cluster.md) | One host from the other side of a restore stops every healthy node, and each is told to empty itself | fixed |
 | [710](710-three-unmounted-hosts.md) | Three hosts that start before their data file system is mounted lose saved writes | fixed |
-| [711](711-unmounted-beside-a-dead-host.md) | Hosts that start unmounted while another is dead can lose saved writes | **open** |
+| [711](711-unmounted-beside-a-dead-host.md) | Hosts that start unmounted while another is dead can lose saved writes | **partly fixed** |
 | [712](712-copies-return-before-the-salvage.md) | Lost hosts or drives that come back before `accept-loss` destroy the data that had survived | fixed |
 | [720](720-rot-in-keepers-files.md) | Rot in running keepers' files adds up under `ok`, and can lose every disk | fixed |
 | [721](721-drain-without-room.md) | A drain whose data can't fit fills every other host, and guests get `ENOSPC` | **partly fixed** |

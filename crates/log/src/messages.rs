@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::{Generation, Mark, Record};
 use crate::roster::{Roster, Seat, Stamp};
+use crate::salvage::Salvage;
 
 /// No round or position gets this far by counting. One that did would overflow at whoever next took the log.
 const COUNT_MAX: u64 = 1 << 62;
@@ -83,12 +84,27 @@ pub(crate) struct Standing {
     pub room: u64,
     /// Present if the fence was accepted.
     pub holdings: Option<Holdings>,
+    /// Present only if the rest says "unknown".
+    pub relic: Option<Relic>,
+}
+
+/// What a folder had of the log when it was replaced.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Relic {
+    /// The folder's id at that time.
+    pub keeper: NodeId,
+    pub promised: Generation,
+    pub salvages: Vec<Salvage>,
+    /// Present in the answer to a fence.
+    pub holdings: Option<Holdings>,
 }
 
 impl Standing {
     /// Whether a keeper that takes only well-formed requests could say this. If not, it counts as silent.
     pub fn is_possible(&self) -> bool {
-        is_in_range(self.promised) && self.roster.as_ref().is_none_or(is_storable)
+        is_in_range(self.promised)
+            && self.roster.as_ref().is_none_or(is_storable)
+            && self.relic.as_ref().is_none_or(|relic| is_in_range(relic.promised))
     }
 }
 

@@ -7,7 +7,9 @@ use kelpie_types::{COPIES, LogId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::answers::{Answers, Trust};
+use crate::messages::Relic;
 use crate::poll::Purpose;
+use crate::record::Generation;
 use crate::roster::Roster;
 use crate::{Logs, Unavailable};
 
@@ -43,6 +45,35 @@ impl Salvage {
     pub fn lost_positions(self) -> Range<Position> {
         let after = |distance| Position(self.intact_through.0.saturating_add(distance));
         after(1)..after(self.leap())
+    }
+}
+
+impl Relic {
+    /// Whether it is what one of these very seats had. That is no different from a keeper that was rolled back.
+    fn is_of(&self, roster: &Roster) -> bool {
+        roster.nodes().contains(&self.keeper) && self.salvages == roster.salvages
+    }
+}
+
+impl Answers {
+    fn relics(&self) -> impl Iterator<Item = &Relic> {
+        let relics = self.by_node.values().filter_map(|standing| standing.relic.as_ref());
+        relics.filter(|relic| self.roster.as_ref().is_some_and(|roster| relic.is_of(roster)))
+    }
+
+    /// A salvage's generation must be above this, like that of any record that it takes up.
+    pub fn highest_promise_of_relics(&self) -> Generation {
+        self.relics().map(|relic| relic.promised).max().unwrap_or_default()
+    }
+
+    /// Has the relics' marks and records count as their nodes' holdings. Those still have no seat.
+    pub fn take_up_relics(&mut self) {
+        let Some(roster) = &self.roster else { return };
+        for standing in self.by_node.values_mut() {
+            if let Some(relic) = standing.relic.as_mut().filter(|relic| relic.is_of(roster)) {
+                standing.holdings = relic.holdings.take();
+            }
+        }
     }
 }
 

@@ -170,8 +170,14 @@ impl Logs {
         let (answers, cut_off) = self.probe(log).await?;
         self.judge(log, &answers, mode)?;
 
+        self.saw(answers.highest_promise_of_relics());
         let generation = self.next_generation();
-        let fence = Fence { generation, answers: self.fence(log, generation, cut_off).await };
+        let mut answers = self.fence(log, generation, cut_off).await;
+        let is_salvage = mode == Mode::Salvage && answers.verdict() == Verdict::TooFew;
+        if is_salvage {
+            answers.take_up_relics();
+        }
+        let fence = Fence { generation, answers };
         // After the fence, so that whatever destroyed a keeper's copy came before the question.
         let result = if fence.answers.may_be_of_a_destroyed_log() && !still_exists().await {
             Err(TakeoverError::Unavailable)
@@ -360,6 +366,9 @@ pub(crate) fn restamp(
 ) -> Option<(Roster, Vec<Seat>)> {
     let heard = answers.roster.clone().filter(|roster| roster.stamp.generation < generation)?;
     if answers.by_node.values().any(|standing| standing.promised > generation) {
+        return None;
+    }
+    if verdict == Verdict::TooFew && answers.highest_promise_of_relics() > generation {
         return None;
     }
     let provisional = verdict != Verdict::Strong;

@@ -43,6 +43,7 @@ use kelpie_epoch::{Identity, Views};
 use kelpie_types::{NodeId, codec};
 use node::Node;
 pub use operator::{Request, RequestError};
+pub use rejoin::OldLogs;
 pub use rejoin::renew_identity;
 pub use round::Awaited;
 pub use start::StartError;
@@ -82,14 +83,14 @@ pub struct Membership(Rc<Node>);
 impl Membership {
     /// Loads or creates the folder's identity, and begins a new life. Sends nothing.
     ///
-    /// `erase_logs` runs only if the folder has no epoch, or the last process [gave up its
+    /// `give_up_logs` runs only if the folder has no epoch, or the last process [gave up its
     /// cluster](Self::until_abandoned) or [its identity](StartError::IdentityGivenUp).
     pub async fn open(
         env: Env,
         config: Config,
-        erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
+        give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
     ) -> Result<(Self, Heartbeats), StartError> {
-        let (node, heartbeats) = Node::open(env, config, erase_logs).await?;
+        let (node, heartbeats) = Node::open(env, config, give_up_logs).await?;
         Ok((Self(node), heartbeats))
     }
 

@@ -16,33 +16,33 @@ use crate::folder::{Record, Saver};
 use crate::node::{CALL_LIMIT, Node, Rival};
 use crate::rejoin::{has_successors_place, take_new_id};
 use crate::wire::{Answer, Ask};
-use crate::{Config, StartError};
+use crate::{Config, OldLogs, StartError};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const GREET_EVERY: Duration = Duration::from_secs(3);
 
 /// Opens the folder, as a new node's if its last process gave up its cluster or its identity.
 ///
-/// `erase_logs` runs first, so a crash can't leave the old logs under the new identity.
+/// `give_up_logs` runs first, so a crash can't leave the folder half ready for the new identity.
 pub async fn open_folder(
     env: &Env,
     config: &Config,
-    erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
+    give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
 ) -> Result<(Saver, Record), StartError> {
     let (saver, record) = Saver::open(env).await?;
     if has_successors_place(&record.ledger, record.node, config) {
-        take_new_id(env, saver, record, erase_logs).await?;
+        take_new_id(env, saver, record, give_up_logs).await?;
         return Saver::open(env).await;
     }
     if record.ledger.number == 0 {
         // A founder that crashed before its first epoch has left a catalog, and may now join another cluster.
-        erase_logs().await?;
+        give_up_logs(OldLogs::Erase).await?;
         return Ok((saver, record));
     }
     if record.abandoned_for.is_none() {
         return Ok((saver, record));
     }
-    erase_logs().await?;
+    give_up_logs(OldLogs::Erase).await?;
     saver.write(Record { abandoned_for: record.abandoned_for, ..Record::blank(&env.rt) }).await?;
     // The marker goes by the node's id.
     Saver::open(env).await

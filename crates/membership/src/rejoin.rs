@@ -21,6 +21,14 @@ use crate::{Config, Contents, SERVICE, StartError};
 
 const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// What becomes of a folder's logs as it takes a new id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OldLogs {
+    Erase,
+    /// No operator gave them up: the empty folder that replaced this one may only have been its bare mount point.
+    KeepForSalvage,
+}
+
 /// Whether the folder was put back in the very place of the one that replaced it, as when a backup is restored
 /// that is older than the drive. Its successor can't be running there too, so it rejoins unasked.
 pub fn has_successors_place(ledger: &Ledger, node: NodeId, config: &Config) -> bool {
@@ -34,9 +42,9 @@ pub async fn take_new_id(
     env: &Env,
     saver: Saver,
     Record { node, ledger, .. }: Record,
-    erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
+    give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
 ) -> Result<(), FileError> {
-    erase_logs().await?;
+    give_up_logs(if ledger.is_replaced(node) { OldLogs::KeepForSalvage } else { OldLogs::Erase }).await?;
     saver.write(Record { ledger, ..Record::blank(&env.rt) }).await?;
     tracing::warn!(old = %node, "this node was removed or replaced; it rejoins as a new one, with its objects only");
     Ok(())
@@ -62,16 +70,16 @@ impl Node {
 /// Gives the directory a new identity if its stored epoch says that it was removed or replaced, or if its old one is
 /// damaged or gone. Otherwise it changes nothing.
 ///
-/// `erase_logs` runs first, so a crash can't leave the old logs under the new identity.
+/// `give_up_logs` runs first, so a crash can't leave the folder half ready for the new identity.
 pub async fn renew_identity(
     env: &Env,
     config: &Config,
     contents: &Contents,
-    erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
+    give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
 ) -> Result<(), StartError> {
     match contents.check(env).await {
         Err(StartError::Damaged | StartError::IdentityGone) => {
-            return replace_lost_identity(env, config, contents, erase_logs).await;
+            return replace_lost_identity(env, config, contents, give_up_logs).await;
         }
         outcome => outcome?,
     };
@@ -82,7 +90,7 @@ pub async fn renew_identity(
             Ok(_) | Err(StartError::NowhereToRejoin(_)) => {}
             Err(refusal) => return Err(refusal),
         }
-        take_new_id(env, saver, record, erase_logs).await?;
+        take_new_id(env, saver, record, give_up_logs).await?;
     }
     Ok(())
 }
@@ -93,7 +101,7 @@ async fn replace_lost_identity(
     env: &Env,
     config: &Config,
     contents: &Contents,
-    erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
+    give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
 ) -> Result<(), StartError> {
     let mut record = Record::blank(&env.rt);
     match contents.cluster()? {
@@ -101,7 +109,7 @@ async fn replace_lost_identity(
         None if contents.has_store => return Err(StartError::Unlabelled),
         None => {}
     }
-    erase_logs().await?;
+    give_up_logs(OldLogs::Erase).await?;
     Saver::erase(&*env.folder).await?;
     Saver::open(env).await?.0.write(record).await?;
     tracing::warn!("this node's identity is lost; it rejoins as a new one, with its objects only");

@@ -12,7 +12,6 @@ use kelpie_epoch::{Identity, State};
 use kelpie_types::{ClusterId, Life, NodeId};
 use tokio::sync::watch;
 
-use crate::Config;
 use crate::agenda::Agenda;
 use crate::draft::Draft;
 use crate::folder::Record;
@@ -22,6 +21,7 @@ use crate::node::{CALL_LIMIT, Node, Phase};
 use crate::origin;
 use crate::refounding::open_folder;
 use crate::wire::{Answer, Ask, Sender, Wish};
+use crate::{Config, OldLogs};
 
 pub const RETRY: Duration = Duration::from_millis(250);
 /// How long a founder waits for join addresses that don't answer, in case they are starting too.
@@ -136,10 +136,10 @@ impl Node {
     pub async fn open(
         env: Env,
         mut config: Config,
-        erase_logs: impl AsyncFnOnce() -> Result<(), FileError>,
+        give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
     ) -> Result<(Rc<Self>, Heartbeats), StartError> {
         let (saver, Record { node, ledger, acceptor, abandoned_for }) =
-            open_folder(&env, &config, erase_logs).await?;
+            open_folder(&env, &config, give_up_logs).await?;
         // Before anybody is called, or the others would take this address for the owner's.
         check_name(&ledger, node, &config.name)?;
         if let Some(address) = &abandoned_for {

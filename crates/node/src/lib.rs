@@ -42,7 +42,7 @@ use kelpie_front::{Histogram, PATIENCE};
 use kelpie_gateway::Gateway;
 pub use kelpie_gateway::{Handle, StagingPolicy};
 use kelpie_log::{Keeper, Logs};
-use kelpie_membership::{Contents, Heartbeats, Membership};
+use kelpie_membership::{Contents, Heartbeats, Membership, OldLogs};
 use kelpie_peers::Peers;
 use kelpie_types::NodeId;
 use kelpie_wal::Wal;
@@ -127,10 +127,13 @@ impl StartError {
     }
 }
 
-/// Readies a folder for a new identity.
-async fn keep_only_objects(env: &Env) -> Result<(), kelpie_env::FileError> {
+/// Logs that are kept name their keeper, so the new identity can't take them for its own.
+async fn ready_for_new_id(env: &Env, logs: OldLogs) -> Result<(), kelpie_env::FileError> {
     kelpie_holder::mark_as_rejoining(&*env.folder).await?;
-    Wal::erase(&*env.folder).await
+    match logs {
+        OldLogs::Erase => Wal::erase(&*env.folder).await,
+        OldLogs::KeepForSalvage => Ok(()),
+    }
 }
 
 impl Node {
@@ -138,16 +141,16 @@ impl Node {
     /// lost, into a new one that has only its objects. In the last case it waits until its own cluster answers.
     pub async fn prepare_to_rejoin(env: &Env, config: &Config) -> Result<(), StartError> {
         let contents = label::contents_of(&*env.folder).await?;
-        let erase_logs = async || keep_only_objects(env).await;
-        Ok(kelpie_membership::renew_identity(env, &config.membership, &contents, erase_logs).await?)
+        let give_up_logs = async |logs| ready_for_new_id(env, logs).await;
+        Ok(kelpie_membership::renew_identity(env, &config.membership, &contents, give_up_logs).await?)
     }
 
     /// Touches only the folder. The caller runs the heartbeats, on a thread of their own if it has threads.
     pub async fn open(env: Env, config: Config) -> Result<(Opening, Heartbeats), StartError> {
         let contents = label::contents_of(&*env.folder).await?;
         let cluster = contents.check(&env).await?;
-        let erase_logs = async || keep_only_objects(&env).await;
-        let (membership, heartbeats) = Membership::open(env.clone(), config.membership, erase_logs).await?;
+        let give_up_logs = async |logs| ready_for_new_id(&env, logs).await;
+        let (membership, heartbeats) = Membership::open(env.clone(), config.membership, give_up_logs).await?;
         let marker = env.run_dir.marker(&format!("keeper-{}", membership.identity().node));
         let (wal, store) = futures::join!(
             Wal::open(env.rt.clone(), env.folder.clone(), marker),

@@ -39,7 +39,7 @@ impl Keeper {
         let is_unlisted =
             view.member(self.peers.me()).is_none_or(|me| me.keeper_incarnation != self.incarnation);
         let Some(kept) = logs.get_mut(&ask.log) else {
-            return Standing { epoch, is_unlisted, room, ..Standing::default() };
+            return Standing { epoch, is_unlisted, room, relic: self.relic(ask), ..Standing::default() };
         };
         let fence =
             ask.fence.filter(|&generation| kept.duty.tenure.is_some() && generation >= kept.duty.promised);
@@ -59,17 +59,19 @@ impl Keeper {
             writer: kept.duty.writer,
             room,
             holdings,
+            relic: None,
         }
     }
 
     pub(super) async fn install(self: Rc<Self>, from: NodeId, install: Install) -> Result<Seat, Refusal> {
+        self.drop_relic(install.log);
         let tenure = {
             let mut logs = self.logs.borrow_mut();
             let to_leave = if install.is_creation { RESERVE_FOR_CONTROL } else { 0 };
             if !logs.contains_key(&install.log) && self.wal.room(to_leave) == Room::None {
                 return Err(Refusal::NoRoom);
             }
-            let kept = logs.entry(install.log).or_insert_with(|| Kept::new(install.log));
+            let kept = logs.entry(install.log).or_insert_with(|| Kept::new(install.log, self.peers.me()));
             // A shard starts again under its old id, so a pointer to its lost keepers isn't in the way.
             let exists =
                 if install.log.disk().is_some() { kept.duty.roster.is_some() } else { kept.mark.is_some() };

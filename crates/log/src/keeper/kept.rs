@@ -26,6 +26,8 @@ const FIRST_REACCEPTED_MAX: usize = REACCEPTED_MAX / 2;
 /// What a keeper has undertaken for a log. It is stored whole at every change.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Duty {
+    /// Whose it is. A folder that was replaced keeps its file when it takes a new id.
+    pub keeper: NodeId,
     /// Absent once retired.
     pub tenure: Option<u64>,
     pub promised: Generation,
@@ -83,10 +85,10 @@ pub(super) struct Kept {
 }
 
 impl Kept {
-    pub fn new(log: LogId) -> Self {
+    pub fn new(log: LogId, keeper: NodeId) -> Self {
         Self {
             log,
-            duty: Duty::default(),
+            duty: Duty { keeper, ..Duty::default() },
             mark: None,
             records: BTreeMap::new(),
             heard_at: Instant::default(),
@@ -292,11 +294,11 @@ impl Kept {
 }
 
 /// Rebuilds the logs from the file's entries. Also says whether they all made sense.
-pub(super) fn load(wal: &Wal, entries: Vec<(Key, Bytes)>) -> (BTreeMap<LogId, Kept>, bool) {
+pub(super) fn load(wal: &Wal, me: NodeId, entries: Vec<(Key, Bytes)>) -> (BTreeMap<LogId, Kept>, bool) {
     let mut logs = BTreeMap::new();
     let mut intact = true;
     for (key, head) in entries {
-        let kept = logs.entry(key.log).or_insert_with(|| Kept::new(key.log));
+        let kept = logs.entry(key.log).or_insert_with(|| Kept::new(key.log, me));
         let loaded = match key.position {
             DUTY => codec::decode(&head).map(|duty| kept.duty = duty),
             MARK => codec::decode(&head).map(|mark| kept.mark = Some(mark)),
@@ -333,7 +335,7 @@ mod tests {
     #[test]
     fn no_number_of_takeovers_has_the_start_of_a_tail_written_again() {
         let (_world, wal) = open_wal();
-        let mut kept = Kept::new(LogId(256));
+        let mut kept = Kept::new(LogId(256), NodeId(0));
         kept.begin_tenure(1);
         let mut tail: Vec<Record> = Vec::new();
         // While a message is taken in, each has an old note and a new one.
@@ -360,7 +362,7 @@ mod tests {
     fn a_replaced_record_that_damage_brings_back_was_not_accepted_again() {
         let (_world, wal) = open_wal();
         let [first, second, third] = [1, 2, 3].map(|round| Generation { round, life: Life(0) });
-        let (mut kept, position) = (Kept::new(LogId(256)), Position(1));
+        let (mut kept, position) = (Kept::new(LogId(256), NodeId(0)), Position(1));
         kept.begin_tenure(1);
         let [replaced, replacement, _] =
             [(first, first), (second, second), (second, third)].map(|(author, accepted)| {
@@ -372,7 +374,7 @@ mod tests {
             });
         let accepted_after_restart = |stub| {
             let entries = vec![(kept.key(DUTY), codec::encode(&kept.duty)), (kept.key(position), stub)];
-            load(&wal, entries).0[&kept.log].records[&position].accepted
+            load(&wal, NodeId(0), entries).0[&kept.log].records[&position].accepted
         };
         assert_eq!(accepted_after_restart(replacement), third);
         assert_eq!(accepted_after_restart(replaced), first);

@@ -9,6 +9,7 @@ mod mending;
 mod orphans;
 mod pointers;
 mod recall;
+mod relics;
 mod report;
 mod stranded;
 
@@ -48,6 +49,8 @@ pub struct Keeper {
     bulk_limit: BulkLimit,
     started: Instant,
     logs: RefCell<BTreeMap<LogId, Kept>>,
+    /// What the folder kept under an earlier id. They share the file's keys with `logs`, so no log is in both.
+    relics: RefCell<BTreeMap<LogId, Kept>>,
     /// Logs that may need a writer's attention. All others were in order under `examined_epoch`.
     to_examine: RefCell<BTreeSet<LogId>>,
     examined_epoch: Cell<u64>,
@@ -63,7 +66,7 @@ impl Keeper {
         started_on_copy: bool,
     ) -> Rc<Self> {
         let incarnation = recovered.incarnation;
-        let Loaded { logs, damage_id } = loading::load(peers.rt(), &wal, recovered);
+        let Loaded { logs, relics, damage_id } = loading::load(peers.rt(), &wal, peers.me(), recovered);
         let keeper = Rc::new(Self {
             started: peers.rt().now(),
             peers: peers.clone(),
@@ -78,6 +81,7 @@ impl Keeper {
             bulk_limit: BulkLimit::default(),
             to_examine: RefCell::new(logs.keys().copied().collect()),
             logs: RefCell::new(logs),
+            relics: RefCell::new(relics),
             examined_epoch: Cell::new(0),
         });
         peers.serve(&keeper, Self::ask);
@@ -99,7 +103,7 @@ impl Keeper {
     /// They can commit nothing until a writer has moved them onto three hosts.
     pub async fn found(&self, logs: impl IntoIterator<Item = (LogId, Bytes)>) {
         for (log, state) in logs {
-            let mut kept = Kept::new(log);
+            let mut kept = Kept::new(log, self.peers.me());
             let seat = self.seat(kept.begin_tenure(self.peers.rt().random()));
             kept.store_roster(&self.wal, Roster::new(Stamp::default(), vec![seat]));
             kept.set_mark(&self.wal, Mark { head: MarkHead { chores: true, ..MarkHead::default() }, state });

@@ -65,6 +65,7 @@ impl Keeper {
         let (mut logs, mut to_examine) = (self.logs.borrow_mut(), self.to_examine.borrow_mut());
         if self.examined_epoch.replace(view.number) != view.number {
             to_examine.extend(logs.keys());
+            self.drop_needless_relics(view);
         }
         to_examine.retain(|log| {
             let Some(kept) = logs.get_mut(log) else { return false };

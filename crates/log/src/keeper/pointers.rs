@@ -54,7 +54,8 @@ impl Keeper {
     pub(super) async fn point(self: Rc<Self>, _: NodeId, Point { log, roster }: Point) -> bool {
         let version = roster.stamp;
         if self.wal.room(0) != Room::None && !roster.nodes().contains(&self.peers.me()) {
-            self.logs.borrow_mut().entry(log).or_insert_with(|| Kept::new(log));
+            self.drop_relic(log);
+            self.logs.borrow_mut().entry(log).or_insert_with(|| Kept::new(log, self.peers.me()));
             self.retire(log, roster);
         }
         let known = self.logs.borrow().get(&log).and_then(|kept| Some(kept.duty.roster.as_ref()?.stamp));

@@ -15,7 +15,7 @@ use crate::record::{Mark, Payload, Record};
 impl Keeper {
     pub(super) async fn recall(self: Rc<Self>, _: NodeId, recall: Recall) -> Vec<Record> {
         let log = recall.log;
-        let stub_at = |position| self.logs.borrow().get(&log)?.records.get(&position).cloned();
+        let stub_at = |position| self.with_kept_or_relic(log, |kept| kept.records.get(&position).cloned());
         // No taker asks for more than a batch, or one record, so the rest of a longer list is left out.
         let (bounds, mut weight) = (self.peers.rt().bounds(), 0);
         let fitting = recall.positions.iter().take_while(|&&position| {
@@ -36,7 +36,7 @@ impl Keeper {
     }
 
     pub(super) async fn read_mark(self: Rc<Self>, _: NodeId, ReadMark(log): ReadMark) -> Option<Mark> {
-        let head_now = || self.logs.borrow().get(&log)?.mark;
+        let head_now = || self.with_kept_or_relic(log, |kept| kept.mark);
         loop {
             let mut head = head_now()?;
             let key = Key { log, position: MARK };
@@ -68,6 +68,7 @@ impl Keeper {
         if let Some(kept) = self.logs.borrow_mut().get_mut(&log) {
             kept.lose(&self.wal, position, self.peers.rt().random());
         }
+        self.drop_relic(log);
         self.touch(log);
     }
 }

@@ -118,12 +118,12 @@ impl Cluster {
         let (history, world) = (self.history.clone(), self.world.clone());
         drop(process.clone().spawn(async move {
             let joining = async {
-                let erase_logs = async || {
-                    // Most tests never write it.
+                let give_up_logs = async |_| {
+                    // It stands for logs that still count, so it goes either way. Most tests never write it.
                     process.env().folder.open(LOG_FILE).await?;
                     process.env().folder.remove(LOG_FILE).await
                 };
-                let (membership, heartbeats) = Membership::open(process.env(), config, erase_logs).await?;
+                let (membership, heartbeats) = Membership::open(process.env(), config, give_up_logs).await?;
                 start.borrow_mut().membership = Some(membership.clone());
                 process.serve(Rc::new(Serve(membership.clone())));
                 process.rt().spawn(heartbeats.run(process.rt(), process.datagrams()));

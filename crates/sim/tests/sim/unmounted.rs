@@ -1,5 +1,7 @@
 //! Hosts that start before their data file system is mounted, and so on an empty folder.
 
+use std::time::Duration;
+
 use kelpie_fake::DriveImage;
 use kelpie_front::{CacheMode, ClusterCommand, Health};
 use kelpie_sim::{Cluster, Layout};
@@ -12,21 +14,29 @@ const ADVICE: &str = "mount it and restart the node";
 /// Every slot saves a 1, and then a 2 on three keepers alone, as the power fails. The other hosts start again.
 /// Gives those three.
 async fn lose_power(cluster: &Cluster) -> Vec<usize> {
+    lose_power_after(cluster, Duration::ZERO).await.0
+}
+
+/// The same, but the three have this long to write back. Also gives the other two keepers.
+async fn lose_power_after(cluster: &Cluster, pause: Duration) -> (Vec<usize>, Vec<usize>) {
     let voters = cluster.server(0).status().await.unwrap().voters;
     let is_voter = |node: &usize| voters.contains(&cluster.member(*node).name);
     drop(create(cluster, "disk", CacheMode::Writethrough, 0).await);
     let mut three = locate(cluster, "disk").await.0;
     three.sort_by_key(is_voter);
-    three.truncate(3);
+    let survivors = three.split_off(3);
     assert!(!three.iter().all(is_voter), "agreement would stop them");
     let guest = cluster.server(three[0]).open("disk").await.unwrap();
     write_slots(&guest, SLOTS, 1).await;
     let others = Vec::from_iter(cluster.nodes().filter(|node| !three.contains(node)));
     others.iter().for_each(|&node| cluster.machine(node).power_cut());
     write_slots(&guest, SLOTS, 2).await;
+    if !pause.is_zero() {
+        cluster.sleep(pause).await;
+    }
     three.iter().for_each(|&node| cluster.machine(node).power_cut());
     others.iter().for_each(|&node| cluster.start(node));
-    three
+    (three, survivors)
 }
 
 /// Gives what their file systems hold.
@@ -101,9 +111,27 @@ fn a_third_empty_folder_joins_once_the_old_one_is_given_up() {
     });
 }
 
-// Known issue: bug 711.
+/// The first `dead` of the three are gone for good, and the others start unmounted once.
+async fn start_unmounted_beside_dead(
+    cluster: &Cluster,
+    three: &[usize],
+    dead: usize,
+) -> Vec<(usize, DriveImage)> {
+    three[..dead].iter().for_each(|&node| cluster.destroy(node));
+    let nodes = three[..dead].iter().map(|&node| cluster.member(node).name.clone()).collect();
+    cluster.sleep(secs(1)).await;
+    let folders = start_unmounted(cluster, &three[dead..]).await;
+    administer(cluster, ClusterCommand::Remove { nodes, yes: true }).await;
+    folders
+}
+
+async fn expect_recovery(cluster: &Cluster, number: u64) {
+    cluster.until_healthy(RECOVERY).await;
+    expect_slots(&open(cluster, "disk").await, SLOTS, number).await;
+    expect_three_copies(cluster, "disk").await;
+}
+
 #[test]
-#[should_panic(expected = "wrong answer in slot")]
 fn two_hosts_that_start_unmounted_beside_a_dead_one_lose_no_saved_write() {
     Cluster::simulate(0, Layout::of(8), async |cluster| {
         let three = lose_power(&cluster).await;
@@ -116,4 +144,72 @@ fn two_hosts_that_start_unmounted_beside_a_dead_one_lose_no_saved_write() {
         accept_any_loss(&cluster).await;
         expect_slots(&open(&cluster, "disk").await, SLOTS, 2).await;
     });
+}
+
+#[test]
+fn a_salvage_takes_up_the_records_or_the_checkpoint_of_a_folder_that_was_only_unmounted() {
+    for (dead, pause) in [(2, Duration::ZERO), (1, 8 * QUIET), (2, 8 * QUIET)] {
+        Cluster::simulate(1, Layout::of(8), async |cluster| {
+            let (three, _) = lose_power_after(&cluster, pause).await;
+            let folders = start_unmounted_beside_dead(&cluster, &three, dead).await;
+            mount_and_restart(&cluster, &folders).await;
+            // The old logs must outlast a start under the new id.
+            folders.iter().for_each(|&(node, _)| cluster.start(node));
+            cluster.sleep(secs(30)).await;
+            accept_any_loss(&cluster).await;
+            expect_recovery(&cluster, 2).await;
+        });
+    }
+}
+
+#[test]
+fn a_folder_that_is_mounted_only_after_the_salvage_changes_no_answer() {
+    Cluster::simulate(0, Layout::of(8), async |cluster| {
+        let three = lose_power(&cluster).await;
+        let folders = start_unmounted_beside_dead(&cluster, &three, 1).await;
+        accept_any_loss(&cluster).await;
+        expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
+        mount_and_restart(&cluster, &folders).await;
+        cluster.nodes().filter(|&node| node != three[0]).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(30)).await;
+        accept_any_loss(&cluster).await;
+        expect_recovery(&cluster, 1).await;
+    });
+}
+
+/// Kills the last two keepers, one of which is salvaging the log, so long after they have stored its new roster.
+async fn interrupt_salvage(cluster: &Cluster, operator: usize, survivors: &[usize], delay: Duration) {
+    let is_theirs = |set: &Vec<String>| {
+        set.len() == 2 && survivors.iter().all(|&node| set.contains(&cluster.member(node).name))
+    };
+    let interruption = async {
+        let server = cluster.server(survivors[1]);
+        while !server.call(async |node| node.known_sets()).await.unwrap().iter().any(is_theirs) {
+            cluster.sleep(Duration::from_micros(100)).await;
+        }
+        cluster.sleep(delay).await;
+        survivors.iter().for_each(|&node| cluster.start(node));
+    };
+    let server = cluster.server(operator);
+    let rt = cluster.rt();
+    let acceptance = server.administer(ClusterCommand::AcceptLoss { lost: Vec::new() });
+    let (_, interrupted) = futures::join!(acceptance, rt.timeout(secs(10), interruption));
+    assert!(interrupted.is_ok(), "the salvage never began");
+    cluster.sleep(secs(30)).await;
+}
+
+// Known issue: bug 711.
+#[test]
+#[should_panic(expected = "wrong answer in slot")]
+fn a_salvage_that_is_interrupted_still_takes_up_the_records_of_a_folder_that_was_only_unmounted() {
+    for (seed, delay) in (0..2).flat_map(|seed| [100, 300, 500].map(|delay| (seed, delay))) {
+        Cluster::simulate(seed, Layout::of(8), async |cluster| {
+            let (three, survivors) = lose_power_after(&cluster, Duration::ZERO).await;
+            let folders = start_unmounted_beside_dead(&cluster, &three, 1).await;
+            mount_and_restart(&cluster, &folders).await;
+            interrupt_salvage(&cluster, three[1], &survivors, Duration::from_micros(delay)).await;
+            accept_any_loss(&cluster).await;
+            expect_recovery(&cluster, 2).await;
+        });
+    }
 }
