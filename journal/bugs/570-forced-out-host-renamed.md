@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address then reaches another member whose own flags don't change, as a floating IP address or a DNS name can, that QEMU can get back in and overwrite newer data. Stop a host's QEMUs before you reuse its address.
+Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address then reaches another member whose own flags don't change, as a floating IP address or a DNS name can, that QEMU can get back in and overwrite newer data. So it may if the address passes to a migration's destination before that `detach`, and its old node has had another client since, or still takes it to be connected. Stop a host's QEMUs before you reuse its address.
 
 ## How it showed
 
@@ -28,12 +28,13 @@ A node may also take the host, and get its part, before the `detach`. Judging it
 If the destination is newer than the other part, the writer asks that part's node about its client, as for [an unforced `detach`](512-qemu-away-for-a-detach.md). If that client may be trying to reconnect, or the node doesn't answer, `--force` is needed.
 A QEMU that is connected at its own node shows that the address is still that node's.
 
-An attack found one more order: a node that had its part moved to the other part's host *before* the `detach`, and the old QEMU connected there and stayed. So the check at the opening asks about the other part's client too.
-At first it refused without asking. That hung a source's VM with no fault, and failed two tests that expect a moved node to serve.
+An attack found one more order: a node that had its part moved to the other part's host *before* the `detach`, and the old QEMU connected there and stayed. So the check at the opening fears the other part too, as well as the ended ones.
+It refuses without asking, though that can hang a source's VM with no fault. Asking the other node was tried, and undone: [it can vouch wrongly](#attack), and saved data was overwritten.
 
 ## What is left
 
 The cluster can't see an NBD address pass to a member whose flags stay the same, as a floating IP address or a DNS name can.
+By reading, a `migrate` still takes the other node's word, which is about its last client, and that needn't be the old QEMU.
 
 Requiring `--force` for every `migrate` after a forced `detach` was thought through, and not built. It would be simpler, but wouldn't end this: the address can as well float to a node that has its part already, at any time.
 That node would have to refuse every NBD connection after any forced `detach`, its own VM's too, until the operator had sworn that the old QEMU was gone, which can't be known while its host is out of reach.
@@ -44,7 +45,7 @@ That node would have to refuse every NBD connection after any forced `detach`, i
 - Availability: if a reservation has such a mark and its VM's own node then changes its `--listen`, `--nbd` or `--vm-nbd` addresses, that VM can't reconnect over NBD until the operator has run `migrate --force` to that node.
 - Availability: migrating an NBD VM to a newer node needs `--force` if the source's node is silent, or has lost its client without seeing it leave. Speed: any other `migrate` to a newer node takes up to half a second longer, which is how long the source waits for a client to leave.
 - Availability: an idle NBD VM hasn't reconnected since its node's last restart, so it counts as lost in that way, with no fault. The refusal says what to do then, and any request from the guest also ends it.
-- Availability: a node that changes its addresses during a migration refuses NBD clients while the other node is silent or has lost its client, until `migrate --force` to it. Each opening there takes up to half a second longer.
+- Availability: a node that changes its addresses during a migration refuses NBD clients, even at the source, until a `migrate` to that node. That takes `--force` if the other node is silent or has lost its client.
 - Format and protocol: two more fields in a member, and a node's listing in `attach`, `migrate` and each part. `ForcedOut` names several nodes.
 
 ## Tests
@@ -114,3 +115,6 @@ The hang is gone. A real guest at a moved source read on while its destination h
 After that node's restart it took `migrate --force` to the source, as the guide says. A moved destination served a whole migration, and the third tester's order was still refused.
 
 The audit's narrower excuse accepts nothing that the old one refused, by a reading of both. Its test passes.
+
+The question was then taken out again, and `a_node_that_moves_during_a_migration_does_not_take_another_client_for_the_old_qemu` fails with it. The refusal now says which node to give `migrate`.
+The control in `a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_...` had expected the moved node to serve at once. It now checks the refusal, that it doesn't name the detached node, that a `migrate` without `--force` ends it, and every byte.

@@ -237,8 +237,8 @@ pub enum Refusal {
     )]
     Unconfirmed,
     #[error(
-        "node {} was detached by force, or has lost a client without seeing it leave, so its old QEMU may still be trying \
-         to reconnect on the destination's host, and would overwrite newer data; make sure that it has been stopped, \
+        "node {} was detached by force, or may have lost a client without seeing it leave, so its old QEMU may still be \
+         trying to reconnect on the destination's host, and would overwrite newer data; make sure that it has been stopped, \
          and add --force to a `kelpie disk migrate` to the destination. Add it too if that QEMU is the one being \
          migrated, and the destination is on another host. If it is a node that refuses its VM, after a change of its \
          addresses, the destination to give is that node",

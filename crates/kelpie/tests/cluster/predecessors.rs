@@ -256,6 +256,12 @@ fn a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_serves_it_only_on_
             assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
             cluster.try_via(5, "disk migrate vm --to n5").exits(1).says("has been stopped, and add --force");
             cluster.via(5, "disk migrate vm --to n5 --force");
+        } else {
+            // It may as well have moved to n1's host. That is all that it fears, so no force is needed.
+            let refusal = || cluster.try_connect(5, &export).err().expect("it served unasked");
+            let why = until("its refusal", refusal, |why| why.contains("`kelpie disk migrate`"));
+            assert!(why.contains("node n1 was") && !why.contains("node n0"), "{why}");
+            cluster.via(5, "disk migrate vm --to n5");
         }
         let mut moved = eventually("the VM to get in", || cluster.try_connect(5, &export));
         assert_same(&moved.read_all(), &image, "the disk at the node that has moved");

@@ -2016,6 +2016,18 @@ fn a_suspended_guest_that_was_saved_without_its_pages_does_not_wake_under_a_new_
 }
 
 /// Once the old QEMU is connected there, no later detach of its own node would cut it off.
+/// The other part's node knows only of its last client, which needn't be the old QEMU.
+#[test]
+fn a_node_that_moves_during_a_migration_does_not_take_another_client_for_the_old_qemu() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let (export, _another) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        reserve(&cluster, "vm", migrate(2)).await.unwrap();
+        move_node(&cluster, 2).await;
+        let old = cluster.server(2).open(&export).await;
+        assert_eq!(old.err(), Some(Refusal::ForcedOut { nodes: vec!["n0".into()] }.into()));
+    });
+}
+
 #[test]
 fn a_node_that_moves_during_a_migration_serves_it_only_once_it_is_judged_again() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {

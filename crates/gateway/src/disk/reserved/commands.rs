@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use kelpie_front::{Listeners, Protocol, Refusal, ReservedExport, Token};
-use kelpie_inode::{Action, Listing, Part, Reservation, ReservationChange};
+use kelpie_inode::{Action, Part, Reservation, ReservationChange};
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{DiskId, Life, NodeId, Position};
 use serde::{Deserialize, Serialize};
@@ -145,22 +145,12 @@ impl Disk {
             return None;
         };
         let held = session.head.borrow().reservation.clone()?;
-        Some(Refusal::ForcedOut { nodes: vec![self.feared_part(&held, to, *listing).await?] })
-    }
-
-    /// The other part's node, if `node` may have its host, and its QEMU may be trying to reconnect.
-    pub(super) async fn feared_part(
-        &self,
-        held: &Reservation,
-        node: &str,
-        listing: Listing,
-    ) -> Option<String> {
-        let part = held.older_part(node, listing)?;
+        let part = held.older_part(to, *listing)?;
         let may_come_back = match self.presence_at(part, None).await {
-            Some(presence) => presence.may_come_back(held, part),
-            None => !is_for_device(held, part),
+            Some(presence) => presence.may_come_back(&held, part),
+            None => !is_for_device(&held, part),
         };
-        may_come_back.then(|| part.node.clone())
+        may_come_back.then(|| Refusal::ForcedOut { nodes: vec![part.node.clone()] })
     }
 
     /// `None` if the part's node doesn't answer.

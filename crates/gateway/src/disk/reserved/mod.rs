@@ -110,8 +110,9 @@ impl Gateway {
     }
 
     /// `migrate` judged this node by the address that it had then. It may since have moved to a forced-out host, or to
-    /// the other part's, whose QEMU would stay connected here when that part was detached.
-    async fn object_to_move(&self, disk: &Disk, meta: &Meta, opener: Opener) -> Result<(), Error> {
+    /// the other part's, whose QEMU would stay connected here when that part was detached. Asking that part's node
+    /// wouldn't do: it knows only of its last client, which may have been another.
+    fn object_to_move(&self, meta: &Meta, opener: Opener) -> Result<(), Error> {
         // The log knows an old vhost-user device, and a refusal would give the right one errors.
         let is_judged = |held: &&Reservation| opener == Opener::Client || !held.has_served_device;
         let Some(held) = meta.reservation.as_ref().filter(is_judged) else {
@@ -122,7 +123,7 @@ impl Gateway {
         let listing = Listing { epoch: view.number, placed_in: me.placed_in, life: me.life };
         let mut nodes = held.forced_out_at(&me.name, listing);
         if nodes.is_empty() {
-            nodes.extend(disk.feared_part(held, &me.name, listing).await);
+            nodes.extend(held.older_part(&me.name, listing).map(|part| part.node.clone()));
         }
         if nodes.is_empty() { Ok(()) } else { Err(Refusal::ForcedOut { nodes }.into()) }
     }
@@ -140,8 +141,8 @@ impl Gateway {
             .await
             .map_err(|_| Error::Unavailable)?;
         let pass = self.pass_for(export, meta)?;
+        self.object_to_move(meta, opener)?;
         let disk = self.disk(export.disk);
-        self.object_to_move(&disk, meta, opener).await?;
         // The older connection always wins, or two QEMUs that reconnect would take turns to write.
         let is_free = || disk.connection(|other| other.part == pass.part).is_none().then_some(());
         if self.rt().timeout(DEPARTURE_WAIT, disk.changed.until(is_free)).await.is_err() {
