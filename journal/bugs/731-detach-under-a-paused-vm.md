@@ -41,3 +41,5 @@ A second tester paused real guests, restarted their node, and changed their path
 
 **A paused QEMU is still missed if its own path now serves NBD**, for the same disk or another, in two runs of two. The `detach` went through and the guest got errors. The check goes by the path's present protocol, and not by the connection's.
 Conversely, an NBD connection that has never opened the disk, at a path that was left, now holds up a plain `detach` until it closes.
+
+Each connection now keeps its own protocol, which ends both. `a_qemu_counts_although_its_path_has_come_to_serve_nbd` fails without that.

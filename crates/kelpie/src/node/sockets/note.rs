@@ -51,6 +51,9 @@ pub struct Client {
     /// Unset if the connection has ended, or an earlier process of this node had it.
     #[serde(skip)]
     pub connection: Option<u64>,
+    /// It has a connection, and that is vhost-user, whatever the socket has come to serve since.
+    #[serde(skip)]
+    pub is_on_vhost: bool,
     /// It gave the disk up in good order, and so isn't trying to come back.
     pub has_finished: bool,
     /// It awaits a migrating guest, and holds both ends of its connection. So it can't come back.
@@ -134,7 +137,14 @@ impl Note {
             self.clients.retain(|other| other.connection.is_some() || !is_same(other));
             // Clients that can't be identified share an entry, so one's goodbye says nothing of the others.
             let has_finished = departure == Departure::Orderly && process.is_some();
-            self.clients.push(Client { process, export, connection: None, has_finished, is_tethered: false });
+            self.clients.push(Client {
+                process,
+                export,
+                connection: None,
+                is_on_vhost: false,
+                has_finished,
+                is_tethered: false,
+            });
         }
         self.forget_exited();
     }
@@ -209,8 +219,14 @@ mod tests {
         for count in 1..=100 {
             let before = File::open(note_path(&socket)).ok().zip(fs::read(note_path(&socket)).ok());
             let export = format!("{count:050}");
-            let client =
-                Client { process: None, export, connection: None, has_finished: false, is_tethered: false };
+            let client = Client {
+                process: None,
+                export,
+                connection: None,
+                is_on_vhost: false,
+                has_finished: false,
+                is_tethered: false,
+            };
             note.clients.insert(0, client);
             note.store(&socket).unwrap();
             assert_eq!(Note::load(&socket).unwrap().unwrap().clients.len(), count);

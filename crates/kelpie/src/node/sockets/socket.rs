@@ -161,11 +161,7 @@ impl Socket {
 
     /// See [`kelpie_front::Listeners::has_qemu`].
     pub fn has_qemu(&self, export: &str) -> bool {
-        let note = self.note.borrow();
-        // One that has been closed still has its connections.
-        let may_be_vhost = note.service.as_ref().is_none_or(|it| it.socket.protocol == Protocol::Vhost);
-        may_be_vhost
-            && note.clients.iter().any(|client| client.connection.is_some() && client.export == export)
+        self.note.borrow().clients.iter().any(|client| client.is_on_vhost && client.export == export)
     }
 
     /// Connections that are open stay so.
@@ -294,6 +290,7 @@ impl Socket {
             process,
             export: service.export.clone(),
             connection: Some(connection),
+            is_on_vhost: service.socket.protocol == Protocol::Vhost,
             has_finished: false,
             is_tethered: false,
         };

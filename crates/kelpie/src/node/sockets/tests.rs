@@ -63,6 +63,18 @@ fn a_socket_that_was_removed_is_made_again_with_its_note() {
 }
 
 #[test]
+fn a_qemu_counts_although_its_path_has_come_to_serve_nbd() {
+    with_vhost_socket(async |socket, path, servers| {
+        let _qemu = UnixStream::connect(path).unwrap();
+        until(|| socket.has_qemu(EXPORT)).await;
+        let mut service = socket.service().unwrap();
+        service.socket.protocol = Protocol::Nbd;
+        socket.listen(service, servers).unwrap();
+        assert!(socket.has_qemu(EXPORT), "a detach would need no force");
+    });
+}
+
+#[test]
 fn a_qemu_counts_although_its_reservation_has_gone_to_another_path() {
     with_vhost_socket(async |socket, path, _| {
         let _qemu = UnixStream::connect(path).unwrap();
