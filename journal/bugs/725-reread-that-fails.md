@@ -19,7 +19,7 @@ A reread gave up at a segment's 65th bad page, as a start does, and a reread tha
 
 A passing read error that defeats a reread lowers health until the next. That comes after a second at first, and after 30 s at most.
 
-Proving the first 64 bad pages still takes about 80 s for each such segment in each reread, and a finding is reported only when its reread ends. A node that is restarted before it has mended such a segment still can't start.
+Proving the first 64 bad pages still takes about 80 s for each such segment in each reread, though health falls at the first. A node that is restarted before it has mended such a segment still can't start.
 
 ## Tests
 
@@ -32,3 +32,5 @@ No healthy keeper was taken for damaged in 6.5 GiB of bursts on ext4, with nine 
 
 The wait for a finding grows with the damage, and health is `ok` meanwhile, although the node is already logging bad sectors. It was 44 s for 30 pages, about 100 s for one segment, and 368 s when all four segments of a node were unreadable.
 That node wasn't yet mended after 600 s, and couldn't start when it was restarted then.
+
+Health now falls as soon as a reread has proved that a segment has a bad sector, which adds about a second to the reread of each such segment. `a_keeper_reports_bad_sectors_before_it_has_found_them_all` fails without that.

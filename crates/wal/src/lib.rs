@@ -202,7 +202,14 @@ impl Wal {
 
     /// Reads the files back from the drive, and begins to replace those that are damaged. An error says nothing of them.
     pub async fn reread(&self) -> Result<Condition, FileError> {
-        rereading::reread(&self.shared).await
+        let outcome = rereading::reread(&self.shared).await;
+        self.shared.has_met_bad_sector.set(false);
+        outcome
+    }
+
+    /// Whether a reread that is still under way has met a bad sector. Finding all of them can take minutes.
+    pub fn has_met_bad_sector(&self) -> bool {
+        self.shared.has_met_bad_sector.get()
     }
 
     /// Puts the entry again with a copy of its body, and says whether it did. It doesn't if the copy fails the entry's

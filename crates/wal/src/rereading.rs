@@ -70,11 +70,14 @@ async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, 
     let Some((_, file, filled)) = look_up() else { return Ok(None) };
     // What is cut off reads as zeros, but a start can't tell that it had no frame.
     let is_short = file.size_uncached().await? < listing.size;
-    if !is_short
-        && let Ok(bytes) = read_in_pieces(&*file, listing.size).await
-        && has_all_frames(&bytes[..filled as usize], listing.salt).await
-    {
-        return Ok(None);
+    if !is_short {
+        match read_in_pieces(&*file, listing.size).await {
+            Ok(bytes) if has_all_frames(&bytes[..filled as usize], listing.salt).await => return Ok(None),
+            Err(_) if shared.witness.has_bad_sector(&*file, 0, listing.size as usize).await => {
+                shared.has_met_bad_sector.set(true);
+            }
+            _ => {}
+        }
     }
     let read = bad_sectors::read_around(&shared.witness, &*file, listing.size as usize, |_| false).await;
     let has_frames = match &read {

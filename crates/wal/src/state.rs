@@ -1,6 +1,6 @@
 //! What the caller, the writer, the cleaner and the janitor share.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 
@@ -22,6 +22,8 @@ pub struct Shared {
     /// For the ids of this process's frames.
     pub nonce: u64,
     pub state: RefCell<State>,
+    /// By the reread that is under way.
+    pub has_met_bad_sector: Cell<bool>,
     /// For the writer: there may be something to write, or room to write it in.
     pub work_queued: Signal,
     /// For those waiting in `sync`.
@@ -49,6 +51,7 @@ impl Shared {
             incarnation,
             nonce,
             state,
+            has_met_bad_sector: Cell::new(false),
             work_queued,
             committed,
             upkeep_due,

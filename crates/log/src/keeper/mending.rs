@@ -45,7 +45,7 @@ impl Keeper {
 
     /// Whether the file has damage that is yet to be mended.
     pub fn has_rot(&self) -> bool {
-        self.has_rot.get()
+        self.has_rot.get() || self.wal.has_met_bad_sector()
     }
 
     /// Whether the last reread failed, so that the file may have any damage.

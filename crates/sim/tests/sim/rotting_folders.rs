@@ -102,3 +102,19 @@ fn a_keeper_that_cannot_reread_its_files_says_so_until_it_can() {
         cluster.until_healthy(secs(35)).await;
     });
 }
+
+/// Each takes over a second to prove, so the reread that meets them goes on for minutes.
+#[test]
+fn a_keeper_reports_bad_sectors_before_it_has_found_them_all() {
+    with_idle_disks(async |cluster| {
+        let drive = cluster.machine(0).drive();
+        for name in drive.files().iter().filter(|name| name.starts_with("wal-")) {
+            (0..30).for_each(|page| drive.break_sector(name, page * 4096));
+        }
+        cluster.sleep(secs(PERIOD)).await;
+        let status = cluster.server(0).status().await.unwrap();
+        let is_said = status.problems.iter().any(|it| it.contains("is mending damage"));
+        assert!(status.health != Health::Ok && is_said, "{:?}", status.problems);
+        cluster.until_healthy(secs(600)).await;
+    });
+}
