@@ -38,7 +38,7 @@ Their seeds, limits and faults are as they were, but the extra epoch shifts what
 A tester ran the first case again, and no write was lost. The third host also waited in clusters of three to six hosts, with two nodes to a host, beside a host in maintenance, and across a power cut. Mounting it always brought everything back.
 `member remove` let the empty one join, and asked for `--yes` where data was at stake. Five replacements in turn on three hosts, with `ok` between, never waited. Three things were found, and none loses data:
 
-- **A third that has gone out is never admitted while it runs**, in 4 runs of 4, although all was repaired without it. Its own wait is listed as a problem, so health isn't `ok`, and the surveyor never clears the losses. `status` also goes on saying that some data may have no copy left.
+- **A third that has gone out was never admitted while it ran** ([bug 713](713-third-folder-waits-for-itself.md), since fixed), in 4 runs of 4, although all was repaired without it. Its own wait is listed as a problem, so health isn't `ok`, and the surveyor never clears the losses. `status` also goes on saying that some data may have no copy left.
   With that node switched off until health was `ok`, it joined at once, in 2 of 2. `member remove` ends it too.
 - If three hosts have run unmounted past an `ok`, and are then all mounted, the third rightly waits. But `status` advises mounting it, and the last copies are in the folder under the mount point. Unmounting it brought back six writes of six.
 - With three hosts, `status` also advises `confirm-voter` while the third waits. That succeeds, and changes nothing.

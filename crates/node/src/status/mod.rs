@@ -114,6 +114,10 @@ impl Node {
         let (stranded, (running, emptied), of_those_out) =
             futures::join!(self.stranded_logs(&roll), self.running_after_all(&roll), of_those_out);
         roll.emptied = emptied;
+        if scope == Scope::WithoutLosses {
+            // One that is out has no copies that count, and may be waiting for the losses to be cleared.
+            roll.emptied.retain(|&id| view.member(id).is_some_and(|member| member.state != State::Out));
+        }
 
         let mut problems = roll.outages(&stranded);
         problems.extend(self.stopped_logs(&roll, deadline).await);

@@ -111,6 +111,30 @@ fn a_third_empty_folder_joins_once_the_old_one_is_given_up() {
     });
 }
 
+#[test]
+fn a_third_empty_folder_that_has_gone_out_joins_once_all_is_repaired_without_it() {
+    Cluster::simulate(0, Layout { repair_after: secs(60), ..Layout::of(8) }, async |cluster| {
+        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 1, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        let holders = locate(&cluster, "disk").await.1;
+        let others = Vec::from_iter(cluster.nodes().filter(|node| !holders.contains(node)));
+        // A host that is down keeps the first two from counting as repaired.
+        cluster.machine(others[3]).kill();
+        for &node in &others[..3] {
+            cluster.destroy(node);
+            cluster.start(node);
+            cluster.sleep(secs(10)).await;
+        }
+        assert!(cluster.try_server(others[2]).is_none(), "a third folder was replaced");
+        cluster.start(others[3]);
+        cluster.sleep(secs(180)).await;
+        assert!(cluster.try_server(others[2]).is_some(), "it still waits");
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 1, 1).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
 /// The first `dead` of the three are gone for good, and the others start unmounted once.
 async fn start_unmounted_beside_dead(
     cluster: &Cluster,
