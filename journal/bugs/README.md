@@ -291,9 +291,11 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [700](700-later-files-after-a-restore.md) | After a cluster is restored to a backup, one host with later files overwrites saved writes | **partly fixed** |
 | [701](701-short-store-counts-as-good.md) | Health is `ok` for a node whose data file is missing, cut short, or from a backup of a running node | **partly fixed** |
 | [702](702-a-stray-stops-the-cluster.md) | One host from the other side of a restore stops every healthy node, and each is told to empty itself | fixed |
+| [703](703-early-confirmation-locks-out.md) | An early `confirm-voter` locks out hosts that were restored with their cluster | **partly fixed** |
 | [710](710-three-unmounted-hosts.md) | Three hosts that start before their data file system is mounted lose saved writes | fixed |
 | [711](711-unmounted-beside-a-dead-host.md) | Hosts that start unmounted while another is dead can lose saved writes | **partly fixed** |
 | [712](712-copies-return-before-the-salvage.md) | Lost hosts or drives that come back before `accept-loss` destroy the data that had survived | fixed |
+| [713](713-third-folder-waits-for-itself.md) | A third empty folder that has gone out is never admitted while it runs | fixed |
 | [720](720-rot-in-keepers-files.md) | Rot in running keepers' files adds up under `ok`, and can lose every disk | fixed |
 | [721](721-drain-without-room.md) | A drain whose data can't fit fills every other host, and guests get `ENOSPC` | **partly fixed** |
 | [722](722-ticket-of-another-disk.md) | With another disk's ticket, the API changes that disk instead of the one named | fixed |

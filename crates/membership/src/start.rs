@@ -100,7 +100,9 @@ pub enum StartError {
         "the cluster was restored to a backup, and this node's files are from after that backup, so they would \
          overwrite what has been saved since. So say {}. Erase nothing yet: check that those hosts are the real \
          cluster, and not copies that were being tried out, and that the disks have the data that you want. If they \
-         are copies, stop them and start this node again. Otherwise set its files aside, and start it empty",
+         are copies, stop them and start this node again. If it was restored along with them, it may have last copies: \
+         restore them all again, and start every host before you confirm the voters. Otherwise set its files aside, \
+         and start it empty",
         voters.join(", ")
     )]
     Undone { voters: Vec<String> },

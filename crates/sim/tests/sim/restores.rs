@@ -143,6 +143,54 @@ fn a_host_may_go_back_again_to_the_backup_that_its_cluster_was_restored_to() {
     });
 }
 
+/// Ten hosts are backed up, the voters an epoch before the rest, and all are restored. The voters are confirmed before
+/// the rest have started. Gives the backups, and the reasons of the nodes that then stop.
+async fn confirm_before_all_have_started(cluster: &Cluster) -> (Vec<DriveImage>, Vec<String>) {
+    drop(create(cluster, "disk", CacheMode::Writethrough, 0).await);
+    save(cluster, MONDAY).await;
+    let names = cluster.server(0).status().await.expect("the node runs").voters;
+    let (voters, rest): (Vec<_>, Vec<_>) =
+        cluster.nodes().partition(|&it| names.contains(&cluster.member(it).name));
+    let mut backups = back_up(cluster);
+    cluster.start(rest[0]);
+    cluster.sleep(QUIET).await;
+    cluster.until_healthy(RECOVERY).await;
+    rest.iter().for_each(|&node| backups[node] = cluster.machine(node).drive().copy());
+    cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+
+    voters.iter().for_each(|&node| restore(cluster, node, Drive::restore_files, &backups));
+    cluster.sleep(secs(10)).await;
+    assert!(cluster.server(voters[0]).is_confirmation_advised().await);
+    assert_eq!(cluster.server(voters[0]).administer(ClusterCommand::ConfirmVoter).await, Some(Ok(())));
+    rest.iter().for_each(|&node| restore(cluster, node, Drive::restore_files, &backups));
+    cluster.sleep(secs(30)).await;
+    (backups, rest.iter().filter_map(|&node| cluster.member(node).exit_reason()).collect())
+}
+
+#[test]
+fn hosts_that_an_early_confirmation_has_locked_out_give_advice_that_loses_nothing() {
+    Cluster::simulate(1, Layout::of(10), async |cluster| {
+        let (backups, reasons) = confirm_before_all_have_started(&cluster).await;
+        assert!(reasons.len() >= 3, "too few are locked out to have last copies: {reasons:?}");
+        for reason in reasons {
+            assert!(reason.contains("restore them all again"), "{reason}");
+        }
+        restore_all(&cluster, &backups).await;
+        expect_slots(&open(&cluster, "disk").await, SLOTS, MONDAY).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+// Known issue: bug 703.
+#[test]
+#[should_panic(expected = "restored hosts are locked out")]
+fn hosts_that_were_restored_with_their_cluster_may_start_after_its_confirmation() {
+    Cluster::simulate(1, Layout::of(10), async |cluster| {
+        let (_, reasons) = confirm_before_all_have_started(&cluster).await;
+        assert!(reasons.is_empty(), "restored hosts are locked out: {reasons:?}");
+    });
+}
+
 async fn epoch_of(cluster: &Cluster, node: usize) -> u64 {
     cluster.server(node).status().await.expect("the node runs").epoch
 }

@@ -1,0 +1,30 @@
+# Bug 703: an early `confirm-voter` locks out hosts that were restored with their cluster
+
+Status: partly fixed.
+
+Known issue: if a whole cluster is restored from backups that were made one host at a time, and `confirm-voter` is run before every host has started, those whose backups are later than the voters' refuse to start, and disks may not open. Restore them all again, and start every host before you confirm, as they say. Nothing is lost.
+
+## How it showed
+
+An attack on [bug 702](702-a-stray-stops-the-cluster.md#attack)'s fix found it, with ten real nodes. Four stopped, and each said to start it empty. Following that lost 2 of 64 objects.
+
+## Cause
+
+[Bug 700](700-later-files-after-a-restore.md)'s leap undoes every epoch after the voters' backup. A host that was restored with them, from a later backup, looks just like one that wasn't restored.
+
+## Fix
+
+The refusal now says that such a host may have last copies, and how to bring them all back (`membership/start.rs`).
+
+## What was tried
+
+Nothing was built for the refusal itself. `confirm-voter` could refuse while a member is silent, but it is also the way back for a cluster that has lost hosts for good, and would need a flag for that.
+
+## Cost
+
+None.
+
+## Tests
+
+`hosts_that_an_early_confirmation_has_locked_out_give_advice_that_loses_nothing` fails without the fix. It follows the advice, and reads every slot.
+`hosts_that_were_restored_with_their_cluster_may_start_after_its_confirmation` is expected to fail.
