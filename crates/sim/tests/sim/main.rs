@@ -52,6 +52,7 @@ mod sessions;
 mod sickness;
 mod slow_keepers;
 mod snapshots;
+mod staggered;
 mod staging;
 mod stakes;
 mod storm;

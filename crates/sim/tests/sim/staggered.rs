@@ -1,0 +1,104 @@
+//! A whole cluster goes back to backups that were made one host at a time, so some have what no log remembers.
+
+use kelpie_fake::DriveImage;
+use kelpie_front::{CacheMode, ClusterCommand};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+const HOSTS: usize = 8;
+const SLOTS: u64 = 8;
+const OLD: u64 = 1;
+const UNDONE: u64 = 2;
+const NEW: u64 = 3;
+
+fn back_up(cluster: &Cluster) -> Vec<DriveImage> {
+    cluster.nodes().map(|node| cluster.machine(node).drive().copy()).collect()
+}
+
+async fn restore_all(cluster: &Cluster, backups: &[DriveImage]) {
+    cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+    for node in cluster.nodes() {
+        cluster.machine(node).drive().restore_files(&backups[node]);
+        cluster.start(node);
+    }
+    cluster.sleep(secs(10)).await;
+    administer(cluster, ClusterCommand::ConfirmVoter).await;
+    cluster.sleep(secs(30)).await;
+}
+
+/// Often enough that its positions are beyond those of one that is saved once.
+async fn save_often(cluster: &Cluster, disk: &str, number: u64) {
+    let guest = create_or_open(cluster, disk).await;
+    for _ in 0..5 {
+        write_slots(&guest, SLOTS, number).await;
+    }
+}
+
+async fn create_or_open(cluster: &Cluster, disk: &str) -> kelpie_sim::Guest {
+    match cluster.server(0).open(disk).await {
+        Ok(guest) => guest,
+        Err(_) => create(cluster, disk, CacheMode::Writethrough, 0).await,
+    }
+}
+
+/// Then it writes elsewhere, until the log has passed every position that was undone.
+async fn save_anew(cluster: &Cluster, disk: &str) {
+    let guest = create_or_open(cluster, disk).await;
+    write_slots(&guest, SLOTS, NEW).await;
+    for _ in 0..10 * SLOTS {
+        write_block(&guest, SLOTS * SLOT, NEW).await;
+    }
+}
+
+async fn expect_new(cluster: &Cluster, disk: &str) {
+    let guest = cluster.server(1).open(disk).await.unwrap();
+    for slot in 0..SLOTS {
+        let number = read_number(&guest, slot * SLOT).await;
+        assert!(number == NEW, "the undone history is back: slot {slot} of {disk} reads {number}");
+    }
+}
+
+// Known issue: bug 750.
+#[test]
+#[should_panic(expected = "unreadable: TimedOut")]
+fn a_holder_with_a_later_backup_than_the_keepers_overwrites_no_new_write() {
+    Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
+        save_often(&cluster, "disk", OLD).await;
+        cluster.sleep(2 * QUIET).await;
+        let (mut backups, (keepers, _)) = (back_up(&cluster), locate(&cluster, "disk").await);
+        save_often(&cluster, "disk", UNDONE).await;
+        cluster.sleep(2 * QUIET).await;
+        for node in cluster.nodes().filter(|node| !keepers.contains(node)) {
+            backups[node] = cluster.machine(node).drive().copy();
+        }
+        restore_all(&cluster, &backups).await;
+        save_anew(&cluster, "disk").await;
+        cluster.sleep(secs(30)).await;
+        expect_new(&cluster, "disk").await;
+    });
+}
+
+// Known issue: bug 750.
+#[test]
+#[should_panic(expected = "unreadable: TimedOut")]
+fn a_new_disk_reads_nothing_of_one_that_only_the_last_backup_has() {
+    Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
+        let names = |prefix: &'static str| (0..16).map(move |index| format!("{prefix}{index}"));
+        cluster.sleep(2 * QUIET).await;
+        let mut backups = back_up(&cluster);
+        for disk in names("secret") {
+            save_often(&cluster, &disk, UNDONE).await;
+        }
+        cluster.sleep(2 * QUIET).await;
+        backups[HOSTS - 1] = cluster.machine(HOSTS - 1).drive().copy();
+        restore_all(&cluster, &backups).await;
+        for disk in names("other") {
+            save_anew(&cluster, &disk).await;
+        }
+        cluster.sleep(secs(30)).await;
+        for disk in names("other") {
+            expect_new(&cluster, &disk).await;
+        }
+    });
+}
