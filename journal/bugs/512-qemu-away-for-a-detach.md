@@ -80,3 +80,6 @@ That destination is the first part, and an earlier QEMU wrote there, so the exce
 
 The changed tests were only read. The real guests' tests cover less: no NBD source is killed with SIGKILL any more. One case could still do that, expect the plain `migrate` back to be refused, force it, and check the files.
 The RAM disk counted a hang-up as a goodbye. It now counts them apart, and the NBD server's `only_the_disconnect_request_is_a_goodbye` checks both. The test in `predecessors.rs` is stricter than it was.
+
+A tester showed the case with another client, which had only been read, and which the known issue doesn't name. A source's `qemu-io` was cut off over TCP, and `qemu-img info` looked at the export through its node.
+A block was saved at the destination. A plain `detach` and a plain `migrate` back both went ahead, and **the old QEMU overwrote that block**, in two runs of two. Without the look the `migrate` was refused, and the data kept.

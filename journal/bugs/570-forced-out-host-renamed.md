@@ -118,3 +118,13 @@ The audit's narrower excuse accepts nothing that the old one refused, by a readi
 
 The question was then taken out again, and `a_node_that_moves_during_a_migration_does_not_take_another_client_for_the_old_qemu` fails with it. The refusal now says which node to give `migrate`.
 The control in `a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_...` had expected the moved node to serve at once. It now checks the refusal, that it doesn't name the detached node, that a `migrate` without `--force` ends it, and every byte.
+
+Another tester ran those four cases again, and the old QEMU was refused and the data kept in each. A client that tried a moving node's new address from before its start was never served, in 24 moves of a source or a destination, four of them with three other nodes paused.
+A real NBD guest at a moved source went on within 5 s of a plain `migrate` to it, or of the destination's `detach`. It took `--force` if the destination was dead or had restarted. The guest then migrated, and its files were right. A vhost-user guest never waited.
+
+**The known issue is real, and the `migrate` that ends the refusal is enough to bring it on.** That takes the other node's word, so it needed no `--force`, and the old QEMU got in and overwrote a saved block after the `detach`.
+That was so in two runs of two each, with `qemu-img info` as the other client in two ways, and with a dead connection that the node hadn't noticed. Without that `migrate`, or if the node knew that it had lost its client, the data was kept.
+It is wider than its sentence says, in two runs of two each: the address may as well pass from the destination to the source, and a `detach` without `--force` ends the refusal with no `migrate`, if another client has come and gone (as in [bug 512](512-qemu-away-for-a-detach.md#attack)).
+
+The changed control no longer asks for service at once, which was the change. It still shows that only a forced `detach` makes `--force` necessary, and still reads every byte, and it now checks the refusal too.
+No race was found by reading: a node has its new listing before it serves, and n1's client stays connected for the plain `migrate`. It passed 18 runs of 18 on an overloaded machine, 17 of them on one core.

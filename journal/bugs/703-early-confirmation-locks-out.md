@@ -28,3 +28,10 @@ None.
 
 `hosts_that_an_early_confirmation_has_locked_out_give_advice_that_loses_nothing` fails without the fix. It follows the advice, and reads every slot.
 `hosts_that_were_restored_with_their_cluster_may_start_after_its_confirmation` is expected to fail.
+
+## Attack
+
+A tester ran the first case again, twice. Four hosts stopped with the new advice, and following it brought back 64 objects of 64. With one or two hosts locked out, no disk opened either. With one, following the advice or emptying that host lost nothing.
+
+**The advice doesn't say that it undoes whatever has been saved since.** With one late host, `member remove --yes` let the disks open, and twelve each got a saved write. That host was then started, and gave the same advice.
+Restoring all again took back all twelve writes, in two runs of two, while emptying it kept them and lost nothing. So "nothing is lost" holds only while no disk has been written since the confirmation.

@@ -21,3 +21,11 @@ None.
 ## Tests
 
 `a_third_empty_folder_that_has_gone_out_joins_once_all_is_repaired_without_it` fails without the fix.
+
+## Attack
+
+A tester ran the three first cases again. Each time the third joined by itself once it was out, and nothing was lost.
+
+Then the three holders of one object started unmounted in turn, in clusters of four, five, six and eight hosts. In all seven runs the third went out and was still waiting after 75 s, also when only a snapshot named the object, and `status` named the disk.
+Mounting it brought the object back in five runs of five. Deleting the snapshot let the empty one join within 8 s if nothing else was lost, and rightly didn't when the disk had lost an object too.
+With nothing at stake and recovery paused, it waited until recovery was resumed.

@@ -34,3 +34,7 @@ The wait for a finding grows with the damage, and health is `ok` meanwhile, alth
 That node wasn't yet mended after 600 s, and couldn't start when it was restarted then.
 
 Health now falls as soon as a reread has proved that a segment has a bad sector, which adds about a second to the reread of each such segment. `a_keeper_reports_bad_sectors_before_it_has_found_them_all` fails without that.
+
+A second tester ran it again on ext4, with `--scrub-period 10s`. Health fell within 4 s for one bad page, for 100 on each of three nodes, and for all four segments of a node. With 100 it stayed down until they were mended, after 193 s, and all then restarted with every disk right.
+No keeper without a bad sector was said to be mending, in three minutes of checked writes: not while a drive failed 2%, 10% or 30% of its reads at random, nor when one failed them all for 8 s, which was reported as that.
+By reading, a segment that is cut short and also has bad sectors is still reported only when the reread ends.

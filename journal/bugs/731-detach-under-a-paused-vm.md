@@ -43,3 +43,5 @@ A second tester paused real guests, restarted their node, and changed their path
 Conversely, an NBD connection that has never opened the disk, at a path that was left, now holds up a plain `detach` until it closes.
 
 Each connection now keeps its own protocol, which ends both. `a_qemu_counts_although_its_path_has_come_to_serve_nbd` fails without that.
+
+A third tester ran both cases again, twice each, and the seven other changes of path once. Each `detach` under a paused guest was refused, the guest read on, and the `detach` went ahead once QEMU was killed. The unopened NBD connection held up nothing.
