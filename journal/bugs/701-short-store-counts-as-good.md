@@ -49,3 +49,11 @@ Bug 712's `a_drive_that_was_held_back_is_served_once_a_keeper_returns` had the p
 This was before drives had signs of their own. A tester killed two of five real nodes ten times under load, and no store was taken for short. A data file that was removed, one that was cut short, and a backup of a running node each began one reading, which two later restarts didn't repeat.
 Health became `ok` each time, `check` found nothing degraded or lost, and every block read well after two other hosts were emptied. Nothing was found.
 The fix changed two unit tests only by a new argument.
+
+Another tester attacked the drives' own signs, on five real nodes. One drive was backed up file by file while a guest overwrote blocks, and restored alone, with `cp -a` and with `tar`. Where the data file had grown meanwhile, the backup's was lengthened, since the rule for short files tells it otherwise.
+Before the fix health was `ok` at once, and `check` found 12 objects degraded, in both runs. With it the drive was read once, and `check` found none. The same held with twelve kills during the node's start, and for a backup that `drive add` brought in at another path. One that was copied back in place after ten minutes was read too.
+
+No reading began after 16 quick restarts, four remounts of ext4 (two after an aborted journal), a read-only mount, `chown`, `touch`, or a drain, removal, renaming and adding of a drive.
+Just before the ten-minute renewal, five drives of one node were frozen, filled to 720 KiB free, emptied, unmounted and made read-only. Each showed its usual state, no file appeared in the emptied or unmounted folder, and all served again with no reading. A guest saw no error. Nothing was found. A renewal that fails for lack of room was only read.
+
+`a_drive_that_was_held_back_is_served_once_a_keeper_returns` still compares every slot exactly, but covers less. It used to have a slot that only the three lost hosts held, and asserted so. Now another host holds each of its 20 slots, and nothing asserts that both kinds occur.
