@@ -61,6 +61,10 @@ pub struct Extent {
 /// [`outage`](Self::outage) says that it waits.
 pub trait Volume: 'static {
     fn info(&self) -> VolumeInfo;
+    /// Tells a snapshot from others that have had its name. It is the same in every life of every node.
+    fn snapshot_id(&self) -> Option<u64> {
+        None
+    }
     /// Whether an answered write is saved already. The default promises nothing.
     fn cache(&self) -> CacheMode {
         CacheMode::Writeback

@@ -203,6 +203,10 @@ impl Volume for Handle {
         with_volume!(self, |volume| volume.info())
     }
 
+    fn snapshot_id(&self) -> Option<u64> {
+        with_volume!(self, |volume| volume.snapshot_id())
+    }
+
     fn cache(&self) -> CacheMode {
         with_volume!(self, |volume| volume.cache())
     }

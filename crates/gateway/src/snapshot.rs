@@ -33,6 +33,11 @@ impl OpenSnapshot {
         Self { disk, snapshot, is_stored: Cell::new(is_stored), deleted: Cell::new(false) }
     }
 
+    /// The factor spreads disks' ids so far apart that no log's positions reach from one to the next.
+    pub fn id(&self) -> u64 {
+        self.disk.0.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(self.snapshot.position.0)
+    }
+
     pub fn size(&self) -> u64 {
         self.snapshot.size
     }

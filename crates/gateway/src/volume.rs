@@ -168,6 +168,13 @@ impl Volume for Direct {
         }
     }
 
+    fn snapshot_id(&self) -> Option<u64> {
+        match &self.target {
+            Target::Live(_) => None,
+            Target::Snapshot(snapshot) => Some(snapshot.id()),
+        }
+    }
+
     fn cache(&self) -> CacheMode {
         self.client().map_or(CacheMode::Writethrough, |client| client.cache)
     }

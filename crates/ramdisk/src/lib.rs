@@ -32,13 +32,14 @@ pub enum Call {
 #[derive(Default)]
 pub struct RamDisks {
     disks: RefCell<BTreeMap<String, Rc<RamDisk>>>,
+    added: Cell<u64>,
 }
 
 impl RamDisks {
     /// A name with an `@` makes a read-only disk.
     pub fn add(&self, name: &str, size: u64) -> Rc<RamDisk> {
-        let disk =
-            Rc::new(RamDisk { size: Cell::new(size), read_only: name.contains('@'), ..RamDisk::default() });
+        let (id, read_only) = (self.added.replace(self.added.get() + 1), name.contains('@'));
+        let disk = Rc::new(RamDisk { id, size: Cell::new(size), read_only, ..RamDisk::default() });
         self.disks.borrow_mut().insert(name.to_owned(), disk.clone());
         disk
     }
@@ -97,6 +98,7 @@ impl Exports for RamDisks {
 
 #[derive(Default)]
 pub struct RamDisk {
+    id: u64,
     size: Cell<u64>,
     read_only: bool,
     writeback: Cell<bool>,
@@ -353,6 +355,10 @@ impl Drop for RamVolume {
 impl Volume for RamVolume {
     fn info(&self) -> VolumeInfo {
         self.0.info()
+    }
+
+    fn snapshot_id(&self) -> Option<u64> {
+        self.0.read_only.then_some(self.0.id)
     }
 
     fn cache(&self) -> CacheMode {

@@ -120,15 +120,19 @@ impl<E: Exports> Application<E> {
     async fn pursue(self, held: Option<Rc<E::Volume>>) -> Option<Rc<E::Volume>> {
         let volume = async { if let Some(held) = held { Ok(held) } else { self.open().await.map(Rc::new) } };
         let served = async {
-            if matches!(self.origin, Origin::Boot | Origin::Reset) {
+            let volume = if matches!(self.origin, Origin::Boot | Origin::Reset) {
                 // A guest that finds the disk in use must not have displaced the one that is using it.
                 let volume = volume.await?;
-                self.start().await.map(|()| volume)
+                self.start().await?;
+                volume
             } else {
                 // Nor may an old QEMU hold the disk, even for a moment, or vouch for its successor's writes.
                 self.start().await?;
-                volume.await
-            }
+                volume.await?
+            };
+            // Its name may have been given to a later snapshot while the node was away.
+            let is_its_own = volume.snapshot_id().is_none_or(|id| self.mark.bind_to_snapshot(id));
+            if is_its_own { Ok(volume) } else { Err(Refusal::NoSuchSnapshot) }
         };
         let disk = &*self.target.name;
         let warn =

@@ -109,6 +109,17 @@ impl Mark {
         self.word(Word::Device).store(random() | 1, Release);
     }
 
+    /// Notes the snapshot that the device is given. Gives false if it has had another.
+    ///
+    /// No log knows a snapshot's device, so this takes the place of its id. It is even, and a random id is odd.
+    pub fn bind_to_snapshot(&self, id: u64) -> bool {
+        let (bound, device) = (id << 2 | 2, self.run().device);
+        if device & 1 == 1 {
+            self.word(Word::Device).store(bound, Release);
+        }
+        self.run().device == bound
+    }
+
     fn word(&self, word: Word) -> &AtomicU64 {
         let offset = self.0.size() - MARK_SIZE + word as usize * size_of::<u64>();
         self.0.get_atomic_ref(offset).expect("the region's size was checked")

@@ -173,6 +173,27 @@ fn a_device_with_a_bare_name_may_read_while_its_pages_are_logged() {
     });
 }
 
+#[test]
+fn a_snapshots_id_is_the_same_at_every_node_and_differs_from_its_namesakes() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let id_at = async |node, export: &'static str| {
+            let server = cluster.server(node);
+            let id = server.call(async move |node| node.open(export).await.unwrap().snapshot_id()).await;
+            id.unwrap().expect("it is a snapshot")
+        };
+        for disk in ["a", "b"] {
+            create(&cluster, disk, CacheMode::Writethrough, 0).await;
+            snapshot(&cluster, disk, "s").await;
+        }
+        let first = id_at(0, "a@s").await;
+        assert_eq!(id_at(1, "a@s").await, first);
+        assert_ne!(id_at(0, "b@s").await, first);
+        execute(&cluster, "a", DiskCommand::DeleteSnapshot { snapshot: "s".into() }).await;
+        snapshot(&cluster, "a", "s").await;
+        assert_ne!(id_at(0, "a@s").await, first);
+    });
+}
+
 /// A clone's guest arrives, and its migration is called off. Says whether the guest may carry on at the source.
 fn resumes_at_the_source(meanwhile: impl AsyncFnOnce(&Cluster, &str)) -> bool {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
