@@ -22,6 +22,9 @@ pub const STRANDED_GUEST: &str = "a node was away during its migration or save, 
 pub const SILENT_QEMU: &str = "a QEMU has missed its node's restart, so its guest's disk hangs if that guest is running; \
                                pause the VM and resume it (`virsh suspend`, `virsh resume`)";
 
+/// No device is given this id.
+const NO_DEVICE: u64 = 0;
+
 /// One turn of a device, from a start of its rings to their stop or a hang-up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeviceRun {
@@ -162,6 +165,16 @@ impl DeviceState {
     /// The source's guest is now behind its disk.
     pub fn note_write(&mut self) {
         self.source = None;
+    }
+
+    /// The last guest remembers data that the disk no longer has, so its device may not resume.
+    ///
+    /// Its node and its hand-over are kept, since they keep other stale guests out.
+    pub fn note_rollback(&mut self) {
+        self.source = None;
+        if let Some(served) = &mut self.served {
+            served.run.device = NO_DEVICE;
+        }
     }
 
     /// The disk's reservation has changed, and has parts at `nodes`.

@@ -407,6 +407,7 @@ impl Meta {
                 (self.root, self.size, self.inherits) = (snapshot.root, snapshot.size, snapshot.inherits);
                 self.ancestry = ancestry;
                 (self.rolled_back, self.attached) = (position, None);
+                self.device.note_rollback();
             }
             Action::Delete { .. } => {
                 (self.deleted, self.root, self.inherits, self.attached) = (true, None, false, None);

@@ -155,6 +155,11 @@ impl RamDisk {
         self.moves.set(self.moves.get() + 1);
     }
 
+    /// Only its log hears of it: the data stays.
+    pub fn claim_rollback(&self) {
+        self.device.borrow_mut().note_rollback();
+    }
+
     pub fn resize(&self, size: u64) {
         self.size.set(size);
     }

@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use kelpie_front::{DeviceChange, Error, Exports, Origin, Refusal, Volume, is_snapshot};
+use kelpie_front::{DeviceChange, Error, Exports, Origin, Refusal, Volume, is_reserved, is_snapshot};
 use tokio::time::{Instant, sleep};
 use tracing::{error, warn};
 
@@ -118,6 +118,7 @@ pub struct Application<E> {
 
 impl<E: Exports> Application<E> {
     async fn pursue(self, held: Option<Rc<E::Volume>>) -> Option<Rc<E::Volume>> {
+        let is_unguarded = held.is_none() && !is_reserved(&self.target.export);
         let volume = async { if let Some(held) = held { Ok(held) } else { self.open().await.map(Rc::new) } };
         let served = async {
             let volume = if matches!(self.origin, Origin::Boot | Origin::Reset) {
@@ -128,7 +129,12 @@ impl<E: Exports> Application<E> {
             } else {
                 // Nor may an old QEMU hold the disk, even for a moment, or vouch for its successor's writes.
                 self.start().await?;
-                volume.await?
+                let volume = volume.await?;
+                // Until it was open, nothing kept the disk from being rolled back or replaced.
+                if is_unguarded && self.origin == Origin::Resume {
+                    self.start().await?;
+                }
+                volume
             };
             // Its name may have been given to a later snapshot while the node was away.
             let is_its_own = volume.snapshot_id().is_none_or(|id| self.mark.bind_to_snapshot(id));

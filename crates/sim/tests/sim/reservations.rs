@@ -194,6 +194,28 @@ fn a_snapshots_id_is_the_same_at_every_node_and_differs_from_its_namesakes() {
     });
 }
 
+#[test]
+fn a_device_does_not_resume_after_a_rollback() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        let start = async |node, device, number, origin| {
+            let change = DeviceChange::Start(DeviceRun { device, number }, origin);
+            cluster.server(node).call(async move |node| node.change_device("vm", change).await).await.unwrap()
+        };
+        create(&cluster, "vm", CacheMode::Writethrough, 0).await;
+        snapshot(&cluster, "vm", "before").await;
+        boot_device(&cluster, "vm".into()).await;
+        assert_eq!(start(0, 1, 2, Origin::Resume).await, Ok(()));
+
+        execute(&cluster, "vm", DiskCommand::Rollback { snapshot: "before".into() }).await;
+        let refused = Err(Refusal::DeviceReplaced.into());
+        for number in [2, 3] {
+            assert_eq!(start(0, 1, number, Origin::Resume).await, refused);
+        }
+        assert_eq!(start(1, 3, 1, Origin::Reset).await, refused, "a stale guest has woken at another node");
+        assert_eq!(start(0, 5, 1, Origin::Reset).await, Ok(()));
+    });
+}
+
 /// A clone's guest arrives, and its migration is called off. Says whether the guest may carry on at the source.
 fn resumes_at_the_source(meanwhile: impl AsyncFnOnce(&Cluster, &str)) -> bool {
     Cluster::simulate(1, Layout::of(7), async |cluster| {

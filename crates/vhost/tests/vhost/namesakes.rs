@@ -1,6 +1,9 @@
 //! A bare name that comes to stand for other data while a guest's node is away.
 
 use std::path::Path;
+use std::time::Duration;
+
+use kelpie_front::Error;
 
 use crate::driver::*;
 use crate::{Node, SIZE, run};
@@ -27,6 +30,27 @@ fn a_guest_gets_its_own_snapshot_after_a_restart_and_never_a_later_one_of_that_n
             come_back(&mut node, &mut guest, &socket).await;
             assert_eq!(guest.ask(IN, 0, 512).await, IOERR);
         }
+        guest.reset_device().await;
+        assert_eq!(guest.ask(IN, 0, 512).await, OK, "it has rebooted");
+    });
+}
+
+#[test]
+fn a_guest_does_not_resume_over_a_rollback_between_its_admission_and_the_opening_of_its_disk() {
+    run(async |mut node, disk| {
+        let socket = node.socket("disk").await;
+        let mut guest = Driver::boot(&socket).await;
+        assert_eq!(guest.ask(OUT, 0, 512).await, OK);
+        node.stop().await;
+        // The log still answers.
+        disk.refuse_clients(Some(Error::Unknown));
+        come_back(&mut node, &mut guest, &socket).await;
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        tokio::time::resume();
+        disk.claim_rollback();
+        disk.refuse_clients(None);
+        assert_eq!(guest.ask(IN, 0, 512).await, IOERR);
         guest.reset_device().await;
         assert_eq!(guest.ask(IN, 0, 512).await, OK, "it has rebooted");
     });
