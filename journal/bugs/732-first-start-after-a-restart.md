@@ -2,15 +2,17 @@
 
 Status: open.
 
-Known issue: if a vhost-user VM's node restarts after its QEMU has been started but before its guest has first started the disk, and the disk's last vhost-user guest ran at another node, that VM gets only I/O errors, even after a reboot, and nothing reports it. End its QEMU and start it again. Nothing is lost.
+Known issue: if a vhost-user VM's node restarts after its QEMU has been started but before its guest has first started the disk, and the disk's last vhost-user guest ran at another node or had lost cached writes, that VM gets only I/O errors, even after a reboot, and nothing reports it. End its QEMU and start it again. Nothing is lost.
 
 ## How it showed
 
 [Bug 54](54-restart-during-a-reboot.md)'s page had it by reading. A tester showed it under QEMU 7.2: a disk was detached and attached at another node, QEMU was started paused, as libvirt does, and that node was restarted cleanly. Every read then failed. At the same node as before, the guest was served.
 
+Another tester showed it at the same node, in two runs of two: the last guest had lost cached writes and been stopped in good order, and the disk was attached again with `--force`.
+
 ## Cause
 
-A node knows a new QEMU by its question about the disk's size, which it doesn't repeat when it reconnects. It has no mark to carry that until it starts the rings. So its guest is taken to have reset its device, and that is let in only at the node that served the last one (`front/device.rs`).
+A node knows a new QEMU by its question about the disk's size, which it doesn't repeat when it reconnects. It has no mark to carry that until it starts the rings. So its guest is taken to have reset its device, and that is let in only at the node that served the last one, and only if that one's hand-over records no loss (`front/device.rs`).
 
 ## What was tried
 
@@ -19,10 +21,12 @@ Nothing was built. Two ways were read through, and each weakens a guard against 
 - The log could forget the last node when a reservation ends. But a saved state that is out of date runs if its node is away when the restore ends ([bug 25](25-migration-forgets-reads.md)), and once it has suspended, only this rule keeps it off the disk at another node.
 - The note beside the socket could remember that the process is new. But the same guest may have arrived, run and suspended while the node was away, and would then count as booting.
 
+Nor may a forced `attach` clear the loss from the hand-over. It is what keeps errors coming for the guest that had the loss, if that is restored and then suspends.
+
 ## Cost
 
 None.
 
 ## Tests
 
-`a_vm_that_has_yet_to_run_when_its_node_restarts_boots_where_the_last_did_not` is expected to fail. It uses the test driver, which has no fault of QEMU 7.2's.
+`a_vm_that_has_yet_to_run_when_its_node_restarts_boots_where_the_last_did_not` and `a_vm_that_has_yet_to_run_when_its_node_restarts_boots_where_the_last_lost_writes` are expected to fail. They use the test driver, which has no fault of QEMU 7.2's.

@@ -312,4 +312,5 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [750](750-backups-made-in-turn.md) | After a restore from backups made one host at a time, new writes read as old data, or as another disk's | **open** |
 | [760](760-later-snapshot-of-the-same-name.md) | After its node's restart, a vhost-user guest reads a later snapshot of the same name | fixed |
 | [761](761-guest-resumes-over-a-rollback.md) | A vhost-user guest with a bare name carries on over a rollback | fixed |
+| [762](762-quick-pause-in-a-live-save.md) | After a quick pause during a live save, the VM's next boot is held | **open** |
 | [763](763-suspended-guest-under-a-bare-name.md) | A suspended vhost-user guest wakes to other data under its bare name | **open** |

@@ -177,6 +177,27 @@ fn a_loss_follows_a_guest_that_is_saved_even_into_a_new_reservation() {
     });
 }
 
+// Known issue: bug 732.
+#[test]
+#[should_panic(expected = "a VM that only boots gets errors")]
+fn a_vm_that_has_yet_to_run_when_its_node_restarts_boots_where_the_last_lost_writes() {
+    run(async |node, _| {
+        let (socket, disk) = reserve(&node);
+        let server = Server::start(&node, &socket, OutagePolicy::Fail);
+        let mut last = lose_a_write(&socket, &disk).await;
+        last.suspend().await;
+        let mut new = last.copy();
+        drop(last);
+        reserve_anew(&disk).await;
+        new.make_device(&socket).await;
+        server.restart(&node, &socket, &disk, true).await;
+        reserve_anew(&disk).await;
+        new.connect(&socket).await;
+        new.start_ring().await;
+        assert_eq!(new.ask(IN, 0, 512).await, OK, "a VM that only boots gets errors");
+    });
+}
+
 #[test]
 fn a_guest_that_has_lost_writes_gets_errors_however_often_it_migrates() {
     run(async |node, _| {
