@@ -47,3 +47,27 @@ The old logs take room until they are dropped. The log is still stranded until `
 `two_hosts_that_start_unmounted_beside_a_dead_one_lose_no_saved_write` failed before the fix. `a_salvage_takes_up_the_records_or_the_checkpoint_of_a_folder_that_was_only_unmounted` adds two dead hosts, write-back and a restart.
 `a_folder_that_is_mounted_only_after_the_salvage_changes_no_answer` is the control. Variants with large writes, a snapshot, a stored inode and a gateway that outlives the three were run by hand in the simulator, and lost nothing. None was run on real processes.
 `a_salvage_that_is_interrupted_still_takes_up_the_records_of_a_folder_that_was_only_unmounted` is expected to fail.
+
+## Attack
+
+A tester ran the fix on real processes: eight hosts, with mounts swapped under them, and kills standing in for power cuts. Verdict: **keep**. Most variants ran once.
+
+Three keepers alone saved a write on four disks. One was then removed, and two started unmounted, were mounted, and `accept-loss` was run. Before the fix all four disks read the older data. With it all read the saved write, also after a restart, and health was `ok`.
+The same held with two dead hosts, fourteen hosts, write-back, large writes, separate drives, tails of 1,600 blocks, clients that kept reconnecting during the salvage, and a folder that was unmounted twice before a power cut.
+It also held with the real folder's drive full, with all the other hosts' full, with rot in one of two relics' files, and with every node killed once in the middle of `accept-loss`, which missed the known window.
+
+With the only relic's files zeroed the node started, and the disks read the older data. A folder that was mounted after the salvage changed no block that could be read.
+Relics from before ten deletions and ten overwrites brought nothing back when three other hosts were given up, and their room was free once health was `ok`.
+
+Two things fall short:
+
+- **A disk that was created while only those three were up is still lost**, although its folders are back before `accept-loss` and nothing crashes. This is the case above in which no member knows a roster, and the known issue doesn't name it.
+  The catalog's relic saves its name, but nothing reads its log's. So it is listed, every attach fails with "too few nodes answer", and health stays `degraded` and, once the disks have been looked over, names it. It can be deleted. `accept-loss` doesn't list it.
+  That was 13 of 13 such disks in two runs. Before the fix the names went too, under `ok`. With the folders never unmounted, 12 of 12 read their write.
+- **A relic can bring back an unanswered write that a read had shown to be absent.** The gateway alone stored it and died, three other keepers served the read and were destroyed, the fifth had been off, and the gateway's host started unmounted once.
+  After `accept-loss`, 5 of 11 disks showed the write, against 0 of 3 before the fix. But the old programs do the same if that host simply restarts (5 of 11), so this is what any salvage does with a keeper that was away, and it takes three losses.
+
+In three runs with long tails, `check` counted up to seven leaked objects straight after a restart of all nodes. A repeat of one counted none, and the cause wasn't looked for.
+
+By reading, not by a run: only a poll's answer and the two reads of a salvage see relics, and every member is asked before a salvage. One damaged body that a running node finds drops the log's whole relic.
+Folders from earlier in this format version can't be read, since a duty has a new first field. Old backups, other clusters' folders and a deletion that only a relic has weren't run.
