@@ -314,3 +314,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [761](761-guest-resumes-over-a-rollback.md) | A vhost-user guest with a bare name carries on over a rollback | fixed |
 | [762](762-quick-pause-in-a-live-save.md) | After a quick pause during a live save, the VM's next boot is held | **open** |
 | [763](763-suspended-guest-under-a-bare-name.md) | A suspended vhost-user guest wakes to other data under its bare name | **open** |
+| [765](765-limits-hold-the-last-flush.md) | After a QEMU dies on a limited `writeback` disk, the next can't start for up to 25 s | fixed |

@@ -107,6 +107,11 @@ pub trait Volume: 'static {
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError>;
     /// Saves every write answered so far, to any client of this disk on this node.
     async fn flush(&self) -> Result<(), IoError>;
+    /// The flush that a front end makes once its client has gone. The disk's limits don't hold it back, since the
+    /// next client is waiting, so there must be no more than one for each volume.
+    async fn last_flush(&self) -> Result<(), IoError> {
+        self.flush().await
+    }
     /// Describes at least one byte, and at most `length`, from `offset` on.
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError>;
 }

@@ -272,6 +272,10 @@ impl Volume for Handle {
         self.run("flush", 0, async { with_use!(self, |volume| volume.flush().await) }).await
     }
 
+    async fn last_flush(&self) -> Result<(), IoError> {
+        self.run("flush", 0, async { with_use!(self, |volume| volume.last_flush().await) }).await
+    }
+
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
         self.report("extents", with_use!(self, |volume| volume.extents(offset, length).await))
     }

@@ -122,7 +122,7 @@ impl Direct {
         self.gateway.traffic.borrow_mut().bytes_read += length as u64;
         let blocks = blocks_of(&bytes);
         let demand = Demand { bytes: length as u64, blocks: blocks.clone(), is_write: false };
-        let demand = (asker != Asker::StoppingNode).then_some(demand);
+        let demand = asker.is_limited().then_some(demand);
         let read = pin!(self.read_blocks(blocks.clone(), asker));
         let mut parts = self.serve(demand, Some(READ_GRACE), |traffic| &mut traffic.reads, read).await?;
         if let Some(last) = parts.last_mut() {
@@ -134,7 +134,7 @@ impl Direct {
 
     pub async fn flush_for(&self, asker: Asker) -> Result<(), IoError> {
         let Ok(client) = self.client() else { return Ok(()) };
-        let demand = (asker != Asker::StoppingNode).then(Demand::default);
+        let demand = asker.is_limited().then(Demand::default);
         self.serve(demand, None, |traffic| &mut traffic.flushes, pin!(client.flush())).await
     }
 

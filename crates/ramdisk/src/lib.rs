@@ -112,6 +112,7 @@ pub struct RamDisk {
     most_clients: Cell<usize>,
     goodbyes: Cell<usize>,
     hang_ups: Cell<usize>,
+    last_flushes: Cell<usize>,
     other_clients: Cell<u64>,
     /// How many volumes are holding other clients back.
     holds: watch::Sender<usize>,
@@ -256,6 +257,11 @@ impl RamDisk {
     /// How many connections have been closed or reset from the client's side.
     pub fn hang_ups(&self) -> usize {
         self.hang_ups.get()
+    }
+
+    /// How many flushes have been made by [`Volume::last_flush`], which a disk's limits wouldn't have held back.
+    pub fn last_flushes(&self) -> usize {
+        self.last_flushes.get()
     }
 
     pub async fn until_clients(&self, count: usize) {
@@ -441,6 +447,11 @@ impl Volume for RamVolume {
 
     async fn flush(&self) -> Result<(), IoError> {
         self.admit(Call::Flush, 0, 0).await
+    }
+
+    async fn last_flush(&self) -> Result<(), IoError> {
+        self.0.last_flushes.update(|count| count + 1);
+        self.flush().await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {

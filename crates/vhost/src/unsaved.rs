@@ -60,8 +60,18 @@ impl Unsaved {
     }
 
     pub async fn flush(&self, volume: &impl Volume) -> Result<(), IoError> {
+        self.cover_by(volume.flush()).await
+    }
+
+    /// See [`Volume::last_flush`].
+    pub async fn last_flush(&self, volume: &impl Volume) -> Result<(), IoError> {
+        self.cover_by(volume.last_flush()).await
+    }
+
+    /// The flush must not have begun yet.
+    async fn cover_by(&self, flush: impl Future<Output = Result<(), IoError>>) -> Result<(), IoError> {
         let covered = self.written.get();
-        volume.flush().await.inspect_err(|&error| self.note_failure(error))?;
+        flush.await.inspect_err(|&error| self.note_failure(error))?;
         if covered > self.flushed.get() {
             self.flushed.set(covered);
             self.publish();

@@ -36,6 +36,14 @@ pub(crate) enum Asker {
     OtherNode,
     /// The same, while it is dismissing its guests. The disk's limits mustn't hold that up.
     StoppingNode,
+    /// This node's own, for a connection that has ended. Nor may the limits keep the disk from the next one.
+    EndedConnection,
+}
+
+impl Asker {
+    pub fn is_limited(self) -> bool {
+        matches!(self, Self::Connection | Self::OtherNode)
+    }
 }
 
 impl Client {

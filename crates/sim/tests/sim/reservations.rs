@@ -1832,6 +1832,30 @@ fn a_migration_needs_force_only_if_that_node_was_detached_without_seeing_its_cli
     }
 }
 
+#[test]
+fn a_dead_clients_last_flush_does_not_wait_for_the_limits_and_its_successor_does() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
+        let limits = Limits { iops: Some(1), bytes_per_second: None, burst_seconds: 0 };
+        execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
+        let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
+        let (rt, name) = (cluster.rt(), export.clone());
+        let die = async move |node: Rc<kelpie_node::Node>| {
+            let handle = node.open_for_device(&name, false).await.unwrap();
+            handle.write(0, block(2).into(), false).await.unwrap();
+            let queue = (0..40).map(|_| handle.write(BLOCK as u64, block(3).into(), false));
+            assert!(rt.timeout(secs(2), futures::future::join_all(queue)).await.is_err());
+            rt.timeout(secs(1), handle.last_flush()).await.expect("it waits for the limits").unwrap();
+        };
+        cluster.server(0).call(die).await.unwrap();
+
+        let (next, began) = (cluster.server(0).open(&export).await.unwrap(), cluster.rt().now());
+        next.flush().await.unwrap();
+        assert!(cluster.rt().now() - began > secs(30), "dying has got a guest round its limits");
+        assert_eq!(read_number(&next, 0).await, 2);
+    });
+}
+
 /// Connects, and closes the connection without a goodbye.
 async fn hang_up_at(cluster: &Cluster, node: usize, export: &str, writes: bool) {
     let export = export.to_owned();

@@ -173,7 +173,7 @@ pub async fn run<E: Exports>(
     session.running.clear();
     session.saving = Fuse::terminated();
     // Even a disk whose requests wait for ever mustn't keep the node from stopping.
-    let saved = timeout(PATIENCE, session.save());
+    let saved = timeout(PATIENCE, session.save(Unsaved::last_flush));
     // Nor may a hand-over keep the socket from the next QEMU, which may be the one that waits for it.
     let finishing =
         session.handover.take().map(|it| it.finish(session.target.name.clone(), is_node_stopping));
@@ -209,7 +209,7 @@ impl<E: Exports> Session<E> {
             self.forget_old_tether();
             // So that a guest that has gone quiet without a flush can outlive the node.
             if self.unsaved.any() && !self.unsaved.are_lost() && self.saving.is_terminated() {
-                self.saving = self.save().fuse();
+                self.saving = self.save(Unsaved::flush).fuse();
             }
         }
         let _ = self.saving.poll_unpin(cx);
@@ -250,11 +250,14 @@ impl<E: Exports> Session<E> {
     }
 
     /// Flushes, if the guest has unsaved writes. On failure they simply stay marked.
-    fn save(&self) -> LocalBoxFuture<'static, ()> {
+    fn save(
+        &self,
+        flush: impl AsyncFnOnce(&Unsaved, &E::Volume) -> Result<(), IoError> + 'static,
+    ) -> LocalBoxFuture<'static, ()> {
         let (unsaved, volume) = (self.unsaved.clone(), self.attachment.volume().cloned());
         Box::pin(async move {
             if let Some(volume) = volume.filter(|_| unsaved.any()) {
-                let _ = unsaved.flush(&*volume).await;
+                let _ = flush(&unsaved, &volume).await;
             }
         })
     }

@@ -186,3 +186,20 @@ fn a_qemu_that_was_only_slow_to_start_is_no_longer_reported_once_it_has_spoken()
         withdrawn.await.expect("a QEMU that has made its handshake is still reported as silent");
     });
 }
+
+#[test]
+fn only_the_flush_that_follows_a_qemus_death_is_exempt_from_the_disks_limits() {
+    run(async |node, disk| {
+        disk.claim_writeback();
+        // No flush succeeds, so the write stays unsaved however long this takes.
+        disk.fail(0..512, IoError::TimedOut);
+        let mut driver = Driver::boot(&node.migratable_socket()).await;
+        assert_eq!(driver.ask(OUT, 8, 512).await, OK);
+        disk.until_calls(|calls| calls.contains(&Call::Flush)).await;
+        assert_eq!(driver.ask(FLUSH, 0, 0).await, IOERR);
+        assert_eq!(disk.last_flushes(), 0, "a living guest has got round its limits");
+        drop(driver);
+        disk.until_clients(0).await;
+        assert_eq!(disk.last_flushes(), 1, "the limits may keep the disk from the next QEMU");
+    });
+}

@@ -17,7 +17,7 @@ use super::last_clients::Ending;
 use super::router::{Local, Need, Route, Router};
 use super::{Opener, Pass};
 use crate::disk::attachment::Attachment;
-use crate::disk::{Data, Disk};
+use crate::disk::{Asker, Data, Disk};
 
 /// Dropping it is the client leaving. Its requests borrow it, so none of them is still on its way then.
 pub(crate) struct Connection {
@@ -121,6 +121,12 @@ impl Connection {
         Ok(*serials.end() <= survivors.serial && !broken(Rule::RepeatLandedWrite))
     }
 
+    async fn flush_for(&self, asker: Asker) -> Result<(), IoError> {
+        // A node gives up the log only with its writes saved, so it need only learn that it still has a part.
+        let there = async |writer| self.router.confirm_at(writer).await;
+        self.run(Need::Writer, async |local| local.flush_for(asker).await, there).await
+    }
+
     fn note_ending(&self, ending: Ending) {
         let disk = &self.router.disk;
         disk.gateway.last_clients.note(disk.id, self.router.pass.part, ending);
@@ -195,9 +201,11 @@ impl Volume for Connection {
     }
 
     async fn flush(&self) -> Result<(), IoError> {
-        // A node gives up the log only with its writes saved, so it need only learn that it still has a part.
-        let there = async |writer| self.router.confirm_at(writer).await;
-        self.run(Need::Writer, async |local| local.flush().await, there).await
+        self.flush_for(Asker::Connection).await
+    }
+
+    async fn last_flush(&self) -> Result<(), IoError> {
+        self.flush_for(Asker::EndedConnection).await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
