@@ -2,17 +2,22 @@
 
 Status: open.
 
-Known issue: with QEMU 7.2, if a migration's source is detached while the vhost-user guest is still paused at the destination, that QEMU misses every later restart of its node. The guest's disk then hangs until the VM is paused and resumed, as `disk show` advises. Resume the guest before you detach the source.
+Known issue: with QEMU 7.2, if a migration's source is detached while the vhost-user guest is still paused at the destination, that QEMU misses every later restart of its node. The guest's disk then hangs until the VM is paused and resumed, as `disk show` advises. It hangs with no restart too, if the guest is resumed within about 2 s of that detach. Nor is that QEMU told when its disk grows. Resume the guest before you detach the source.
 
 ## How it showed
 
 In a review of [bug 25](25-migration-forgets-reads.md)'s fix, with a real guest. It was paused and migrated, its source was detached, and it was resumed and served. After one clean restart of its node its disk hung.
 `disk show` also has `silent_at` from 3 s after that detach until the guest is resumed, though no node has restarted.
 
+The check of the promises found that it needs no restart, with QEMU 7.2 (R9, S6, S10). A guest that was resumed 1.3 or 1.8 s after the detach ran, but its disk never answered, and `disk show` had `silent_at`. One that was resumed after 3 s was served,
+but wasn't told of a later resize.
+
 ## Cause
 
 Every destination has a tether, and the node frees one whose device is still stopped by hanging up. QEMU 7.2 never notices a restart again after a hang-up that finds its device stopped, which is [bug 54](54-restart-during-a-reboot.md).
 A guest that was paused before its destination started used to get no tether, so for it this is new. It needs no fault.
+
+The node hangs up within a second of the detach, and QEMU reconnects a second later. A start of the device in between has no back end, and QEMU 7.2 never repeats it. By reading, that goes too for a guest that is suspended or rebooting at the detach.
 
 ## What was tried
 
@@ -26,3 +31,4 @@ None.
 ## Tests
 
 `a_guest_that_was_paused_for_its_migration_outlives_a_restart_after_it_has_been_resumed` is expected to fail, after it has followed the advice and checked every file.
+The hang without a restart has no test of its own. Only a real QEMU 7.2 shows it, and only within that second, so a test would depend on timing.

@@ -315,3 +315,5 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [762](762-quick-pause-in-a-live-save.md) | After a quick pause during a live save, the VM's next boot is held | **open** |
 | [763](763-suspended-guest-under-a-bare-name.md) | A suspended vhost-user guest wakes to other data under its bare name | **open** |
 | [765](765-limits-hold-the-last-flush.md) | After a QEMU dies on a limited `writeback` disk, the next can't start for up to 25 s | fixed |
+| [766](766-killed-during-a-copy.md) | After QEMU is killed during a live save or a migration, the VM's next boot is held | **open** |
+| [767](767-migrating-back-needs-force.md) | Migrating back to a node whose NBD QEMU was killed needs `--force` | **open** |

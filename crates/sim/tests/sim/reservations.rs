@@ -1900,6 +1900,25 @@ fn a_hang_up_counts_as_leaving_only_at_a_destination_that_has_never_written() {
     }
 }
 
+// Known issue: bug 767.
+#[test]
+#[should_panic(expected = "the migration back needs force")]
+fn a_vm_migrates_back_to_a_node_whose_nbd_qemu_was_killed() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
+        reserve(&cluster, "vm", migrate(1)).await.unwrap();
+        hang_up_at(&cluster, 0, &export, true).await;
+        let destination = cluster.server(1).open(&export).await.unwrap();
+        destination.write_fua(0, block(3)).await.unwrap();
+        reserve(&cluster, "vm", detach_gently(0)).await.unwrap();
+        let outcome = reserve(&cluster, "vm", migrate(0)).await;
+        let refusal = Refusal::ForcedOut { nodes: vec!["n0".into()] };
+        assert_ne!(outcome, Err(refusal.into()), "the migration back needs force");
+        outcome.unwrap();
+    });
+}
+
 // Known issue: bug 512.
 #[test]
 #[should_panic(expected = "a detached QEMU overwrote saved data")]
