@@ -18,14 +18,14 @@ A violation was put down to a bug only if that bug's known issue describes it. S
 
 No known issue described these. Each repeats, and passes without its trigger. The last was shown apart from the runs above.
 
-1. **After a clean restart of its node, a vhost-user guest that has a snapshot reads a later snapshot of the same name**, with no error (D8, D17). The node opens the name afresh, and lets in every device of a snapshot.
-2. **A vhost-user guest with a bare name carries on over a rollback** that was made while its node was stopped, and reads older data than it had saved (D4). The log still names its device.
-3. With no fault, a vhost-user guest that was migrated while paused hangs, if it is resumed 1 to 2 s after its source was detached (R9). The node has just hung up, as in [bug 360](bugs/360-paused-migration-misses-restarts.md), and QEMU 7.2 has yet to reconnect. A random walk met it too.
-4. With no fault, if a guest that has read during a live save is paused and at once resumed, and the save is cancelled, the VM's next boot is held (R3). By reading, the resumption drops the hand-over that would have ended the doubt. It showed in two runs of three.
-5. If QEMU is killed during a live save in which its guest has read, the VM's next boot is held. So is one at the destination, if it was migrating (R3). Bugs 25 and 362 have that as a cost.
-6. If a vhost-user QEMU is killed while the limits of its `writeback` disk hold writes back, the next can't start, and `detach` is refused, for 6 s in this case (R3, R11). By reading, the node's last flush waits for those limits, for up to 25 s.
-7. After an NBD QEMU has been killed at a migration's source, migrating back needs `--force`, even at a reservation's socket (R9). Bug 512 has that as a cost. The random walks met it in the first run, and then gave `--force`.
-8. [Bug 732](bugs/732-first-start-after-a-restart.md) also shows at the same node, if the disk's last guest had lost cached writes (S10).
+1. **After a clean restart of its node, a vhost-user guest that has a snapshot reads a later snapshot of the same name**, with no error (D8, D17). The node opens the name afresh, and lets in every device of a snapshot. ([760](bugs/760-later-snapshot-of-the-same-name.md), since fixed)
+2. **A vhost-user guest with a bare name carries on over a rollback** that was made while its node was stopped, and reads older data than it had saved (D4). The log still names its device. ([761](bugs/761-guest-resumes-over-a-rollback.md), since fixed)
+3. With no fault, a vhost-user guest that was migrated while paused hangs, if it is resumed 1 to 2 s after its source was detached (R9). The node has just hung up, as in [bug 360](bugs/360-paused-migration-misses-restarts.md), and QEMU 7.2 has yet to reconnect. A random walk met it too. (now part of [360](bugs/360-paused-migration-misses-restarts.md))
+4. With no fault, if a guest that has read during a live save is paused and at once resumed, and the save is cancelled, the VM's next boot is held (R3). By reading, the resumption drops the hand-over that would have ended the doubt. It showed in two runs of three. ([762](bugs/762-quick-pause-in-a-live-save.md))
+5. If QEMU is killed during a live save in which its guest has read, the VM's next boot is held. So is one at the destination, if it was migrating (R3). Bugs 25 and 362 have that as a cost. ([766](bugs/766-killed-during-a-copy.md))
+6. If a vhost-user QEMU is killed while the limits of its `writeback` disk hold writes back, the next can't start, and `detach` is refused, for 6 s in this case (R3, R11). By reading, the node's last flush waits for those limits, for up to 25 s. ([765](bugs/765-limits-hold-the-last-flush.md), since fixed)
+7. After an NBD QEMU has been killed at a migration's source, migrating back needs `--force`, even at a reservation's socket (R9). Bug 512 has that as a cost. The random walks met it in the first run, and then gave `--force`. ([767](bugs/767-migrating-back-needs-force.md))
+8. [Bug 732](bugs/732-first-start-after-a-restart.md) also shows at the same node, if the disk's last guest had lost cached writes (S10). (now part of [732](bugs/732-first-start-after-a-restart.md))
 
 In all, 18 promises were seen broken: D4, D8, D15, D17, D23, S5, S6, S7, S10, S13, S18, R2, R3, R5, R9, R11, C11 and O6. The other open bugs weren't aimed at, and [still break their promises](#verdicts).
 `kelpie-audit`, the power cuts that tear sectors, the runbook and the salvages weren't repeated.
@@ -278,7 +278,7 @@ Each was run once, which proves little about a race.
 
 At 843134b, 29 held, 22 were checked in part, **38 are broken**, and 3 weren't checked. **"Held" means only that these runs didn't break it.**
 
-A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs, and the findings, were seen in [the check of 843134b](#commit-843134b). "Open" ones weren't, and are taken from their own pages at that commit.
+A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs were seen in [the check of 843134b](#commit-843134b). "Open" ones weren't, and are taken from their own pages at that commit.
 Bugs 113, 114 and 295 break what the guide offered, and have no id here. The verdicts that aren't "broken", and their notes, also rest on the wider checks of ad240e2 and 0e18f11. What is marked "earlier" rests on those alone.
 
 | Id | Verdict | Notes |
@@ -286,11 +286,11 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. The ver
 | D1 | held | |
 | D2 | **broken** | Open: 2, 127, 130, 136, 700, 701, 711. These runs lost no saved write. |
 | D3 | held | Crashes and reboots. Earlier: cuts on drives that tear sectors. |
-| D4 | **broken** | Shown: 30, and finding 2. Open: 2, 25, 127, 130, 136, 512, 550, 570, 700, 711. The random runs had no wrong read. |
+| D4 | **broken** | Shown: 30, 761. Open: 2, 25, 127, 130, 136, 512, 550, 570, 700, 711. The random runs had no wrong read. |
 | D5 | **broken** | Open: 127, 130. Not met in these runs. |
 | D6 | held | |
 | D7 | held | |
-| D8 | **broken** | Shown: finding 1. |
+| D8 | **broken** | Shown: 760. |
 | D9 | held | A forced attach was taken to excuse the loss of cached writes. |
 | D10 | held | SIGTERM with every keeper dead, too, for up to 35 s. |
 | D11 | **broken** | Open: 2, 127, 130, 136, 700. Not met in these runs. |
@@ -299,7 +299,7 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. The ver
 | D14 | held | With the probes of bug 590. |
 | D15 | **broken** | Shown: 534. Held from 512 bytes to 32 MiB. |
 | D16 | held | |
-| D17 | **broken** | Shown: finding 1. |
+| D17 | **broken** | Shown: 760. |
 | D18 | held | |
 | D19 | held | |
 | D20 | in part | Pauses of up to 35 s, and clocks that stopped for up to 9 s. |
@@ -315,7 +315,7 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. The ver
 | S7 | **broken** | Shown: 284, 629. Open: 165, 186, 220. |
 | S8 | held | |
 | S9 | held | |
-| S10 | **broken** | Shown: 111, 360, 732, and finding 8. Open: 54, 55, 296. |
+| S10 | **broken** | Shown: 111, 360, 732. Open: 54, 55, 296. |
 | S11 | **broken** | Open: 175, 178, 603. Not met in these runs. |
 | S12 | **broken** | Open: 186. Held in these runs, within two losses. |
 | S13 | **broken** | Shown: 135, 205, 640. Open: 381. |
@@ -326,15 +326,15 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. The ver
 | S18 | **broken** | Shown: 230, 523, 633. Open: 165, 166, 220, 612, 631. |
 | R1 | held | |
 | R2 | **broken** | Shown: 80, and only with cached writes. On full drives, 523. |
-| R3 | **broken** | Shown: 730, and findings 4 to 6. |
+| R3 | **broken** | Shown: 730, 762, 765, 766. |
 | R4 | held | |
 | R5 | **broken** | Shown: 512. Open: 570. |
 | R6 | **broken** | Open: 85, 112, 205. Not met in these runs. |
 | R7 | held | |
 | R8 | held | |
-| R9 | **broken** | Shown: 111, 730, and findings 3 and 7. Open: 25, 297, 360, 550, 640. |
+| R9 | **broken** | Shown: 111, 360, 730, 767. Open: 25, 297, 550, 640. |
 | R10 | **broken** | Open: 591. Not met in these runs. |
-| R11 | **broken** | Shown: 633, and finding 6. |
+| R11 | **broken** | Shown: 633, 765. |
 | R12 | held | |
 | R13 | in part | Clones only. |
 | C1 | held | |

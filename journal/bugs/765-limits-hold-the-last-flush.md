@@ -28,3 +28,4 @@ A disk can exceed its cap on requests by one flush for each connection that ends
 ## Tests
 
 `a_dead_clients_last_flush_does_not_wait_for_the_limits_and_its_successor_does` has the gateway's part, and `only_the_flush_that_follows_a_qemus_death_is_exempt_from_the_disks_limits` the session's.
+The second fails if the session makes an ordinary flush, and the first shows that such a flush waits. The original case passes with the fix, and still fails without it.
