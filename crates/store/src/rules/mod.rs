@@ -172,20 +172,19 @@ impl Retain {
         let mut kept = Vec::<Entry>::new();
         for before in leaf.chunk_by(|a, b| a.index == b.index) {
             kept.clear();
+            let mut sight = Sight { versions: before, pins: &self.pins, next: 0 };
             for (at, &(mut entry)) in before.iter().enumerate() {
-                let is_judged = self.after < entry.position && entry.position <= self.as_of;
-                if is_judged && !self.sees(&entry, &before[at + 1..]) {
-                    entry = entry.emptied(Kind::Discarded);
-                }
                 // One that a pin sees stands in for a write that another copy may yet bring back. Its successor's floor
                 // is then all that shows that nothing was written in between.
                 let may_fold = |last: &mut Entry| {
-                    last.kind == Kind::Discarded
-                        && entry.position <= version
-                        && !self.sees(last, &before[at..])
+                    last.kind == Kind::Discarded && entry.position <= version && !sight.sees(at - 1)
                 };
                 if let Some(folded) = kept.pop_if(may_fold) {
                     entry.floor = folded.floor;
+                }
+                let is_judged = self.after < entry.position && entry.position <= self.as_of;
+                if is_judged && !sight.sees(at) {
+                    entry = entry.emptied(Kind::Discarded);
                 }
                 kept.push(entry);
             }
@@ -194,14 +193,30 @@ impl Retain {
             }
         }
     }
+}
 
+/// Which of one index's entries a pin sees. It must be asked about them oldest first, since it never looks back:
+/// every snapshot may have left a discarded entry and a pin, and to pass those anew for each would stall the store.
+struct Sight<'a> {
+    versions: &'a [Entry],
+    /// Less those that are too old for the last entry asked about, or have been found not to pin this index.
+    pins: &'a [Pin],
+    /// Where the first entry after that one is that isn't discarded.
+    next: usize,
+}
+
+impl Sight<'_> {
     /// A pin sees through discarded blocks, since another copy may yet show that those stand in for nothing.
-    fn sees(&self, entry: &Entry, later: &[Entry]) -> bool {
-        let next = later.iter().find(|next| next.kind != Kind::Discarded);
-        self.pins[self.pins.partition_point(|pin| pin.version < entry.position)..]
-            .iter()
-            .take_while(|pin| next.is_none_or(|next| pin.version < next.position))
-            .any(|pin| pin.blocks.contains(entry.index))
+    fn sees(&mut self, at: usize) -> bool {
+        let entry = &self.versions[at];
+        self.next = self.next.max(at + 1);
+        self.next += self.versions[self.next..].iter().take_while(|it| it.kind == Kind::Discarded).count();
+        let next = self.versions.get(self.next);
+        let is_before_next = |pin: &Pin| next.is_none_or(|next| pin.version < next.position);
+        let is_blind = |pin: &&Pin| is_before_next(pin) && !pin.blocks.contains(entry.index);
+        self.pins = &self.pins[self.pins.partition_point(|pin| pin.version < entry.position)..];
+        self.pins = &self.pins[self.pins.iter().take_while(is_blind).count()..];
+        self.pins.first().is_some_and(is_before_next)
     }
 }
 
@@ -220,3 +235,6 @@ pub fn judge(map: &Map, read: &[Entry]) -> Difference {
 pub fn count_data(map: &Map) -> u64 {
     map.entries().filter(|entry| entry.kind == Kind::Data).count() as u64
 }
+
+#[cfg(test)]
+mod tests;
