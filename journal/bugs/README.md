@@ -318,3 +318,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [766](766-killed-during-a-copy.md) | After QEMU is killed during a live save or a migration, the VM's next boot is held | **open** |
 | [767](767-migrating-back-needs-force.md) | Migrating back to a node whose NBD QEMU was killed needs `--force` | **open** |
 | [770](770-retain-is-quadratic.md) | Many snapshots of a region that is written and trimmed get healthy nodes marked down | fixed |
+| [775](775-drive-add-exits-1.md) | `drive add` exits 1, although the drive stays listed and may be served later | fixed |

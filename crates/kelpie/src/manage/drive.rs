@@ -132,12 +132,17 @@ impl Drive {
                 self.status(client).await.map_err(|error| unfinished(error, "The drive was added"))?;
             match drive.state {
                 DriveState::Opening => tokio::time::sleep(POLL / 10).await,
-                _ if drive.given_up => {
-                    return Err(Error::failed(format!("{self} is listed, but is {}", standing(&drive))));
-                }
+                _ if drive.given_up => return Err(self.listed_but(&standing(&drive))),
                 _ => return Ok(()),
             }
         }
+    }
+
+    /// It isn't a plain failure: the list has been saved, and the node may yet serve the drive unasked.
+    fn listed_but(&self, standing: &str) -> Error {
+        Error::Unfinished(format!(
+            "{self} is listed, but is {standing}\nIt stays listed until `kelpie drive remove`."
+        ))
     }
 
     async fn await_drained(&self, client: &Client) -> Result {
@@ -203,4 +208,15 @@ fn standing(drive: &DriveStatus) -> String {
     let draining = if drive.draining { ",draining" } else { "" };
     let cause = drive.cause.as_ref().map(|cause| format!(": {cause}")).unwrap_or_default();
     format!("{}{draining}{cause}", drive.state)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_drive_that_was_listed_but_is_not_in_use_does_not_exit_as_if_nothing_had_changed() {
+        let drive = Drive { node: "n0".into(), path: "/drive".into() };
+        assert!(matches!(drive.listed_but("missing"), Error::Unfinished(_)));
+    }
 }
