@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if a node is down, `member drain` of it isn't refused when the other hosts lack room for its copies, so recovery can fill them and guests' writes can fail. Nothing is lost. Run `drain --cancel`, and make room.
+Known issue: if a node is down, `member drain` of it isn't refused when the other hosts lack room for its copies, so recovery can fill them and guests' writes can fail. Nor is any drain refused when only the node's own rack lacks the room, as with three racks, each of which keeps a copy: that rack fills, and the drain never ends. Nothing is lost. Run `drain --cancel`, and make room.
 
 ## How it showed
 
@@ -31,3 +31,6 @@ A tester ran drains on real processes, beside a VM's checked writes. Two that fi
 
 The drain of a node that is down isn't checked, since its usage is unknown. With four hosts 82% full, it filled the other three in two runs of two, as before the fix. The VM's light load got no error.
 No fix has been tried, since a refusal would rest on a guess at that node's usage. `a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room` is expected to fail.
+
+Another tester drained one of six hosts in three racks, all up and 56% full. The drain was accepted, the other host of that rack filled, and the drain didn't end, although the other four had room. The VM got no error.
+No fix has been tried. `a_drain_on_three_racks_is_refused_or_ends` is expected to fail.

@@ -318,4 +318,8 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [766](766-killed-during-a-copy.md) | After QEMU is killed during a live save or a migration, the VM's next boot is held | **open** |
 | [767](767-migrating-back-needs-force.md) | Migrating back to a node whose NBD QEMU was killed needs `--force` | **open** |
 | [770](770-retain-is-quadratic.md) | Many snapshots of a region that is written and trimmed get healthy nodes marked down | fixed |
+| [771](771-block-map-has-no-bound.md) | An object's block map grows with its snapshots, and is loaded whole | **open** |
+| [772](772-damaged-bytes-are-not-named.md) | `check` doesn't say which bytes are gone if every copy is damaged | **open** |
+| [773](773-damage-cannot-be-dismissed.md) | `dismiss-loss` can't make health `ok` if every copy is damaged | **open** |
+| [774](774-renamed-node-refuses-its-vms.md) | A node that restarts under another name refuses its VMs | **open** |
 | [775](775-drive-add-exits-1.md) | `drive add` exits 1, although the drive stays listed and may be served later | fixed |

@@ -241,7 +241,12 @@ impl Cluster {
 
     /// The same, with another `--host` label.
     pub fn restart_on_host(&self, index: usize, host: usize) {
-        let (name, machine) = (self.member(index).name.clone(), self.machine(index));
+        self.restart_as(index, self.member(index).name.clone(), host);
+    }
+
+    /// The same, with another `--name` too.
+    pub fn restart_as(&self, index: usize, name: String, host: usize) {
+        let machine = self.machine(index);
         let (process, node) = Default::default();
         self.members.borrow_mut()[index] = Rc::new(Member { name, host, machine, process, node });
         self.start(index);

@@ -605,3 +605,42 @@ async fn write_and_settle(cluster: &Cluster, offset: u64, number: u64) {
     open(cluster, "disk").await.write(offset, block(number)).await.unwrap();
     cluster.sleep(2 * QUIET).await;
 }
+
+/// Loses the holders of a saved write that is staged, and not yet written back. The log that names it survives.
+async fn lose_a_large_write(cluster: &Cluster) {
+    let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+    write_slots(&guest, 2, 1).await;
+    cluster.sleep(2 * QUIET).await;
+    let doomed = holders(cluster, APART_FROM_INODE).await;
+    guest.write(APART_FROM_INODE * SLOT, block(2).repeat(64)).await.unwrap();
+    // So that every keeper has the large one's record.
+    for _ in 0..4 {
+        write_block(&guest, 0, 3).await;
+    }
+    lose(cluster, &doomed).await;
+    cluster.sleep(RECOVERY).await;
+}
+
+// Known issue: bug 772.
+#[test]
+#[should_panic(expected = "the lost bytes aren't named")]
+fn a_check_names_the_bytes_of_a_large_write_that_was_lost() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        lose_a_large_write(&cluster).await;
+        let findings = check(&cluster).await.findings;
+        let finding = findings.iter().find(|it| it.contains("/s1@") && it.contains("has damaged blocks"));
+        let finding = finding.unwrap_or_else(|| panic!("the write survived: {findings:?}"));
+        assert!(finding.contains(&format!("bytes at {SLOT}")), "the lost bytes aren't named: {finding}");
+    });
+}
+
+// Known issue: bug 773.
+#[test]
+#[should_panic(expected = "copies have damaged blocks, which are being replaced")]
+fn the_loss_of_a_large_write_can_be_dismissed() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        lose_a_large_write(&cluster).await;
+        administer(&cluster, ClusterCommand::DismissLoss).await;
+        cluster.until_healthy(RECOVERY).await;
+    });
+}

@@ -232,3 +232,21 @@ fn a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room() {
         assert!(outcome.is_err(), "the drain was accepted");
     });
 }
+
+// Known issue: bug 721.
+#[test]
+#[should_panic(expected = "out of space: n2")]
+fn a_drain_on_three_racks_is_refused_or_ends() {
+    let layout = Layout { racks: 3, drive_sizes: vec![100 << 20; 6], ..Layout::of(6) };
+    Cluster::simulate(1, layout, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        fill_mebibytes(&cluster, &guest, 112, 1).await;
+        cluster.sleep(RECOVERY).await;
+        assert_eq!(cluster.server(0).status().await.unwrap().problems, [""; 0]);
+        let drain = ClusterCommand::Drain { node: "n5".into(), on: true };
+        if cluster.server(0).administer(drain).await.unwrap().is_ok() {
+            cluster.sleep(QUIET).await;
+            cluster.until_healthy(RECOVERY).await;
+        }
+    });
+}

@@ -57,6 +57,22 @@ async fn restart(cluster: &Cluster, node: usize) {
     }
 }
 
+// Known issue: bug 774.
+#[test]
+#[should_panic(expected = "the VM is refused at renamed")]
+fn a_reservation_outlasts_a_restart_under_another_name() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (export, _) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        for name in ["n0", "renamed"] {
+            cluster.restart_as(0, name.into(), 0);
+            cluster.until_healthy(RECOVERY).await;
+            let opened = cluster.server(0).open(&export).await;
+            let guest = opened.unwrap_or_else(|error| panic!("the VM is refused at {name}: {error}"));
+            assert_eq!(read_number(&guest, 0).await, 1);
+        }
+    });
+}
+
 #[test]
 fn requests_outlast_five_minutes_cut_off_only_if_they_were_asked_to() {
     for outage in [OutagePolicy::Wait, OutagePolicy::Fail] {
