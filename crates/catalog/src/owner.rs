@@ -138,7 +138,7 @@ impl Catalog {
             Claim::Takeover => self.logs.take_over(log, async || true).await.ok()?,
             Claim::Salvage => self.logs.salvage(log).await.ok()?,
         };
-        if let Some(Salvage { number, .. }) = contents.salvage {
+        if let Some(number) = contents.salvage.map(Salvage::rank) {
             // As a record, so that it is there even for a release that can replay what this one can't.
             let record = Payload { head: codec::encode(&Change::Salvaged { number }), body: Bytes::new() };
             writer.record_salvage(record, &mut contents).await.ok()?;

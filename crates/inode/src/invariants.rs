@@ -26,7 +26,7 @@ impl Action {
             Self::Reservation(change) => change.is_well_formed(),
             Self::Device(record) => check_name(&record.node).is_ok(),
             Self::Refused { intent } => intent.len() <= INTENT_SIZE_MAX,
-            Self::Salvaged { leap } => *leap <= LEAP_MAX,
+            Self::Salvaged { leap, .. } => *leap <= LEAP_MAX,
             _ => true,
         }
     }

@@ -429,16 +429,20 @@ impl Meta {
                 self.root.take_if(|root| root.disk != self.disk);
             }
             Action::Freeze => self.frozen = position,
-            &Action::Salvaged { leap } => {
+            &Action::Salvaged { leap, only_follows_restore } => {
                 // A deleted disk gives no holds, so none can have been lost after that.
                 let may_lack_holds = !self.deleted || self.may_lack_holds();
                 let holds = self.salvaged.take().map(|earlier| earlier.holds).unwrap_or_default();
                 self.salvaged = Some(Salvaged { position, leap, may_lack_holds, holds });
                 self.frozen = position;
-                // A lost record may have ended it, and its VM mustn't carry on over lost writes.
-                // Others may have been the only sign of cached writes, of their guest, or of its reservation.
-                self.has_unconfirmed_loss |= self.may_deceive_guest() || self.cache == CacheMode::Writeback;
-                self.set_reservation(None);
+                // A move of the folders looks the same, and mustn't cost any VM its disk.
+                if !only_follows_restore {
+                    // A lost record may have ended it, and its VM mustn't carry on over lost writes.
+                    // Others may have been the only sign of cached writes, of their guest, or of its reservation.
+                    self.has_unconfirmed_loss |=
+                        self.may_deceive_guest() || self.cache == CacheMode::Writeback;
+                    self.set_reservation(None);
+                }
             }
             Action::RecoverHold { clone } => {
                 self.salvaged.iter_mut().for_each(|it| it.holds.extend([*clone]))

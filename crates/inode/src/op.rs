@@ -96,6 +96,8 @@ pub enum Action {
     Salvaged {
         /// How many positions the log is to skip.
         leap: u64,
+        /// The cluster's folders were restored, or only moved, and no loss was accepted.
+        only_follows_restore: bool,
     },
     /// The catalog knows of this clone, whose hold the salvage has lost.
     RecoverHold {

@@ -19,7 +19,12 @@ pub(crate) const LOST_TAIL_MAX: u64 = 1 << 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salvage {
     /// Higher than that of any earlier salvage of the log, even one that no keeper which is left has heard of.
+    /// One that only follows a restore has its predecessor's, since it stands for no accepted loss.
     pub number: u16,
+    /// How many times the cluster had been restored by then.
+    restores: u16,
+    /// No keeper was given up. They may have been restored to an earlier moment than some holder, or only moved.
+    pub only_follows_restore: bool,
     /// The mark that it began from. Lost records may have had any later position, even those of the records
     /// that it took up: the keepers that are left can't tell whether those were ever committed.
     intact_through: Position,
@@ -32,14 +37,41 @@ impl Salvage {
         let marks = answers.by_node.values().filter_map(|standing| standing.holdings.as_ref()?.mark);
         Self {
             number: previous.max().unwrap_or(0).saturating_add(1).max(accepted),
+            restores: u16::try_from(answers.view.undone.len()).unwrap_or(u16::MAX),
+            only_follows_restore: false,
             intact_through: marks.max().unwrap_or_default(),
         }
+    }
+
+    /// What a weak takeover must count as, if it may be the log's first since its keepers were restored. A host
+    /// with a later backup than theirs has objects from records that they never heard of.
+    pub(crate) fn after_restore(answers: &Answers) -> Option<Self> {
+        let (roster, gap) = (answers.roster.as_ref()?, answers.view.undone.last()?);
+        let (salvage, previous) = (Self::of(answers), roster.salvages.last());
+        let has_gone_on =
+            roster.epoch >= gap.end || previous.is_some_and(|it| it.restores >= salvage.restores);
+        if has_gone_on || roster.survives(|seat| answers.trust(seat) != Trust::Trusted) {
+            return None;
+        }
+        // Only the last one is recorded, so it must stand for an earlier one that wasn't.
+        let hides_a_loss =
+            roster.is_salvage_unrecorded && previous.is_some_and(|it| !it.only_follows_restore);
+        Some(Self {
+            number: previous.map_or(0, |it| it.number),
+            only_follows_restore: !hides_a_loss,
+            ..salvage
+        })
+    }
+
+    /// Positions and ids are skipped in proportion to this.
+    pub fn rank(self) -> u16 {
+        self.number.saturating_add(self.restores)
     }
 
     /// How many positions to skip. It grows with each salvage, since the keepers that are left may have missed
     /// the leap of an earlier one, and all that was written after that.
     pub fn leap(self) -> u64 {
-        u64::from(self.number) * LOST_TAIL_MAX
+        u64::from(self.rank()) * LOST_TAIL_MAX
     }
 
     pub fn lost_positions(self) -> Range<Position> {

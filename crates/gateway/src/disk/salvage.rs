@@ -20,7 +20,10 @@ const CLONES_RETRY: Duration = Duration::from_secs(2);
 /// On record, so that whoever is the writer next knows too, even if this one can't replay the log.
 pub(super) async fn record_salvage(writer: &Writer, replay: &mut Replay) -> Result<(), Deposed> {
     let Some(salvage) = replay.salvage else { return Ok(()) };
-    let op = Op::act(0, Action::Salvaged { leap: salvage.leap() });
+    let op = Op::act(
+        0,
+        Action::Salvaged { leap: salvage.leap(), only_follows_restore: salvage.only_follows_restore },
+    );
     writer.record_salvage(Payload { head: codec::encode(&op), body: Bytes::new() }, replay).await
 }
 

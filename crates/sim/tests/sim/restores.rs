@@ -259,9 +259,7 @@ fn a_removed_host_that_missed_a_second_restore_stops_nobody() {
     assert!(stray_was_higher.filter(|&it| it).count() > 0, "no seed has the case");
 }
 
-// Known issue: bug 700.
 #[test]
-#[should_panic(expected = "the undone history is back")]
 fn later_files_of_the_very_epoch_that_was_restored_overwrite_nothing() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let [monday, tuesday] = live_until_tuesday(&cluster, 0).await;

@@ -1,8 +1,8 @@
 //! A whole cluster goes back to backups that were made one host at a time, so some have what no log remembers.
 
 use kelpie_fake::DriveImage;
-use kelpie_front::{CacheMode, ClusterCommand};
-use kelpie_sim::{Cluster, Layout};
+use kelpie_front::{CacheMode, ClusterCommand, DiskCommand};
+use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
 
@@ -35,19 +35,19 @@ async fn save_often(cluster: &Cluster, disk: &str, number: u64) {
     }
 }
 
-async fn create_or_open(cluster: &Cluster, disk: &str) -> kelpie_sim::Guest {
+async fn create_or_open(cluster: &Cluster, disk: &str) -> Guest {
     match cluster.server(0).open(disk).await {
         Ok(guest) => guest,
         Err(_) => create(cluster, disk, CacheMode::Writethrough, 0).await,
     }
 }
 
-/// Then it writes elsewhere, until the log has passed every position that was undone.
+/// Then it writes elsewhere in those objects, until the log has passed every position that was undone.
 async fn save_anew(cluster: &Cluster, disk: &str) {
     let guest = create_or_open(cluster, disk).await;
     write_slots(&guest, SLOTS, NEW).await;
-    for _ in 0..10 * SLOTS {
-        write_block(&guest, SLOTS * SLOT, NEW).await;
+    for index in 0..10 * SLOTS {
+        write_block(&guest, index % SLOTS * SLOT + BLOCK as u64, NEW).await;
     }
 }
 
@@ -59,9 +59,7 @@ async fn expect_new(cluster: &Cluster, disk: &str) {
     }
 }
 
-// Known issue: bug 750.
 #[test]
-#[should_panic(expected = "unreadable: TimedOut")]
 fn a_holder_with_a_later_backup_than_the_keepers_overwrites_no_new_write() {
     Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
         save_often(&cluster, "disk", OLD).await;
@@ -79,9 +77,7 @@ fn a_holder_with_a_later_backup_than_the_keepers_overwrites_no_new_write() {
     });
 }
 
-// Known issue: bug 750.
 #[test]
-#[should_panic(expected = "unreadable: TimedOut")]
 fn a_new_disk_reads_nothing_of_one_that_only_the_last_backup_has() {
     Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
         let names = |prefix: &'static str| (0..16).map(move |index| format!("{prefix}{index}"));
@@ -99,6 +95,28 @@ fn a_new_disk_reads_nothing_of_one_that_only_the_last_backup_has() {
         cluster.sleep(secs(30)).await;
         for disk in names("other") {
             expect_new(&cluster, &disk).await;
+        }
+    });
+}
+
+/// Which no node can tell from a restore.
+#[test]
+fn a_move_of_every_folder_keeps_reservations_and_snapshots() {
+    Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
+        let export = reserve_at(&cluster, "disk", 0).await;
+        for number in 1..4 {
+            let guest = cluster.server(0).open(&export).await.unwrap();
+            write_slots(&guest, SLOTS, number).await;
+            guest.flush().await.unwrap();
+            cluster.sleep(2 * QUIET).await;
+            drop(guest);
+            snapshot(&cluster, "disk", &format!("s{number}")).await;
+            restore_all(&cluster, &back_up(&cluster)).await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_slots(&cluster.server(0).open(&export).await.unwrap(), SLOTS, number).await;
+            expect_slots(&open(&cluster, &format!("disk@s{number}")).await, SLOTS, number).await;
+            expect_three_copies(&cluster, "disk").await;
         }
     });
 }
