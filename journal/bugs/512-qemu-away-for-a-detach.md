@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: If an NBD QEMU at a migration's destination is left running, its connection is closed or reset from its own side, as by a firewall, before it has sent its first write, and its node is detached without `--force` before it reconnects, a later `disk migrate` to that node lets it back in, and it can overwrite newer data. Stop a node's QEMU before you detach that node, or use the reservation's socket.
+Known issue: If an NBD QEMU at a migration's destination is left running, its connection is closed or reset from its own side, as by a firewall, before it has sent its first write, and its node is detached without `--force` before it reconnects, a later `disk migrate` to that node lets it back in, and it can overwrite newer data. So it does any NBD QEMU that was cut off, if another client has since come and gone at its node, and either that one wrote or the node had restarted. Stop a node's QEMU before you detach that node, or use the reservation's socket.
 
 ## How it showed
 
@@ -23,6 +23,7 @@ A vhost-user device isn't counted as a client here, since the log refuses an old
 
 A client that closes or resets its connection without NBD's disconnect request may be a QEMU that was killed, or one that will reconnect. So only that request counts as leaving, with one exception:
 the second part of a migration, if the log has no write from it and its last connection sent none. That is how QEMU ends when a migration is cancelled.
+A client that has sent no write may be a tool, so its leaving doesn't end the doubt that an earlier one left with the same process.
 
 ## What is left
 
@@ -40,7 +41,8 @@ Taking only the disconnect request as a goodbye everywhere was tried twice, the 
 So a cancelled migration couldn't be repeated without `--force`, though no node had failed and nobody had killed anything.
 That refuses ordinary work, for which the interface has no `--force`, so it was taken out. The node sees the same bytes as from a QEMU that will reconnect.
 
-By reading, the same is left if another client with the export's name comes and goes between two tries, and if an NBD QEMU gives the export's name at a part that has a vhost-user socket, and that node restarts.
+The same is left if another client with the export's name comes and goes between two tries, and it writes or the node has restarted. Then it looks just like the VM that came back and left.
+Doubting one that only reads after a restart would refuse every VM that has only read since its node's upgrade, so that wasn't built. By reading, it is also left if an NBD QEMU gives the export's name at a part that has a vhost-user socket, and that node restarts.
 
 ## Cost
 
@@ -48,6 +50,7 @@ By reading, the same is left if another client with the export's name comes and 
 - Availability: if a node restarts during a migration, and is detached before a client has come and gone there, migrating to it again needs `--force`, even if it never had a client.
 - Availability: if an NBD QEMU is killed with SIGKILL or crashes, at a migration's source or at a destination that has written, migrating back to that node needs `--force`. So does any other client that leaves without the disconnect request.
 - Availability: so does repeating a cancelled migration back to a node that was never detached after the guest left it, which an attack found. The guide's steps detach it.
+- Availability: so does a VM whose connection was cut, and that has come back but only read since.
 - A node keeps a few dozen bytes for each reserved disk that it has served since it started.
 - Format and protocol: a part has its node's life, and `HasClient` has five answers.
 
@@ -83,3 +86,6 @@ The RAM disk counted a hang-up as a goodbye. It now counts them apart, and the N
 
 A tester showed the case with another client, which had only been read, and which the known issue doesn't name. A source's `qemu-io` was cut off over TCP, and `qemu-img info` looked at the export through its node.
 A block was saved at the destination. A plain `detach` and a plain `migrate` back both went ahead, and **the old QEMU overwrote that block**, in two runs of two. Without the look the `migrate` was refused, and the data kept.
+
+That case is fixed: `a_tool_that_only_looks_does_not_vouch_for_a_qemu_that_was_cut_off` fails without it. `a_tool_that_only_looks_does_not_vouch_for_a_qemu_that_a_restart_cut_off` is expected to fail.
+The audit's excuse follows the rule: it asks whether the part's last writer and all later clients disconnected, and not only the last.

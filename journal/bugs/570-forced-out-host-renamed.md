@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address then reaches another member whose own flags don't change, as a floating IP address or a DNS name can, that QEMU can get back in and overwrite newer data. So it may if the address passes to a migration's destination before that `detach`, and its old node has had another client since, or still takes it to be connected. Stop a host's QEMUs before you reuse its address.
+Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address then reaches another member whose own flags don't change, as a floating IP address or a DNS name can, that QEMU can get back in and overwrite newer data. So it may if the address passes to a migration's other node before any `detach`, and its old node has had another client since, or still takes it to be connected. Stop a host's QEMUs before you reuse its address.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if a whole cluster is restored from backups that were made one host at a time, and `confirm-voter` is run before every host has started, those whose backups are later than the voters' refuse to start, and disks may not open. Restore them all again, and start every host before you confirm, as they say. Nothing is lost.
+Known issue: if a whole cluster is restored from backups that were made one host at a time, and `confirm-voter` is run before every host has started, those whose backups are later than the voters' refuse to start, and disks may not open. Restore them all again, and start every host before you confirm, as they say. That undoes whatever has been saved since.
 
 ## How it showed
 
@@ -35,3 +35,5 @@ A tester ran the first case again, twice. Four hosts stopped with the new advice
 
 **The advice doesn't say that it undoes whatever has been saved since.** With one late host, `member remove --yes` let the disks open, and twelve each got a saved write. That host was then started, and gave the same advice.
 Restoring all again took back all twelve writes, in two runs of two, while emptying it kept them and lost nothing. So "nothing is lost" holds only while no disk has been written since the confirmation.
+
+The refusal and the known issue now say that a second restore undoes what has been saved since.

@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: a node that starts before its data file system is mounted replaces itself. If that happens on two hosts while a third is gone for good, or on one while two are, only `accept-loss` can take saved writes from the real folder, and they are lost if it is run before that folder is back, or if a node crashes in the middle of it. Keep a node from starting unmounted, as the runbook says under "A dead data directory".
+Known issue: a node that starts before its data file system is mounted replaces itself. If that happens on two hosts while a third is gone for good, or on one while two are, only `accept-loss` can take saved writes from the real folder, and they are lost if it is run before that folder is back, or if a node crashes in the middle of it. A disk that was created while only those three hosts were up is lost in any case. Keep a node from starting unmounted, as the runbook says under "A dead data directory".
 
 ## How it showed
 

@@ -101,8 +101,8 @@ pub enum StartError {
          overwrite what has been saved since. So say {}. Erase nothing yet: check that those hosts are the real \
          cluster, and not copies that were being tried out, and that the disks have the data that you want. If they \
          are copies, stop them and start this node again. If it was restored along with them, it may have last copies: \
-         restore them all again, and start every host before you confirm the voters. Otherwise set its files aside, \
-         and start it empty",
+         if disks lack data, restore them all again, which undoes all that has been saved since, and start every host \
+         before you confirm the voters. Otherwise set its files aside, and start it empty",
         voters.join(", ")
     )]
     Undone { voters: Vec<String> },

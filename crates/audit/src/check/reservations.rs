@@ -124,7 +124,7 @@ fn may_seem_newer(index: &Index, node: &str, grant: Span, now: Micros) -> bool {
         || !index.calm_but_for(grant, |fault| !may_lag(fault))
 }
 
-/// Whether the part was ended by force, or its node may not have seen its last client disconnect.
+/// Whether the part was ended by force, or its node may not have seen its last writer and all later clients disconnect.
 fn may_have_been_cut_off(index: &Index, term: &Term) -> bool {
     let Part { id, volume, node, span, .. } = term.part;
     let at_most = Span { start: span.start, end: term.ended };
@@ -138,8 +138,13 @@ fn may_have_been_cut_off(index: &Index, term: &Term) -> bool {
             && session.detach.is_some_and(|detach| detach.ending == Ending::ByClient)
             && !session.requests.iter().any(|request| matches!(request.reply, Reply::Unanswered))
     };
+    // One that only looks vouches for none before it.
+    let has_written =
+        |session: &Session| session.requests.iter().any(|it| it.op.changes_data() && it.succeeded());
+    let sessions: Vec<_> = attaches.iter().map(|it| index.sessions.get(&it.session)).collect();
+    let last_writer = sessions.iter().rposition(|session| session.is_some_and(has_written));
     let has_left =
-        attaches.last().is_none_or(|it| index.sessions.get(&it.session).is_some_and(has_disconnected));
+        sessions[last_writer.unwrap_or(0)..].iter().all(|session| session.is_some_and(has_disconnected));
     // The node may have got to one that was given up only after a later one.
     let has_straggler = attaches.iter().any(|it| it.admission == Admission::Unknown);
     // The node that granted the part may not yet have heard of a restart.

@@ -1935,6 +1935,46 @@ fn a_vm_migrates_back_to_a_node_whose_nbd_qemu_was_killed() {
     });
 }
 
+/// A VM is cut off at n0. Another client comes and says goodbye, and the disk migrates away and back.
+fn migrates_back_after_a_visit(visitor_writes: bool, node_restarts: bool) -> bool {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
+        hang_up_at(&cluster, 0, &export, true).await;
+        if node_restarts {
+            restart(&cluster, 0).await;
+        }
+        let visit = async move |node: Rc<kelpie_node::Node>| {
+            let handle = node.open(&export).await.unwrap();
+            if visitor_writes {
+                handle.write(0, block(2).into(), true).await.unwrap();
+            }
+            handle.note_goodbye();
+        };
+        cluster.server(0).call(visit).await.unwrap();
+        for command in [migrate(1), detach_gently(0)] {
+            reserve(&cluster, "vm", command).await.unwrap();
+        }
+        let refusal = reserve(&cluster, "vm", migrate(0)).await.err();
+        refusal
+            .inspect(|it| assert_eq!(*it, Refusal::ForcedOut { nodes: vec!["n0".into()] }.into()))
+            .is_none()
+    })
+}
+
+#[test]
+fn a_tool_that_only_looks_does_not_vouch_for_a_qemu_that_was_cut_off() {
+    assert!(migrates_back_after_a_visit(true, false), "a VM that came back and left is feared");
+    assert!(!migrates_back_after_a_visit(false, false), "the old QEMU can get back in");
+}
+
+// Known issue: bug 512.
+#[test]
+#[should_panic(expected = "the old QEMU can get back in")]
+fn a_tool_that_only_looks_does_not_vouch_for_a_qemu_that_a_restart_cut_off() {
+    assert!(!migrates_back_after_a_visit(false, true), "the old QEMU can get back in");
+}
+
 // Known issue: bug 512.
 #[test]
 #[should_panic(expected = "a detached QEMU overwrote saved data")]

@@ -25,6 +25,8 @@ pub(crate) struct Connection {
     cache: CacheMode,
     /// It has sent no write and no goodbye, so a hang-up is all that there is to judge it by.
     is_onlooker: Cell<bool>,
+    /// Of the part's client before this one.
+    earlier_ending: Option<Ending>,
 }
 
 impl Connection {
@@ -33,6 +35,7 @@ impl Connection {
             disk.connection(|other| other.part == pass.part).is_none(),
             "an export has one connection at a node"
         );
+        let earlier_ending = disk.gateway.last_clients.ending(disk.id, pass.part);
         // The log knows an old vhost-user device, and refuses it.
         if opener == Opener::Client {
             disk.gateway.last_clients.note(disk.id, pass.part, Ending::Nothing);
@@ -40,7 +43,7 @@ impl Connection {
         let is_flushed = opener == Opener::Device { is_flushed: true };
         let router = Rc::new(Router::new(disk.clone(), pass, meta, is_flushed));
         disk.connections.borrow_mut().push(Rc::downgrade(&router));
-        Self { router, cache: meta.cache, is_onlooker: Cell::new(true) }
+        Self { router, cache: meta.cache, is_onlooker: Cell::new(true), earlier_ending }
     }
 
     /// Takes the log now, so that the first request needn't wait for it. But a migration's destination
@@ -127,7 +130,12 @@ impl Connection {
         self.run(Need::Writer, async |local| local.flush_for(asker).await, there).await
     }
 
+    /// One that has sent no write may be a tool, and says nothing of a VM that was cut off before it came.
     fn note_ending(&self, ending: Ending) {
+        let ending = match (self.is_onlooker.replace(false), self.earlier_ending) {
+            (true, Some(earlier)) => earlier.min(ending),
+            _ => ending,
+        };
         let disk = &self.router.disk;
         disk.gateway.last_clients.note(disk.id, self.router.pass.part, ending);
     }
@@ -173,7 +181,6 @@ impl Volume for Connection {
     }
 
     fn note_goodbye(&self) {
-        self.is_onlooker.set(false);
         self.note_ending(Ending::Goodbye);
     }
 

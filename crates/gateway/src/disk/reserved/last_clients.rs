@@ -17,8 +17,8 @@ struct LastClient {
     ending: Ending,
 }
 
-/// What a client has shown of its leaving.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// What a client has shown of its leaving, from least to most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Ending {
     Nothing,
     /// It closed a connection on which it had sent no write.
