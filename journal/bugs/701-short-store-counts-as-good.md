@@ -56,4 +56,6 @@ Before the fix health was `ok` at once, and `check` found 12 objects degraded, i
 No reading began after 16 quick restarts, four remounts of ext4 (two after an aborted journal), a read-only mount, `chown`, `touch`, or a drain, removal, renaming and adding of a drive.
 Just before the ten-minute renewal, five drives of one node were frozen, filled to 720 KiB free, emptied, unmounted and made read-only. Each showed its usual state, no file appeared in the emptied or unmounted folder, and all served again with no reading. A guest saw no error. Nothing was found. A renewal that fails for lack of room was only read.
 
-`a_drive_that_was_held_back_is_served_once_a_keeper_returns` still compares every slot exactly, but covers less. It used to have a slot that only the three lost hosts held, and asserted so. Now another host holds each of its 20 slots, and nothing asserts that both kinds occur.
+`a_drive_that_was_held_back_is_served_once_a_keeper_returns` still compared every slot exactly, but covered less. It used to have a slot that only the three lost hosts held, and asserted so. After the fix another host held each of its 20 slots, and nothing asserted that both kinds occur.
+
+That is mended, for all six tests in `sim/salvage/early_returns.rs` that lose three keepers. If none of the 20 slots is held by the three alone, they also write the first that is, on a disk of 4 GiB instead of 1 GiB, and they assert that both kinds occur. With their seed, all six need that slot. Their seed and limits are the same.

@@ -1,5 +1,7 @@
 //! What comes back before the loss is accepted destroys no more than what comes back after.
 
+use std::collections::BTreeMap;
+
 use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, DriveAction};
 use kelpie_sim::{Cluster, Layout};
 
@@ -9,6 +11,8 @@ use super::{accept_loss, names};
 use crate::rig::*;
 
 const SLOTS: u64 = 20;
+/// One slot in 56 has its copies on a given three of eight hosts, so this is ample room to find one.
+const DISK_SLOTS: u64 = 1024;
 const PATH: &str = "/drives/0";
 const SPARE: &str = "/spare";
 
@@ -16,28 +20,48 @@ fn layout(drives: usize) -> Layout {
     Layout { drives, ..Layout::of(8) }
 }
 
-/// Every slot saves a 1. Those that another host holds then save a 2 on three keepers alone, which are lost.
-/// Gives those, and a survivor.
-async fn lose_three_keepers(cluster: &Cluster) -> (Vec<usize>, usize) {
-    let (lost, survivor, ..) = lose_three_of_five_keepers(cluster).await;
-    (lost, survivor)
+/// The number that each written slot saved last.
+type Saved = BTreeMap<u64, u64>;
+
+/// The first `SLOTS` slots, and one more if need be, so that some slot is held by `lost` alone.
+async fn choose_slots(cluster: &Cluster, lost: &[usize]) -> Vec<u64> {
+    for slot in 0..DISK_SLOTS {
+        if holders_of(cluster, slot).await.iter().all(|it| lost.contains(it)) {
+            return (0..SLOTS).chain((slot >= SLOTS).then_some(slot)).collect();
+        }
+    }
+    panic!("no slot is held by {lost:?} alone");
 }
 
-/// Also gives the other two, and the slots that saved a 2.
-async fn lose_three_of_five_keepers(cluster: &Cluster) -> (Vec<usize>, usize, Vec<usize>, Vec<u64>) {
+/// Every slot saves a 1. Those that another host holds then save a 2 on three keepers alone, which are lost.
+/// Gives those, a survivor, and the slots.
+async fn lose_three_keepers(cluster: &Cluster) -> (Vec<usize>, usize, Saved) {
+    let (lost, survivor, saved, _) = lose_three_of_five_keepers(cluster).await;
+    (lost, survivor, saved)
+}
+
+/// Also gives the other two.
+async fn lose_three_of_five_keepers(cluster: &Cluster) -> (Vec<usize>, usize, Saved, Vec<usize>) {
     let voters = cluster.server(0).status().await.unwrap().voters;
-    drop(create(cluster, "disk", CacheMode::Writethrough, 0).await);
+    let creation = DiskCommand::Create { size: DISK_SLOTS * SLOT, cache: CacheMode::Writethrough };
+    execute(cluster, "disk", creation).await;
+    drop(cluster.server(0).open("disk").await.unwrap());
     let mut lost = locate(cluster, "disk").await.0;
     lost.sort_by_key(|&node| voters.contains(&cluster.member(node).name));
     let spared = lost.split_off(3);
+    let chosen = choose_slots(cluster, &lost).await;
     let guest = cluster.server(lost[0]).open("disk").await.unwrap();
-    write_slots(&guest, SLOTS, 1).await;
+    for slot in &chosen {
+        write_block(&guest, slot * SLOT, 1).await;
+    }
     cluster.sleep(4 * QUIET).await;
     let others = Vec::from_iter(cluster.nodes().filter(|node| !lost.contains(node)));
     let mut shared = Vec::new();
-    for slot in 0..SLOTS {
+    for &slot in &chosen {
         shared.extend(holders_of(cluster, slot).await.iter().any(|it| others.contains(it)).then_some(slot));
     }
+    assert!(!shared.is_empty(), "no slot has a copy on a survivor");
+    assert!(shared.len() < chosen.len(), "no slot has its only copies on the three");
     others.iter().for_each(|&node| cluster.machine(node).kill());
     for slot in &shared {
         write_block(&guest, slot * SLOT, 2).await;
@@ -46,19 +70,20 @@ async fn lose_three_of_five_keepers(cluster: &Cluster) -> (Vec<usize>, usize, Ve
     lost.iter().for_each(|&node| cluster.machine(node).power_cut());
     others.iter().for_each(|&node| cluster.start(node));
     cluster.sleep(secs(30)).await;
-    (lost, others[0], spared, shared)
+    let saved = chosen.into_iter().map(|slot| (slot, if shared.contains(&slot) { 2 } else { 1 }));
+    (lost, others[0], saved.collect(), spared)
 }
 
 /// Also restarts the nodes, so that no cache answers for the copies.
-async fn slots(cluster: &Cluster, survivor: usize) -> Vec<Option<u64>> {
+async fn slots(cluster: &Cluster, survivor: usize, saved: &Saved) -> Vec<Option<u64>> {
     cluster.sleep(RECOVERY).await;
     cluster.nodes().filter(|&node| cluster.try_server(node).is_some()).for_each(|node| cluster.start(node));
     cluster.sleep(secs(10)).await;
-    image(cluster, survivor, "disk", &Vec::from_iter((0..SLOTS).map(|slot| slot * SLOT))).await
+    image(cluster, survivor, "disk", &Vec::from_iter(saved.keys().map(|slot| slot * SLOT))).await
 }
 
-async fn expect_nothing_destroyed(cluster: &Cluster, survivor: usize) {
-    assert_eq!(slots(cluster, survivor).await, [Some(1); SLOTS as usize], "blocks were destroyed");
+async fn expect_nothing_destroyed(cluster: &Cluster, survivor: usize, saved: &Saved) {
+    assert_eq!(slots(cluster, survivor, saved).await, vec![Some(1); saved.len()], "blocks were destroyed");
     cluster.until_healthy(RECOVERY).await;
     expect_three_copies(cluster, "disk").await;
 }
@@ -67,7 +92,7 @@ async fn expect_nothing_destroyed(cluster: &Cluster, survivor: usize) {
 fn hosts_that_rejoin_before_the_loss_is_accepted_destroy_no_block() {
     for drives in [0, 1] {
         Cluster::simulate(1, layout(drives), async |cluster| {
-            let (lost, survivor) = lose_three_keepers(&cluster).await;
+            let (lost, survivor, saved) = lose_three_keepers(&cluster).await;
             administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &lost), yes: true }).await;
             lost.iter().for_each(|&node| cluster.start(node));
             cluster.sleep(secs(10)).await;
@@ -78,7 +103,7 @@ fn hosts_that_rejoin_before_the_loss_is_accepted_destroy_no_block() {
             cluster.sleep(RECOVERY).await;
             let problems = cluster.server(survivor).status().await.unwrap().problems;
             administer(&cluster, accept_loss(&cluster, &[])).await;
-            expect_nothing_destroyed(&cluster, survivor).await;
+            expect_nothing_destroyed(&cluster, survivor, &saved).await;
             assert!(problems.iter().any(|it| it.starts_with("rejoining") && it.contains("accept-loss")));
         });
     }
@@ -87,7 +112,7 @@ fn hosts_that_rejoin_before_the_loss_is_accepted_destroy_no_block() {
 #[test]
 fn a_new_node_that_has_a_lost_hosts_drive_before_the_loss_is_accepted_destroys_no_block() {
     Cluster::simulate(1, layout(1), async |cluster| {
-        let (lost, survivor) = lose_three_keepers(&cluster).await;
+        let (lost, survivor, saved) = lose_three_keepers(&cluster).await;
         let newcomer = cluster.add(cluster.size());
         move_drive(&cluster, (lost[0], PATH), (newcomer, PATH));
         cluster.start(newcomer);
@@ -105,7 +130,7 @@ fn a_new_node_that_has_a_lost_hosts_drive_before_the_loss_is_accepted_destroys_n
         let removal = ClusterCommand::Remove { nodes: names(&cluster, &[newcomer]), yes: true };
         administer(&cluster, removal).await;
         cluster.start(next);
-        expect_nothing_destroyed(&cluster, survivor).await;
+        expect_nothing_destroyed(&cluster, survivor, &saved).await;
     });
 }
 
@@ -128,7 +153,7 @@ async fn cause(cluster: &Cluster, survivor: usize) -> Option<String> {
 #[test]
 fn a_lost_hosts_drive_that_is_added_before_the_loss_is_accepted_destroys_no_block() {
     Cluster::simulate(1, layout(1), async |cluster| {
-        let (lost, survivor) = lose_three_keepers(&cluster).await;
+        let (lost, survivor, saved) = lose_three_keepers(&cluster).await;
         let before = add_lost_drive(&cluster, lost[0], survivor).await;
         administer(&cluster, accept_loss(&cluster, &lost)).await;
         cluster.sleep(secs(30)).await;
@@ -138,7 +163,7 @@ fn a_lost_hosts_drive_that_is_added_before_the_loss_is_accepted_destroys_no_bloc
         let newcomer = cluster.add(cluster.size());
         move_drive(&cluster, (survivor, SPARE), (newcomer, PATH));
         cluster.start(newcomer);
-        expect_nothing_destroyed(&cluster, survivor).await;
+        expect_nothing_destroyed(&cluster, survivor, &saved).await;
         assert!(before.is_some_and(|cause| cause.contains("run `kelpie cluster accept-loss`")));
         assert!(after.is_some_and(|cause| cause.contains("start a new node with it")));
     });
@@ -149,7 +174,7 @@ fn a_lost_hosts_drive_that_is_added_before_the_loss_is_accepted_destroys_no_bloc
 fn a_drive_that_was_held_back_is_served_once_a_keeper_returns() {
     for phase in [0, 2, 4, 6] {
         Cluster::simulate(1, layout(1), async |cluster| {
-            let (lost, survivor, _, shared) = lose_three_of_five_keepers(&cluster).await;
+            let (lost, survivor, saved) = lose_three_keepers(&cluster).await;
             assert!(add_lost_drive(&cluster, lost[0], survivor).await.is_some());
             cluster.sleep(secs(phase)).await;
             cluster.destroy(lost[0]);
@@ -162,8 +187,8 @@ fn a_drive_that_was_held_back_is_served_once_a_keeper_returns() {
                 assert!(cluster.rt().now() < next_try, "phase {phase}: {cause}");
                 cluster.sleep(secs(1) / 10).await;
             }
-            let saved = (0..SLOTS).map(|slot| Some(if shared.contains(&slot) { 2 } else { 1 }));
-            assert_eq!(slots(&cluster, survivor).await, Vec::from_iter(saved));
+            let expected = Vec::from_iter(saved.values().copied().map(Some));
+            assert_eq!(slots(&cluster, survivor, &saved).await, expected);
         });
     }
 }
@@ -195,7 +220,7 @@ fn a_deleted_disks_copies_hold_no_drive_back_while_a_host_is_away() {
 #[test]
 fn a_dead_voters_drive_is_held_back_although_no_epoch_can_say_that_it_is_down() {
     Cluster::simulate(1, Layout { drives: 1, ..Layout::of(5) }, async |cluster| {
-        let (lost, survivor) = lose_three_keepers(&cluster).await;
+        let (lost, survivor, saved) = lose_three_keepers(&cluster).await;
         cluster.start(cluster.add(cluster.size()));
         move_drive(&cluster, (lost[0], PATH), (survivor, SPARE));
         command(&cluster, survivor, SPARE, DriveAction::Add).await.unwrap();
@@ -207,14 +232,14 @@ fn a_dead_voters_drive_is_held_back_although_no_epoch_can_say_that_it_is_down() 
         let newcomer = cluster.add(cluster.size());
         move_drive(&cluster, (survivor, SPARE), (newcomer, PATH));
         cluster.start(newcomer);
-        expect_nothing_destroyed(&cluster, survivor).await;
+        expect_nothing_destroyed(&cluster, survivor, &saved).await;
     });
 }
 
 #[test]
 fn hosts_that_rejoin_out_of_reach_of_the_last_keepers_destroy_no_block() {
     Cluster::simulate(1, layout(0), async |cluster| {
-        let (lost, survivor, spared, _) = lose_three_of_five_keepers(&cluster).await;
+        let (lost, survivor, saved, spared) = lose_three_of_five_keepers(&cluster).await;
         administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &lost), yes: true }).await;
         lost.iter().for_each(|&node| cluster.start(node));
         cluster.sleep(secs(10)).await;
@@ -229,6 +254,6 @@ fn hosts_that_rejoin_out_of_reach_of_the_last_keepers_destroy_no_block() {
         cluster.world.heal();
         cluster.sleep(RECOVERY).await;
         administer(&cluster, accept_loss(&cluster, &[])).await;
-        expect_nothing_destroyed(&cluster, survivor).await;
+        expect_nothing_destroyed(&cluster, survivor, &saved).await;
     });
 }
