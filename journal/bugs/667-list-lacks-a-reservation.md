@@ -41,7 +41,7 @@ Bug 664's `a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it
 A tester killed two of seven real nodes, attached, detached, resized, flattened or deleted 112 disks, killed three more, restarted the two, and accepted the loss. Then `disk list` was compared with `disk show` for every disk.
 Before the fix the list lagged for 13 and 12 disks in two runs, each time with five missing reservations. With it none lagged in five runs. In one the loss was dismissed at once, in one survivors were killed six times just after, and in one 80 later changes followed within seconds, all of which stood. No repeat brought back a deleted disk or an ended reservation. No disk was stopped.
 
-The opposite fault is there, before and after the fix. If the *disk's* log loses an attach or a resize that the catalog has kept, `disk list` goes on showing that reservation or the larger size. Two to four disks did in each run that made no later changes.
+The opposite fault, [bug 668](668-list-keeps-a-lost-change.md), is there before and after the fix. If the *disk's* log loses an attach or a resize that the catalog has kept, `disk list` goes on showing that reservation or the larger size. Two to four disks did in each run that made no later changes.
 `disk detach --force` says that the disk isn't reserved, and the list stays as it is. The next real attach or resize mends it. The salvaged log sends no update, since its own listing hasn't changed, and a repeat is older than what the catalog has.
 
 `a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it_is_deleted` is as strict as before. It still fails when bug 664's fix is taken out, and so does `a_node_recalls_a_path_whose_listing_went_with_a_loss`.

@@ -284,6 +284,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [665](665-flatten-strands-a-guest.md) | A flatten keeps a vhost-user guest from going back to its migration's source | fixed |
 | [666](666-patch-on-a-second-drive.md) | A node denies having a write that is in a patch on its second drive | fixed |
 | [667](667-list-lacks-a-reservation.md) | After `accept-loss`, `disk list` may lack a reservation that still holds | **partly fixed** |
+| [668](668-list-keeps-a-lost-change.md) | After `accept-loss`, `disk list` may keep a reservation or a size that the disk has lost | **open** |
 | [670](670-bare-name-reads-fail-while-logged.md) | A vhost-user device with a bare name has its reads failed while its pages are logged | fixed |
 | [690](690-folder-under-another-members-name.md) | A member's folder that starts under another member's name ends that member, and saved writes are lost | fixed |
 | [691](691-ok-before-a-replacement-is-on-record.md) | Health is `ok` before the epoch records that a replaced or removed node has been done without | fixed |

@@ -5,6 +5,7 @@ mod full;
 mod given_up;
 mod holds;
 mod last_copy;
+mod listings;
 pub(crate) mod lost_shards;
 mod random_schedules;
 mod rejoining;
