@@ -23,3 +23,13 @@ The mark keeps its size, since the id takes the place of the device's, which a s
 
 `a_guest_gets_its_own_snapshot_after_a_restart_and_never_a_later_one_of_that_name` fails without the fix. `a_snapshots_id_is_the_same_at_every_node_and_differs_from_its_namesakes` checks the real ids.
 In the original case the guest now gets an error.
+
+## Attack
+
+A tester ran the fix on five real nodes, with real guests under QEMU 7.2. Verdict: **keep**. Each variant ran once with a clean stop of the node, and once with a kill.
+
+The guest got only errors when its snapshot was replaced while it ran, while it was paused, after it had rebooted, with a clone keeping the old one, with the whole disk replaced, or only after the node was back. Before the fix each of these read the later snapshot.
+The errors outlasted a pause. For the guests that hadn't been paused across a restart they outlasted another restart too, and a reboot gave each the new snapshot, which it then kept through a restart.
+
+A guest kept its own snapshot when the disk was rolled back, resized or flattened, and when a sibling came and went. So did a Linux guest through six restarts, and a guest whose node was upgraded to the fix under it.
+Salvages and suspended guests weren't tried.

@@ -24,3 +24,20 @@ One more question to the log when a device with a bare name resumes after a rest
 ## Tests
 
 `a_device_does_not_resume_after_a_rollback` and `a_guest_does_not_resume_over_a_rollback_between_its_admission_and_the_opening_of_its_disk` each fail without their half of the fix. In the original case the guest now gets an error.
+
+## Attack
+
+A tester ran the fix on five real nodes, with real guests under QEMU 7.2. Verdict: **keep, and raise the formats before a release**. Most variants ran once.
+
+The guest's node was stopped, killed, paused or cut off. In the last three cases the rollback needed a forced `attach` and a `detach` first.
+The guest got only errors: running or paused, after two rollbacks, after a tool had written, and after another VM had booted elsewhere. They outlasted a pause, and for the running guests a restart. After a clean stop, all but the last of these read the wrong data before the fix.
+A reboot was served, except where the other VM had displaced it. A Linux guest under load on ext4 went through six restarts with no error, and changed no byte of the disk once that had been rolled back.
+
+With a reservation and either cache mode, VMs were restored after a rollback at the same node and at another, and were booted, rebooted, migrated and carried through restarts. None was held. A stale saved state still was, and an old QEMU wasn't served.
+
+**An upgrade to the fix can stop a disk.** A boot's record names the last device, and the two builds disagree on that after a rollback, though their formats are the same. So one can't replay the other's tail, if that has both the rollback and the boot.
+A rollback asks for a checkpoint at once, and three plain upgrades passed. But with full drives, and a snapshot that waited for room, the tail stayed. After the node's upgrade the disk was stopped, "because its record can't follow those before it", and its guest got errors.
+That happened in both of two runs, and neither without the rollback nor without the upgrade. Room didn't help. With the old build back the disk read correctly.
+By reading, the same goes for a downgrade, and for an old node that takes the log over from a new one.
+
+By reading, a saved VM's hand-over that reaches the log only after a forced detach and a rollback is now ignored, so that VM couldn't be restored. The rollback between admission and opening wasn't tried.

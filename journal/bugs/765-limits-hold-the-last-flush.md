@@ -29,3 +29,14 @@ A disk can exceed its cap on requests by one flush for each connection that ends
 
 `a_dead_clients_last_flush_does_not_wait_for_the_limits_and_its_successor_does` has the gateway's part, and `only_the_flush_that_follows_a_qemus_death_is_exempt_from_the_disks_limits` the session's.
 The second fails if the session makes an ordinary flush, and the first shows that such a flush waits. The original case passes with the fix, and still fails without it.
+
+## Attack
+
+A tester ran the fix on five real nodes, with a driver of the check's own and QEMU 7.2. Verdict: **keep**. Each variant ran once.
+
+With 40 writes of 1 MiB queued under a cap of 1 MiB/s, the socket was closed. A new QEMU started in 0.3 s, and its guest had booted and read after 7.5 s, with no error.
+A plain `detach` went through in about half a second if the socket was closed during a stop of the ring, and at once after a finished stop. A node that was stopped just after such a close took 0.8 s.
+Each time every answered write was kept, and a plain `attach` elsewhere was allowed.
+
+A client that made a new connection for each write of 256 KiB got 11 through in 10 s, under a cap of 256 KiB/s and under one of a request a second. Of 11 that hung up before their answer, under each cap, none landed.
+The last flush during a migration wasn't tried.
