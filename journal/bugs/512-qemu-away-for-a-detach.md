@@ -89,3 +89,16 @@ A block was saved at the destination. A plain `detach` and a plain `migrate` bac
 
 That case is fixed: `a_tool_that_only_looks_does_not_vouch_for_a_qemu_that_was_cut_off` fails without it. `a_tool_that_only_looks_does_not_vouch_for_a_qemu_that_a_restart_cut_off` is expected to fail.
 The audit's excuse follows the rule: it asks whether the part's last writer and all later clients disconnected, and not only the last.
+
+Another tester ran that case again, and the `migrate` was refused and the data kept, in two runs of two. So it was after `qemu-img convert` or `map`, a read and a flush, a visitor that hung up and then one that left, a write beyond the end,
+a look before the migration, and a repeated `attach` or `migrate`, even after a restart. It held too for an old QEMU that had only read. Each was run once. All three cases of the known issue overwrote the block, as it says.
+It doesn't name the last case of "What is left", which wasn't run. A real guest needed no `--force` there and back by the guide's steps, over TCP or at a socket, with up to three cancellations, whether or not it wrote.
+Nor did 60 migrations after clients that sent their disconnect request and closed at once, nor an opening that was refused as busy, or given up in an outage.
+
+**One more flow without any fault is newly refused.** A migration to n1 was cancelled, and repeated with n1 left attached. The guest only read there, and migrated back, and n1's QEMU was ended with SIGTERM.
+The next `migrate` to n1 needed `--force`, in three runs of three, over TCP and at a socket, and in none of three before. The cancelled QEMU's hang-up now outlasts the goodbye, and by then n1 is the first part.
+One write at n1 avoids it, and so does the `detach` that the guide has after a cancellation. Nothing is lost. [Bug 767](767-migrating-back-needs-force.md)'s known issue names neither this, nor a VM that was cut off and has only read since, which was refused in one run of one. Its killed source and its restart behaved as it says.
+
+The audit's change was read. It excuses all that it did before, and every history that the new rule refuses, so it adds no wrong accusation. Three trials with reserved disks over NBD passed.
+It is a little looser than the rule: an attach that never opened the disk counts as a client that was cut off, even if one that only read has left in good order since. So does a destination's harmless hang-up. A write that failed clears the doubt at the node, but not in the audit.
+No case was added to its test, so nothing checks that a reader doesn't clear the doubt, or that a writer does.

@@ -128,3 +128,6 @@ It is wider than its sentence says, in two runs of two each: the address may as 
 
 The changed control no longer asks for service at once, which was the change. It still shows that only a forced `detach` makes `--force` necessary, and still reads every byte, and it now checks the refusal too.
 No race was found by reading: a node has its new listing before it serves, and n1's client stays connected for the plain `migrate`. It passed 18 runs of 18 on an overloaded machine, 17 of them on one core.
+
+A tester ran those again, once each, after a client that only looks had stopped vouching ([bug 512](512-qemu-away-for-a-detach.md#attack)). The look alone no longer lets the old QEMU in, by a plain `migrate` or a plain `detach`.
+It still overwrote the block if its node had restarted before the look, or hadn't noticed that the connection was dead, whichever way the address passed. So the known issue is true, and a little wider than it need be.

@@ -22,3 +22,15 @@ None. The map itself still has no bound, which is [bug 771](771-block-map-has-no
 
 `retain_passes_once_over_a_run_of_discarded_entries` has a million entries, and runs out of its minute without the fix. `retain_does_as_defined_for_every_short_history` compares the result with the plain search's, for every history of five positions.
 The tester's script, with real processes, now reaches its 2,600 snapshots with no stall. Health was `ok` at each look, and the slowest write and trim took 0.5 s. More snapshots weren't tried.
+
+## Attack
+
+A tester ran the first case again, to 2,600 and to 3,056 snapshots. No node stalled or was marked down, no write and trim took over 0.9 s, and the snapshots that were sampled read back right. No node was seen with over 420 MiB.
+**Health wasn't `ok` throughout**, though. In both runs, on a busy machine, it was `degraded` at several looks from about 1,600 snapshots on, with partitions to compare and copies that held only recent writes. It was `ok` again at the first look after the guest stopped.
+The cause wasn't traced. It fits holders that are still slow ([bug 771](771-block-map-has-no-bound.md)), so that writes go to stand-ins.
+
+A second script wrote and trimmed 96 blocks across two slots at random, and compared snapshots and clones with a model. Two runs made 741 snapshots, 53 rollbacks and 14 clones, and deleted snapshots throughout.
+Holders were killed six times and emptied six times. Everything was read after each repair, after four fifths of the snapshots had been deleted, and after one more holder was lost. None of 4,500 reads was wrong, and `check` passed.
+A shorter run without faults left the same space in use before and after the fix, to within 0.1%, so nothing more is kept either.
+
+By reading, the results are the same: the entry that may be folded is always the one just before, the questions never go back, and a pin is dropped only if it is too old or doesn't cover the block.
