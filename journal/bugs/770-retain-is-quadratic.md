@@ -25,7 +25,7 @@ The tester's script, with real processes, now reaches its 2,600 snapshots with n
 
 ## Attack
 
-A tester ran the first case again, to 2,600 and to 3,056 snapshots. No node stalled or was marked down, no write and trim took over 0.9 s, and the snapshots that were sampled read back right. No node was seen with over 420 MiB.
+A tester ran the first case again, to 2,600 and to 3,056 snapshots. No node stalled or was marked down, no write and trim took over 0.9 s, and the snapshots that were sampled read back right. But in the longer run one holder's memory peaked at 598 MiB, against a limit of 576, which is [bug 771](771-block-map-has-no-bound.md) at fewer snapshots than its page has.
 **Health wasn't `ok` throughout**, though. In both runs, on a busy machine, it was `degraded` at several looks from about 1,600 snapshots on, with partitions to compare and copies that held only recent writes. It was `ok` again at the first look after the guest stopped.
 The cause wasn't traced. It fits holders that are still slow ([bug 771](771-block-map-has-no-bound.md)), so that writes go to stand-ins.
 
