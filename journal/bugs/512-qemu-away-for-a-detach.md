@@ -102,3 +102,5 @@ One write at n1 avoids it, and so does the `detach` that the guide has after a c
 The audit's change was read. It excuses all that it did before, and every history that the new rule refuses, so it adds no wrong accusation. Three trials with reserved disks over NBD passed.
 It is a little looser than the rule: an attach that never opened the disk counts as a client that was cut off, even if one that only read has left in good order since. So does a destination's harmless hang-up. A write that failed clears the doubt at the node, but not in the audit.
 No case was added to its test, so nothing checks that a reader doesn't clear the doubt, or that a writer does.
+
+`only_a_client_that_writes_makes_up_for_one_that_was_cut_off` now checks the audit's rule.

@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if a whole cluster is put back to a backup, and a host then turns up with later files, those can overwrite or destroy what has been saved since, if the cluster went back by snapshots of its volumes or with fewer than three voters' folders. Otherwise they can destroy restored blocks, if no epoch was made between the two states, or if only a `--drive` or a store is the later one. After such a restore, discard every later backup, and wipe each host that wasn't restored. Wipe the folders of a restore drill too: a node that has had no epoch since that backup takes on their history.
+Known issue: if a whole cluster is put back to a backup, and a host then turns up with later files, those can overwrite or destroy what has been saved since: if no epoch was made between the two states, if the cluster went back by snapshots of its volumes or with fewer than three voters' folders, or if only a `--drive` or a store is the later one. After such a restore, discard every later backup, and wipe each host that wasn't restored. Wipe the folders of a restore drill too: a node that has had no epoch since that backup takes on their history.
 
 ## How it showed
 
@@ -25,7 +25,7 @@ The tester's remedy was to count the restore as an accepted loss, and screen mem
 
 The sign is an epoch's number, so it misses files that have none of their own (a `--drive`, or `store-*` alone), a folder whose identity is gone too, and later files of the very epoch that was restored. Stopping a node for its backup makes a new epoch afterwards, but a backup of a running one doesn't.
 In the same way, a node that has had no epoch since a backup, or none at all, takes on the history of a drill of that backup if it meets one of the drill's folders. If that is true of every node, one such folder brings them all over.
-After a leap, new writes now go to objects that no later files have, so those can replace only blocks that haven't been written since the restore. Without one, backups that were made one host at a time still do [bug 750](750-backups-made-in-turn.md)'s harm.
+After a leap, new writes mostly go to objects that no later files have. But [an attack](750-backups-made-in-turn.md#attack) showed that later files of the same epoch still destroy disks that were created since, and that a later `--drive` overwrites new writes if the folders had been moved between the two backups. The second has no test. Without a leap, backups that were made one host at a time still do [bug 750](750-backups-made-in-turn.md)'s harm.
 There is no leap if fewer than three voters show that they are copies, and none in an epoch that `accept-loss` forces. After snapshots of the volumes, five voters [can't tell a restore from a power cut](136-five-voters-rolled-back-with-former-ones.md).
 
 ## What was tried
@@ -46,7 +46,7 @@ Their files are kept, and they start again once the copies are off. Before, the 
 
 In `sim/restores.rs`: `a_host_that_is_restored_to_a_later_backup_than_its_cluster_is_refused`, `a_host_with_later_files_that_starts_out_of_reach_gives_nothing_to_the_others` and `a_host_that_was_removed_instead_of_restored_cannot_rejoin_with_its_later_files`. All three fail without the fix, and the tester's cases pass with it.
 `a_host_may_go_back_again_to_the_backup_that_its_cluster_was_restored_to` is the control.
-`later_files_of_the_very_epoch_that_was_restored_overwrite_nothing` passes since bug 750's fix. `later_files_overwrite_nothing_in_a_cluster_that_went_back_to_snapshots_of_its_volumes` and `a_cluster_that_still_has_the_epoch_of_its_backup_ignores_the_folder_of_a_drill` are expected to fail.
+`later_files_of_the_very_epoch_that_was_restored_overwrite_nothing` passes since bug 750's fix. `later_files_of_the_very_epoch_that_was_restored_destroy_no_new_disk`, `later_files_overwrite_nothing_in_a_cluster_that_went_back_to_snapshots_of_its_volumes` and `a_cluster_that_still_has_the_epoch_of_its_backup_ignores_the_folder_of_a_drill` are expected to fail.
 
 ## Attack
 

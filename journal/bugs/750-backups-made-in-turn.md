@@ -1,6 +1,8 @@
 # Bug 750: After a restore from backups made one host at a time, new writes read as old data, or as another disk's
 
-Status: fixed.
+Status: partly fixed.
+
+Known issue: if a whole cluster goes back to snapshots of its hosts' volumes that were made one at a time, writes that are saved afterwards can read as data from before the restore, and a new disk can read another customer's blocks. Back a cluster up only with every node stopped at once, and restore it by copying files.
 
 ## How it showed
 
@@ -55,3 +57,5 @@ A host that stays away from a move stops every disk until it is removed, with th
 
 **The changed test.** Taking `should_panic` off `later_files_of_the_very_epoch_that_was_restored_overwrite_nothing` was right: its body is unchanged, and on real processes the disk that it models read its new writes with the fix, and old data without.
 But it covers only a disk that was in the backup, so its name says too much, and none of the tests that were left to fail covers the last two cases.
+
+So the bug is left for snapshots of volumes, which no node can tell from a power cut. `a_new_disk_reads_nothing_of_one_that_only_the_last_snapshot_of_a_volume_has` is expected to fail. The refused trim is [bug 751](751-trim-after-a-move.md).

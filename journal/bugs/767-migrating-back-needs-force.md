@@ -2,7 +2,7 @@
 
 Status: open.
 
-Known issue: if an NBD QEMU is killed with SIGKILL or crashes, at a migration's source or at a destination that has written, a later `kelpie disk migrate` to that node is refused without `--force`, even at a reservation's socket. So it is if that node was restarted, and detached before a client had come and gone or a vhost-user guest had made a request, or after a cancelled migration back to a node that was never detached. End QEMU with SIGTERM, and give `--force` once the old one has gone. Nothing is lost.
+Known issue: if an NBD QEMU is killed with SIGKILL or crashes, at a migration's source or at a destination that has written, a later `kelpie disk migrate` to that node is refused without `--force`, even at a reservation's socket. So it is if that node was restarted, and detached before a client had come and gone or a vhost-user guest had made a request, or after a cancelled migration back to a node that was never detached, or if the VM has only read at that node since its connection was cut, or since a cancelled migration there that no `detach` followed. End QEMU with SIGTERM, and give `--force` once the old one has gone. Nothing is lost.
 
 ## How it showed
 

@@ -310,7 +310,8 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [733](733-removed-socket.md) | A repeated `attach` succeeds although its socket has been removed | fixed |
 | [734](734-called-off-by-detach.md) | After a migration is called off with `detach`, the VM's next boot is held | fixed |
 | [740](740-deleted-disks-said-to-be-at-stake.md) | `member remove` asks for `--yes` over a disk that is deleted while it runs | fixed |
-| [750](750-backups-made-in-turn.md) | After a restore from backups made one host at a time, new writes read as old data, or as another disk's | fixed |
+| [750](750-backups-made-in-turn.md) | After a restore from backups made one host at a time, new writes read as old data, or as another disk's | **partly fixed** |
+| [751](751-trim-after-a-move.md) | After a restore or a move of all folders, a full cluster refuses trims | **open** |
 | [760](760-later-snapshot-of-the-same-name.md) | After its node's restart, a vhost-user guest reads a later snapshot of the same name | fixed |
 | [761](761-guest-resumes-over-a-rollback.md) | A vhost-user guest with a bare name carries on over a rollback | fixed |
 | [762](762-quick-pause-in-a-live-save.md) | After a quick pause during a live save, the VM's next boot is held | **open** |

@@ -1,7 +1,7 @@
 //! A whole cluster goes back to Monday's backup, and saves new writes. Then one host turns up with Tuesday's files.
 
 use kelpie_fake::{Drive, DriveImage};
-use kelpie_front::{CacheMode, ClusterCommand, Health, NodeState};
+use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, Health, NodeState};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -267,6 +267,37 @@ fn later_files_of_the_very_epoch_that_was_restored_overwrite_nothing() {
         save(&cluster, WEDNESDAY).await;
         restore(&cluster, LATE, Drive::restore_files, &tuesday);
         expect_wednesday(&cluster).await;
+    });
+}
+
+// Known issue: bug 700.
+#[test]
+#[should_panic(expected = "a disk that was created since the restore is gone")]
+fn later_files_of_the_very_epoch_that_was_restored_destroy_no_new_disk() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let creation = DiskCommand::Create { size: SLOT, cache: CacheMode::Writethrough };
+        let new_disks = Vec::from_iter((0..12).map(|index| format!("wednesday{index}")));
+        cluster.sleep(2 * QUIET).await;
+        let monday = back_up(&cluster);
+        for index in 0..60 {
+            execute(&cluster, &format!("tuesday{index}"), creation.clone()).await;
+        }
+        cluster.sleep(2 * QUIET).await;
+        let tuesday = back_up(&cluster);
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        restore_all(&cluster, &monday).await;
+        for disk in &new_disks {
+            execute(&cluster, disk, creation.clone()).await;
+        }
+        restore(&cluster, LATE, Drive::restore_files, &tuesday);
+        cluster.sleep(secs(30)).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(30)).await;
+        for disk in &new_disks {
+            let is_there = cluster.server(0).open(disk).await.is_ok();
+            assert!(is_there, "a disk that was created since the restore is gone");
+        }
     });
 }
 

@@ -77,8 +77,7 @@ fn a_holder_with_a_later_backup_than_the_keepers_overwrites_no_new_write() {
     });
 }
 
-#[test]
-fn a_new_disk_reads_nothing_of_one_that_only_the_last_backup_has() {
+fn create_disks_after(restore: impl AsyncFnOnce(&Cluster, &[DriveImage])) {
     Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
         let names = |prefix: &'static str| (0..16).map(move |index| format!("{prefix}{index}"));
         cluster.sleep(2 * QUIET).await;
@@ -88,7 +87,7 @@ fn a_new_disk_reads_nothing_of_one_that_only_the_last_backup_has() {
         }
         cluster.sleep(2 * QUIET).await;
         backups[HOSTS - 1] = cluster.machine(HOSTS - 1).drive().copy();
-        restore_all(&cluster, &backups).await;
+        restore(&cluster, &backups).await;
         for disk in names("other") {
             save_anew(&cluster, &disk).await;
         }
@@ -96,6 +95,48 @@ fn a_new_disk_reads_nothing_of_one_that_only_the_last_backup_has() {
         for disk in names("other") {
             expect_new(&cluster, &disk).await;
         }
+    });
+}
+
+#[test]
+fn a_new_disk_reads_nothing_of_one_that_only_the_last_backup_has() {
+    create_disks_after(restore_all);
+}
+
+// Known issue: bug 750.
+#[test]
+#[should_panic(expected = "the undone history is back")]
+fn a_new_disk_reads_nothing_of_one_that_only_the_last_snapshot_of_a_volume_has() {
+    create_disks_after(async |cluster, backups| {
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        for node in cluster.nodes() {
+            cluster.machine(node).drive().restore(&backups[node]);
+            cluster.start(node);
+        }
+        cluster.sleep(secs(40)).await;
+    });
+}
+
+// Known issue: bug 751.
+#[test]
+#[should_panic(expected = "the trim is refused")]
+fn a_full_cluster_takes_a_trim_after_its_folders_have_been_moved() {
+    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        write_slots(&guest, SLOTS, OLD).await;
+        cluster.sleep(2 * QUIET).await;
+        let drives = Vec::from_iter(cluster.nodes().map(|node| cluster.machine(node).drive()));
+        drives.iter().for_each(|drive| drive.set_capacity(drive.used_space() + (8 << 20)));
+        let mut written = 0;
+        while guest.write(SLOTS * SLOT + (written << 18), block(written + 1).repeat(64)).await.is_ok() {
+            written += 1;
+            assert!(written < 1024, "the drives never filled");
+        }
+        drop(guest);
+        restore_all(&cluster, &back_up(&cluster)).await;
+        let guest = open(&cluster, "disk").await;
+        expect_slots(&guest, SLOTS, OLD).await;
+        assert_eq!(guest.zero(0, SLOTS * SLOT).await, Ok(()), "the trim is refused");
     });
 }
 

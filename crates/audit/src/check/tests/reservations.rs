@@ -215,6 +215,28 @@ fn a_migration_needs_force_only_if_the_named_nodes_vm_may_have_been_cut_off() {
 }
 
 #[test]
+fn only_a_client_that_writes_makes_up_for_one_that_was_cut_off() {
+    for writes in [false, true] {
+        let (mut story, part) = reserved(false, false);
+        story.part("n1", false);
+        let first = story.open(part, "n0", 1);
+        story.detach(first, 1, Ending::Deserted);
+        let second = story.open(part, "n0", 10);
+        if writes {
+            story.write(second, 11, 12);
+        }
+        story.detach(second, 13, Ending::ByClient);
+        story.end_part(part, span(99, 101), true);
+        let name = Index::new(&story.events).volumes[&story.volume].name.clone();
+        let (line, said) = (format!("disk migrate {name} --to n0"), "node n0 was detached by force".into());
+        let (span, exits) = (span(200, 200), vec![Some(1)]);
+        let refused = Command { line, span, exits, took_effect: None, despite: None, said };
+        story.events.push(Event::Command(refused));
+        if writes { story.breaks(Rule::Command) } else { story.passes() }
+    }
+}
+
+#[test]
 fn a_migration_fears_its_own_source_only_if_the_destination_may_seem_newer() {
     use FaultKind::{Empty, Join, Kill, Older, Pause};
     // The part is granted at 100 s, and each fault is felt for 20 s.
