@@ -325,3 +325,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [773](773-damage-cannot-be-dismissed.md) | `dismiss-loss` can't make health `ok` if every copy is damaged | **open** |
 | [774](774-renamed-node-refuses-its-vms.md) | A node that restarts under another name refuses its VMs | **open** |
 | [775](775-drive-add-exits-1.md) | `drive add` exits 1, although the drive stays listed and may be served later | fixed |
+| [780](780-ok-just-before-a-stall.md) | Health is `ok` in the moments before a node is marked down for its drive | fixed |

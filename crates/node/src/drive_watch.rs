@@ -22,6 +22,13 @@ const LOOKS_PER_PROBE: u64 = 6;
 /// Health may count the copies in an emptied folder for this long. No write is answered meanwhile.
 const NAMES_INTERVAL: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
+pub(crate) struct DriveWatch {
+    probing_since: Rc<Cell<Option<Instant>>>,
+    /// The last look, if it was the first to find a stall.
+    doubted_at: Cell<Option<Instant>>,
+}
+
 async fn write_probe(folder: &dyn Folder) -> Result<(), FileError> {
     folder.open(PROBE_FILE).await?.write_synced(0, vec![Bytes::from_static(&[0; ALIGNMENT])]).await
 }
@@ -29,7 +36,7 @@ async fn write_probe(folder: &dyn Folder) -> Result<(), FileError> {
 impl Node {
     pub(crate) async fn watch_drive(self: Rc<Self>) {
         let rt = self.rt();
-        let probing_since: Rc<Cell<Option<Instant>>> = Rc::default();
+        let probing_since = &self.drive_watch.probing_since;
         let mut stalled_looks = 0_u32;
         for look in 1_u64.. {
             let has_stalled = stalled_looks >= STALLED_LOOKS;
@@ -39,16 +46,11 @@ impl Node {
                 self.probe_drive(probing_since.clone());
             }
             rt.sleep(STALL).await;
-            let probe_stall = probing_since.get().map_or(Duration::ZERO, |since| rt.now() - since);
-            // Both files, because gateways send no write-back to a node that has left an append unanswered.
-            let (store_stall, has_usable_drive) = self
-                .holder
-                .read(|there| (there.holder.store().stall(), there.holder.store().has_usable_drive()))
-                .await;
-            let stall = self.wal.stall().max(store_stall).max(probe_stall);
+            let (stall, has_usable_drive) = self.look_at_drive().await;
             // A drive is fit again only by a probe that has ended before the next look.
             let awaits_proof = has_stalled && !begins_probe;
             stalled_looks = if stall >= STALL || awaits_proof { stalled_looks + 1 } else { 0 };
+            self.drive_watch.doubted_at.set((stalled_looks == 1).then(|| rt.now()));
             match (has_stalled, stalled_looks >= STALLED_LOOKS) {
                 (false, true) => tracing::warn!("the drive has stalled; asking to be marked down"),
                 (true, false) => tracing::info!("the drive answers again"),
@@ -56,6 +58,25 @@ impl Node {
             }
             self.membership.set_fit(stalled_looks < STALLED_LOOKS && has_usable_drive);
         }
+    }
+
+    /// For how long the oldest write has been under way, and whether any drive is usable.
+    async fn look_at_drive(&self) -> (Duration, bool) {
+        let probing_since = self.drive_watch.probing_since.get();
+        let probe_stall = probing_since.map_or(Duration::ZERO, |since| self.rt().now() - since);
+        // Both files, because gateways send no write-back to a node that has left an append unanswered.
+        let (store_stall, has_usable_drive) = self
+            .holder
+            .read(|there| (there.holder.store().stall(), there.holder.store().has_usable_drive()))
+            .await;
+        (self.wal.stall().max(store_stall).max(probe_stall), has_usable_drive)
+    }
+
+    /// Whether the next look will have this node marked down, unless a write that is under way ends first.
+    pub(crate) async fn is_drive_stalling(&self) -> bool {
+        let Some(doubted_at) = self.drive_watch.doubted_at.get() else { return false };
+        let since_then = self.rt().now() - doubted_at;
+        self.look_at_drive().await.0 >= since_then
     }
 
     /// Halts the node if its folder is emptied. The next start then finds what is really there.

@@ -97,6 +97,7 @@ pub struct Node {
     stopping: Cell<bool>,
     /// Of what recovery brings in.
     recovery_speed: RefCell<speed::Speed>,
+    drive_watch: drive_watch::DriveWatch,
     /// If this node is the surveyor, the disks that it last found wanting.
     harmed_disks: RefCell<Vec<String>>,
     /// How many of the copies that the holder has found ruined the epoch's losses account for.
@@ -200,6 +201,7 @@ impl Node {
             stopping: Cell::new(false),
             recovery_speed: RefCell::default(),
             harmed_disks: RefCell::default(),
+            drive_watch: drive_watch::DriveWatch::default(),
             ruined_copies_reported: Cell::new(0),
             damage_reported_by: Cell::new(0),
             epoch_known_to_all: Cell::new(0),

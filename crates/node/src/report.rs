@@ -68,6 +68,7 @@ pub(crate) fn scrub_progress(report: ScrubReport) -> ScrubProgress {
 
 impl Node {
     pub(crate) async fn report(self: Rc<Self>, _: NodeId, request: Report) -> NodeReport {
+        let is_drive_stalling = self.is_drive_stalling().await;
         let holder = self.holder.read(HolderThread::state).await;
         let mut metrics = NodeMetrics::default();
         self.gateway.measure(&mut metrics);
@@ -78,6 +79,10 @@ impl Node {
             self.peers.miss(suspect);
             let (me, suspect) = (view.name_of(self.peers.me()), view.name_of(suspect));
             problems.push(format!("{me} gets no answer from {suspect}"));
+        }
+        if is_drive_stalling {
+            let me = view.name_of(self.peers.me());
+            problems.push(format!("{me} has a write overdue on its drive, and may soon be marked down"));
         }
         if self.keeper.reread_failed() {
             problems.push(format!(

@@ -199,6 +199,28 @@ fn a_stores_log_with_both_mirrors_on_bad_sectors_is_written_afresh_from_memory()
 }
 
 #[test]
+fn health_is_not_ok_just_before_a_node_is_marked_down_for_its_drive() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        cluster.until_healthy(RECOVERY).await;
+        cluster.machine(4).drive().freeze();
+        let (rt, server) = (cluster.rt(), cluster.server(0));
+        let (frozen_at, mut last_ok) = (rt.now(), rt.now());
+        loop {
+            let status = server.status().await.unwrap();
+            if status.nodes.iter().any(|node| node.state != NodeState::Up) {
+                break;
+            }
+            if status.health == Health::Ok {
+                last_ok = rt.now();
+            }
+            assert!(rt.now() - frozen_at < secs(60), "it is never marked down");
+            cluster.sleep(secs(1) / 10).await;
+        }
+        assert!(rt.now() - last_ok > secs(3), "health was ok {:?} before", rt.now() - last_ok);
+    });
+}
+
+#[test]
 fn a_node_whose_drive_stalls_is_marked_down_until_the_drive_answers() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
