@@ -40,7 +40,7 @@ impl Service for Serve {
 }
 
 async fn start(process: Process, index: usize, sent: Sent) -> Membership {
-    let (membership, heartbeats) = Membership::open(process.env(), membership_config(index), async || Ok(())).await.unwrap();
+    let (membership, heartbeats) = Membership::open(process.env(), membership_config(index), async |_| Ok(())).await.unwrap();
     process.serve(Rc::new(Serve(membership.clone())));
     process.spawn(heartbeats.run(process.rt(), Rc::new(Tap(process.datagrams(), sent))));
     membership.join(async || {}).await.unwrap();

@@ -31,6 +31,7 @@ pub fn membership_config(index: usize) -> kelpie_membership::Config {
     kelpie_membership::Config {
         name: format!("n{index}"),
         address: format!("n{index}:1").as_str().into(),
+        nbd_addresses: Default::default(),
         host: format!("h{index}"),
         rack: "r0".into(),
         weight: 1,
