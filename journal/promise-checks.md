@@ -2,6 +2,25 @@
 
 Each of [the 92 promises](../docs/promise-list.md) is checked from outside. Every node is its own process, in its own network namespace, on one machine.
 
+## Commit dd48a2c
+
+The recorder and probes of [843134b](#commit-843134b) were run once more, with new seeds, on eight cores of a busy machine. No random run of the recorder lost a saved write, or gave a wrong read or a wrong snapshot, and nothing found a new bug.
+
+| Checker | Runs | Passed | Requests | Faults | Violations |
+|---|--:|--:|--:|--:|---|
+| The recorder, on 5 to 7 hosts (seeds from 991001) | 15 | 15 | 2,085,533 | 187 | none |
+| Probes, 44 kinds, many with QEMU 7.2 (the seeds that follow those) | 44 | 23 | 114,542 | 86 | 32, all of listed bugs: 30, 78, 80, 111, 135, 205, 230, 284, 296, 306, 360, 512, 523, 533, 534, 629, 633, 640, 730, 732, 762, 766 and 767 |
+
+The recorder's guests made 1,667 snapshots and 496 migrations. Its judge is unchanged, and wasn't shown forged histories again.
+
+A violation was put down to a bug only if that bug's known issue describes it. So the probes of bugs 760, 761 and 765 now had to pass, and did. Findings 3 to 5, 7 and 8 below showed again, and are now bugs 360, 762, 766, 767 and 732.
+The random walks give `--force` to each migration of an NBD guest, because of bug 767.
+
+In all, 16 promises were seen broken: D4, D15, D23, S5, S6, S7, S10, S13, S18, R2, R3, R5, R9, R11, C11 and O6. The probes of bugs 30 and 512 overwrite saved data, as their known issues say.
+
+The other open bugs weren't aimed at, and [still break their promises](#verdicts). Among them are 668, 703, 750, 751, 763 and 771 to 774, which are new to the verdicts and are taken from their pages alone.
+No probe was added, and the probes' controls, `kelpie-audit`, the power cuts that tear sectors, the runbook and the salvages weren't repeated. These programs lack the fix of [bug 780](bugs/780-ok-just-before-a-stall.md), which came later.
+
 ## Commit 843134b
 
 The recorder and probes of 0e18f11's [second check](#commit-0e18f11-again) were run three times, with new seeds, on eight cores. The source was read too, to aim more probes at NBD, vhost-user and migration.
@@ -276,21 +295,21 @@ Each was run once, which proves little about a race.
 
 ## Verdicts
 
-At 843134b, 29 held, 22 were checked in part, **38 are broken**, and 3 weren't checked. **"Held" means only that these runs didn't break it.**
+At dd48a2c, 28 held, 20 were checked in part, **41 are broken**, and 3 weren't checked. **"Held" means only that these runs didn't break it.**
 
-A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs were seen in [the check of 843134b](#commit-843134b). "Open" ones weren't, and are taken from their own pages at that commit.
+A promise also counts as broken if [a bug](bugs/README.md) that is open or partly fixed breaks it. "Shown" bugs were seen in [the check of dd48a2c](#commit-dd48a2c). "Open" ones weren't, and are taken from their own pages and the reports that found them.
 Bugs 113, 114 and 295 break what the guide offered, and have no id here. The verdicts that aren't "broken", and their notes, also rest on the wider checks of ad240e2 and 0e18f11. What is marked "earlier" rests on those alone.
 
 | Id | Verdict | Notes |
 |---|---|---|
 | D1 | held | |
-| D2 | **broken** | Open: 2, 127, 130, 136, 700, 701, 711. These runs lost no saved write. |
+| D2 | **broken** | Open: 2, 127, 130, 136, 700, 701, 711, 750. The random runs lost no saved write. |
 | D3 | held | Crashes and reboots. Earlier: cuts on drives that tear sectors. |
-| D4 | **broken** | Shown: 30, 761. Open: 2, 25, 127, 130, 136, 512, 550, 570, 700, 711. The random runs had no wrong read. |
+| D4 | **broken** | Shown: 30. Open: 2, 25, 127, 130, 136, 512, 550, 570, 700, 711, 750, 763. The random runs had no wrong read. |
 | D5 | **broken** | Open: 127, 130. Not met in these runs. |
 | D6 | held | |
 | D7 | held | |
-| D8 | **broken** | Shown: 760. |
+| D8 | **broken** | Open: 763. Not met in these runs. |
 | D9 | held | A forced attach was taken to excuse the loss of cached writes. |
 | D10 | held | SIGTERM with every keeper dead, too, for up to 35 s. |
 | D11 | **broken** | Open: 2, 127, 130, 136, 700. Not met in these runs. |
@@ -299,11 +318,11 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. The ver
 | D14 | held | With the probes of bug 590. |
 | D15 | **broken** | Shown: 534. Held from 512 bytes to 32 MiB. |
 | D16 | held | |
-| D17 | **broken** | Shown: 760. |
+| D17 | **broken** | Open: 750, 763. Not met in these runs. |
 | D18 | held | |
 | D19 | held | |
 | D20 | in part | Pauses of up to 35 s, and clocks that stopped for up to 9 s. |
-| D21 | in part | No more than two hosts were lost. Earlier: fourteen salvages, before the fix of bug 430. |
+| D21 | **broken** | Open: 750, 772. No more than two hosts were lost in these runs. |
 | D22 | in part | Placement, and clusters of three hosts. |
 | D23 | **broken** | Shown: 205. Open: 112. |
 | S1 | held | |
@@ -317,16 +336,16 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. The ver
 | S9 | held | |
 | S10 | **broken** | Shown: 111, 360, 732. Open: 54, 55, 296. |
 | S11 | **broken** | Open: 175, 178, 603. Not met in these runs. |
-| S12 | **broken** | Open: 186. Held in these runs, within two losses. |
-| S13 | **broken** | Shown: 135, 205, 640. Open: 381. |
+| S12 | **broken** | Open: 186, and beyond two losses 773. Held in these runs, within two losses. |
+| S13 | **broken** | Shown: 135, 205, 640, and 766 under R3. Open: 381. |
 | S14 | held | Ten snapshots and clones, beside a writer. |
 | S15 | in part | Busy cores; no aimed overload. |
 | S16 | in part | Bridged, one-way, flapping and lossy links, a few times. |
 | S17 | **broken** | Open: 52. Not met in these runs. |
-| S18 | **broken** | Shown: 230, 523, 633. Open: 165, 166, 220, 612, 631. |
+| S18 | **broken** | Shown: 230, 523, 633. Open: 165, 166, 220, 612, 631, 751. |
 | R1 | held | |
 | R2 | **broken** | Shown: 80, and only with cached writes. On full drives, 523. |
-| R3 | **broken** | Shown: 730, 762, 765, 766. |
+| R3 | **broken** | Shown: 730, 762, 766. Open: 774. |
 | R4 | held | |
 | R5 | **broken** | Shown: 512. Open: 570. |
 | R6 | **broken** | Open: 85, 112, 205. Not met in these runs. |
@@ -334,17 +353,17 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. The ver
 | R8 | held | |
 | R9 | **broken** | Shown: 111, 360, 730, 767. Open: 25, 297, 550, 640. |
 | R10 | **broken** | Open: 591. Not met in these runs. |
-| R11 | **broken** | Shown: 633, 765. |
+| R11 | **broken** | Shown: 633. |
 | R12 | held | |
 | R13 | in part | Clones only. |
-| C1 | held | |
+| C1 | **broken** | Open: 773, only beyond two losses. Held in these runs. |
 | C2 | **broken** | Open: 621. Not aimed at in these runs. |
 | C3 | held | With the racing deletes of bug 535. |
 | C4 | held | Earlier: under a paused gateway too. |
-| C5 | in part | It passed on healthy clusters. Earlier: it named what salvages had lost. |
-| C6 | **broken** | Open: 701. Held in these runs, where two more nodes were lost after `ok`, again and again. |
-| C7 | **broken** | Open: 667. Held in these runs. |
-| C8 | **broken** | Open: 130, 204, 382, 624. No false warning in these runs. |
+| C5 | **broken** | Open: 700, 750, after a whole cluster is restored. In these runs it passed on healthy clusters. |
+| C6 | **broken** | Open: 700, 701, 750. Also 780, since fixed. Held in these runs, where two more nodes were lost after `ok`, again and again. |
+| C7 | **broken** | Open: 667, 668. Held in these runs. |
+| C8 | **broken** | Open: 130, 204, 382, 624, 774. No false warning in these runs. |
 | C9 | in part | Drains finished and lost nothing; copies weren't counted meanwhile. |
 | C10 | **broken** | Open: 625. Not aimed at in these runs. |
 | C11 | **broken** | Shown: 533. |
@@ -358,12 +377,12 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. The ver
 | X8 | **broken** | Open: 175, 178. Not aimed at in these runs. |
 | X9 | held | |
 | X10 | held | |
-| L1 | **broken** | Open: 632. Held in these runs, where memory was sampled. |
-| L2 | in part | 64 TiB only. |
-| L3 | in part | After deletes only. |
+| L1 | **broken** | Open: 632, 771. Held in these runs, where memory was sampled. |
+| L2 | in part | 64 TiB only. Thousands of snapshots can break L1 (771). |
+| L3 | in part | After deletes only. For a trim that is refused, see S18 (751). |
 | L4 | not checked | |
 | L5 | not checked | Nine hosts at most. |
-| O1 | **broken** | Open: 723. Held in these runs. |
+| O1 | **broken** | Open: 703, 723, 774. Held in these runs. |
 | O2 | in part | Earlier: the scripts of bugs 11 and 12. |
 | O3 | in part | Earlier: maintenance, only for a few seconds. |
 | O4 | **broken** | Open: 721. Held in these runs. |
