@@ -2,6 +2,18 @@
 
 Each of [the 92 promises](../docs/promise-list.md) is checked from outside. Every node is its own process, in its own network namespace, on one machine.
 
+## Commit 0f0de70
+
+The check of [dd48a2c](#commit-dd48a2c) was run once with new seeds, on programs that have the fix of [bug 780](bugs/780-ok-just-before-a-stall.md). No random run of the recorder lost a saved write, or gave a wrong read or a wrong snapshot, and the check found no new bug.
+
+| Checker | Runs | Passed | Requests | Faults | Violations |
+|---|--:|--:|--:|--:|---|
+| The recorder, on 5 to 7 hosts (seeds from 861400) | 15 | 15 | 2,061,187 | 161 | none |
+| Probes, 44 kinds (the seeds that follow those) | 44 | 23 | 138,312 | 90 | 32, all of listed bugs: 30, 78, 80, 111, 135, 205, 230, 284, 296, 306, 360, 512, 523, 533, 534, 629, 633, 640, 730, 732, 762, 766 and 767 |
+
+The same 16 promises were seen broken: D4, D15, D23, S5, S6, S7, S10, S13, S18, R2, R3, R5, R9, R11, C11 and O6. What that check left out was left out again.
+A separate [attack on the fix](bugs/780-ok-just-before-a-stall.md#attack) found that `status` can blame the drive of a busy node that was only paused, for up to 4 s. No known issue describes that.
+
 ## Commit dd48a2c
 
 The recorder and probes of [843134b](#commit-843134b) were run once more, with new seeds, on eight cores of a busy machine. No random run of the recorder lost a saved write, or gave a wrong read or a wrong snapshot, and nothing found a new bug.
