@@ -16,21 +16,21 @@ A separate [attack on the fix](bugs/780-ok-just-before-a-stall.md#attack) found 
 
 ## Commit dd48a2c
 
-The recorder and probes of [843134b](#commit-843134b) were run once more, with new seeds, on eight cores of a busy machine. No random run of the recorder lost a saved write, or gave a wrong read or a wrong snapshot, and nothing found a new bug.
+The recorder and probes of [843134b](#commit-843134b) were run twice more, with new seeds, on eight cores of a busy machine. No random run of the recorder lost a saved write, or gave a wrong read or a wrong snapshot, and nothing found a new bug.
 
 | Checker | Runs | Passed | Requests | Faults | Violations |
 |---|--:|--:|--:|--:|---|
-| The recorder, on 5 to 7 hosts (seeds from 991001) | 15 | 15 | 2,085,533 | 187 | none |
-| Probes, 44 kinds, many with QEMU 7.2 (the seeds that follow those) | 44 | 23 | 114,542 | 86 | 32, all of listed bugs: 30, 78, 80, 111, 135, 205, 230, 284, 296, 306, 360, 512, 523, 533, 534, 629, 633, 640, 730, 732, 762, 766 and 767 |
+| The recorder, on 5 to 7 hosts (seeds from 991001 and 993001) | 30 | 30 | 3,955,973 | 349 | none |
+| Probes, 44 kinds, many with QEMU 7.2 (the seeds that follow those) | 88 | 47 | 229,066 | 176 | 63, all of listed bugs: 30, 78, 80, 111, 135, 205, 230, 284, 296, 306, 360, 512, 523, 533, 534, 629, 633, 640, 730, 732, 762, 766 and 767 |
 
-The recorder's guests made 1,667 snapshots and 496 migrations. Its judge is unchanged, and wasn't shown forged histories again.
+The recorder's guests made 3,294 snapshots and 998 migrations. Its judge is unchanged, and wasn't shown forged histories again.
 
-A violation was put down to a bug only if that bug's known issue describes it. So the probes of bugs 760, 761 and 765 now had to pass, and did. Findings 3 to 5, 7 and 8 below showed again, and are now bugs 360, 762, 766, 767 and 732.
+A violation was put down to a bug only if that bug's known issue describes it. So the probes of bugs 760, 761 and 765 now had to pass, and did. Findings 3 to 5, 7 and 8 below showed again, and are now bugs 360, 762, 766, 767 and 732. That of 762, a race, showed in one run of two.
 The random walks give `--force` to each migration of an NBD guest, because of bug 767.
 
 In all, 16 promises were seen broken: D4, D15, D23, S5, S6, S7, S10, S13, S18, R2, R3, R5, R9, R11, C11 and O6. The probes of bugs 30 and 512 overwrite saved data, as their known issues say.
 
-The other open bugs weren't aimed at, and [still break their promises](#verdicts). Among them are 668, 703, 750, 751, 763 and 771 to 774, which are new to the verdicts and are taken from their pages alone.
+The other open bugs weren't aimed at, and [still break their promises](#verdicts). Among them are 668, 703, 750, 751, 763 and 771 to 774, which are new to the verdicts and are taken from their pages and the reports that found them.
 No probe was added, and the probes' controls, `kelpie-audit`, the power cuts that tear sectors, the runbook and the salvages weren't repeated. These programs lack the fix of [bug 780](bugs/780-ok-just-before-a-stall.md), which came later.
 
 ## Commit 843134b
