@@ -26,6 +26,8 @@ NBD's seeds 6 to 8 were run twice. The first time their QEMUs vanished within 15
 Each stranded guest was reported in `disk show`, never ran at the destination, and carried on at the source ([bug 111](bugs/111-restart-strands-a-migration.md)). Over vhost-user a node that is told to stop waits for the end, so only kills stranded any.
 Over NBD the source's QEMU can't flush without its node, so the end mostly waits for that.
 
+Seeds 10 to 19 were run at 0f0de70, again on an overloaded machine, and no run failed. Over NBD all 100 migrations finished. Over vhost-user 59 did, and 41 were stranded, each by a kill.
+
 Before [bug 25](bugs/25-migration-forgets-reads.md)'s tether, an earlier rig made 220 migrations over NBD and 160 over vhost-user, on commits a652669 and 7ba6e79, without a failure. All finished over NBD.
 Over vhost-user 36 were stranded, and 32 finished only after a pause and a resume. That rig couldn't see stale pages.
 

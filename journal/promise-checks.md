@@ -373,7 +373,7 @@ Bugs 113, 114 and 295 break what the guide offered, and have no id here. The ver
 | C3 | held | With the racing deletes of bug 535. |
 | C4 | held | Earlier: under a paused gateway too. |
 | C5 | **broken** | Open: 700, 750, after a whole cluster is restored. In these runs it passed on healthy clusters. |
-| C6 | **broken** | Open: 700, 701, 750. Also 780, since fixed. Held in these runs, where two more nodes were lost after `ok`, again and again. |
+| C6 | **broken** | Open: 700, 701, 750, 781. Also 780, since fixed. Held in these runs, where two more nodes were lost after `ok`, again and again. |
 | C7 | **broken** | Open: 667, 668. Held in these runs. |
 | C8 | **broken** | Open: 130, 204, 382, 624, 774. No false warning in these runs. |
 | C9 | in part | Drains finished and lost nothing; copies weren't counted meanwhile. |

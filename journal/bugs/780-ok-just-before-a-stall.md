@@ -12,15 +12,15 @@ A node asks to be marked down when two looks in a row, 4 s apart, find a write t
 
 ## Fix
 
-After the first such look, a node reports a problem for as long as a write from before that look is still under way (`node/drive_watch.rs`). A node that was only paused finishes its writes at once, and so reports none.
+After the first such look, a node reports a problem for as long as a write from before that look is still under way (`node/drive_watch.rs`). A node that was only paused finishes its writes at once, and so reports one only for a moment, if at all. Two pauses are [bug 781](781-paused-node-blamed-for-its-drive.md).
 
 ## Cost
 
-Health leaves `ok` up to 4 s sooner for a stalled drive, and for a write that takes over 4 s and then ends. Before the first look, which may be 8 s into a stall, it can still be `ok`.
+Health leaves `ok` up to 4 s sooner for a stalled drive, and for a write that takes over 4 s and then ends. Before the first look it can still be `ok`: for 8 s of a busy node's stall, and up to 28 s of an idle one's.
 
 ## Tests
 
-`health_is_not_ok_just_before_a_node_is_marked_down_for_its_drive`.
+`health_is_not_ok_just_before_a_node_is_marked_down_for_its_drive` fails without the fix. Both seeds pass with it, though it may shift them.
 
 ## Attack
 

@@ -326,3 +326,4 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [774](774-renamed-node-refuses-its-vms.md) | A node that restarts under another name refuses its VMs | **open** |
 | [775](775-drive-add-exits-1.md) | `drive add` exits 1, although the drive stays listed and may be served later | fixed |
 | [780](780-ok-just-before-a-stall.md) | Health is `ok` in the moments before a node is marked down for its drive | fixed |
+| [781](781-paused-node-blamed-for-its-drive.md) | A busy node that is paused twice is said to have a stalled drive | **open** |

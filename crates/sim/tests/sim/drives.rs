@@ -220,6 +220,33 @@ fn health_is_not_ok_just_before_a_node_is_marked_down_for_its_drive() {
     });
 }
 
+// Known issue: bug 781.
+#[test]
+#[should_panic(expected = "a sound drive is blamed")]
+fn a_busy_node_that_is_paused_again_and_again_is_not_blamed_for_its_drive() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let latency = Duration::from_millis(20);
+        cluster.machine(4).drive().set_latency(latency..=latency);
+        let (process, rt) = (cluster.machine(4).process().unwrap(), cluster.rt());
+        for number in 1..30 {
+            let load = async {
+                for slot in (0..20).cycle() {
+                    guest.write(slot * SLOT, block(number).repeat(64)).await.unwrap();
+                }
+            };
+            let _ = rt.timeout(Duration::from_millis(500), load).await;
+            process.pause();
+            cluster.sleep(secs(5)).await;
+            process.resume();
+            cluster.sleep(secs(1) / 2).await;
+            let problems = cluster.server(0).status().await.unwrap().problems;
+            let is_blamed = problems.iter().any(|it| it.contains("its drive has stalled"));
+            assert!(!is_blamed, "a sound drive is blamed: {problems:?}");
+        }
+    });
+}
+
 #[test]
 fn a_node_whose_drive_stalls_is_marked_down_until_the_drive_answers() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
