@@ -12,6 +12,7 @@ mod damage;
 mod data_path;
 mod drives;
 mod failures;
+mod formats;
 mod founders;
 mod gateways;
 mod guests;

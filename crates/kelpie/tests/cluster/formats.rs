@@ -1,0 +1,205 @@
+//! Folders that released versions wrote must open whole, for ever. `../formats/README.md` describes them.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::harness::nbd::Client;
+use crate::harness::network::in_namespaces;
+use crate::harness::{BLOCK, Cluster, Image, MIB, OBJECT, SECTOR, assert_same, eventually, number, until};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Start {
+    /// As after an upgrade and a reboot.
+    InPlace,
+    /// The same, but the power fails again and again while the folders are converted.
+    Interrupted,
+    /// As after a restore of the old release's backup.
+    FromBackup,
+}
+
+struct Upgraded {
+    cluster: Cluster,
+    contents: Value,
+    /// What each disk and snapshot should hold.
+    volumes: Vec<(String, Image)>,
+}
+
+fn nodes(list: &Value) -> Vec<usize> {
+    list.as_array().unwrap().iter().map(number).collect()
+}
+
+/// Each run is a write's number and a count of sectors. A sector repeats that number and its own.
+fn image(runs: &Value) -> Image {
+    let writes = runs.as_array().unwrap().iter().flat_map(|run| vec![number(&run[0]); number(&run[1])]);
+    let sector = |(sector, write): (usize, usize)| {
+        let word = if write == 0 { 0 } else { (sector << 32 | write) as u64 };
+        word.to_le_bytes().repeat(SECTOR / 8)
+    };
+    Image(writes.enumerate().flat_map(sector).collect())
+}
+
+impl Upgraded {
+    fn unpack(archive: &str, start: Start) -> Self {
+        let mut cluster = Cluster::plan(0, &[]);
+        cluster.shell("mount -t tmpfs run /run && ip link set lo up");
+        cluster.shell(&format!("tar -xf {}/tests/formats/{archive}.tar.xz", env!("CARGO_MANIFEST_DIR")));
+        if start != Start::FromBackup {
+            // These hold their own birth times, by which a node would tell that it is on a copy.
+            cluster.shell("find . -name origin -delete");
+        }
+        let contents: Value =
+            serde_json::from_slice(&fs::read(cluster.path("contents.json")).unwrap()).unwrap();
+        for planned in contents["nodes"].as_array().unwrap() {
+            let node = cluster.plan_node();
+            for (service, flag) in ["listen", "api", "nbd"].into_iter().enumerate() {
+                cluster.set_flag(node, flag, format!("127.0.0.1:{}", 7400 + 3 * node + service));
+            }
+            let sockets = format!("/run/kelpie/n{node}");
+            fs::create_dir_all(&sockets).unwrap();
+            cluster.set_flag(node, "socket-dir", sockets);
+            for drive in planned["drives"].as_array().unwrap() {
+                cluster.plan_drive(node, drive.as_str().unwrap());
+            }
+        }
+        let volumes = contents["volumes"].as_object().unwrap();
+        let volumes = volumes.iter().map(|(name, runs)| (name.clone(), image(runs))).collect();
+        Self { cluster, contents, volumes }
+    }
+
+    fn start(&mut self, start: Start) {
+        let absent = [nodes(&self.contents["away"]), nodes(&self.contents["given_up"])].concat();
+        let present: Vec<_> = self.cluster.all().into_iter().filter(|node| !absent.contains(node)).collect();
+        if start == Start::Interrupted {
+            for millis in [5, 10, 20, 40, 80, 160, 320, 640, 1280] {
+                for &node in &present {
+                    fs::create_dir_all(self.cluster.flag(node, "run-dir")).unwrap();
+                    self.cluster.spawn(node);
+                }
+                std::thread::sleep(Duration::from_millis(millis));
+                self.cluster.cut_power(&present);
+            }
+        }
+        present.iter().for_each(|&node| self.cluster.spawn(node));
+        if start == Start::FromBackup {
+            self.cluster.confirm_voters();
+        }
+        self.cluster.await_ok();
+    }
+
+    /// Each VM finds its disk where it was, unless it was told of writes that may be lost.
+    fn check_and_end_reservations(&self) {
+        let cluster = &self.cluster;
+        for (disk, reservation) in self.contents["reservations"].as_object().unwrap() {
+            let (node, export) = (number(&reservation["node"]), reservation["export"].as_str().unwrap());
+            let image = &self.volumes.iter().find(|(name, _)| name == disk).unwrap().1;
+            if reservation["lost_writes"] == true {
+                if let Ok(mut deceived) = cluster.try_connect(node, export) {
+                    assert!(
+                        deceived.flush().is_err() && deceived.read(0, BLOCK).is_err(),
+                        "{disk} is served"
+                    );
+                }
+            } else if reservation["migrating_to"].is_null() {
+                cluster.try_run(&format!("disk delete {disk}")).exits(1);
+                assert_same(&cluster.connect(node, export).read_all(), image, disk);
+            }
+            if let Some(path) = reservation["socket"].as_str() {
+                let mut client = eventually("a VM's socket", || Client::connect_unix(Path::new(path), ""));
+                assert_same(&client.read_all(), image, path);
+            }
+            if let Some(path) = reservation["vhost"].as_str() {
+                until("a VM's vhost-user socket", || Path::new(path).exists(), |exists| *exists);
+            }
+            if !reservation["outage"].is_null() {
+                assert_eq!(
+                    cluster.run(&format!("disk show {disk}"))["reservation"]["outage"],
+                    reservation["outage"]
+                );
+            }
+            if let Some(destination) = reservation["migrating_to"].as_u64() {
+                cluster.release(disk, destination as usize);
+            }
+            cluster.release(disk, node);
+        }
+    }
+
+    fn check_every_byte(&self) {
+        let cluster = &self.cluster;
+        let disks = self.volumes.iter().map(|(name, _)| name.as_str()).filter(|name| !name.contains('@'));
+        assert_eq!(cluster.names("disk list"), disks.collect::<Vec<_>>());
+        for (name, image) in &self.volumes {
+            cluster.run(&format!("disk export {name} exported"));
+            assert_same(&fs::read(cluster.path("exported")).unwrap(), image, name);
+            fs::remove_file(cluster.path("exported")).unwrap();
+        }
+        assert!(number(&cluster.run("check")["objects"]) > 0);
+    }
+
+    /// New writes, snapshots, clones and deletions, on top of the old release's objects.
+    fn carry_on(&mut self) {
+        let (cluster, node) = (&self.cluster, self.cluster.other_than(&[]));
+        cluster.run("snapshot delete plain@one");
+        cluster.run("disk clone plain@three young");
+        let old = |name: &str| self.volumes.iter().find(|it| it.0 == name).unwrap().1.clone();
+        let born = [("young".to_owned(), old("plain@three")), ("plain@upgraded".to_owned(), old("plain"))];
+        cluster.run("snapshot create plain@upgraded");
+        self.volumes.retain(|(name, _)| name != "plain@one");
+        self.volumes.extend(born);
+        for (disk, image) in self.volumes.iter_mut().filter(|(name, _)| !name.contains('@')) {
+            let mut client = cluster.connect_reserved(node, disk);
+            for slot in (0..image.len()).step_by(OBJECT) {
+                image.scribble(&mut client, slot + 8 * BLOCK + SECTOR, 2 * BLOCK);
+                image.scribble(&mut client, slot + 32 * BLOCK, MIB / 8);
+            }
+            drop(client);
+            cluster.release(disk, node);
+        }
+    }
+
+    fn bring_back_the_absent(&mut self) {
+        self.cluster.revive(&nodes(&self.contents["away"]));
+        nodes(&self.contents["given_up"]).into_iter().for_each(|node| self.cluster.rejoin(node));
+        self.cluster.await_ok();
+    }
+}
+
+fn opens_whole(archive: &str, start: Start) {
+    in_namespaces(|| {
+        let mut upgraded = Upgraded::unpack(archive, start);
+        upgraded.start(start);
+        upgraded.check_and_end_reservations();
+        upgraded.check_every_byte();
+        upgraded.carry_on();
+        upgraded.bring_back_the_absent();
+        upgraded.cluster.await_checkpoints();
+        upgraded.check_every_byte();
+    });
+}
+
+#[test]
+fn format_9_opens_after_a_clean_stop_and_a_node_that_was_away_follows() {
+    opens_whole("9/stopped", Start::InPlace);
+}
+
+#[test]
+fn format_9_opens_after_a_power_cut() {
+    opens_whole("9/power-cut", Start::InPlace);
+}
+
+#[test]
+fn format_9_opens_although_the_power_fails_during_its_conversion() {
+    opens_whole("9/power-cut", Start::Interrupted);
+}
+
+#[test]
+fn format_9_opens_from_a_backup() {
+    opens_whole("9/power-cut", Start::FromBackup);
+}
+
+#[test]
+fn format_9_opens_after_a_salvage_and_the_hosts_that_were_given_up_rejoin() {
+    opens_whole("9/salvaged", Start::InPlace);
+}
