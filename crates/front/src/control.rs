@@ -247,6 +247,17 @@ pub enum Refusal {
     ForcedOut { nodes: Vec<String> },
     #[error("the ticket was not taken for that name; take one that is")]
     WrongTicket,
+    #[error(
+        "that URL has ended, or is another node's: somebody else has had the disk, it was rolled back or deleted, the \
+         node has restarted, or the URL was idle for an hour; `kelpie disk url` gives a new one"
+    )]
+    UrlEnded,
+    #[error("node {node} was started without --nbd, so it has no URL to give; choose another with --node")]
+    NoNbdAddress { node: String },
+    #[error(
+        "node {node} has {limit} URLs, which is the limit; use them again, choose another node, or wait for idle ones to lapse"
+    )]
+    TooManyUrls { node: String, limit: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -283,6 +294,13 @@ impl CheckOptions {
 
 /// The management interface of any node. Every call but `check`, `stakes`, `Remove` and `AcceptLoss` ends within about 25 s.
 pub trait Control: 'static {
+    type Transfer: crate::Volume;
+
+    /// A new URL for `NAME` or `NAME@SNAP`, at the named node or else at this one. Asking for it moves nothing.
+    async fn url(&self, name: &str, node: Option<&str>) -> Result<crate::DiskUrl, Error>;
+    /// Opens `NAME` or `NAME@SNAP` as a new URL would, for a client that never reconnects.
+    async fn open_by_name(&self, name: &str) -> Result<Self::Transfer, Error>;
+
     async fn ticket(&self, disk: &str) -> Result<Ticket, Error>;
     async fn execute(&self, disk: &str, command: DiskCommand, ticket: Ticket) -> Result<(), Error>;
     /// Grants an export, unless the command is a detach.

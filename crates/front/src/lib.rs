@@ -11,6 +11,7 @@ mod names;
 mod reports;
 mod reservation;
 mod stakes;
+mod url;
 mod volume;
 
 pub use control::{
@@ -27,6 +28,7 @@ pub use reservation::{
     ReservedExport, ReservedNode, Token, is_reserved, loggable,
 };
 pub use stakes::{DiskRef, Stakes};
+pub use url::{DiskUrl, UrlTemplate, is_url, parse_url_export};
 pub use volume::{
     BLOCK_SIZE, Exports, Extent, IoError, PATIENCE, REQUEST_SIZE_MAX, SECTOR_SIZE, Volume, VolumeInfo,
 };

@@ -134,7 +134,7 @@ pub fn is_reserved(export: &str) -> bool {
 
 /// As much of an export's name as may be logged.
 pub fn loggable(export: &str) -> &str {
-    if is_reserved(export) { "(a reserved export)" } else { export }
+    if is_reserved(export) || crate::is_url(export) { "(a secret export)" } else { export }
 }
 
 /// The part of a node's process that listens on reservations' sockets. The node decides which, and

@@ -7,13 +7,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Instant, Wait};
-use kelpie_front::{CacheMode, Error, Extent, IoError, OutagePolicy, ReservedExport, Volume, VolumeInfo};
+use kelpie_front::{
+    CacheMode, Error, Extent, IoError, OutagePolicy, Refusal, ReservedExport, Volume, VolumeInfo,
+};
 use kelpie_types::DiskId;
 
 use crate::Gateway;
 use crate::Opener;
 use crate::disk::{Client, Connection};
 use crate::image::BLOCK;
+use crate::url::{Target, Url, ended_if_gone};
 use crate::volume::Direct;
 
 /// A longer trim than NBD can ask for goes in pieces, so that the memory bound can hold it up between them.
@@ -24,6 +27,8 @@ pub struct Handle {
     disk: DiskId,
     name: String,
     export: Export,
+    /// Holding it keeps it from lapsing.
+    _url: Option<Rc<Url>>,
     /// How long the next request has waited in the front end.
     queued: Cell<Duration>,
     /// It has been counted among the disk's other clients, or has asked for that count.
@@ -80,6 +85,38 @@ impl Gateway {
         Ok(self.handle(disk, export, Export::Named(Direct::snapshot(self.clone(), snapshot))))
     }
 
+    pub async fn open_url(self: &Rc<Self>, url: Rc<Url>, deadline: Instant) -> Result<Handle, Error> {
+        let volume = match &url.target {
+            Target::Disk { .. } => {
+                let client = self.attach_by_url(&url, deadline).await;
+                client.map(|client| Direct::live(self.clone(), client, OutagePolicy::Fail))
+            }
+            Target::Snapshot { name, position } => {
+                let snapshot = self.snapshot_at(url.disk, name, *position, deadline).await;
+                snapshot.map(|snapshot| Direct::snapshot(self.clone(), snapshot))
+            }
+        };
+        let volume = volume
+            .map_err(ended_if_gone)
+            .inspect_err(|error| self.log_refusal(url.disk, &url.name, error))?;
+        let handle = self.handle(url.disk, &url.name, Export::Named(volume));
+        Ok(Handle { _url: Some(url), ..handle })
+    }
+
+    async fn attach_by_url(self: &Rc<Self>, url: &Url, deadline: Instant) -> Result<Client, Error> {
+        let attaching = self.disk(url.disk).attach_by(&url.name, None, Some(url));
+        let attached = self.rt().deadline(deadline, attaching).await.unwrap_or(Err(Error::Unavailable));
+        match attached {
+            Ok(_) => url.is_used.set(true),
+            // A gateway that won't give way doesn't say whether this URL has ended, which is the better answer.
+            Err(Error::Refused(Refusal::InUse { .. })) if url.is_used.get() => {
+                self.describe_url(url, deadline).await?;
+            }
+            Err(_) => {}
+        }
+        attached
+    }
+
     pub async fn open_reserved(
         self: &Rc<Self>,
         export: ReservedExport,
@@ -131,6 +168,7 @@ impl Gateway {
             disk,
             name: name.into(),
             export,
+            _url: None,
             queued: Cell::default(),
             is_accounted_for: Cell::new(false),
         }

@@ -22,6 +22,7 @@ mod shared_fetches;
 mod slab;
 mod slow;
 mod snapshot;
+mod url;
 mod volume;
 mod window;
 
@@ -42,6 +43,7 @@ use kelpie_log::Logs;
 use kelpie_peers::Peers;
 use kelpie_types::DiskId;
 pub use messages::{Description, ReservationOutcome, Settle};
+pub use url::Url;
 
 const CACHE_SIZE_MIN: u64 = 1 << 20;
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_front::{IoError, Refusal};
 use kelpie_inode::{Inode, Snapshot};
-use kelpie_types::{BLOCK_SIZE, DiskId};
+use kelpie_types::{BLOCK_SIZE, DiskId, Position};
 
 use crate::disk::tail_snapshot::{ReadSnapshot, SnapshotReply, Wanted};
 use crate::image::{Gathered, Mapped};
@@ -36,6 +36,10 @@ impl OpenSnapshot {
     /// The factor spreads disks' ids so far apart that no log's positions reach from one to the next.
     pub fn id(&self) -> u64 {
         self.disk.0.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(self.snapshot.position.0)
+    }
+
+    pub fn position(&self) -> Position {
+        self.snapshot.position
     }
 
     pub fn size(&self) -> u64 {

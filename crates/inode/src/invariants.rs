@@ -103,6 +103,7 @@ impl Meta {
             &Op::Attach { part, .. } => self.has_part(part),
             Op::Unflushed | Op::Flushed => self.attached.is_some(),
             Op::Act { action, .. } => action.is_well_formed() && self.allows(action),
+            Op::UseUrl { .. } => self.attached.is_some() && self.reservation.is_none(),
             Op::Detach | Op::ClearWritesLost => true,
         }
     }

@@ -57,6 +57,14 @@ pub struct Meta {
     pub staging_horizon: Position,
     /// Whatever the horizon, their staged objects aren't dead. The writer sets them at each checkpoint.
     pub lost_writes: Vec<LostWrite>,
+    /// The last URL that has had the disk, unless a reservation has had it since, or records may have been lost.
+    #[serde(deserialize_with = "absent_in_format_9")]
+    pub last_url: Option<u64>,
+}
+
+/// A checkpoint of that format ends before this field.
+fn absent_in_format_9<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +148,7 @@ impl Meta {
             listing_changed: Position::ZERO,
             staging_horizon: Position::ZERO,
             lost_writes: Vec::new(),
+            last_url: None,
         }
     }
 
@@ -309,6 +318,7 @@ impl Meta {
                 self.attached =
                     Some(Attached { id, gateway, serial: 0, position, part, unflushed_since: None });
             }
+            &Op::UseUrl { id } => self.last_url = Some(id),
             Op::Detach => self.end_attachment(),
             Op::Unflushed | Op::Flushed => {
                 let attached = self.attached.as_mut().expect("only an attachment marks its writes");
@@ -359,6 +369,8 @@ impl Meta {
             self.attached = None;
             self.device.note_end_of_reservation(reservation.is_some() && self.reservation.is_some());
         }
+        // Also after a salvage, whose lost records may have been another URL's.
+        self.last_url = None;
         self.reservation = reservation;
         let part = self.attached.and_then(|attached| attached.part);
         if part.is_some_and(|part| self.reservation.as_ref().and_then(|held| held.part(part)).is_none()) {

@@ -51,6 +51,10 @@ pub enum Op {
     Flushed,
     /// The VM is known not to rely on any write that was lost.
     ClearWritesLost,
+    /// The attachment's clients come by this URL. It ends every other that has been used.
+    UseUrl {
+        id: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +134,7 @@ impl Step {
             Op::Zero { block, count, .. } => Some(block..block + count),
             Op::Staged { block, ref fingerprints, .. } => Some(block..block + fingerprints.len() as u64),
             Op::Attach { .. }
+            | Op::UseUrl { .. }
             | Op::Detach
             | Op::Act { .. }
             | Op::Unflushed
@@ -155,6 +160,7 @@ impl Op {
         match *self {
             Self::Write { serial, .. } | Self::Zero { serial, .. } | Self::Staged { serial, .. } => serial,
             Self::Attach { .. }
+            | Self::UseUrl { .. }
             | Self::Detach
             | Self::Act { .. }
             | Self::Unflushed

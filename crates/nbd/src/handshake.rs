@@ -336,7 +336,8 @@ impl<'a, E: Exports> Handshake<'a, E> {
                 Refusal::NoSuchDisk
                 | Refusal::NoSuchSnapshot
                 | Refusal::BadName { .. }
-                | Refusal::ExportEnded,
+                | Refusal::ExportEnded
+                | Refusal::UrlEnded,
             ) => Reply::UnknownExport,
             _ => Reply::Policy,
         };

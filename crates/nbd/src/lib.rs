@@ -28,6 +28,7 @@ mod spool;
 mod tls;
 mod transmission;
 mod unseen;
+mod url;
 mod window;
 mod witness;
 
@@ -35,6 +36,7 @@ pub use listener::{Audience, BindError, Endpoint, EndpointError, Listener};
 pub use server::{Departure, Options, Server};
 pub use spool::SpoolDirectory;
 pub use tls::{PskError, Tls};
+pub use url::url_template;
 
 /// Why a connection ended other than by agreement.
 #[derive(Debug, thiserror::Error)]

@@ -21,6 +21,7 @@ use crate::inbox::{Inbox, Spare};
 use crate::long_read::ReadSpools;
 use crate::lookups::Lookups;
 use crate::overtaking::Roads;
+use crate::request::Agreement;
 use crate::silence::until_silent;
 use crate::socket::Socket;
 use crate::spool::{Spool, SpoolDirectory};
@@ -167,6 +168,24 @@ impl<E: Exports> Server<E> {
         };
         report(disk, result);
         departure
+    }
+
+    /// Serves a relay's link, whose handshake is over, with simple replies. `evidence` is the Unix socket that shows
+    /// whether the relay's client is still there, and must stay open until this returns.
+    pub async fn serve_opened(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        evidence: RawFd,
+        export: String,
+        volume: E::Volume,
+    ) {
+        let serving = async {
+            let (seat, dismissal) = self.admit().ok_or(Hangup::NoRoom)?;
+            let agreement = Agreement { structured: false, allocation: false };
+            let opened = Outcome::Open { volume, export, agreement };
+            self.proceed(stream, Socket::Unix(evidence), opened, seat, dismissal).await
+        };
+        report("a relay", serving.await);
     }
 
     /// Stops accepting and reading, answers what is under way, and returns once every volume is dropped.

@@ -3,9 +3,9 @@
 use kelpie_env::Instant;
 use kelpie_front::{
     CheckOptions, CheckReport, ClusterCommand, Control, DeviceChange, DiskCommand, DiskDetails, DiskSummary,
-    DriveCommand, Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal,
+    DiskUrl, DriveCommand, Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal,
     ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status, Ticket, VolumeInfo, check_name,
-    check_size, is_reserved,
+    check_size, is_reserved, is_url,
 };
 use kelpie_gateway::{Handle, Opener, Settle};
 use kelpie_inode::{Action, Inode, Reservation};
@@ -41,6 +41,16 @@ impl Node {
 }
 
 impl Control for Node {
+    type Transfer = Handle;
+
+    async fn url(&self, name: &str, node: Option<&str>) -> Result<DiskUrl, Error> {
+        self.ask_for_url(name, node).await
+    }
+
+    async fn open_by_name(&self, name: &str) -> Result<Handle, Error> {
+        self.open_once(name).await
+    }
+
     async fn ticket(&self, disk: &str) -> Result<Ticket, Error> {
         check_name(disk)?;
         let deadline = self.deadline();
@@ -230,6 +240,9 @@ impl Exports for Node {
     }
 
     async fn describe(&self, export: &str) -> Result<VolumeInfo, Error> {
+        if is_url(export) {
+            return self.describe_url(export).await;
+        }
         if is_reserved(export) {
             return self.gateway.describe_reserved(parse_reserved(export)?, self.deadline()).await;
         }
@@ -241,6 +254,9 @@ impl Exports for Node {
     }
 
     async fn open(&self, export: &str) -> Result<Handle, Error> {
+        if is_url(export) {
+            return self.open_url(export).await;
+        }
         if is_reserved(export) {
             return self.open_reserved(parse_reserved(export)?, Opener::Client).await;
         }

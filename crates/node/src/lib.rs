@@ -26,6 +26,7 @@ mod stakes;
 mod status;
 mod survey;
 mod upkeep;
+mod urls;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -38,7 +39,7 @@ use kelpie_catalog::Catalog;
 pub use kelpie_drives::{Config as DrivesConfig, DRIVES_MAX};
 use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service, race};
 use kelpie_epoch::Epoch;
-use kelpie_front::{Histogram, PATIENCE};
+use kelpie_front::{Histogram, PATIENCE, UrlTemplate};
 use kelpie_gateway::Gateway;
 pub use kelpie_gateway::{Handle, StagingPolicy};
 use kelpie_log::{Keeper, Logs};
@@ -46,6 +47,7 @@ use kelpie_membership::{Contents, Heartbeats, Membership, OldLogs};
 use kelpie_peers::Peers;
 use kelpie_types::NodeId;
 use kelpie_wal::Wal;
+pub use urls::URLS_MAX;
 
 /// How long a node that was removed or replaced still tries to hand over its logs.
 const FORMER_MEMBER_WAIT: Duration = Duration::from_secs(10);
@@ -64,6 +66,8 @@ pub struct Config {
     pub slow_request: Duration,
     /// The scrubber reads all that the node holds within this long.
     pub scrub_period: Duration,
+    /// Unset if it has no NBD address.
+    pub url_template: Option<UrlTemplate>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -93,6 +97,7 @@ pub struct Node {
     catalog: Rc<Catalog>,
     gateway: Rc<Gateway>,
     sockets: sockets::Sockets,
+    urls: urls::Urls,
     scrub_period: Duration,
     stopping: Cell<bool>,
     /// Of what recovery brings in.
@@ -197,6 +202,7 @@ impl Node {
             logs,
             catalog,
             sockets: sockets::Sockets::new(env.folder.clone()),
+            urls: urls::Urls::new(config.url_template),
             scrub_period: config.scrub_period,
             stopping: Cell::new(false),
             recovery_speed: RefCell::default(),
@@ -220,6 +226,7 @@ impl Node {
         peers.serve(&node, Self::find_nameless);
         peers.serve(&node, Self::check_socket);
         peers.serve(&node, Self::update_socket);
+        peers.serve(&node, Self::issue_url_for_peer);
         peers.serve(&node, Self::list_own_drives);
         peers.serve(&node, Self::change_own_drive);
         node.serve_stakes();

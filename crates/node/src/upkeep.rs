@@ -34,6 +34,7 @@ impl Node {
         self.rt().spawn(self.clone().watch_fullness());
         self.rt().spawn(self.clone().keep_balance());
         self.rt().spawn(self.clone().scrub_folder());
+        self.rt().spawn(self.clone().forget_idle_urls());
     }
 
     /// The holder's scrubber sees only to objects. Nothing else reads the rest of a quiet node's folder before a start.

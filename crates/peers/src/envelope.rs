@@ -65,6 +65,7 @@ pub enum Kind {
     UpdateSocket = 58,
     IsThrottled = 59,
     ReadSnapshot = 65,
+    MakeUrl = 99,
 
     Report = 60,
     FindLeaks = 61,

@@ -1,14 +1,25 @@
 //! The pretend node's answers to management calls.
 
 use kelpie_front::{
-    CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, DriveCommand,
-    Error, Grant, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE, SnapshotInfo,
-    Stakes, Status, Ticket,
+    CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, DiskUrl,
+    DriveCommand, Error, Exports, Grant, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand,
+    SECTOR_SIZE, SnapshotInfo, Stakes, Status, Ticket,
 };
 
 use crate::Pretend;
 
 impl Control for Pretend {
+    type Transfer = crate::volume::Handle;
+
+    /// It serves no NBD. URLs are tested on real nodes.
+    async fn url(&self, _: &str, node: Option<&str>) -> Result<DiskUrl, Error> {
+        Err(Refusal::NoNbdAddress { node: node.unwrap_or("n0").into() }.into())
+    }
+
+    async fn open_by_name(&self, name: &str) -> Result<Self::Transfer, Error> {
+        self.open(name).await
+    }
+
     async fn ticket(&self, disk: &str) -> Result<Ticket, Error> {
         let rival = self.state().rival.take();
         rival.map_or(Ok(()), |command| self.state().apply(disk, command))?;

@@ -298,6 +298,10 @@ impl Cluster {
             staging: self.layout.staging,
             slow_request: Duration::from_secs(1),
             scrub_period: self.layout.scrub_period,
+            url_template: Some(kelpie_front::UrlTemplate {
+                before: format!("nbd://{}/", member.name),
+                after: String::new(),
+            }),
         }
     }
 

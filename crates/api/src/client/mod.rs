@@ -10,9 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use hyper::Method;
 use kelpie_front::{
-    CheckOptions, CheckReport, ClusterCommand, DiskCommand, DiskDetails, DiskSummary, DriveAction,
+    CheckOptions, CheckReport, ClusterCommand, DiskCommand, DiskDetails, DiskSummary, DiskUrl, DriveAction,
     DriveCommand, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand,
-    SnapshotInfo, Stakes, Status, Ticket, check_name,
+    SnapshotInfo, Stakes, Status, Ticket, check_export_name, check_name,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -115,6 +115,14 @@ impl Client {
 
     pub async fn locate(&self, disk: &str, offset: u64) -> Result<Location, ClientError> {
         self.get(path(disk, &format!("/location?offset={offset}"))?).await
+    }
+
+    /// `name` is `NAME` or `NAME@SNAP`.
+    pub async fn url(&self, name: &str, node: Option<&str>) -> Result<DiskUrl, ClientError> {
+        check_export_name(name)?;
+        node.map_or(Ok(()), check_name).map_err(|_| Refusal::NoSuchNode)?;
+        let query = node.map(|node| format!("?node={node}")).unwrap_or_default();
+        self.query(Call::new(Method::POST, format!("/v1/disks/{name}/url{query}"))).await
     }
 
     pub async fn check_disk(&self, disk: &str, options: CheckOptions) -> Result<CheckReport, ClientError> {

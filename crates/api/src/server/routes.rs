@@ -9,8 +9,9 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use kelpie_front::{
-    CheckOptions, CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, DriveCommand, Exports,
-    Grant, Health, Location, NodeDrives, NodeMetrics, SnapshotInfo, Stakes, Status, Ticket, check_name,
+    CheckOptions, CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, DiskUrl, DriveCommand,
+    Exports, Grant, Health, Location, NodeDrives, NodeMetrics, SnapshotInfo, Stakes, Status, Ticket,
+    check_export_name, check_name,
 };
 use serde::Deserialize;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
@@ -33,7 +34,7 @@ type Answer<T> = Result<Json<T>, Fault>;
     paths(
         nonce, about, counters, status, administer, stakes, loss_preview, note_loss_preview,
         drives, change_drive, check_leaks, disks, disk, snapshots, locate,
-        ticket, execute, reserve, check_disk, session::open, metrics::scrape
+        url, ticket, execute, reserve, check_disk, session::open, metrics::scrape
     )
 )]
 struct Description;
@@ -69,6 +70,7 @@ pub(super) fn router<N: Control + Exports>(link: Arc<Link<N>>, key: Key) -> Rout
         .route("/v1/disks/{name}", get(disk::<N>))
         .route("/v1/disks/{name}/snapshots", get(snapshots::<N>))
         .route("/v1/disks/{name}/location", get(locate::<N>))
+        .route("/v1/disks/{name}/url", post(url::<N>))
         .route("/v1/disks/{name}/ticket", post(ticket::<N>))
         .route("/v1/disks/{name}/commands", post(execute::<N>))
         .route("/v1/disks/{name}/reservation", post(reserve::<N>))
@@ -100,6 +102,13 @@ struct Offset {
 struct EpochSeen {
     /// From `/v1/node/counters`. The command is superseded if a later epoch has changed the same thing.
     epoch: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct AtNode {
+    /// The node that is to serve it. The default is the one that is asked.
+    node: Option<String>,
 }
 
 /// A nonce for one signed request to this node, good for 30 seconds.
@@ -245,6 +254,18 @@ async fn locate<N: Control>(
 ) -> Answer<Location> {
     check_name(&name)?;
     Ok(Json(link.ask(move |node| async move { node.locate(&name, query.offset).await }).await??))
+}
+
+/// A new NBD URL for `NAME` or `NAME@SNAP`. Asking for one moves nothing.
+#[utoipa::path(post, path = "/v1/disks/{name}/url", params(("name" = String, Path), AtNode),
+    responses((status = 200, body = DiskUrl), (status = "default", body = Failure)))]
+async fn url<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Query(at): Query<AtNode>,
+) -> Answer<DiskUrl> {
+    check_export_name(&name)?;
+    Ok(Json(link.ask(|node| async move { node.url(&name, at.node.as_deref()).await }).await??))
 }
 
 /// The first step of any change to a disk, including its creation. It changes nothing.

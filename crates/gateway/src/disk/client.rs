@@ -17,6 +17,7 @@ use super::takeover::Setback;
 use super::{Disk, RETRY, RETRY_MAX};
 use crate::meter::{Demand, Ledger};
 use crate::order::ClientId;
+use crate::url::Url;
 
 const LIMITS_LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -53,10 +54,19 @@ impl Drop for Arrival<'_> {
 impl Disk {
     /// Gets a client onto the disk, trying for as long as the caller waits.
     pub async fn attach(self: Rc<Self>, name: &str, pass: Option<Pass>) -> Result<Client, Error> {
+        self.attach_by(name, pass, None).await
+    }
+
+    pub async fn attach_by(
+        self: Rc<Self>,
+        name: &str,
+        pass: Option<Pass>,
+        url: Option<&Url>,
+    ) -> Result<Client, Error> {
         let (rt, mut pause) = (self.gateway.rt(), RETRY / 4);
         while !self.gateway.stopping.get() {
             let failure = match self.contend(None).await {
-                Ok(session) => match self.join(&session, name, pass).await {
+                Ok(session) => match self.join(&session, name, pass, url).await {
                     Ok(client) => return Ok(client),
                     Err(failure) => failure,
                 },
@@ -81,9 +91,15 @@ impl Disk {
         session: &Session,
         name: &str,
         pass: Option<Pass>,
+        url: Option<&Url>,
     ) -> Result<Client, Setback> {
         let _arrival = Arrival::begin(self);
-        if self.attachment().is_none() {
+        let url_id = url.map_or(0, |url| url.id);
+        let changes_url = || pass.is_none() && session.head.borrow().last_url.unwrap_or(0) != url_id;
+        if changes_url() {
+            self.is_vacated().await;
+        }
+        if self.attachment().is_none() || (changes_url() && !self.has_client()) {
             session.admit_command().await.map_err(|_| Setback::Delay)?;
         }
         self.outlast_gateway(session).await?;
@@ -94,7 +110,10 @@ impl Disk {
             session.commit_commands().await.map_err(|_| Setback::Delay)?;
             return Err(Setback::Deleted);
         }
-        let admission = admit(&session.head.borrow(), pass);
+        let admission = url
+            .map_or(Ok(()), |url| url.check(&session.head.borrow()).map(drop))
+            .and_then(|()| admit(&session.head.borrow(), pass))
+            .and_then(|()| self.admit_beside_others(changes_url()));
         if let Err(refusal) = admission {
             // The reservation that this session knows of may be out of date, or not committed yet.
             session
@@ -120,6 +139,10 @@ impl Disk {
             self.attachment.replace(Some(attachment.clone()));
             attachment
         });
+        if changes_url() {
+            // After the attachment's record, so that no URL is ended while its own attachment can be resumed.
+            session.append_command(Op::UseUrl { id: url_id });
+        }
         let attached = session.head.borrow().attached.map(|attached| (attached.id, attached.part));
         assert_eq!(
             attached,
@@ -130,6 +153,15 @@ impl Disk {
         // An attachment that is already in the log needs no commit, and may have ended unnoticed.
         let confirmed = session.commit_commands().await.and(session.writer.confirm().await);
         confirmed.map(|()| client).map_err(|_| Setback::Delay)
+    }
+
+    /// Only the connections of one URL share a disk.
+    fn admit_beside_others(&self, changes_url: bool) -> Result<(), Refusal> {
+        let peers = &self.gateway.peers;
+        match changes_url && self.has_client() {
+            true => Err(Refusal::InUse { node: peers.view().name_of(peers.me()) }),
+            false => Ok(()),
+        }
     }
 
     /// `meta` is the state that the new attachment is about to change.

@@ -55,6 +55,14 @@ pub enum Command {
         #[arg(long, value_name = "BYTES", default_value = "0")]
         offset: Size,
     },
+    /// Print a new NBD URL for a tool; it ends once anybody else has had the disk
+    Url {
+        #[arg(value_name = "NAME[@SNAP]")]
+        name: String,
+        /// The node that is to serve it [default: the one that is asked]
+        #[arg(long)]
+        node: Option<String>,
+    },
     /// Reserve a disk for one VM, and print the secret export name under which the VM opens it
     Attach(reserve::Attach),
     /// Let a reserved disk be opened at a second node too, for a live migration
@@ -129,6 +137,9 @@ impl Command {
                     place.log_keepers.join(" ")
                 )
             }),
+            Self::Url { name, node } => {
+                output.show(&client.url(&name, node.as_deref()).await?, |given| given.url.clone())
+            }
             Self::Attach(attach) => attach.run(client, output).await,
             Self::Migrate(migrate) => migrate.run(client, output).await,
             Self::Detach(detach) => detach.run(client, output).await,

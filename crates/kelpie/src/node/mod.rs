@@ -74,9 +74,11 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         Env { rt: rt.clone(), network: network.clone(), folder, run_dir, threads: holder_thread.clone() };
     let opened = async {
         if settings.rejoin {
-            Node::prepare_to_rejoin(&env, &config(&settings)).await.on("rejoin with", &settings.data)?;
+            Node::prepare_to_rejoin(&env, &config(&settings, &front_ends))
+                .await
+                .on("rejoin with", &settings.data)?;
         }
-        Node::open(env, config(&settings)).await.on("start on", &settings.data)
+        Node::open(env, config(&settings, &front_ends)).await.on("start on", &settings.data)
     };
     let (opening, heartbeats) = tokio::select! {
         opened = opened => opened?,
@@ -191,7 +193,9 @@ fn start_again<T>() -> Result<T> {
     Err(Command::new(program).args(std::env::args_os().skip(1)).exec()).doing("start again")
 }
 
-fn config(settings: &Settings) -> Config {
+fn config(settings: &Settings, front_ends: &FrontEnds) -> Config {
+    let endpoints: Vec<_> = front_ends.nbd.iter().map(|listener| listener.endpoint().clone()).collect();
+    let (host, _port) = settings.advertise.rsplit_once(':').expect("an address is HOST:PORT");
     let membership = kelpie_membership::Config {
         name: settings.name.clone(),
         address: settings.advertise.as_str().into(),
@@ -214,5 +218,6 @@ fn config(settings: &Settings) -> Config {
         staging: settings.staging,
         slow_request: settings.slow_request,
         scrub_period: settings.scrub_period,
+        url_template: kelpie_nbd::url_template(&endpoints, host, settings.nbd_tls_psk.is_some()),
     }
 }
