@@ -18,7 +18,7 @@ fn options() -> Options {
 }
 
 fn object(slot: u32) -> ObjectId {
-    ObjectId { disk: DiskId(300), slot: Slot(slot), birth: Position(1) }
+    ObjectId { birth: Position(1), ..ObjectId::first_in(DiskId(300), Slot(slot)) }
 }
 
 fn data(slot: u32, position: u64, index: u16) -> BlockData {

@@ -123,7 +123,7 @@ impl Holder {
     }
 
     async fn remove_disk(&self, disk: DiskId) {
-        let first = ObjectId { disk, slot: Slot(0), birth: Position::ZERO };
+        let first = ObjectId::first_in(disk, Slot(0));
         loop {
             let mut copies = self.store.scan(first, REMOVALS_PER_TURN);
             copies.retain(|copy| copy.object.disk == disk);
@@ -176,7 +176,7 @@ impl Holder {
         ListSlot(disk, slot): ListSlot,
     ) -> Vec<CopyDamage> {
         let mut copies = Vec::new();
-        for info in self.store.list(ObjectId { disk, slot, birth: Position::ZERO }.partition()) {
+        for info in self.store.list(ObjectId::first_in(disk, slot).partition()) {
             let object = info.object;
             if (object.disk, object.slot) != (disk, slot) {
                 continue;

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use kelpie_types::{DiskId, ObjectId, Position, Slot, codec};
+use kelpie_types::{DiskId, ObjectId, Origin, Position, Slot, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{Folded, Meta, Pages, Snapshot, Suspect, Unreadable, stored};
@@ -22,20 +22,20 @@ pub struct SnapshotList {
     /// It is born at the position of the checkpoint that it is written for, and its slot says which of the
     /// snapshots of that moment it has. So whoever writes this id writes the same bytes.
     slot: Slot,
-    birth: Position,
+    origin: Origin,
     /// The position of its newest snapshot.
     pub(crate) last: Position,
 }
 
 impl SnapshotList {
-    fn new(indices: &Range<usize>, snapshots: &[Snapshot], birth: Position) -> Self {
+    fn new(indices: &Range<usize>, snapshots: &[Snapshot], origin: Origin) -> Self {
         let count = u8::try_from(indices.len()).expect("a list is short");
         let slot = Slot(FIRST_LIST.0 + ((indices.start as u32) << u8::BITS) + u32::from(count));
-        Self { slot, birth, last: snapshots[indices.end - 1].position }
+        Self { slot, origin, last: snapshots[indices.end - 1].position }
     }
 
     pub fn id(&self, disk: DiskId) -> ObjectId {
-        ObjectId { disk, slot: self.slot, birth: self.birth }
+        self.origin.object(disk, self.slot)
     }
 }
 
@@ -100,9 +100,10 @@ impl Folded {
         } else {
             parts.truncate(parts.iter().take_while(|part| part.stored.is_some()).count());
         }
+        let origin = Origin { birth: through, branch: self.meta.branch() };
         let store = |Part { indices, stored }| {
             stored.unwrap_or_else(|| {
-                let list = SnapshotList::new(&indices, &snapshots, through);
+                let list = SnapshotList::new(&indices, &snapshots, origin);
                 self.inode.push(Rc::new(stored::change(list.id(disk), &&snapshots[indices])));
                 list
             })

@@ -97,8 +97,8 @@ impl Meta {
             }
             _ if !step.body.is_empty() => false,
             &Op::Zero { block, count, .. } => within_a_disk(block, count),
-            &Op::Staged { block, birth, ref fingerprints, .. } => {
-                within_a_disk(block, fingerprints.len() as u64) && birth >= Position::FIRST_STAGED
+            &Op::Staged { block, origin, ref fingerprints, .. } => {
+                within_a_disk(block, fingerprints.len() as u64) && origin.birth >= Position::FIRST_STAGED
             }
             &Op::Attach { part, .. } => self.has_part(part),
             Op::Unflushed | Op::Flushed => self.attached.is_some(),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kelpie_types::{BlockMask, DiskId, MASK_WORDS, ObjectId, Position, Slot};
+use kelpie_types::{BlockMask, Branch, DiskId, MASK_WORDS, ObjectId, Position, Slot};
 use smallvec::SmallVec;
 
 /// The first byte of a layer's mask. Any other value counts the runs that follow.
@@ -21,6 +21,15 @@ pub struct Layer {
 
 /// The layers of one slot. They have no block in common, and a block in none is zeros.
 pub type Layers = SmallVec<[Layer; 1]>;
+
+/// The branches of a page's layers, which name them by their places here. If it is empty, they all have branch zero.
+pub(crate) type Branches<'a> = &'a [[u8; 8]];
+
+/// Whether a page with these branches can have the layer.
+pub(crate) fn is_listed(layer: &Layer, branches: Branches) -> bool {
+    let branch = layer.object.branch;
+    if branches.is_empty() { branch == Branch::ZERO } else { branches.contains(&branch.0.to_le_bytes()) }
+}
 
 impl Layer {
     /// The stretches of the disk's blocks that it has, in order.
@@ -77,11 +86,15 @@ pub(crate) fn apply(layers: &mut Layers, patch: Layers) {
 }
 
 /// A full slot takes about 12 bytes. So does a clone's second layer, where the two have all blocks between them.
-pub(crate) fn encode(layers: &[Layer], out: &mut Vec<u8>) {
+pub(crate) fn encode(layers: &[Layer], branches: Branches, out: &mut Vec<u8>) {
     let mut others = BlockMask::full();
     for (nth, Layer { object, version, blocks }) in layers.iter().enumerate() {
         for number in [object.disk.0, object.birth.0, version.0 - object.birth.0] {
             put_varint(number, out);
+        }
+        if !branches.is_empty() {
+            let nth = branches.iter().position(|it| *it == object.branch.0.to_le_bytes());
+            put_varint(nth.expect("a page lists its layers' branches") as u64, out);
         }
         if *blocks == others {
             out.push(ALL_OTHER_BLOCKS);
@@ -95,17 +108,21 @@ pub(crate) fn encode(layers: &[Layer], out: &mut Vec<u8>) {
 }
 
 /// Fails unless `bytes` are whole layers with no block in common.
-pub(crate) fn decode(slot: Slot, mut bytes: &[u8]) -> Option<Layers> {
+pub(crate) fn decode(slot: Slot, mut bytes: &[u8], branches: Branches) -> Option<Layers> {
     let (mut layers, mut others) = (Layers::new(), BlockMask::full());
     while !bytes.is_empty() {
         layers.last().inspect(|previous| others.subtract(&previous.blocks));
         let (disk, birth) = (DiskId(take_varint(&mut bytes)?), Position(take_varint(&mut bytes)?));
         let version = Position(birth.0.checked_add(take_varint(&mut bytes)?)?);
+        let branch = match branches {
+            [] => Branch::ZERO,
+            _ => Branch(u64::from_le_bytes(*branches.get(usize::try_from(take_varint(&mut bytes)?).ok()?)?)),
+        };
         let blocks = match *bytes.split_off_first()? {
             ALL_OTHER_BLOCKS => others.clone(),
             kind => decode_mask(kind, &mut bytes).filter(|blocks| others.includes(blocks))?,
         };
-        layers.push(Layer { object: ObjectId { disk, slot, birth }, version, blocks });
+        layers.push(Layer { object: ObjectId { disk, slot, birth, branch }, version, blocks });
     }
     Some(layers)
 }

@@ -26,7 +26,7 @@ impl Meta {
 #[cfg(test)]
 mod tests {
     use kelpie_front::{CacheMode, DISK_SIZE_MAX};
-    use kelpie_types::{DiskId, ObjectId, Position, Slot, codec};
+    use kelpie_types::{Branch, DiskId, ObjectId, Position, Slot, codec};
 
     use super::*;
     use crate::{Ancestry, Snapshot};
@@ -39,7 +39,7 @@ mod tests {
             position,
             size: DISK_SIZE_MAX,
             created: u64::MAX,
-            root: Some(ObjectId { disk, slot: Slot::ROOT, birth: position }),
+            root: Some(ObjectId { disk, slot: Slot::ROOT, birth: position, branch: Branch(u64::MAX) }),
             ancestry: Ancestry { parent: position, since: position },
             inherits: true,
             has_unconfirmed_loss: true,

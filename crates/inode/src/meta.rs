@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{CacheMode, DeviceChange, DeviceRecord, DeviceState, Limits, Refusal};
-use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Promoted, Recent, Slot};
+use kelpie_types::{Branch, DiskId, Map, NodeId, Novelty, ObjectId, Position, Promoted, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::{Action, Ancestry, Inode, LastWrite, Op, Reservation, ReservationChange, Salvaged, SnapshotList};
@@ -187,6 +187,15 @@ impl Meta {
         newest.map_or(Position::ZERO, |snapshot| snapshot.position)
     }
 
+    /// The branch that new objects are born in.
+    pub fn branch(&self) -> Branch {
+        Branch::ZERO
+    }
+
+    pub(crate) fn object_born_at(&self, slot: Slot, birth: Position) -> ObjectId {
+        ObjectId { disk: self.disk, slot, birth, branch: self.branch() }
+    }
+
     /// Whether writes to the object's slot go into that object, and not into a new one.
     pub fn is_writable(&self, object: ObjectId) -> bool {
         object.disk == self.disk && object.birth > self.rolled_back.max(self.frozen)
@@ -297,7 +306,7 @@ impl Meta {
     pub fn apply(&mut self, position: Position, op: &Op) -> Vec<Snapshot> {
         match op {
             Op::Write { serial, .. } | Op::Zero { serial, .. } | Op::Staged { serial, .. } => {
-                self.root = Some(ObjectId { disk: self.disk, slot: Slot::ROOT, birth: position });
+                self.root = Some(self.object_born_at(Slot::ROOT, position));
                 self.written = true;
                 // A flatten's writes have no serial, and change nothing that a guest can read.
                 if *serial != 0 {

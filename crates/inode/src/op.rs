@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kelpie_front::{DeviceRecord, Limits};
-use kelpie_types::{BLOCK_SIZE, DiskId, Life, NodeId, ObjectId, Position, Slot};
+use kelpie_types::{BLOCK_SIZE, DiskId, Life, NodeId, ObjectId, Origin, Position, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::ReservationChange;
@@ -35,11 +35,11 @@ pub enum Op {
         ticket: u64,
         action: Box<Action>,
     },
-    /// A write within one slot, whose blocks are in the staged object with this birth and not in the log.
+    /// A write within one slot, whose blocks are in the staged object with this origin and not in the log.
     Staged {
         serial: u64,
         block: u64,
-        birth: Position,
+        origin: Origin,
         /// The [`fingerprint`](kelpie_types::fingerprint) of each block.
         fingerprints: Box<[u32]>,
     },
@@ -145,9 +145,9 @@ impl Step {
 
     /// The staged object that has its bytes, if they are only there.
     pub fn inherited_staging(&self, disk: DiskId) -> Option<ObjectId> {
-        let Op::Staged { block, birth, .. } = self.op else { return None };
+        let Op::Staged { block, origin, .. } = self.op else { return None };
         let slot = Slot::of_block(block);
-        self.body.is_empty().then_some(ObjectId { disk, slot, birth })
+        self.body.is_empty().then_some(origin.object(disk, slot))
     }
 }
 

@@ -1,12 +1,13 @@
 //! A page: the layers of 128 slots. It stays encoded in memory, so that a host's inodes fit in its cache.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use kelpie_types::{BLOCKS_PER_OBJECT, BlockMask, Slot};
+use kelpie_types::{BLOCKS_PER_OBJECT, BlockMask, Branch, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::layer::{self, Layer, Layers};
+use crate::layer::{self, Branches, Layer, Layers};
 
 /// A page maps 512 MiB.
 pub const SLOTS_PER_PAGE: u32 = 128;
@@ -18,7 +19,7 @@ pub const BLOCKS_PER_PAGE: u64 = SLOTS_PER_PAGE as u64 * BLOCKS_PER_OBJECT as u6
 pub struct Page {
     number: Slot,
     /// How many slots have layers. Then a byte for each, its place in the page, in order. Then two for each,
-    /// the length of its layers. Then the layers.
+    /// the length of its layers. Then the layers, and last their [`Branches`].
     bytes: Bytes,
 }
 
@@ -61,15 +62,22 @@ pub(crate) fn place_in_page(slot: Slot) -> u8 {
     (slot.0 % SLOTS_PER_PAGE) as u8
 }
 
-/// The three parts of a page's bytes.
+/// The parts of a page's bytes.
 struct Parts<'a> {
     places: &'a [u8],
     lengths: &'a [[u8; 2]],
+    /// The branches follow them.
     layers: &'a [u8],
 }
 
 fn length_of(encoded: &[u8; 2]) -> usize {
     u16::from_le_bytes(*encoded).into()
+}
+
+impl Parts<'_> {
+    fn layers_length(&self) -> usize {
+        self.lengths.iter().map(length_of).sum()
+    }
 }
 
 impl Page {
@@ -94,18 +102,18 @@ impl Page {
         let Parts { places, lengths, layers } = self.parts();
         let Ok(nth) = places.binary_search(&place_in_page(slot)) else { return Layers::new() };
         let start: usize = lengths[..nth].iter().map(length_of).sum();
-        decoded(slot, &layers[start..start + length_of(&lengths[nth])])
+        decoded(slot, &layers[start..start + length_of(&lengths[nth])], self.branches())
     }
 
     /// All its layers, in slot order.
     pub fn layers(&self) -> impl Iterator<Item = Layer> {
-        self.entries().flat_map(|(slot, bytes)| decoded(slot, bytes))
+        self.decoded().flat_map(|(_, layers)| layers)
     }
 
     /// A guess at this page in 15 bytes a slot: each slot's largest layer, as if it had all the blocks.
     pub fn outline(&self) -> Self {
-        Self::empty(self.number).with(self.entries().map(|(slot, bytes)| {
-            let largest = decoded(slot, bytes).into_iter().max_by_key(|layer| layer.blocks.len());
+        Self::empty(self.number).with(self.decoded().map(|(slot, layers)| {
+            let largest = layers.into_iter().max_by_key(|layer| layer.blocks.len());
             (slot, largest.into_iter().map(|layer| Layer { blocks: BlockMask::full(), ..layer }).collect())
         }))
     }
@@ -119,8 +127,21 @@ impl Page {
         self.entries().map(|(slot, _)| slot)
     }
 
-    /// A copy in which these slots, which are in order, have these layers. The others aren't decoded.
+    /// A copy in which these slots, which are in order, have these layers.
     pub(crate) fn with(&self, edits: impl Iterator<Item = (Slot, Layers)>) -> Self {
+        let (edits, branches): (Vec<_>, _) = (edits.collect(), self.branches());
+        if edits.iter().flat_map(|(_, layers)| layers).all(|layer| layer::is_listed(layer, branches)) {
+            return self.with_listed(edits, branches);
+        }
+        // The list is made anew for each new branch, so that it doesn't keep those that are no longer used.
+        let all: BTreeMap<_, _> = self.decoded().chain(edits).collect();
+        let branches: BTreeSet<_> =
+            all.values().flatten().map(|it| it.object.branch.0.to_le_bytes()).collect();
+        Self::empty(self.number).with_listed(all, &Vec::from_iter(branches))
+    }
+
+    /// The other slots aren't decoded, so `branches` must be this page's, if it has any slots.
+    fn with_listed(&self, edits: impl IntoIterator<Item = (Slot, Layers)>, branches: Branches) -> Self {
         let mut builder =
             Builder { layers: Vec::with_capacity(self.bytes.len() + 256), ..Builder::default() };
         let mut old = self.entries().peekable();
@@ -130,23 +151,35 @@ impl Page {
                 builder.add(earlier, |out| out.extend_from_slice(bytes));
             }
             old.next_if(|&(other, _)| other == slot);
-            builder.add(slot, |out| layer::encode(&layers, out));
+            builder.add(slot, |out| layer::encode(&layers, branches, out));
         }
         old.for_each(|(later, bytes)| builder.add(later, |out| out.extend_from_slice(bytes)));
         let Builder { places, lengths, layers } = builder;
         Self {
             number: self.number,
-            bytes: [&[places.len() as u8], &places[..], &lengths, &layers].concat().into(),
+            bytes: [&[places.len() as u8], &places[..], &lengths, &layers, branches.as_flattened()]
+                .concat()
+                .into(),
         }
     }
 
     /// What a stored page maps once `patch` is applied.
     pub(crate) fn patched(&self, patch: &Page) -> Self {
-        self.with(patch.entries().map(|(slot, bytes)| {
+        self.with(patch.decoded().map(|(slot, change)| {
             let mut layers = self.layers_of(slot);
-            layer::apply(&mut layers, decoded(slot, bytes));
+            layer::apply(&mut layers, change);
             (slot, layers)
         }))
+    }
+
+    fn decoded(&self) -> impl Iterator<Item = (Slot, Layers)> {
+        let branches = self.branches();
+        self.entries().map(move |(slot, bytes)| (slot, decoded(slot, bytes, branches)))
+    }
+
+    fn branches(&self) -> Branches<'_> {
+        let parts = self.parts();
+        parts.layers[parts.layers_length()..].as_chunks().0
     }
 
     fn entries(&self) -> impl Iterator<Item = (Slot, &[u8])> {
@@ -172,16 +205,17 @@ impl Page {
         if !has_header || !numbers.contains(&self.number) {
             return false;
         }
-        let Parts { places, lengths, layers } = self.parts();
+        let parts @ Parts { places, layers, .. } = self.parts();
+        let branches_length = layers.len().checked_sub(parts.layers_length());
         places.is_sorted_by(|one, next| one < next)
             && places.last().is_none_or(|&last| u32::from(last) < SLOTS_PER_PAGE)
-            && lengths.iter().map(length_of).sum::<usize>() == layers.len()
-            && self.entries().all(|(slot, bytes)| layer::decode(slot, bytes).is_some())
+            && branches_length.is_some_and(|length| length.is_multiple_of(size_of::<Branch>()))
+            && self.entries().all(|(slot, bytes)| layer::decode(slot, bytes, self.branches()).is_some())
     }
 }
 
-fn decoded(slot: Slot, bytes: &[u8]) -> Layers {
-    layer::decode(slot, bytes).expect("no block is in two layers")
+fn decoded(slot: Slot, bytes: &[u8], branches: Branches) -> Layers {
+    layer::decode(slot, bytes, branches).expect("no block is in two layers")
 }
 
 #[derive(Default)]
@@ -213,8 +247,12 @@ mod tests {
     use super::*;
 
     fn layer(slot: u32, birth: u64, blocks: BlockMask) -> Layer {
-        let object = ObjectId { disk: DiskId(1 << 20), slot: Slot(slot), birth: Position(birth) };
+        let object = ObjectId { birth: Position(birth), ..ObjectId::first_in(DiskId(1 << 20), Slot(slot)) };
         Layer { object, version: Position(2 * birth), blocks }
+    }
+
+    fn in_branch(branch: u64, layer: Layer) -> Layer {
+        Layer { object: ObjectId { branch: Branch(branch), ..layer.object }, ..layer }
     }
 
     fn page(slots: impl IntoIterator<Item = Vec<Layer>>) -> Page {
@@ -247,7 +285,7 @@ mod tests {
     fn a_page_with_any_byte_changed_is_refused_or_can_be_used() {
         let mut scattered = BlockMask::default();
         (0..50).for_each(|run| scattered.insert(3 * run + 9..3 * run + 10));
-        let two = vec![layer(1, 1, BlockMask::of_range(2..7)), layer(1, 200, scattered)];
+        let two = vec![layer(1, 1, BlockMask::of_range(2..7)), in_branch(7, layer(1, 200, scattered))];
         let good = codec::encode(&page([two, vec![layer(127, 9, BlockMask::full())]]));
         let mut refused = 0;
         for (at, value) in (0..good.len()).flat_map(|at| (0..=u8::MAX).map(move |value| (at, value))) {
@@ -261,6 +299,19 @@ mod tests {
             assert!(Page::empty(page.number()).patched(&page).is_possible());
         }
         assert!(refused > 0);
+    }
+
+    #[test]
+    fn a_page_lists_only_the_branches_that_it_had_when_the_last_one_came() {
+        let old = layer(0, 1, BlockMask::full());
+        let mut page = page([vec![old.clone()]]);
+        assert_eq!(page.bytes[..], [1, 0, 6, 0, 0x80, 0x80, 0x40, 1, 1, 255], "format 9's page has changed");
+        for branch in (1..50).map(|it| u64::MAX / it) {
+            let new = in_branch(branch, layer(1, 1, BlockMask::full()));
+            page = page.with([(Slot(1), [new.clone()].into())].into_iter());
+            assert_eq!(Vec::from_iter(page.layers()), [old.clone(), new]);
+            assert_eq!(page.branches().len(), 2);
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use kelpie_front::{
 };
 use kelpie_gateway::{Handle, Opener, Settle};
 use kelpie_inode::{Action, Inode, Reservation};
-use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Position, Slot};
+use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Slot};
 
 use crate::Node;
 use crate::cluster::ids_to_give_up;
@@ -194,7 +194,7 @@ impl Control for Node {
         }
         let disk = DiskId(summary.id);
         let block = offset / BLOCK_SIZE as u64;
-        let mut object = ObjectId { disk, slot: Slot::of_block(block), birth: Position::ZERO };
+        let mut object = ObjectId::first_in(disk, Slot::of_block(block));
         // A block that a clone hasn't written is with its ancestor's holders.
         if summary.parent.is_some() {
             let inode = self.gateway.describe(disk, Settle::IfPossible, deadline).await?.meta.inode;

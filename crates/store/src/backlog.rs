@@ -3,7 +3,7 @@
 
 use std::hint::black_box;
 
-use kelpie_types::{DiskId, ObjectId, Position, Slot};
+use kelpie_types::{DiskId, ObjectId, Origin, Slot};
 
 use crate::breath::Breath;
 use crate::index::Index;
@@ -27,21 +27,21 @@ pub struct Backlog {
 struct Key {
     disk: DiskId,
     slot: Slot,
-    birth: Position,
+    origin: Origin,
     start: u32,
 }
 
 impl Key {
     fn object(self) -> ObjectId {
-        ObjectId { disk: self.disk, slot: self.slot, birth: self.birth }
+        self.origin.object(self.disk, self.slot)
     }
 }
 
 impl Backlog {
     /// `record` is an encoded delta, which ends with its `edits`.
-    pub fn push(&mut self, ObjectId { disk, slot, birth }: ObjectId, record: &[u8], edits: &[u8]) {
+    pub fn push(&mut self, object: ObjectId, record: &[u8], edits: &[u8]) {
         let start = self.bytes.len().try_into().expect("it is applied long before");
-        self.keys.push(Key { disk, slot, birth, start });
+        self.keys.push(Key { disk: object.disk, slot: object.slot, origin: object.origin(), start });
         varint::put(edits.len() as u64, &mut self.bytes);
         varint::put_bytes(record, &mut self.bytes);
     }

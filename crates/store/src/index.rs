@@ -12,7 +12,7 @@ use crate::table::{Row, Table};
 
 /// Roughly the memory that a copy takes besides the bytes of its root: its row, its place in its partition,
 /// and the allocator's header.
-const ROW_MEMORY: u64 = 96;
+const ROW_MEMORY: u64 = 104;
 /// Roughly what a state record has besides the root.
 const STATE_OVERHEAD: u64 = 24;
 /// A map that is no more than this many bytes of edits stays so: a listing would save little.
@@ -114,9 +114,8 @@ impl Index {
         let slots = self.partitions.get(&partition).into_iter().flat_map(|members| &members.slots);
         let mut slots: Vec<_> = slots.map(|&(disk, slot)| (DiskId(u64::from_le_bytes(disk)), slot)).collect();
         slots.sort_unstable();
-        let births = |same: &[(DiskId, Slot)]| {
-            self.scan(ObjectId { disk: same[0].0, slot: same[0].1, birth: Position::ZERO }).take(same.len())
-        };
+        let births =
+            |same: &[(DiskId, Slot)]| self.scan(ObjectId::first_in(same[0].0, same[0].1)).take(same.len());
         slots.chunk_by(PartialEq::eq).flat_map(births).collect()
     }
 
@@ -220,8 +219,8 @@ impl Index {
 
 /// Nodes compare sums of these, so it is part of the wire format.
 fn fingerprint(info: &CopyInfo) -> u64 {
-    let ObjectId { disk, slot, birth } = info.object;
-    let id = [disk.0, slot.0.into(), birth.0].map(u64::to_le_bytes);
+    let ObjectId { disk, slot, birth, branch } = info.object;
+    let id = [disk.0, slot.0.into(), birth.0, branch.0].map(u64::to_le_bytes);
     info.coverage.spans().iter().fold(xxh3_64_with_seed(id.as_flattened(), 0), |hash, (from, to)| {
         xxh3_64_with_seed([from.0, to.0].map(u64::to_le_bytes).as_flattened(), hash)
     })

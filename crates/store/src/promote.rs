@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kelpie_types::{Block, BlockData, Change, Content, ObjectId, Position, Set, readdress};
+use kelpie_types::{Block, BlockData, Change, Content, ObjectId, Origin, Set, readdress};
 
 use crate::batch::{Batch, Plan, United};
 use crate::entry::{Entry, Kind};
@@ -24,10 +24,10 @@ pub fn named_by(changes: &[Change]) -> Vec<ObjectId> {
     let mut named = Vec::new();
     for change in changes {
         for block in &change.blocks {
-            if let Content::Staged { birth, .. } = block.content
-                && named.last() != Some(&ObjectId { birth, ..change.object })
+            if let Content::Staged { origin, .. } = block.content
+                && named.last() != Some(&origin.beside(change.object))
             {
-                named.push(ObjectId { birth, ..change.object });
+                named.push(origin.beside(change.object));
             }
         }
     }
@@ -36,29 +36,29 @@ pub fn named_by(changes: &[Change]) -> Vec<ObjectId> {
     named
 }
 
-fn birth_of(block: &Block) -> Option<Position> {
-    if let Content::Staged { birth, .. } = block.content { Some(birth) } else { None }
+fn origin_of(block: &Block) -> Option<Origin> {
+    if let Content::Staged { origin, .. } = block.content { Some(origin) } else { None }
 }
 
-/// The births of the staged writes among `blocks` that lie wholly in runs which would cut the object up.
-fn fragmenting_births(map: &Map, blocks: &[Block]) -> Set<Position> {
-    let (mut births, mut others) = (Set::default(), Set::default());
+/// The origins of the staged writes among `blocks` that lie wholly in runs which would cut the object up.
+fn fragmenting_origins(map: &Map, blocks: &[Block]) -> Set<Origin> {
+    let (mut origins, mut others) = (Set::default(), Set::default());
     for run in blocks.chunk_by(|a, b| b.index <= a.index + 1) {
-        if run.iter().any(|block| birth_of(block).is_some()) {
+        if run.iter().any(|block| origin_of(block).is_some()) {
             let is_harmful = would_fragment(map, run[0].index..run[run.len() - 1].index + 1);
-            if is_harmful { &mut births } else { &mut others }.extend(run.iter().filter_map(birth_of));
+            if is_harmful { &mut origins } else { &mut others }.extend(run.iter().filter_map(origin_of));
         }
     }
-    births.retain(|birth| !others.contains(birth));
-    births
+    origins.retain(|origin| !others.contains(origin));
+    origins
 }
 
 impl Sources {
     /// Where the staged bytes of a block of `object` are, if they are the very bytes meant.
     pub fn entry(&self, object: ObjectId, index: u16, content: &Content) -> Option<Entry> {
-        let &Content::Staged { birth, checksum } = content else { return None };
-        let source = ObjectId { birth, ..object };
-        let entry = self.0.get(&source)?.find((index, birth))?;
+        let &Content::Staged { origin, checksum } = content else { return None };
+        let source = origin.beside(object);
+        let entry = self.0.get(&source)?.find((index, origin.birth))?;
         let is_meant =
             entry.kind == Kind::Data && readdress(entry.checksum, index, source, object) == checksum;
         is_meant.then_some(*entry)
@@ -92,7 +92,7 @@ impl Batch<'_> {
                 let mut staged =
                     change.blocks.iter().filter(|block| matches!(block.content, Content::Staged { .. }));
                 found &= staged.all(|block| {
-                    let source = birth_of(block).map(|birth| ObjectId { birth, ..change.object });
+                    let source = origin_of(block).map(|origin| origin.beside(change.object));
                     let has_one_target = *targets.entry(source).or_insert(change.object) == change.object;
                     let entry = own.entry(change.object, block.index, &block.content);
                     has_one_target && entry.is_some_and(|entry| claimed.insert(entry.page))
@@ -121,16 +121,16 @@ impl Batch<'_> {
     ) {
         let mut chosen: Vec<(ObjectId, &mut Block, Entry)> = Vec::new();
         for ((object, (_, blocks)), map) in window.iter_mut().zip(maps).filter(|_| !sources.0.is_empty()) {
-            let births = map.as_ref().map(|map| fragmenting_births(map, blocks)).unwrap_or_default();
-            let is_chosen = |block: &Block| birth_of(block).is_some_and(|birth| births.contains(&birth));
+            let origins = map.as_ref().map(|map| fragmenting_origins(map, blocks)).unwrap_or_default();
+            let is_chosen = |block: &Block| origin_of(block).is_some_and(|origin| origins.contains(&origin));
             let count = blocks.iter().filter(|block| is_chosen(block)).count() as u64;
             // They take pages if a snapshot keeps the older ones.
             if count > 0 && self.shared.cleaning.may_move(count) && self.promise(count, Space::Normal).await {
                 for block in blocks.iter_mut().filter(|block| is_chosen(block)) {
                     let entry =
                         sources.entry(*object, block.index, &block.content).expect("its source was found");
-                    let birth = birth_of(block).expect("it was chosen");
-                    chosen.push((ObjectId { birth, ..*object }, block, entry));
+                    let origin = origin_of(block).expect("it was chosen");
+                    chosen.push((origin.beside(*object), block, entry));
                 }
                 let own = chosen.len() - count as usize;
                 chosen[own..].sort_by_key(|(source, ..)| *source);

@@ -91,7 +91,7 @@ impl Store {
                 let intact = match &block.content {
                     Content::Data(data) => data.is_intact(change.object, block.index),
                     // A source gives up all its pages, so no real object may be named as one.
-                    Content::Staged { birth, .. } => *birth >= Position::FIRST_STAGED,
+                    Content::Staged { origin, .. } => origin.birth >= Position::FIRST_STAGED,
                     Content::Discarded | Content::Damaged => true,
                 };
                 if !intact || usize::from(block.index) >= BLOCKS_PER_OBJECT || block.floor >= block.position {

@@ -17,7 +17,7 @@ pub struct Row {
     pub root: Box<[u8]>,
 }
 
-const _: () = assert!(size_of::<Row>() == 48);
+const _: () = assert!(size_of::<Row>() == 56);
 
 /// Each chunk is filed under an id at or below its first row's, and above the previous chunk's last.
 #[derive(Default)]

@@ -43,7 +43,10 @@ fn peak_of_retaining(objects: u64) -> i64 {
     let process = world.machine("a:1").boot();
     let (env, options) = (process.env(), Options { base_memory: MEMORY, ..Options::default() });
     let store = world.run(process.spawn(Store::open(env.rt, env.folder, options))).unwrap().unwrap();
-    let object = |nth| ObjectId { disk: DiskId(256), slot: Slot((nth % objects) as u32), birth: Position(1) };
+    let object = |nth| ObjectId {
+        birth: Position(1),
+        ..ObjectId::first_in(DiskId(256), Slot((nth % objects) as u32))
+    };
     let mut pins = Vec::new();
     for nth in 0..SNAPSHOTS {
         let (position, floor) = (Position(nth + 1), Position(nth));

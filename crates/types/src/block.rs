@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{BlockMask, Coverage, ObjectId, Position};
+use crate::{BlockMask, Coverage, ObjectId, Origin, Position};
 
 /// The unit of atomicity, of checksums and of allocation.
 pub const BLOCK_SIZE: usize = 4096;
@@ -51,7 +51,8 @@ fn address_hash(object: ObjectId, index: u16) -> u32 {
     address[8..12].copy_from_slice(&object.slot.0.to_le_bytes());
     address[12..20].copy_from_slice(&object.birth.0.to_le_bytes());
     address[20..].copy_from_slice(&index.to_le_bytes());
-    xxh3_64(&address) as u32
+    // Seed zero gives the unseeded hash, which the blocks of folder format 9 have.
+    xxh3_64_with_seed(&address, object.branch.0) as u32
 }
 
 /// The checksum that a block of `from` would have at the same index of `to`.
@@ -66,9 +67,9 @@ pub enum Content {
     Discarded,
     /// The write happened, but this copy of its bytes failed its checksum.
     Damaged,
-    /// Only in write-back: the bytes are at this index of the slot's staged object with this birth.
+    /// Only in write-back: the bytes are at this index of the slot's staged object with this origin.
     Staged {
-        birth: Position,
+        origin: Origin,
         /// For a holder, that of their [`BlockData`]. From a fold, which hasn't got them, their [`fingerprint`].
         checksum: u32,
     },
@@ -121,7 +122,7 @@ pub struct Promoted {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Slot;
+    use crate::{Branch, Slot};
 
     #[test]
     fn blocks_that_end_with_their_own_crc_have_different_fingerprints() {
@@ -140,6 +141,8 @@ mod tests {
         assert!(data.is_intact(object, 7));
         assert!(!data.is_intact(object, 8));
         assert!(!data.is_intact(ObjectId { slot: Slot(1), ..object }, 7));
+        assert!(!data.is_intact(ObjectId { branch: Branch(1), ..object }, 7));
+        assert_eq!(address_hash(object, 0), xxh3_64(&[0; 22]) as u32, "format 9's checksums have changed");
         assert!(!BlockData { bytes: vec![2; BLOCK_SIZE].into(), ..data }.is_intact(object, 7));
     }
 }

@@ -82,6 +82,11 @@ id!(
     Position(u64), "@{}"
 );
 id!(
+    /// A stretch of a disk's history in which no position is used twice. A log that may have gone back to an earlier
+    /// position draws a new one at random, so its objects never have the ids of those that it has forgotten.
+    Branch(u64), "b{:016x}"
+);
+id!(
     /// The number of a 4 MiB stretch of a disk. Inode pages use numbers beyond any disk's end.
     Slot(u32), "s{}"
 );
@@ -98,6 +103,21 @@ impl Position {
     #[must_use]
     pub fn next(self) -> Self {
         Self(self.0 + 1)
+    }
+}
+
+impl Branch {
+    /// Where every disk begins, and all that folder format 9 has.
+    pub const ZERO: Self = Self(0);
+
+    /// Puts the branch above another number. As a varint, that number with branch zero has the bytes of the number
+    /// alone, so what was stored before there were branches needs no conversion.
+    fn pack(self, number: u64) -> u128 {
+        u128::from(self.0) << u64::BITS | u128::from(number)
+    }
+
+    fn unpack(packed: u128) -> (Self, u64) {
+        (Self((packed >> u64::BITS) as u64), packed as u64)
     }
 }
 
@@ -155,20 +175,79 @@ impl Partition {
 
 /// An object: up to 4 MiB of one disk, or one inode page.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "PackedId", into = "PackedId")]
 pub struct ObjectId {
     pub disk: DiskId,
     pub slot: Slot,
     /// The position, in the disk's log, of the record that gave birth to it.
     pub birth: Position,
+    /// The branch that it was born in, and the only one that writes to it.
+    pub branch: Branch,
+}
+
+type PackedId = (u128, Slot, Position);
+
+impl From<ObjectId> for PackedId {
+    fn from(ObjectId { disk, slot, birth, branch }: ObjectId) -> Self {
+        (branch.pack(disk.0), slot, birth)
+    }
+}
+
+impl From<PackedId> for ObjectId {
+    fn from((packed, slot, birth): PackedId) -> Self {
+        let (branch, disk) = Branch::unpack(packed);
+        Self { disk: DiskId(disk), slot, birth, branch }
+    }
+}
+
+/// What tells an object from the others of its slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "u128", into = "u128")]
+pub struct Origin {
+    pub birth: Position,
+    pub branch: Branch,
+}
+
+impl Origin {
+    pub fn object(self, disk: DiskId, slot: Slot) -> ObjectId {
+        ObjectId { disk, slot, birth: self.birth, branch: self.branch }
+    }
+
+    /// The object with this origin in the slot of `other`.
+    pub fn beside(self, other: ObjectId) -> ObjectId {
+        self.object(other.disk, other.slot)
+    }
+}
+
+impl From<Origin> for u128 {
+    fn from(Origin { birth, branch }: Origin) -> Self {
+        branch.pack(birth.0)
+    }
+}
+
+impl From<u128> for Origin {
+    fn from(packed: u128) -> Self {
+        let (branch, birth) = Branch::unpack(packed);
+        Self { birth: Position(birth), branch }
+    }
 }
 
 impl ObjectId {
+    /// Below every object of the slot, in their order.
+    pub fn first_in(disk: DiskId, slot: Slot) -> Self {
+        Origin::default().object(disk, slot)
+    }
+
+    pub fn origin(&self) -> Origin {
+        Origin { birth: self.birth, branch: self.branch }
+    }
+
     /// Whether it holds a large write on its way into another object.
     pub fn is_staged(&self) -> bool {
         self.birth >= Position::FIRST_STAGED
     }
 
-    /// Depends on disk and slot alone, so a slot stays with its holders through every rebirth.
+    /// Depends on disk and slot alone, so a slot stays with its holders through every rebirth and branch.
     pub fn partition(&self) -> Partition {
         let mut key = [0; 12];
         key[..8].copy_from_slice(&self.disk.0.to_le_bytes());
@@ -179,12 +258,38 @@ impl ObjectId {
 
 impl fmt::Display for ObjectId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/{}{}", self.disk, self.slot, self.birth)
+        write!(f, "{}/{}{}", self.disk, self.slot, self.birth)?;
+        if self.branch == Branch::ZERO { Ok(()) } else { write!(f, "/{}", self.branch) }
     }
 }
 
 impl fmt::Debug for ObjectId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode, encode};
+
+    const OLD: ObjectId =
+        ObjectId { disk: DiskId(u64::MAX), slot: Slot::ROOT, birth: Position(300), branch: Branch::ZERO };
+
+    #[test]
+    fn branch_zero_has_the_bytes_of_format_9() {
+        assert_eq!(encode(&OLD), encode(&(OLD.disk, OLD.slot, OLD.birth)));
+        assert_eq!(encode(&OLD.origin()), encode(&OLD.birth));
+    }
+
+    #[test]
+    fn a_branch_survives_encoding_and_moves_nothing() {
+        for branch in [0, 1, u64::MAX].map(Branch) {
+            let object = ObjectId { branch, ..OLD };
+            assert_eq!(decode(&encode(&object)), Ok(object));
+            assert_eq!(decode(&encode(&object.origin())), Ok(object.origin()));
+            assert_eq!(object.partition(), OLD.partition());
+        }
     }
 }

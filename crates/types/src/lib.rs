@@ -12,7 +12,9 @@ pub use block::{
     fingerprint, readdress,
 };
 pub use coverage::Coverage;
-pub use ids::{ClusterId, DiskId, Incarnation, Life, LogId, NodeId, ObjectId, Partition, Position, Slot};
+pub use ids::{
+    Branch, ClusterId, DiskId, Incarnation, Life, LogId, NodeId, ObjectId, Origin, Partition, Position, Slot,
+};
 pub use mask::{BlockMask, MASK_WORDS};
 pub use recent::{Novelty, Recent};
 

@@ -61,14 +61,17 @@ impl Session {
 
 /// References to those blocks of a staged write that reads would wait for.
 pub(super) fn absent_blocks(dirty: &DirtyMap, step: &Step, slot: Slot) -> Vec<Block> {
-    let (Op::Staged { birth, fingerprints, .. }, Some(blocks)) = (&step.op, step.blocks()) else {
+    let (Op::Staged { origin, fingerprints, .. }, Some(blocks)) = (&step.op, step.blocks()) else {
         return Vec::new();
     };
     let reference = |number: u64| Block {
         index: (number - slot.block(0)) as u16,
         position: step.position,
         floor: Position::ZERO,
-        content: Content::Staged { birth: *birth, checksum: fingerprints[(number - blocks.start) as usize] },
+        content: Content::Staged {
+            origin: *origin,
+            checksum: fingerprints[(number - blocks.start) as usize],
+        },
     };
     let runs = dirty.within(blocks.clone()).filter(|run| run.absent && run.position == step.position);
     runs.flat_map(|run| run.blocks).map(reference).collect()
@@ -101,9 +104,9 @@ pub(super) async fn note_lost_writes(
             // A salvage stores its tail as if that had come after the leap.
             let logged_at = if position > last.position { Position(position.0 - leap) } else { position };
             if let Ok(nth) = steps.binary_search_by_key(&logged_at, |step| step.position)
-                && let Op::Staged { block: first, birth, ref fingerprints, .. } = steps[nth].op
+                && let Op::Staged { block: first, origin, ref fingerprints, .. } = steps[nth].op
             {
-                let (object, staged) = (change.object, ObjectId { birth, ..change.object });
+                let (object, staged) = (change.object, origin.beside(change.object));
                 let blocks = damaged.clone().filter(|block| block.position == position).map(|block| {
                     (block.index, fingerprints[(object.slot.block(block.index) - first) as usize])
                 });
@@ -152,11 +155,14 @@ async fn discard_replaced(changes: &mut [Rc<Change>]) {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use kelpie_types::Coverage;
+    use kelpie_types::{Branch, Coverage, Origin};
 
     use super::*;
 
-    const STAGED: Content = Content::Staged { birth: Position::FIRST_STAGED, checksum: 0 };
+    const STAGED: Content = Content::Staged {
+        origin: Origin { birth: Position::FIRST_STAGED, branch: Branch::ZERO },
+        checksum: 0,
+    };
 
     fn staged_write(indices: Range<u16>, position: u64, floor: u64) -> Rc<Change> {
         let (position, floor) = (Position(position), Position(floor));

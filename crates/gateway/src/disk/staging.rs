@@ -224,7 +224,7 @@ impl Session {
         let Some(birth) = self.stager.begin(self.writer.committed()) else {
             return Piece { block, bytes, staged: None };
         };
-        let object = ObjectId { disk, slot, birth };
+        let object = ObjectId { disk, slot, birth, branch: self.head.borrow().branch() };
         let staging = Staging::new(stored::born_with(object, first, &bytes));
         let staged = Staged { stager: &self.stager, staging };
         let is_stored = gateway.objects.stage(&staged.staging).await;
@@ -240,7 +240,8 @@ impl Session {
             };
             let fingerprints = bytes.chunks(BLOCK_SIZE).map(fingerprint).collect();
             self.stager.recent_bytes.update(|total| total + bytes.len() as u64);
-            let pointer = Op::Staged { serial: serial(), block, birth: staging.object.birth, fingerprints };
+            let pointer =
+                Op::Staged { serial: serial(), block, origin: staging.object.origin(), fingerprints };
             let position = self.append(pointer, bytes, Answer::OnCommit);
             self.stager.stagings.borrow_mut().insert(position, staging.clone());
             if self.stager.is_due() {
@@ -253,7 +254,8 @@ impl Session {
 
     /// The lowest birth that a record after `through` points to, or ever can.
     pub(super) fn staging_horizon(&self, through: Position) -> Position {
-        let birth = |step: &Step| if let Op::Staged { birth, .. } = step.op { Some(birth) } else { None };
+        let birth =
+            |step: &Step| if let Op::Staged { origin, .. } = step.op { Some(origin.birth) } else { None };
         let tail = self.tail.borrow();
         let later = tail.iter().rev().take_while(|step| step.position > through).filter_map(birth);
         let open = self.stager.open.borrow().first().copied();

@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use kelpie_types::{Block, BlockData, BlockMask, Change, Content, NodeId, ObjectId, Position, fingerprint};
+use kelpie_types::{
+    Block, BlockData, BlockMask, Change, Content, NodeId, ObjectId, Origin, Position, fingerprint,
+};
 
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
@@ -21,15 +23,15 @@ impl Objects {
     /// object that is gone waits for every silent node, and the last writer is usually one.
     pub async fn load_staged(&self, change: &mut Change, were_promoted: &Cell<bool>) -> bool {
         let object = change.object;
-        let mut by_birth: BTreeMap<Position, Vec<&mut Block>> = BTreeMap::new();
+        let mut by_origin: BTreeMap<Origin, Vec<&mut Block>> = BTreeMap::new();
         for block in &mut change.blocks {
-            if let Content::Staged { birth, .. } = block.content {
-                by_birth.entry(birth).or_default().push(block);
+            if let Content::Staged { origin, .. } = block.content {
+                by_origin.entry(origin).or_default().push(block);
             }
         }
         let mut has_all = true;
-        for (birth, blocks) in by_birth {
-            let (staged, mut blocks) = (ObjectId { birth, ..object }, blocks.into_iter().peekable());
+        for (origin, blocks) in by_origin {
+            let (staged, mut blocks) = (origin.beside(object), blocks.into_iter().peekable());
             while blocks.peek().is_some() {
                 let mut missing: Missing = blocks.by_ref().take(RESEND_BLOCKS).collect();
                 if were_promoted.get() {

@@ -101,23 +101,26 @@ impl Staging {
 
 /// The change as `node` needs it: blocks that are staged there go by reference.
 pub(super) fn by_reference(change: &Rc<Change>, stagings: &Stagings, node: NodeId) -> Rc<Change> {
-    let birth_of = |position| {
-        stagings.get(&position).filter(|staging| staging.may_be_on(node)).map(|staging| staging.object.birth)
+    let origin_of = |position| {
+        stagings
+            .get(&position)
+            .filter(|staging| staging.may_be_on(node))
+            .map(|staging| staging.object.origin())
     };
     // An inode page has the position of the last write that changed it, but none of its bytes.
     if stagings.is_empty()
         || change.object.slot.is_inode()
-        || !change.blocks.iter().any(|block| birth_of(block.position).is_some())
+        || !change.blocks.iter().any(|block| origin_of(block.position).is_some())
     {
         return change.clone();
     }
     let writes = change.blocks.chunk_by(|one, next| one.position == next.position);
     let mut blocks = Vec::with_capacity(change.blocks.len());
     for write in writes {
-        let birth = birth_of(write[0].position);
-        blocks.extend(write.iter().map(|block| match (&block.content, birth) {
-            (Content::Data(data), Some(birth)) => {
-                Block { content: Content::Staged { birth, checksum: data.checksum }, ..*block }
+        let origin = origin_of(write[0].position);
+        blocks.extend(write.iter().map(|block| match (&block.content, origin) {
+            (Content::Data(data), Some(origin)) => {
+                Block { content: Content::Staged { origin, checksum: data.checksum }, ..*block }
             }
             _ => block.clone(),
         }));

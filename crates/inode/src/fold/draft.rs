@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{
     BLOCK_SIZE, BLOCKS_PER_OBJECT, Block, BlockData, BlockMask, Change, Content, Coverage, MASK_WORDS,
-    ObjectId, Position, Slot,
+    ObjectId, Origin, Position, Slot,
 };
 use smallvec::SmallVec;
 
@@ -26,8 +26,8 @@ pub enum Source<'a> {
         body: &'a Bytes,
         offset: usize,
     },
-    /// What the staged object with this birth does. They have these fingerprints.
-    Staged(Position, &'a [u32]),
+    /// What the staged object with this origin does. They have these fingerprints.
+    Staged(Origin, &'a [u32]),
     Zeros,
 }
 
@@ -164,7 +164,7 @@ impl<'a> SlotDraft<'a> {
         let is_trim = matches!(source, Source::Zeros);
         assert!(floor < position, "{position} of {} would replace blocks of a snapshot", meta.disk);
         if !is_trim && !self.layers.iter().any(|layer| meta.is_writable(layer.object)) {
-            let object = ObjectId { disk: meta.disk, slot: self.slot, birth: position };
+            let object = meta.object_born_at(self.slot, position);
             self.layers.push(Layer { object, version: Position::ZERO, blocks: BlockMask::default() });
         }
         for layer in &mut self.layers {
@@ -231,8 +231,8 @@ impl Write<'_> {
                 let start = offset + usize::from(index - self.indices.start) * BLOCK_SIZE;
                 Content::Data(BlockData::new(object, index, body.slice(start..start + BLOCK_SIZE)))
             }
-            Source::Staged(birth, fingerprints) => {
-                Content::Staged { birth, checksum: fingerprints[usize::from(index - self.indices.start)] }
+            Source::Staged(origin, fingerprints) => {
+                Content::Staged { origin, checksum: fingerprints[usize::from(index - self.indices.start)] }
             }
             Source::Zeros => Content::Discarded,
         };
@@ -253,11 +253,11 @@ mod tests {
             draft.push(slot, Write { indices, position: Position(1), floor: Position::ZERO, source });
             draft.writes.len()
         };
-        assert_eq!(push(0..2, Source::Staged(Position(1), &[0; 2])), 1);
+        assert_eq!(push(0..2, Source::Staged(Origin::default(), &[0; 2])), 1);
         assert_eq!(push(0..1, Source::Zeros), 2);
         assert_eq!(push(whole.clone(), Source::Zeros), 3);
         assert_eq!(push(whole.clone(), Source::Zeros), 3);
-        assert_eq!(push(0..1, Source::Staged(Position(1), &[0])), 4);
+        assert_eq!(push(0..1, Source::Staged(Origin::default(), &[0])), 4);
         assert_eq!(push(whole, Source::Zeros), 5);
     }
 }

@@ -143,8 +143,8 @@ impl<'a, P: Pages> Folder<'a, P> {
         let mut offset = 0;
         for (slot, indices) in slot_runs(blocks) {
             let source = match step.op {
-                Op::Staged { birth, ref fingerprints, .. } if step.body.is_empty() => {
-                    Source::Staged(birth, &fingerprints[offset / BLOCK_SIZE..])
+                Op::Staged { origin, ref fingerprints, .. } if step.body.is_empty() => {
+                    Source::Staged(origin, &fingerprints[offset / BLOCK_SIZE..])
                 }
                 _ => Source::Bytes { body: &step.body, offset },
             };

@@ -172,7 +172,7 @@ fn a_node_that_hundreds_ask_to_fetch_keeps_its_idle_client_and_answers_control_c
         // Fetches from it take seconds each, so the rest queue.
         cluster.freeze(&[5]);
         let fetch = |slot: u32| {
-            let object = ObjectId { disk: DiskId(1 << 40), slot: Slot(slot), birth: Position(1) };
+            let object = ObjectId { birth: Position(1), ..ObjectId::first_in(DiskId(1 << 40), Slot(slot)) };
             let (coverage, is_urgent) = (Coverage::up_to(Position(1)), false);
             let body = codec::encode(&(object, coverage, source.node, is_urgent));
             peers[slot as usize % peers.len()].call(&target, FETCH, &body)

@@ -116,8 +116,8 @@ impl Node {
 
     fn staged_in_log(&self, disk: DiskId) -> impl Iterator<Item = StagedWrite> + use<> {
         self.keeper.record_heads(disk.into()).into_iter().filter_map(move |(position, head)| {
-            let Op::Staged { block, birth, .. } = codec::decode(&head).ok()? else { return None };
-            Some(StagedWrite { object: ObjectId { disk, slot: Slot::of_block(block), birth }, position })
+            let Op::Staged { block, origin, .. } = codec::decode(&head).ok()? else { return None };
+            Some(StagedWrite { object: origin.object(disk, Slot::of_block(block)), position })
         })
     }
 

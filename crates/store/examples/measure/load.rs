@@ -35,7 +35,7 @@ pub struct Bench {
 /// As on a host of the target fleet, where a disk has 125 objects.
 pub fn object(number: u64) -> ObjectId {
     let slot = Slot((number % 125) as u32 * 200);
-    ObjectId { disk: DiskId(256 + number / 125), slot, birth: Position(1) }
+    ObjectId { birth: Position(1), ..ObjectId::first_in(DiskId(256 + number / 125), slot) }
 }
 
 pub fn shuffle(number: u64, count: u64) -> u64 {
@@ -94,8 +94,10 @@ impl Bench {
         let blocks: Vec<_> = indices.map(|index| self.block(staged, index, birth, Position::ZERO)).collect();
         let reference = |block: &Block| {
             let Content::Data(data) = &block.content else { unreachable!("it was made above") };
-            let content =
-                Content::Staged { birth, checksum: readdress(data.checksum, block.index, staged, object) };
+            let content = Content::Staged {
+                origin: staged.origin(),
+                checksum: readdress(data.checksum, block.index, staged, object),
+            };
             Block { index: block.index, position, floor: self.floor.get(), content }
         };
         let promotion = Change {

@@ -31,7 +31,7 @@ pub fn promote(target: ObjectId, indices: Range<u16>, position: u64, floor: u64)
     let mut change = write(target, indices, position, floor);
     for block in &mut change.blocks {
         let checksum = data(target, block.index, position).checksum;
-        block.content = Content::Staged { birth: source(target, position).birth, checksum };
+        block.content = Content::Staged { origin: source(target, position).origin(), checksum };
     }
     change
 }
@@ -72,7 +72,7 @@ fn a_source_that_is_missing_short_or_different_is_refused_and_nothing_changes() 
 
     let mut different = promote(a, 0..BLOCKS, 1, 0);
     different.blocks[7].content =
-        Content::Staged { birth: source(a, 1).birth, checksum: data(a, 7, 2).checksum };
+        Content::Staged { origin: source(a, 1).origin(), checksum: data(a, 7, 2).checksum };
     assert_eq!(rig.merge(different), Err(WriteError::Unstaged));
 
     let half_missing = vec![promote(a, 0..BLOCKS, 1, 0), promote(b, 0..BLOCKS, 1, 0)];
@@ -91,7 +91,7 @@ fn only_a_staged_object_can_be_a_source() {
     let reborn = ObjectId { birth: Position(5), ..a };
     rig.merge(write(a, 0..BLOCKS, 1, 0)).unwrap();
     let mut theft = write(reborn, [0], 5, 0);
-    theft.blocks[0].content = Content::Staged { birth: a.birth, checksum: data(reborn, 0, 1).checksum };
+    theft.blocks[0].content = Content::Staged { origin: a.origin(), checksum: data(reborn, 0, 1).checksum };
     assert_eq!(rig.merge(theft), Err(WriteError::Invalid));
     assert_eq!(rig.blocks(a), write(a, 0..BLOCKS, 1, 0).blocks);
     rig.assert_empties();

@@ -91,7 +91,7 @@ fn open(world: &World, machine: &Machine, options: Options) -> (Process, Store) 
 }
 
 pub fn object(slot: u32) -> ObjectId {
-    ObjectId { disk: DiskId(256), slot: Slot(slot), birth: Position(1) }
+    ObjectId { birth: Position(1), ..ObjectId::first_in(DiskId(256), Slot(slot)) }
 }
 
 pub fn data(object: ObjectId, index: u16, position: u64) -> BlockData {
