@@ -8,12 +8,14 @@ mod cluster;
 mod guest;
 mod judge;
 mod logging;
+mod restores;
 pub mod storm;
 mod swarm;
 
 pub use cluster::{Cluster, Layout, Member, Server};
 pub use guest::Guest;
 pub use logging::print_logs;
+pub use restores::{Tally, run_seed_with_restores};
 pub use swarm::{
     Extras, Summary, UncheckedOk, Work, run_seed, run_seed_and_fill, run_seed_with_chores, scaled_bounds,
 };

@@ -51,6 +51,12 @@ struct Additions {
     /// Add operators' commands, old folders and slow syncs to each seed's faults.
     #[arg(long)]
     chores: bool,
+    // Finds histories that mix. Off because it is a schedule of its own, with none of the other faults;
+    // `scripts/test` runs some seeds with it. Turn it on after a change to branches, eras, takeovers or how
+    // stores are admitted. See `journal/random-restores.md`.
+    /// Instead, restore whole clusters to backups, drill them, and have the other histories' files turn up.
+    #[arg(long)]
+    restores: bool,
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
@@ -69,8 +75,12 @@ fn main() -> ExitCode {
     }
 }
 
-fn replay(seed: u64, level: Level, Additions { fill, chores }: Additions) -> ExitCode {
+fn replay(seed: u64, level: Level, Additions { fill, chores, restores }: Additions) -> ExitCode {
     kelpie_sim::print_logs(level);
+    if restores {
+        println!("{:?}", within_time_limit(|| kelpie_sim::run_seed_with_restores(seed)));
+        return ExitCode::SUCCESS;
+    }
     let run = match (fill, chores) {
         (true, _) => kelpie_sim::run_seed_and_fill,
         (_, true) => kelpie_sim::run_seed_with_chores,
@@ -94,7 +104,7 @@ fn within_time_limit<T>(run: impl FnOnce() -> T) -> T {
 }
 
 /// Each seed gets a process of its own, because a node that panics aborts.
-fn run_all(seeds: Range<u64>, jobs: usize, Additions { fill, chores }: Additions) -> ExitCode {
+fn run_all(seeds: Range<u64>, jobs: usize, Additions { fill, chores, restores }: Additions) -> ExitCode {
     let program = std::env::current_exe().expect("this program has a path");
     let (next, failed, began) = (AtomicU64::new(seeds.start), AtomicU64::new(0), Instant::now());
     let work = || {
@@ -104,6 +114,7 @@ fn run_all(seeds: Range<u64>, jobs: usize, Additions { fill, chores }: Additions
             let mut child = Command::new(&program);
             child.args(["--log", "error", "--seed", &seed.to_string()]).env("RUST_BACKTRACE", "0");
             child.args(fill.then_some("--fill")).args(chores.then_some("--chores"));
+            child.args(restores.then_some("--restores"));
             let output = child.output().expect("this program can be run again");
             if !output.status.success() {
                 failed.fetch_add(1, Ordering::Relaxed);
