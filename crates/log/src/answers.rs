@@ -102,6 +102,13 @@ impl Answers {
         roster.is_some_and(|roster| roster.has_quorum(|seat| self.trust(seat) == Trust::Trusted))
     }
 
+    /// Whether three of a set can't prove their memory. They may have been the only keepers of some commit, as after
+    /// a restore. A power cut looks just the same.
+    pub fn may_have_gone_back(&self) -> bool {
+        let is_unproven = |seat| self.trust(seat) != Trust::Trusted;
+        !self.is_strong() && self.roster.as_ref().is_some_and(|roster| !roster.survives(is_unproven))
+    }
+
     pub fn verdict(&self) -> Verdict {
         let Some(roster) = &self.roster else { return Verdict::TooFew };
         if self.is_strong() {

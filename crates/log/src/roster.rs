@@ -68,6 +68,8 @@ pub(crate) struct Roster {
     pub salvages: Vec<Salvage>,
     /// The log's user has yet to commit a record of the last salvage. Whoever takes the log over must do that.
     pub is_salvage_unrecorded: bool,
+    /// The same for a new branch. Every salvage begins one.
+    pub is_branch_unrecorded: bool,
 }
 
 /// Where a log belongs in some epoch.
@@ -102,6 +104,7 @@ impl Roster {
             follows: None,
             salvages: Vec::new(),
             is_salvage_unrecorded: false,
+            is_branch_unrecorded: false,
         }
     }
 

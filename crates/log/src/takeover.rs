@@ -45,7 +45,10 @@ pub struct Replay {
     /// The checkpoint that covers the log up to `through`.
     pub state: Bytes,
     pub records: Vec<(Position, Payload)>,
-    /// Records were lost, and none says so yet. The writer must call [`Writer::record_salvage`] before anything else.
+    /// The keepers may have gone back in time, so another history may have used any position after `through`, and
+    /// any name made from one. The writer must call [`Writer::record_branch`] before anything else.
+    pub must_branch: bool,
+    /// Records were lost, and none says so yet. It implies `must_branch`, and the same record must tell of it.
     pub salvage: Option<Salvage>,
 }
 
@@ -373,6 +376,7 @@ pub(crate) fn restamp(
     }
     let provisional = verdict != Verdict::Strong;
     let mut roster = Roster { stamp: Stamp { generation, serial: 0 }, provisional, ..heard };
+    roster.is_branch_unrecorded |= verdict == Verdict::TooFew || answers.may_have_gone_back();
     let mut must_store = Vec::new();
     match verdict {
         Verdict::Strong => {}

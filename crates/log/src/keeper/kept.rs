@@ -39,11 +39,11 @@ pub(super) struct Duty {
     pub former_peers: FormerPeers,
     /// Stretches whose records were accepted again, and under what. Noting that here spares writing
     /// them a second time, for which a full drive has no room.
-    reaccepted: Vec<Stretch>,
+    pub reaccepted: Vec<Stretch>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Stretch {
+pub(super) struct Stretch {
     from: Position,
     to: Position,
     /// Damage can bring back a record that was replaced, and that one was never accepted again.
@@ -123,7 +123,7 @@ impl Kept {
     }
 
     pub fn save_duty(&self, wal: &Wal) {
-        wal.put(self.key(DUTY), codec::encode(&self.duty), Bytes::new());
+        wal.put(self.key(DUTY), self.duty.encode(), Bytes::new());
     }
 
     pub fn promise(&mut self, wal: &Wal, generation: Generation, writer: NodeId) {
@@ -300,7 +300,7 @@ pub(super) fn load(wal: &Wal, me: NodeId, entries: Vec<(Key, Bytes)>) -> (BTreeM
     for (key, head) in entries {
         let kept = logs.entry(key.log).or_insert_with(|| Kept::new(key.log, me));
         let loaded = match key.position {
-            DUTY => codec::decode(&head).map(|duty| kept.duty = duty),
+            DUTY => Duty::decode(&head).map(|duty| kept.duty = duty),
             MARK => codec::decode(&head).map(|mark| kept.mark = Some(mark)),
             position => codec::decode(&head).map(|stub| drop(kept.records.insert(position, stub))),
         };
@@ -373,7 +373,7 @@ mod tests {
                 codec::encode(&kept.records[&position])
             });
         let accepted_after_restart = |stub| {
-            let entries = vec![(kept.key(DUTY), codec::encode(&kept.duty)), (kept.key(position), stub)];
+            let entries = vec![(kept.key(DUTY), kept.duty.encode()), (kept.key(position), stub)];
             load(&wal, NodeId(0), entries).0[&kept.log].records[&position].accepted
         };
         assert_eq!(accepted_after_restart(replacement), third);

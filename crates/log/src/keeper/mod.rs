@@ -3,6 +3,7 @@
 mod acceptor;
 mod bulk;
 mod contents;
+mod format9;
 mod kept;
 mod loading;
 mod mending;

@@ -121,20 +121,27 @@ impl Writer {
             through: state.mark.through(),
             state: state.mark.state.clone(),
             records: data.map(|record| (record.position, record.payload.clone())).collect(),
+            must_branch: state.roster.is_branch_unrecorded,
             salvage: state.roster.salvages.last().copied().filter(|_| state.roster.is_salvage_unrecorded),
         }
     }
 
-    /// Commits the user's record of a salvage, and adds it to `replay`. Only then does the roster stop asking for
-    /// one, so a salvage that fails halfway is still a salvage to whoever takes the log over next.
+    /// The same as [`Self::record_branch`].
     pub async fn record_salvage(&self, record: Payload, replay: &mut Replay) -> Result<(), Deposed> {
-        assert!(replay.salvage.take().is_some(), "there is a salvage to record");
+        self.record_branch(record, replay).await
+    }
+
+    /// Commits the user's record of a new branch, and adds it to `replay`. Only then does the roster stop asking for
+    /// one, so whoever finishes a takeover that failed halfway is asked too. A tail may thus have several in a row.
+    pub async fn record_branch(&self, record: Payload, replay: &mut Replay) -> Result<(), Deposed> {
+        assert!(std::mem::take(&mut replay.must_branch), "there is a branch to record");
+        replay.salvage = None;
         let shared = &self.shared;
         replay.records.push((self.append(record.clone()), record));
         self.commit_steadily(self.last()).await?;
         {
             let state = &mut *shared.state.borrow_mut();
-            state.roster.is_salvage_unrecorded = false;
+            (state.roster.is_branch_unrecorded, state.roster.is_salvage_unrecorded) = (false, false);
             shared.restamp(state);
         }
         // Or a successor would record it again, and so end a reservation that was made in between.
