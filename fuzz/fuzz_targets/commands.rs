@@ -85,7 +85,7 @@ impl Guest {
             Step::Clone => {
                 let inherited = self.given[1 - disk].clone();
                 self.given[disk].extend(inherited);
-                DiskCommand::Clone { parent: NAMES[1 - disk].into(), snapshot, cache: None }
+                DiskCommand::Clone { parent: NAMES[1 - disk].into(), snapshot }
             }
             Step::Resize(size) => DiskCommand::Resize { size: size.get() },
             Step::Limit(iops, bytes, burst) => {
@@ -153,7 +153,7 @@ impl Guest {
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<(u8, Step)>| {
     let (cluster, mut guest) = (Cluster::start(), Guest::default());
-    let create = DiskCommand::Create { size: 64 << 40, cache: CacheMode::Writethrough };
+    let create = DiskCommand::Create { size: 64 << 40 };
     cluster.run(execute(&cluster.nodes[0], NAMES[0], create)).unwrap();
     for (place, step) in steps.into_iter().take(40) {
         if matches!(step, Step::Wait) {

@@ -6,12 +6,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use kelpie_api::{Client, ClientError, Fault, Key, Reply, Request, Run, Server};
-use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, Error, Health, Refusal};
+use kelpie_front::{ClusterCommand, DiskCommand, Error, Health, Refusal};
 use kelpie_pretend::Pretend;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const SECRET: &[u8] = b"correct horse battery staple";
-const CREATE: DiskCommand = DiskCommand::Create { size: 1 << 20, cache: CacheMode::Writethrough };
+const CREATE: DiskCommand = DiskCommand::Create { size: 1 << 20 };
 
 fn start() -> (Pretend, Server, String) {
     Pretend::serve("127.0.0.1:0", SECRET)

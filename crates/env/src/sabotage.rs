@@ -48,8 +48,6 @@ pub enum Rule {
     StageOnOneCopy,
     /// A checkpoint declares every staged object dead, though pointers to some are still to come.
     IgnoreStagingHorizon,
-    /// A reserved disk's attachment ends with cached writes, and its VM isn't told.
-    HideLostWrites,
     /// A write whose attachment ended under it is made again, though the log has it.
     RepeatLandedWrite,
     /// Recovery runs flat out, on the same lane as guests.

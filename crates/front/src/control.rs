@@ -14,13 +14,7 @@ pub enum CacheMode {
     /// A write is answered once it is saved.
     #[default]
     Writethrough,
-    // Saves an unflushed write the time of the keepers' sync. Where syncs are free it gains nothing: 2,600
-    // writes a second at depth 1, as for `Writethrough`. On real drives the gain hasn't been measured since
-    // each write has been confirmed. Off because a crash of the gateway can lose cached writes, and the VM
-    // then gets only errors. Turn it on for a guest that seldom flushes, on drives whose syncs are slow. See
-    // `journal/bugs/33-replaced-gateway-answers-writes.md`.
-    /// A reserved disk's write is answered from the gateway's memory, and saved by the next flush at the latest.
-    /// Under a bare name it is as `Writethrough`.
+    /// Only folder format 9 has it, and it now means the same.
     Writeback,
 }
 
@@ -42,13 +36,11 @@ pub struct Limits {
 pub enum DiskCommand {
     Create {
         size: u64,
-        cache: CacheMode,
     },
-    /// Creates the disk from a snapshot of another. Without `cache` it takes the parent's mode.
+    /// Creates the disk from a snapshot of another.
     Clone {
         parent: String,
         snapshot: String,
-        cache: Option<CacheMode>,
     },
     /// Only grows.
     Resize {
@@ -192,14 +184,6 @@ pub enum Refusal {
          `kelpie disk attach --force` at another node, and then `kelpie disk detach` there"
     )]
     MayBeInUse { node: String },
-    #[error(
-        "node {node} is out of touch, and may have cached writes that this would cost its VM; wait for it, or give them up with `kelpie disk detach --force`"
-    )]
-    CachedWrites { node: String },
-    #[error(
-        "node {node} has cached writes that the drives have no room for; make room, or give them up with `kelpie disk detach --force`"
-    )]
-    NoRoomForCachedWrites { node: String },
     #[error("the drives are too full to store that snapshot, and until then it can only be read; make room")]
     NoRoomForSnapshot,
     #[error("the socket can't be served: {why}")]
@@ -272,6 +256,18 @@ pub enum Error {
         "the outcome is unknown, because too few nodes answer or other commands came in between; it is safe to repeat the command"
     )]
     Unknown,
+}
+
+impl Error {
+    /// Whether an export that was refused for this reason always will be. Any other may be tried again.
+    pub fn is_ended(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused(
+                Refusal::ExportEnded | Refusal::UrlEnded | Refusal::NoSuchDisk | Refusal::NoSuchSnapshot
+            )
+        )
+    }
 }
 
 /// How a disk is checked. By default every copy is read, and nothing is changed.

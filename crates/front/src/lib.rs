@@ -24,11 +24,11 @@ pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives}
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;
 pub use reservation::{
-    Grant, GuestSocket, Listeners, OutagePolicy, Protocol, ReservationCommand, ReservationInfo,
+    Grant, GuestSocket, Listeners, OutagePolicy, Protocol, RelayFault, ReservationCommand, ReservationInfo,
     ReservedExport, ReservedNode, Token, is_reserved, loggable,
 };
 pub use stakes::{DiskRef, Stakes};
 pub use url::{DiskUrl, UrlTemplate, is_url, parse_url_export};
 pub use volume::{
-    BLOCK_SIZE, Exports, Extent, IoError, PATIENCE, REQUEST_SIZE_MAX, SECTOR_SIZE, Volume, VolumeInfo,
+    BLOCK_SIZE, Exports, Extent, IoError, PATIENCE, REQUEST_SIZE_MAX, Relay, SECTOR_SIZE, Volume, VolumeInfo,
 };

@@ -33,7 +33,6 @@ pub struct DiskDetails {
     pub name: String,
     pub id: u64,
     pub size: u64,
-    pub cache: CacheMode,
     pub parent: Option<Parent>,
     /// Bytes that aren't holes, counting one copy.
     pub allocated: u64,

@@ -76,14 +76,22 @@ pub struct ReservationInfo {
     pub outage: OutagePolicy,
     /// One node, or during a migration the source and then the destination.
     pub nodes: Vec<ReservedNode>,
-    /// Answered writes may have been lost, so the export gives only errors.
-    pub writes_lost: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReservedNode {
     pub node: String,
     pub socket: Option<GuestSocket>,
+}
+
+/// Why a vhost-user guest has no disk. Either way, its VM must be destroyed and booted again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum RelayFault {
+    /// The relay has died, so the VM hangs.
+    Died,
+    /// The guest was restored over newer data, so it gets only errors.
+    Stale,
 }
 
 /// The answer to `Attach` and `Migrate`. It has no `Debug`, so that it can't end up in a log.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{CacheMode, DeviceChange, Error, OutagePolicy};
+use crate::{CacheMode, DeviceChange, Error, OutagePolicy, RelayFault};
 
 /// Disk sizes are multiples of this. Requests may have any alignment.
 pub const SECTOR_SIZE: u64 = 512;
@@ -36,6 +36,11 @@ pub enum IoError {
 }
 
 impl IoError {
+    /// Whether the client has been replaced, so that no other connection would do better.
+    pub fn is_ended(self) -> bool {
+        self == Self::Fenced
+    }
+
     /// Whether the request waited for all of [`PATIENCE`].
     pub fn is_timeout(self) -> bool {
         matches!(self, Self::TimedOut | Self::NoSpace)
@@ -65,9 +70,9 @@ pub trait Volume: 'static {
     fn snapshot_id(&self) -> Option<u64> {
         None
     }
-    /// Whether an answered write is saved already. The default promises nothing.
+    /// Whether an answered write is saved already.
     fn cache(&self) -> CacheMode {
-        CacheMode::Writeback
+        CacheMode::Writethrough
     }
     /// Whether the operator's limits on its rate may be why no request has ended in the last few seconds.
     fn is_throttled(&self) -> bool {
@@ -105,15 +110,32 @@ pub trait Volume: 'static {
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError>;
     /// Both trim and write-zeroes.
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError>;
-    /// Saves every write answered so far, to any client of this disk on this node.
+    /// Every answered write is saved already, so this only fails if the client is known to have been replaced.
     async fn flush(&self) -> Result<(), IoError>;
     /// The flush that a front end makes once its client has gone. The disk's limits don't hold it back, since the
     /// next client is waiting, so there must be no more than one for each volume.
     async fn last_flush(&self) -> Result<(), IoError> {
         self.flush().await
     }
+    /// The [`Relay::writer`] that had last changed the disk when this was opened. After anybody else's write, a
+    /// rollback or a salvage, and in a new disk, it is a number that no relay has had.
+    fn last_writer(&self) -> u64 {
+        0
+    }
     /// Describes at least one byte, and at most `length`, from `offset` on.
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError>;
+}
+
+/// A process that serves one vhost-user device, and outlives its connections to the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Relay {
+    /// Random.
+    pub id: u64,
+    /// It has yet to hear that an opening has succeeded, and so has served its guest nothing.
+    pub is_new: bool,
+    /// Random, and what its writes set [`Volume::last_writer`] to. If the volume finds that to be neither this nor what it
+    /// was at the opening, its guest may be behind its disk, and it gives [`IoError::Fenced`].
+    pub writer: u64,
 }
 
 /// The disks that a node serves, by export name: `NAME`, `NAME@SNAP`, or a reserved export.
@@ -125,6 +147,14 @@ pub trait Exports: 'static {
     async fn describe(&self, export: &str) -> Result<VolumeInfo, Error>;
     /// A reserved export has one volume at a node. Until that is dropped, another is refused as in use.
     async fn open(&self, export: &str) -> Result<Self::Volume, Error>;
+    /// Like `open`. The log names each part's latest relay, which a new one becomes. An earlier one is refused for ever.
+    async fn open_for_relay(&self, export: &str, _relay: Relay) -> Result<Self::Volume, Error> {
+        self.open(export).await
+    }
+    /// Tells the operator what has become of a relay, if the log still names it.
+    async fn report_relay(&self, _export: &str, _relay: u64, _fault: RelayFault) -> Result<(), Error> {
+        Ok(())
+    }
     /// Like `open`, for a vhost-user device, which the disk's log tells from an old one by itself.
     ///
     /// If it `is_flushed`, it is known to be waiting on no unflushed write from an earlier connection. It can't be

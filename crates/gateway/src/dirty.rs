@@ -10,9 +10,8 @@ use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, Position, Slot};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Run {
     pub blocks: Range<u64>,
+    /// It must be committed before a read may show the run.
     pub position: Position,
-    /// The guest has been told that it is done, so a read may show it before it commits.
-    pub acknowledged: bool,
     /// An earlier writer staged it, and write-back has yet to fetch its bytes.
     pub absent: bool,
     /// Empty for zeros.
@@ -20,11 +19,6 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    /// The position that must be committed before a read may show it.
-    pub fn shown_after(&self) -> Position {
-        if self.acknowledged { Position::ZERO } else { self.position }
-    }
-
     pub fn part(&self, blocks: Range<u64>) -> Self {
         let offset = |block: u64| (block - self.blocks.start) as usize * BLOCK_SIZE;
         let bytes = if self.bytes.is_empty() {
@@ -47,10 +41,6 @@ impl DirtyMap {
         if !run.blocks.is_empty() {
             self.0.insert(run.blocks.end - 1, run);
         }
-    }
-
-    pub fn remove(&mut self, blocks: Range<u64>) {
-        self.cut(blocks, Position(u64::MAX));
     }
 
     fn cut(&mut self, Range { start, end }: Range<u64>, position: Position) {
@@ -130,7 +120,7 @@ mod tests {
 
     fn run(blocks: Range<u64>, position: u64) -> Run {
         let bytes: Vec<u8> = blocks.clone().flat_map(|block| [block as u8; BLOCK_SIZE]).collect();
-        Run { blocks, position: Position(position), acknowledged: false, absent: false, bytes: bytes.into() }
+        Run { blocks, position: Position(position), absent: false, bytes: bytes.into() }
     }
 
     #[test]

@@ -7,9 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Instant, Wait};
-use kelpie_front::{
-    CacheMode, Error, Extent, IoError, OutagePolicy, Refusal, ReservedExport, Volume, VolumeInfo,
-};
+use kelpie_front::{Error, Extent, IoError, OutagePolicy, Refusal, ReservedExport, Volume, VolumeInfo};
 use kelpie_types::DiskId;
 
 use crate::Gateway;
@@ -245,10 +243,6 @@ impl Volume for Handle {
         with_volume!(self, |volume| volume.snapshot_id())
     }
 
-    fn cache(&self) -> CacheMode {
-        with_volume!(self, |volume| volume.cache())
-    }
-
     fn is_throttled(&self) -> bool {
         with_volume!(self, |volume| volume.is_throttled())
     }
@@ -308,10 +302,6 @@ impl Volume for Handle {
 
     async fn flush(&self) -> Result<(), IoError> {
         self.run("flush", 0, async { with_use!(self, |volume| volume.flush().await) }).await
-    }
-
-    async fn last_flush(&self) -> Result<(), IoError> {
-        self.run("flush", 0, async { with_use!(self, |volume| volume.last_flush().await) }).await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {

@@ -81,10 +81,6 @@ pub struct Gateway {
     stopping: Cell<bool>,
 }
 
-/// An attachment was ended before its acknowledged writes were known to be saved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Unsaved;
-
 impl Gateway {
     /// `cache_size` is split evenly between dirty and clean data. Requests that take `slow_request` are logged.
     pub fn start(
@@ -196,21 +192,16 @@ impl Gateway {
         loads
     }
 
-    /// Whether it has answered writes that no keeper is known to have saved.
-    pub fn has_unsaved_writes(&self) -> bool {
-        self.open_disks().iter().any(|disk| disk.has_unsaved_writes())
-    }
-
     /// Holds no request back from now on, for a node that is dismissing its guests.
     pub fn lift_limits(&self) {
         self.are_limits_lifted.set(true);
         self.lifting_limits.notify_waiters();
     }
 
-    /// Refuses further requests, saves every acknowledged write however long that takes, and gives up all logs.
-    pub async fn shut_down(&self) -> Result<(), Unsaved> {
+    /// Refuses further requests, and gives up all logs.
+    pub async fn shut_down(&self) {
         self.stopping.set(true);
         let disks = self.open_disks();
-        futures::future::join_all(disks.iter().map(|disk| disk.shut_down())).await.into_iter().collect()
+        futures::future::join_all(disks.iter().map(|disk| disk.shut_down())).await;
     }
 }

@@ -11,8 +11,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use kelpie_env::Wait;
 use kelpie_front::{
-    CacheMode, Extent, Histogram, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Traffic, Volume,
-    VolumeInfo,
+    Extent, Histogram, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Traffic, Volume, VolumeInfo,
 };
 use kelpie_types::BLOCK_SIZE;
 
@@ -99,7 +98,6 @@ impl Direct {
         offset: u64,
         length: u64,
         data: Data,
-        fua: bool,
         serials: &Cell<Option<RangeInclusive<u64>>>,
         clearance: impl Future<Output = ()>,
     ) -> Result<(), IoError> {
@@ -112,7 +110,7 @@ impl Direct {
         let turn = client.take_turn(blocks_of(&bytes));
         let write = pin!(async {
             clearance.await;
-            client.write(turn, bytes, data, fua, serials).await
+            client.write(turn, bytes, data, serials).await
         });
         self.serve(Some(demand), None, |traffic| &mut traffic.writes, write).await
     }
@@ -132,10 +130,9 @@ impl Direct {
         Ok(parts)
     }
 
-    pub async fn flush_for(&self, asker: Asker) -> Result<(), IoError> {
-        let Ok(client) = self.client() else { return Ok(()) };
-        let demand = asker.is_limited().then(Demand::default);
-        self.serve(demand, None, |traffic| &mut traffic.flushes, pin!(client.flush())).await
+    /// Returns once the keepers have shown that this node was still the writer when it was called.
+    pub async fn confirm(&self) -> Result<(), IoError> {
+        self.in_time(self.client()?.confirm()).await.ok_or(IoError::TimedOut)?
     }
 
     fn earlier_writes(&self, blocks: Range<u64>, asker: Asker) -> OptionFuture<impl Future<Output = ()>> {
@@ -175,10 +172,6 @@ impl Volume for Direct {
         }
     }
 
-    fn cache(&self) -> CacheMode {
-        self.client().map_or(CacheMode::Writethrough, |client| client.cache)
-    }
-
     fn is_throttled(&self) -> bool {
         self.client().is_ok_and(Client::is_throttled)
     }
@@ -191,16 +184,17 @@ impl Volume for Direct {
         self.read_for(Asker::Connection, offset, length)
     }
 
-    async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
-        self.change(offset, data.len() as u64, Data::Bytes(data), fua, &Cell::default(), ready(())).await
+    async fn write(&self, offset: u64, data: Bytes, _fua: bool) -> Result<(), IoError> {
+        self.change(offset, data.len() as u64, Data::Bytes(data), &Cell::default(), ready(())).await
     }
 
-    async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        self.change(offset, length, Data::Zeros, fua, &Cell::default(), ready(())).await
+    async fn zero(&self, offset: u64, length: u64, _fua: bool) -> Result<(), IoError> {
+        self.change(offset, length, Data::Zeros, &Cell::default(), ready(())).await
     }
 
-    fn flush(&self) -> impl Future<Output = Result<(), IoError>> {
-        self.flush_for(Asker::Connection)
+    async fn flush(&self) -> Result<(), IoError> {
+        let Ok(client) = self.client() else { return Ok(()) };
+        self.serve(None, None, |traffic| &mut traffic.flushes, pin!(async { client.flush() })).await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {

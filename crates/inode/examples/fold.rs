@@ -7,7 +7,6 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kelpie_front::CacheMode;
 use kelpie_inode::*;
 use kelpie_types::{BLOCK_SIZE, BlockData, DiskId, Map, ObjectId, Position};
 
@@ -88,7 +87,7 @@ fn main() {
     for (gib, is_full, per_write) in
         [(1, true, 1), (1, false, 1), (100, true, 1), (100, false, 1), (100, true, 256)]
     {
-        let meta = Meta::new(DiskId(256), gib << 30, CacheMode::Writethrough);
+        let meta = Meta::new(DiskId(256), gib << 30);
         let mut disk = Disk { meta, position: Position::ZERO, stored: Stored::default() };
         let (blocks, slot) = (gib << 18, Bytes::from(vec![1; 1024 * BLOCK_SIZE]));
         for gib in (0..gib).filter(|_| is_full) {

@@ -123,7 +123,6 @@ impl Meta {
 
 #[cfg(test)]
 mod tests {
-    use kelpie_front::CacheMode;
     use kelpie_types::DiskId;
 
     use super::*;
@@ -131,8 +130,7 @@ mod tests {
     /// The catalog may still list a part that the log has ended.
     #[test]
     fn a_forced_detach_of_no_part_can_be_replayed_and_forgets_no_loss() {
-        let mut meta =
-            Meta { has_unconfirmed_loss: true, ..Meta::new(DiskId(16), 4096, CacheMode::Writeback) };
+        let mut meta = Meta { has_unconfirmed_loss: true, ..Meta::new(DiskId(16), 4096) };
         let op = Op::act(1, Action::Reservation(ReservationChange::Detach { node: "a".into(), force: true }));
         let step = Step { position: Position(1), op, body: bytes::Bytes::new() };
         assert!(meta.may_be_followed_by(&step));

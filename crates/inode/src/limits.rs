@@ -25,7 +25,7 @@ impl Meta {
 
 #[cfg(test)]
 mod tests {
-    use kelpie_front::{CacheMode, DISK_SIZE_MAX};
+    use kelpie_front::DISK_SIZE_MAX;
     use kelpie_types::{Branch, DiskId, ObjectId, Position, Slot, codec};
 
     use super::*;
@@ -46,7 +46,7 @@ mod tests {
             holds: (0..(bounds.clones / bounds.snapshots) as u64).map(|clone| DiskId(!clone)).collect(),
             hidden: false,
         };
-        let mut meta = Meta::new(disk, DISK_SIZE_MAX, CacheMode::Writeback);
+        let mut meta = Meta::new(disk, DISK_SIZE_MAX);
         meta.snapshots = vec![snapshot; bounds.snapshots].into();
         assert!(codec::size(&meta) < bounds.checkpoint_bytes / 4 * 3);
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_front::{CacheMode, DeviceChange, DeviceRecord, DeviceState, Limits, Refusal};
+use kelpie_front::{DeviceChange, DeviceRecord, DeviceState, Limits, Refusal};
 use kelpie_types::{Branch, DiskId, Map, NodeId, Novelty, ObjectId, Position, Promoted, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,8 @@ use crate::{Action, Ancestry, Inode, LastWrite, Op, Reservation, ReservationChan
 pub struct Meta {
     pub disk: DiskId,
     pub size: u64,
-    pub cache: CacheMode,
+    /// Folder format 9 had it answer writes before they were saved.
+    pub was_writeback: bool,
     pub limits: Limits,
     /// The root that the live inode has, or would have if it were stored now. A clone's is its parent's
     /// snapshot's until the first write.
@@ -121,11 +122,11 @@ pub enum Verdict {
 }
 
 impl Meta {
-    pub fn new(disk: DiskId, size: u64, cache: CacheMode) -> Self {
+    pub fn new(disk: DiskId, size: u64) -> Self {
         Self {
             disk,
             size,
-            cache,
+            was_writeback: false,
             limits: Limits::default(),
             root: None,
             inode: Inode::default(),
@@ -152,14 +153,14 @@ impl Meta {
         }
     }
 
-    pub fn clone_of(disk: DiskId, cache: CacheMode, parent: DiskId, snapshot: &Snapshot) -> Self {
+    pub fn clone_of(disk: DiskId, parent: DiskId, snapshot: &Snapshot) -> Self {
         Self {
             root: snapshot.root,
             inode: Inode::stored(snapshot.root),
             parent: Some(parent),
             inherits: true,
             has_unconfirmed_loss: snapshot.has_unconfirmed_loss,
-            ..Self::new(disk, snapshot.size, cache)
+            ..Self::new(disk, snapshot.size)
         }
     }
 
@@ -355,10 +356,16 @@ impl Meta {
         Vec::new()
     }
 
+    /// Whether folder format 9 left its VM believing in writes that may be lost.
+    pub fn may_lack_answered_writes(&self) -> bool {
+        let may_owe_writes = self.attached.is_some_and(|attached| attached.unflushed_since.is_some());
+        self.reservation.as_ref().is_some_and(|held| held.writes_lost || may_owe_writes)
+    }
+
     fn end_attachment(&mut self) {
         let may_owe_writes = self.attached.take().is_some_and(|attached| attached.unflushed_since.is_some());
         if let Some(reservation) = &mut self.reservation {
-            reservation.writes_lost |= may_owe_writes && !broken(Rule::HideLostWrites);
+            reservation.writes_lost |= may_owe_writes;
         }
     }
 
@@ -460,8 +467,7 @@ impl Meta {
                 if !only_follows_restore {
                     // A lost record may have ended it, and its VM mustn't carry on over lost writes.
                     // Others may have been the only sign of cached writes, of their guest, or of its reservation.
-                    self.has_unconfirmed_loss |=
-                        self.may_deceive_guest() || self.cache == CacheMode::Writeback;
+                    self.has_unconfirmed_loss |= self.may_deceive_guest() || self.was_writeback;
                     self.set_reservation(None);
                 }
             }

@@ -158,7 +158,6 @@ impl Reservation {
             owner: self.owner.clone(),
             outage: self.outage,
             nodes: self.parts.iter().map(describe).collect(),
-            writes_lost: self.writes_lost,
         }
     }
 

@@ -87,13 +87,11 @@ impl Control for Node {
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk), self.deadline());
         let named = |snapshot: String| check_name(&snapshot).map(|()| snapshot);
         let action = match command {
-            DiskCommand::Create { size, cache } => {
-                return self
-                    .settle_creation(name, ticket, self.create(name, size, cache, ticket).await)
-                    .await;
+            DiskCommand::Create { size } => {
+                return self.settle_creation(name, ticket, self.create(name, size, ticket).await).await;
             }
-            DiskCommand::Clone { parent, snapshot, cache } => {
-                let outcome = self.create_clone(name, &parent, &named(snapshot)?, cache, ticket).await;
+            DiskCommand::Clone { parent, snapshot } => {
+                let outcome = self.create_clone(name, &parent, &named(snapshot)?, ticket).await;
                 return self.settle_creation(name, ticket, outcome).await;
             }
             DiskCommand::Flatten => return self.gateway.flatten(disk?, deadline).await,
@@ -159,7 +157,6 @@ impl Control for Node {
                 name: summary.name,
                 id: summary.id,
                 size: meta.size,
-                cache: meta.cache,
                 parent: summary.parent.filter(|_| meta.inherits),
                 allocated: bytes(allocation.mapped),
                 shared: bytes(allocation.inherited),
@@ -268,9 +265,9 @@ impl Exports for Node {
         }
     }
 
-    async fn open_for_device(&self, export: &str, is_flushed: bool) -> Result<Handle, Error> {
+    async fn open_for_device(&self, export: &str, _is_flushed: bool) -> Result<Handle, Error> {
         match ReservedExport::parse(export) {
-            Some(export) => self.open_reserved(export, Opener::Device { is_flushed }).await,
+            Some(export) => self.open_reserved(export, Opener::Device).await,
             None => self.open(export).await,
         }
     }

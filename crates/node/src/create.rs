@@ -15,25 +15,19 @@ use crate::Node;
 const RETRY: Duration = Duration::from_millis(100);
 
 impl Node {
-    pub(crate) async fn create(
-        &self,
-        name: &str,
-        size: u64,
-        cache: CacheMode,
-        ticket: Ticket,
-    ) -> Result<(), Error> {
+    pub(crate) async fn create(&self, name: &str, size: u64, ticket: Ticket) -> Result<(), Error> {
         check_size(size)?;
         let draft = DiskSummary {
             name: name.into(),
             id: 0,
             size,
-            cache,
+            cache: CacheMode::Writethrough,
             parent: None,
             created: self.rt().unix_time(),
             reserved_at: Vec::new(),
         };
         let deadline = self.deadline();
-        let blank = async |disk| Ok(Meta::new(disk, size, cache));
+        let blank = async |disk| Ok(Meta::new(disk, size));
         while !self.try_to_make(&draft, ticket, deadline, &blank).await? {}
         Ok(())
     }
@@ -43,7 +37,6 @@ impl Node {
         name: &str,
         parent_name: &str,
         snapshot_name: &str,
-        cache: Option<CacheMode>,
         ticket: Ticket,
     ) -> Result<(), Error> {
         let deadline = self.deadline();
@@ -56,7 +49,7 @@ impl Node {
                 name: name.into(),
                 id: 0,
                 size: snapshot.size,
-                cache: cache.unwrap_or(meta.cache),
+                cache: CacheMode::Writethrough,
                 parent: Some(Parent {
                     id: parent.0,
                     disk: parent_name.into(),
@@ -68,7 +61,7 @@ impl Node {
             let hold = async |clone| {
                 let action = Action::Hold { snapshot: snapshot.position, clone };
                 self.gateway.act(parent, self.rt().random(), meta.recent.count(), action, deadline).await?;
-                Ok(Meta::clone_of(clone, draft.cache, parent, &snapshot))
+                Ok(Meta::clone_of(clone, parent, &snapshot))
             };
             if self.try_to_make(&draft, ticket, deadline, hold).await? {
                 return Ok(());

@@ -37,7 +37,7 @@ use futures::FutureExt;
 use holder_thread::HolderThread;
 use kelpie_catalog::Catalog;
 pub use kelpie_drives::{Config as DrivesConfig, DRIVES_MAX};
-use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service, race};
+use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service};
 use kelpie_epoch::Epoch;
 use kelpie_front::{Histogram, PATIENCE, UrlTemplate};
 use kelpie_gateway::Gateway;
@@ -49,8 +49,6 @@ use kelpie_types::NodeId;
 use kelpie_wal::Wal;
 pub use urls::URLS_MAX;
 
-/// How long a node that was removed or replaced still tries to hand over its logs.
-const FORMER_MEMBER_WAIT: Duration = Duration::from_secs(10);
 /// Other nodes that are stopping at the same moment may still need this one as a keeper.
 const LINGER: Duration = Duration::from_millis(200);
 
@@ -79,12 +77,6 @@ pub enum StartError {
     #[error(transparent)]
     Drives(#[from] kelpie_drives::StartError),
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "writes that were acknowledged but not flushed could not be saved, because an operator gave up this node or its part of a reservation"
-)]
-pub struct ShutdownError;
 
 pub struct Node {
     membership: Membership,
@@ -281,30 +273,17 @@ impl Node {
             .collect()
     }
 
-    /// Whether killing the process would lose writes that it has acknowledged.
-    pub fn has_unsaved_writes(&self) -> bool {
-        self.gateway.has_unsaved_writes()
-    }
-
     /// Lets go the requests that disks' limits are holding back, so that none delays the dismissal of the guests.
     pub fn lift_limits(&self) {
         self.gateway.lift_limits();
     }
 
-    /// Saves every acknowledged write and hands over all logs. The process should then end.
-    ///
-    /// It waits for keepers that are away. Only a node that is no longer a member gives up, since they may never hear it.
-    pub async fn shutdown(&self) -> Result<(), ShutdownError> {
+    /// Hands over all logs. The process should then end.
+    pub async fn shutdown(&self) {
         self.stopping.set(true);
-        let given_up = async {
-            self.membership.until_former().await;
-            self.rt().sleep(FORMER_MEMBER_WAIT).await;
-            !self.has_unsaved_writes()
-        };
-        let is_saved = race(async { self.gateway.shut_down().await.is_ok() }, given_up).await;
+        self.gateway.shut_down().await;
         self.rt().sleep(LINGER).await;
         self.catalog.shut_down().await;
-        if is_saved { Ok(()) } else { Err(ShutdownError) }
     }
 
     fn rt(&self) -> &Rt {

@@ -116,7 +116,7 @@ impl Node {
             name: String::new(),
             id: disk.0,
             size: meta.size,
-            cache: meta.cache,
+            cache: kelpie_front::CacheMode::Writethrough,
             parent: meta.parent.map(parent),
             created: self.rt().unix_time(),
             reserved_at: meta.reserved_at(),

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, DiskCommand, DiskLoad, Health, NodeState, NodeStatus};
+use kelpie_front::{DiskCommand, DiskLoad, Health, NodeState, NodeStatus};
 use kelpie_pretend::{Pretend, State};
 
 const TICK: Duration = Duration::from_millis(20);
@@ -24,17 +24,14 @@ fn main() {
 fn invent(state: &mut State, nodes: u64) {
     let mut apply = |name: &str, command| state.apply(name, command).expect("the names are distinct");
     for image in ["debian-12", "ubuntu-24.04", "postgres-data"] {
-        apply(image, DiskCommand::Create { size: 100 << 30, cache: CacheMode::Writethrough });
+        apply(image, DiskCommand::Create { size: 100 << 30 });
         for snapshot in ["base", "patched"] {
             apply(image, DiskCommand::CreateSnapshot { snapshot: snapshot.into() });
         }
     }
     for vm in 0..nodes {
         let snapshot = if vm < 2 { "base" } else { "patched" }.into();
-        apply(
-            &format!("vm-{vm:04}"),
-            DiskCommand::Clone { parent: "debian-12".into(), snapshot, cache: None },
-        );
+        apply(&format!("vm-{vm:04}"), DiskCommand::Clone { parent: "debian-12".into(), snapshot });
     }
 
     let node = |index: u64| {

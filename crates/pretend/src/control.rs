@@ -68,12 +68,11 @@ impl Control for Pretend {
         }
         let shared = self.state().shared_bytes;
         self.with(disk, |disk| {
-            let DiskSummary { name, id, size, cache, parent, .. } = disk.summary.clone();
+            let DiskSummary { name, id, size, parent, .. } = disk.summary.clone();
             DiskDetails {
                 name,
                 id,
                 size,
-                cache,
                 parent,
                 allocated: disk.sectors.len() as u64 * SECTOR_SIZE,
                 shared,

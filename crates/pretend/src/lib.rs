@@ -131,11 +131,11 @@ impl State {
     }
 
     fn create(&mut self, name: &str, command: DiskCommand) -> Result<(), Refusal> {
-        let (size, cache, parent) = match command {
-            DiskCommand::Create { size, cache } => (size, cache, None),
-            DiskCommand::Clone { parent, snapshot, cache } => {
+        let (size, parent) = match command {
+            DiskCommand::Create { size } => (size, None),
+            DiskCommand::Clone { parent, snapshot } => {
                 let from = &self.disks.get(&parent).ok_or(Refusal::NoSuchDisk)?.summary;
-                (from.size, cache.unwrap_or(from.cache), Some(Parent { id: from.id, disk: parent, snapshot }))
+                (from.size, Some(Parent { id: from.id, disk: parent, snapshot }))
             }
             _ => return Err(Refusal::NoSuchDisk),
         };
@@ -149,7 +149,7 @@ impl State {
             name: name.into(),
             id: 256 + self.executed,
             size,
-            cache,
+            cache: kelpie_front::CacheMode::Writethrough,
             parent,
             created: 0,
             reserved_at: Vec::new(),

@@ -10,7 +10,7 @@ use futures::future::abortable;
 use kelpie_env::{Bounds, Local, Message, Rt, Service};
 use kelpie_fake::{Drive, Machine, Process, Random, World};
 use kelpie_front::{ClusterCommand, Control, DiskCommand, DriveAction, DriveCommand, Error, Health, Status};
-use kelpie_node::{Config, DrivesConfig, Node, ShutdownError, StagingPolicy, StartError};
+use kelpie_node::{Config, DrivesConfig, Node, StagingPolicy, StartError};
 
 use crate::logging;
 
@@ -156,7 +156,7 @@ impl Server {
     }
 
     /// What SIGTERM does.
-    pub async fn shut_down(&self) -> Option<Result<(), ShutdownError>> {
+    pub async fn shut_down(&self) -> Option<()> {
         let outcome = self.call(async |node| node.shutdown().await).await;
         self.process.kill();
         outcome

@@ -22,16 +22,6 @@ impl Server {
         let opened = self.call(async move |node| node.open(&export).await).await;
         Ok(Guest { server: self.clone(), handle: Rc::new(opened.expect("the node outlives the opening")?) })
     }
-
-    /// As a front end does that knows its client to have no unflushed writes.
-    ///
-    /// # Panics
-    /// If the node dies meanwhile.
-    pub async fn open_flushed(&self, export: &str) -> Result<Guest, Error> {
-        let export = export.to_owned();
-        let opened = self.call(async move |node| node.open_for_device(&export, true).await).await;
-        Ok(Guest { server: self.clone(), handle: Rc::new(opened.expect("the node outlives the opening")?) })
-    }
 }
 
 impl Guest {
@@ -47,7 +37,7 @@ impl Guest {
         self.request(async move |handle| handle.write(offset, data.into(), false).await).await
     }
 
-    /// A write that is saved before it is answered, whatever the cache mode.
+    /// The flag adds nothing, since every write is saved before it is answered.
     pub async fn write_fua(&self, offset: u64, data: Vec<u8>) -> Result<(), IoError> {
         self.request(async move |handle| handle.write(offset, data.into(), true).await).await
     }

@@ -3,9 +3,9 @@
 use std::cell::Cell;
 
 use kelpie_env::{Instant, Rt};
-use kelpie_inode::{Attached, Op, Snapshot, Step};
+use kelpie_inode::{Op, Step};
 
-use super::session::{Answer, Session};
+use super::session::Session;
 use crate::meter::Meter;
 
 pub(super) struct Attachment {
@@ -21,10 +21,6 @@ pub(super) struct Attachment {
     pub other_clients: Cell<u64>,
     /// How many clients have called for [`kelpie_front::Volume::hold_other_clients`].
     pub holds: Cell<usize>,
-    /// When a reserved disk last took a write that it might answer from memory.
-    pub last_cached_write: Cell<Instant>,
-    /// The log may still say that it has such writes.
-    pub awaits_flushed: Cell<bool>,
     /// What the log kept of it, once a later attachment of the same VM has found that out.
     pub survivors: Cell<Option<Survivors>>,
     serial: Cell<u64>,
@@ -51,8 +47,6 @@ impl Attachment {
             awaited_writes: Cell::new(0),
             other_clients: Cell::new(0),
             holds: Cell::new(0),
-            last_cached_write: Cell::default(),
-            awaits_flushed: Cell::new(false),
             survivors: Cell::new(None),
             serial: Cell::new(0),
             meter: Meter::new(rt),
@@ -85,15 +79,9 @@ impl Attachment {
         if (!lost.is_empty() || old.withholds_writes()) && new.must_leap() {
             return false;
         }
-        let was_answered = |step: &Step| step.position <= old.last_acknowledged.get();
-        // Answered writes that a snapshot has shown to be lost must stay lost, and the guest must be told.
-        let owes_guest = old.withholds_answered_writes() || lost.iter().any(|step| was_answered(step));
-        if owes_guest && has_snapshot_without(&lost, attached, old, new) {
-            return false;
-        }
         let is_uncommitted = |step: &&Step| step.position > old.writer.committed();
         let withholds = old.abandoned.get() || old.withholds_writes();
-        // Only where the log warns of unsaved writes may it be left without them.
+        // A committed write may have been answered, so the log must never be left without it.
         if withholds && !lost.iter().all(is_uncommitted) {
             return false;
         }
@@ -109,8 +97,7 @@ impl Attachment {
             new.begin_shortage();
         }
         if old.withholds_writes() {
-            // What it lost besides are trims, which were withheld too.
-            old.withheld_writes().into_iter().for_each(|(step, answer)| new.withhold(step, answer));
+            old.withheld_writes().into_iter().for_each(|step| new.withhold(step));
         } else {
             for step in lost.into_iter().rev() {
                 // Another writer's checkpoint may have declared the staged object dead.
@@ -118,36 +105,16 @@ impl Attachment {
                     Op::Staged { serial, block, .. } => Op::Write { serial, block },
                     ref other => other.clone(),
                 };
-                let answer = old.answer_to(step.position);
                 if withholds {
-                    new.withhold(Step { op, ..step.clone() }, answer);
-                    continue;
-                }
-                // Some of these were never answered, so none may be shown before it commits.
-                let position = new.append(op, step.body.clone(), Answer::OnCommit);
-                if answer == Answer::AtOnce {
-                    new.note_answered(position);
-                } else if was_answered(step) {
-                    new.last_acknowledged.set(position);
+                    new.withhold(Step { op, ..step.clone() });
+                } else {
+                    new.append(op, step.body.clone());
                 }
             }
         }
         if self.awaited_writes.get() == 0 {
-            new.give_up_unanswered_writes();
+            new.give_up_withheld_writes();
         }
         true
     }
-}
-
-/// Whether another node has taken a snapshot that lacks the `lost` changes, although they came before it.
-fn has_snapshot_without(lost: &[&Step], attached: Attached, old: &Session, new: &Session) -> bool {
-    // A snapshot that the old session had before any of them is rightly without them.
-    let came_first = |snapshot: &Snapshot| {
-        let is_same = |own: &Snapshot| (own.position, &own.name) == (snapshot.position, &snapshot.name);
-        snapshot.position <= old.writer.committed()
-            || (old.head.borrow().snapshots.iter().any(is_same)
-                && lost.iter().all(|step| step.position > snapshot.position))
-    };
-    let head = new.head.borrow();
-    head.snapshots.last().is_some_and(|newest| newest.position > attached.position && !came_first(newest))
 }

@@ -14,7 +14,7 @@ use kelpie_log::Deposed;
 use kelpie_types::{BLOCK_SIZE, Change, Content, Position};
 
 use super::inherit::note_lost_writes;
-use super::session::{Base, Session, counts_as_command, weight};
+use super::session::{Base, Session, weight};
 use super::sweep::free_early;
 use super::trickle::Trickle;
 use crate::Gateway;
@@ -213,7 +213,7 @@ impl Session {
             self.tail.borrow_mut().shrink_to(IDLE_TAIL_CAPACITY);
         }
         self.rollbacks.borrow_mut().retain(|rollback| rollback.position > through);
-        let commands = covered.iter().filter(|step| counts_as_command(step)).count();
+        let commands = covered.iter().filter(|step| step.blocks().is_none()).count();
         self.pending_commands.update(|count| count - commands);
         let bytes = covered.iter().map(weight).sum::<u64>() + self.surcharges.borrow_mut().settle(through);
 

@@ -133,7 +133,7 @@ impl Session {
     pub(super) fn detach(&self, gateway: &Gateway) -> Option<Position> {
         let is_mine =
             self.head.borrow().attached.is_some_and(|attached| attached.gateway == gateway.peers.me());
-        (is_mine && !self.owes_guest()).then(|| self.append_command(Op::Detach))
+        is_mine.then(|| self.append_command(Op::Detach))
     }
 
     /// Trims the log, and waits until its keepers are in order.

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::{Instant, Wait};
-use kelpie_front::{CacheMode, Error, IoError, Refusal};
+use kelpie_front::{Error, IoError, Refusal};
 use kelpie_inode::{Meta, Op};
 
 use super::attachment::Attachment;
@@ -28,7 +28,6 @@ pub(crate) struct Client {
     pub(super) id: ClientId,
     /// The serials of its writes that are waiting for their records to commit.
     pub(super) awaited: RefCell<Vec<RangeInclusive<u64>>>,
-    pub cache: CacheMode,
     size: Cell<u64>,
     is_holding: Cell<bool>,
     pub(super) reads: Coalescer,
@@ -182,30 +181,12 @@ impl Disk {
 impl Client {
     fn new(disk: Rc<Disk>, attachment: Rc<Attachment>, meta: &Meta) -> Self {
         attachment.clients.update(|clients| clients + 1);
-        // A bare name's client that reconnects looks like a newcomer, so it could never be told of a lost write.
-        let cache = if meta.reservation.is_some() { meta.cache } else { CacheMode::Writethrough };
         Self {
             id: disk.order.new_client(),
             awaited: RefCell::default(),
             disk,
             attachment,
-            cache,
             size: Cell::new(meta.size),
-            is_holding: Cell::new(false),
-            reads: Coalescer::default(),
-        }
-    }
-
-    /// Another client of the same attachment.
-    pub(super) fn share(&self) -> Self {
-        self.attachment.clients.update(|clients| clients + 1);
-        Self {
-            id: self.disk.order.new_client(),
-            awaited: RefCell::default(),
-            disk: self.disk.clone(),
-            attachment: self.attachment.clone(),
-            cache: self.cache,
-            size: self.size.clone(),
             is_holding: Cell::new(false),
             reads: Coalescer::default(),
         }

@@ -20,7 +20,6 @@ use crate::messages::{Command, Description, Reply, Request, ReservationOutcome, 
 const PATIENCE: Duration = Duration::from_secs(5);
 const REACH_INTERVAL: Duration = Duration::from_millis(500);
 const SETTLE_WAIT: Duration = Duration::from_secs(1);
-const ABSENT_GATEWAY_WAIT: Duration = Duration::from_secs(17);
 
 impl Gateway {
     pub(crate) async fn answer(self: Rc<Self>, from: NodeId, request: Request) -> Option<Reply> {
@@ -167,20 +166,7 @@ impl Disk {
             objection = self.object_to_migration(session, &action).await;
         }
         if objection.is_none() && is_due {
-            objection = match &action {
-                Action::Reservation(ReservationChange::Detach { force: false, .. })
-                    if session.withholds_answered_writes() =>
-                {
-                    let peers = &self.gateway.peers;
-                    Some(Refusal::NoRoomForCachedWrites { node: peers.view().name_of(peers.me()) })
-                }
-                // The first would lack those writes for good. The second lets another node end their attachment.
-                Action::Snapshot { .. } | Action::Reservation(ReservationChange::Migrate { .. }) => {
-                    session.until_none_withheld().await?;
-                    self.wait_for_cached_writes(session).await?
-                }
-                _ => self.object_to_detach(session, &mut record).await,
-            };
+            objection = self.object_to_detach(session, &mut record).await;
         }
         // A refusal is logged too, and that of a delete can be repeated without end.
         let is_in_use = needs_vacancy && (self.has_client() || cut_off.is_some());
@@ -210,12 +196,6 @@ impl Disk {
         let before = session.head.borrow().reservation.clone();
         if verdict == Ok(Verdict::Append) {
             let frees = needs_vacancy || matches!(action, Action::DeleteSnapshot { .. });
-            if matches!(action, Action::Reservation(ReservationChange::Migrate { .. })) {
-                self.mark_flushed_for_migration(session);
-            }
-            if matches!(action, Action::Snapshot { .. }) {
-                self.record_lost_writes(session);
-            }
             let position = session.append_command(Op::act(ticket, record));
             // Keepers' checkpoints tell what a node's loss would stop, even when the disk has no writer.
             if frees || is_about_reservation {
@@ -237,25 +217,6 @@ impl Disk {
             }
             Ok(_) => Reply::Done,
         })
-    }
-
-    /// A VM's gateway that is out of touch may have answered writes that the log lacks. It is given time to
-    /// come back and take the log, and with it the command. They are given up only by force, so if it doesn't,
-    /// this returns a refusal. Even a refused connection doesn't show that the gateway has died, since a
-    /// firewall can send that.
-    async fn wait_for_cached_writes(&self, session: &Session) -> Result<Option<Refusal>, Deposed> {
-        let rt = self.gateway.rt();
-        loop {
-            let Some(attached) = session.head.borrow().attached else { return Ok(None) };
-            if attached.unflushed_since.is_none() || self.defer_to_gateway(session).await? == Absentee::None {
-                return Ok(None);
-            }
-            if rt.now() - session.began >= ABSENT_GATEWAY_WAIT {
-                let node = self.gateway.peers.view().name_of(attached.gateway);
-                return Ok(Some(Refusal::CachedWrites { node }));
-            }
-            rt.sleep(SETTLE_WAIT / 4).await;
-        }
     }
 }
 

@@ -7,7 +7,7 @@ use kelpie_inode::{Action, Child, Layer, Meta, Pages, Unreadable};
 use kelpie_log::Deposed;
 
 use super::Disk;
-use super::session::{Answer, Session};
+use super::session::Session;
 use crate::image::BLOCK;
 
 /// How long one command copies for. The caller repeats it until nothing is left.
@@ -61,14 +61,14 @@ impl Disk {
                 turn.reached().await;
                 let (parts, _) = session.read(&self.gateway, blocks.clone(), None).await?;
                 let bytes = (blocks.end - blocks.start) * BLOCK;
-                if !session.claim_room(bytes, false) {
+                if !session.claim_room(bytes) {
                     drop(turn);
-                    return session.until_room_in_log(bytes, false).await.map(Ok);
+                    return session.until_room_in_log(bytes).await.map(Ok);
                 }
                 if !session.descends_from(&base.meta) {
                     return Ok(Ok(()));
                 }
-                session.append_blocks(blocks.start, parts.concat().into(), || 0, Answer::OnCommit);
+                session.append_blocks(blocks.start, parts.concat().into(), || 0);
                 if session.rt.now() > stop {
                     return Ok(Ok(()));
                 }

@@ -205,7 +205,7 @@ impl Gateway {
                     return Ok(Yielded::InUse);
                 }
                 session.writer.commit(session.writer.last()).await?;
-                if !disk.has_client() && !session.owes_guest() {
+                if !disk.has_client() {
                     session.writer.close().await;
                     return Ok(Yielded::Gone);
                 }

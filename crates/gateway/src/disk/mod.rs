@@ -1,7 +1,7 @@
 //! One disk on this node: becoming its writer, staying so while it has a client, and letting go.
 //!
 //! A [`Session`] is one turn as the log's writer. An [`Attachment`] is a guest's use of the disk, and
-//! outlives any number of sessions: when one ends, the next re-appends what was unsaved. Each of the
+//! outlives any number of sessions: when one ends, the next re-appends what was uncommitted. Each of the
 //! guest's connections is a [`Client`] of that attachment.
 //!
 //! | For                     | See                                              |
@@ -59,8 +59,8 @@ pub use staging::StagingPolicy;
 pub(crate) use write::Data;
 use write::Writes;
 
+use crate::Gateway;
 use crate::order::Order;
-use crate::{Gateway, Unsaved};
 
 const RETRY: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_millis(200);
@@ -145,7 +145,7 @@ impl Disk {
                 tracing::warn!(disk = attachment.name, cause, "fenced the clients at this node");
             }
             attachment.fenced.set(true);
-            self.session.borrow().iter().for_each(|session| session.lose_withheld_writes());
+            self.session.borrow().iter().for_each(|session| session.give_up_withheld_writes());
             self.changed.notify();
         }
     }
@@ -156,42 +156,8 @@ impl Disk {
         self.gateway.rt().timeout(DEPARTURE_WAIT, vacated).await.is_ok()
     }
 
-    pub fn has_unsaved_writes(&self) -> bool {
-        self.attachment().is_some()
-            && self.session.borrow().as_ref().is_some_and(|session| session.owes_guest())
-    }
-
-    /// Returns once every answered write is saved, or can't be any more because the attachment has ended.
-    async fn save_answered_writes(&self) {
-        loop {
-            let changed = self.changed.notified();
-            let Some(session) = self.session.borrow().clone().filter(|session| session.owes_guest()) else {
-                return;
-            };
-            let waited = match session.withholds_answered_writes() {
-                true => session.shortage_changed().await,
-                false => session.writer.commit(session.last_acknowledged.get()).await,
-            };
-            if waited.is_err() {
-                if self.attachment().is_none() {
-                    return;
-                }
-                changed.await;
-            }
-        }
-    }
-
-    /// Waits for as long as it takes to save the answered writes, since they are nowhere else.
-    pub async fn shut_down(&self) -> Result<(), Unsaved> {
-        let had_unsaved_writes = self.has_unsaved_writes();
-        while self.gateway.rt().timeout(SHUTDOWN_PATIENCE, self.save_answered_writes()).await.is_err() {
-            tracing::warn!(
-                disk = self.attachment().map(|attachment| attachment.name.clone()),
-                "cannot stop until this disk's keepers have saved its cached writes; SIGKILL would lose them"
-            );
-        }
-        let was_fenced_first = had_unsaved_writes && self.attachment().is_none();
-        let _ = self.gateway.rt().timeout(SHUTDOWN_PATIENCE, self.until_marked_flushed()).await;
+    /// Ends the attachment, and gives up the log. Every answered write is saved already.
+    pub async fn shut_down(&self) {
         self.attachment.take().inspect(|attachment| attachment.fenced.set(true));
         self.changed.notify();
         if let Some(session) = self.live_session() {
@@ -200,6 +166,5 @@ impl Disk {
             }
             session.writer.close().await;
         }
-        if was_fenced_first { Err(Unsaved) } else { Ok(()) }
     }
 }

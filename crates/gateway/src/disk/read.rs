@@ -18,7 +18,7 @@ use super::session::{Base, Session};
 use super::{Client, RETRY_MAX};
 use crate::Gateway;
 use crate::cache::Vintage;
-use crate::dirty::{Run, overlay};
+use crate::dirty::overlay;
 use crate::image::{Gathered, Image, Mapped};
 
 const RETRY_MIN: Duration = Duration::from_millis(5);
@@ -27,7 +27,7 @@ const MAPPED_RUNS_MAX: usize = 1024;
 /// How often a read that is behind a write looks whether that lacks room.
 const SHORTAGE_POLL: Duration = Duration::from_millis(100);
 
-/// Whose read or flush a client makes.
+/// Whose read a client makes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Asker {
     /// Its own connection's, which knows that its unanswered writes may yet happen.
@@ -36,8 +36,6 @@ pub(crate) enum Asker {
     OtherNode,
     /// The same, while it is dismissing its guests. The disk's limits mustn't hold that up.
     StoppingNode,
-    /// This node's own, for a connection that has ended. Nor may the limits keep the disk from the next one.
-    EndedConnection,
 }
 
 impl Asker {
@@ -82,23 +80,15 @@ impl Client {
         }
     }
 
-    /// A session outlives an attachment that an operator ends, so a slow read may have seen what the
-    /// next VM wrote.
-    fn unless_fenced<T>(&self, found: T) -> Result<T, IoError> {
-        if self.attachment.fenced.get() { Err(self.why_fenced()) } else { Ok(found) }
+    pub async fn confirm(&self) -> Result<(), IoError> {
+        while self.session().await?.writer.confirm().await.is_err() {}
+        self.unless_fenced(())
     }
 
-    /// A block as a read would show it, for a write to build on. If another gateway has changed the disk
-    /// meanwhile, that write will never be saved.
-    pub(super) async fn read_unconfirmed(&self, block: u64) -> Result<Vec<Bytes>, IoError> {
-        loop {
-            let session = self.session().await?;
-            if let Ok((parts, unsaved)) = session.read(&self.disk.gateway, block..block + 1, None).await
-                && session.writer.commit(unsaved).await.is_ok()
-            {
-                return Ok(parts);
-            }
-        }
+    /// A session outlives an attachment that an operator ends, so a slow read may have seen what the
+    /// next VM wrote.
+    pub(super) fn unless_fenced<T>(&self, found: T) -> Result<T, IoError> {
+        if self.attachment.fenced.get() { Err(self.why_fenced()) } else { Ok(found) }
     }
 
     /// A block as the newest write has left it, even if that may not be shown yet.
@@ -120,7 +110,7 @@ impl Client {
             let confirmed = session.writer.confirm();
             let image = session.image();
             let dirty: Vec<_> = session.dirty.borrow().within(blocks.clone()).take(MAPPED_RUNS_MAX).collect();
-            let unsaved = dirty.iter().map(Run::shown_after).max().unwrap_or_default();
+            let unsaved = dirty.iter().map(|run| run.position).max().unwrap_or_default();
             if session.withholds_from_read(&blocks, Some(self)) {
                 let _ = session.shortage_changed().await;
                 continue;
@@ -158,7 +148,7 @@ impl Session {
             let mut absent = false;
             for run in self.dirty.borrow().within(blocks.clone()) {
                 absent |= run.absent;
-                unsaved = unsaved.max(run.shown_after());
+                unsaved = unsaved.max(run.position);
                 gathered.fill(run.blocks, &run.bytes);
             }
             if self.withholds_from_read(&blocks, reader) {

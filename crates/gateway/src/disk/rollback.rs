@@ -8,7 +8,7 @@ use std::ops::Range;
 use kelpie_inode::{Inode, Step};
 use kelpie_types::{ObjectId, Position};
 
-use super::session::{Answer, Session};
+use super::session::Session;
 use crate::dirty::DirtyMap;
 
 const NOW: Position = Position(u64::MAX);
@@ -65,7 +65,7 @@ impl Session {
     /// Makes the dirty map anew from the tail, since it can't undo writes.
     pub fn rebuild_dirty_map(&self) {
         let (tail, mut dirty) = (self.tail.borrow(), DirtyMap::default());
-        for run in self.lineage(NOW).steps(&tail).filter_map(|step| self.run_of(step, Answer::OnCommit)) {
+        for run in self.lineage(NOW).steps(&tail).filter_map(|step| self.run_of(step)) {
             dirty.insert(run);
         }
         self.dirty.replace(dirty);

@@ -8,7 +8,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, garbled};
 use kelpie_env::{Instant, Rt, Signal, YieldBudget, race};
-use kelpie_front::CacheMode;
 use kelpie_inode::{Action, Meta, Op, Step};
 use kelpie_log::{Deposed, Payload, Writer};
 use kelpie_types::{BLOCK_SIZE, Position, codec};
@@ -33,14 +32,6 @@ const RECORD_OVERHEAD: u64 = 384;
 const REPLAY_COST: usize = 4;
 /// A guest that still writes after this long is likely to stay, so that moving its log here will pay.
 const FOLLOW_AFTER: Duration = Duration::from_secs(3);
-
-/// When the guest is told that a change is done.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Answer {
-    /// Reads may then show it before it commits, and the session owes the guest its saving.
-    AtOnce,
-    OnCommit,
-}
 
 /// A committed checkpoint.
 pub(super) struct Base {
@@ -71,14 +62,10 @@ pub(super) struct Session {
     pub share: Share,
     pub surcharges: RefCell<Surcharges>,
     cache: Rc<Cache>,
-    /// How many of the records in the tail [count as commands](counts_as_command).
+    /// How many of the records in the tail are neither writes nor trims.
     pub pending_commands: Cell<usize>,
     /// The newest record that is neither a write nor a trim.
     pub last_command: Cell<Position>,
-    /// The newest write that was answered before it was saved.
-    pub last_acknowledged: Cell<Position>,
-    /// The newest [`Op::Flushed`].
-    pub last_flushed: Cell<Position>,
 
     /// A checkpoint was committed, or inherited staged blocks have arrived.
     pub checkpointed: Signal,
@@ -103,12 +90,6 @@ pub(super) fn weight(step: &Step) -> u64 {
     RECORD_OVERHEAD + step.body.len() as u64
 }
 
-/// The marks around cached writes don't. There are at most two for each write or trim, so the bound on those holds them
-/// too, and a guest that keeps flushing would otherwise use up the room for its own restart.
-pub(super) fn counts_as_command(step: &Step) -> bool {
-    step.blocks().is_none() && !matches!(step.op, Op::Unflushed | Op::Flushed)
-}
-
 impl Session {
     pub async fn new(gateway: &Gateway, writer: Writer, Contents { base, steps }: Contents) -> Rc<Self> {
         let (rt, now) = (gateway.rt().clone(), gateway.rt().now());
@@ -128,8 +109,6 @@ impl Session {
             cache: gateway.cache.clone(),
             pending_commands: Cell::new(0),
             last_command: Cell::default(),
-            last_acknowledged: Cell::default(),
-            last_flushed: Cell::default(),
             checkpointed: Signal::default(),
             commanded: Signal::default(),
             out_of_space: Cell::new(false),
@@ -146,7 +125,7 @@ impl Session {
         let mut budget = YieldBudget::default();
         for step in steps {
             let work = REPLAY_COST + whole_slots_trimmed(&step) as usize;
-            session.take_in(step, Answer::OnCommit);
+            session.take_in(step);
             budget.spend(work).await;
         }
         if !session.rollbacks.borrow().is_empty() {
@@ -155,19 +134,16 @@ impl Session {
         Rc::new(session)
     }
 
-    pub fn append(&self, op: Op, body: Bytes, answer: Answer) -> Position {
-        self.assert_may_append(&op, &body, answer);
+    pub fn append(&self, op: Op, body: Bytes) -> Position {
+        self.assert_may_append(&op, &body);
         let logged = if matches!(op, Op::Staged { .. }) { Bytes::new() } else { body.clone() };
         let position = self
             .writer
             .append(Payload { head: garbled(Rule::GarbleDiskRecords, codec::encode(&op)), body: logged });
-        if answer == Answer::AtOnce {
-            self.note_answered(position);
-        }
         if op.serial() != 0 && self.rt.now() - self.began >= FOLLOW_AFTER {
             self.writer.follow_this_node();
         }
-        self.take_in(Step { position, op, body }, answer);
+        self.take_in(Step { position, op, body });
         if self.head.borrow().rolled_back == position {
             self.rebuild_dirty_map();
         }
@@ -175,11 +151,10 @@ impl Session {
     }
 
     /// Whatever is appended is replayed by every later writer, so a mistake here must stop here.
-    fn assert_may_append(&self, op: &Op, body: &Bytes, answer: Answer) {
+    fn assert_may_append(&self, op: &Op, body: &Bytes) {
         let head = self.head.borrow();
         assert!(body.len().is_multiple_of(BLOCK_SIZE), "a record holds whole blocks");
         if op.serial() == 0 {
-            assert!(answer == Answer::OnCommit, "only a guest's write is answered before it is saved");
             return;
         }
         let attached = head.attached.expect("a guest's write has an attachment");
@@ -189,15 +164,10 @@ impl Session {
             head.reservation.is_some(),
             "only its VM writes to a reserved disk"
         );
-        if answer == Answer::AtOnce {
-            assert_eq!(head.cache, CacheMode::Writeback, "a writethrough disk answers only what is saved");
-            let is_on_record = attached.unflushed_since.is_some_and(|since| since <= self.writer.committed());
-            assert!(attached.part.is_some() && is_on_record, "a cached write can't be lost unnoticed");
-        }
     }
 
     pub fn append_command(&self, op: Op) -> Position {
-        self.append(op, Bytes::new(), Answer::OnCommit)
+        self.append(op, Bytes::new())
     }
 
     /// Appends an action of the writer's own, which has no ticket.
@@ -216,27 +186,20 @@ impl Session {
     }
 
     /// What the record does to the dirty map, if it is a write or a trim.
-    pub fn run_of(&self, step: &Step, answer: Answer) -> Option<Run> {
+    pub fn run_of(&self, step: &Step) -> Option<Run> {
         Some(Run {
             blocks: step.blocks()?,
             absent: step.inherited_staging(self.head.borrow().disk).is_some(),
             position: step.position,
-            acknowledged: answer == Answer::AtOnce,
             bytes: step.body.clone(),
         })
     }
 
-    fn take_in(&self, step: Step, answer: Answer) {
+    fn take_in(&self, step: Step) {
         self.head.borrow_mut().apply(step.position, &step.op);
-        match self.run_of(&step, answer) {
-            Some(run) if self.withholds_writes() => {
-                assert!(
-                    run.acknowledged && run.bytes.is_empty(),
-                    "only a cached trim passes withheld writes"
-                );
-                self.withhold(step.clone(), answer);
-            }
+        match self.run_of(&step) {
             Some(run) => {
+                assert!(!self.withholds_writes(), "no change passes a withheld write");
                 let inherited = step.inherited_staging(self.head.borrow().disk);
                 if let Some(object) = inherited {
                     self.stager.inherit(step.position, object);
@@ -245,10 +208,7 @@ impl Session {
                 self.dirty.borrow_mut().insert(run);
             }
             None => {
-                self.pending_commands.update(|count| count + usize::from(counts_as_command(&step)));
-                if step.op == Op::Flushed {
-                    self.last_flushed.set(step.position);
-                }
+                self.pending_commands.update(|count| count + 1);
                 self.last_command.set(step.position);
                 self.commanded.notify();
             }
@@ -277,11 +237,6 @@ impl Session {
     pub fn abandon(&self) {
         self.abandoned.set(true);
         self.writer.abandon();
-    }
-
-    /// Whether there are writes that were answered and aren't saved yet.
-    pub fn owes_guest(&self) -> bool {
-        self.last_acknowledged.get() > self.writer.committed() || self.withholds_answered_writes()
     }
 
     pub async fn while_writer<T>(&self, future: impl Future<Output = T>) -> Result<T, Deposed> {

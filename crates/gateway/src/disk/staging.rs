@@ -15,7 +15,7 @@ use kelpie_inode::{Op, Step, slot_runs, stored};
 use kelpie_types::{BLOCK_SIZE, Change, Content, DiskId, NodeId, ObjectId, Position, Slot, fingerprint};
 
 use super::Disk;
-use super::session::{Answer, Session};
+use super::session::Session;
 use crate::Gateway;
 use crate::window::Flow;
 
@@ -236,13 +236,13 @@ impl Session {
     pub(super) fn append_pieces(&self, pieces: Vec<Piece<'_>>, serial: impl Fn() -> u64) -> Position {
         let append = |Piece { block, bytes, staged }: Piece<'_>| {
             let Some(Staged { staging, .. }) = &staged else {
-                return self.append_blocks(block, bytes, &serial, Answer::OnCommit);
+                return self.append_blocks(block, bytes, &serial);
             };
             let fingerprints = bytes.chunks(BLOCK_SIZE).map(fingerprint).collect();
             self.stager.recent_bytes.update(|total| total + bytes.len() as u64);
             let pointer =
                 Op::Staged { serial: serial(), block, origin: staging.object.origin(), fingerprints };
-            let position = self.append(pointer, bytes, Answer::OnCommit);
+            let position = self.append(pointer, bytes);
             self.stager.stagings.borrow_mut().insert(position, staging.clone());
             if self.stager.is_due() {
                 self.schedule.due.notify();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::Rt;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_front::{CacheMode, Refusal};
+use kelpie_front::Refusal;
 use kelpie_inode::{Action, Checkpoint, Meta, Op, ReservationChange, Step, Unreadable};
 use kelpie_log::{Payload, Replay, Stopped, Unreplayable, Writer};
 use kelpie_types::{DiskId, Recent, codec};
@@ -146,7 +146,7 @@ impl Disk {
             );
             return Some(Err(Reply::Refused(Refusal::Unsafe { why })));
         }
-        let blank = Meta::new(self.id, 0, CacheMode::default());
+        let blank = Meta::new(self.id, 0);
         let mut meta = Meta { written: true, recent: Recent::after(seen), ..blank };
         meta.apply(through, &Op::act(ticket, delete.clone()));
         writer.checkpoint(through, codec::encode(&meta), true).await.ok()?;

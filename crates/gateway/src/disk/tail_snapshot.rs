@@ -14,7 +14,7 @@ use kelpie_types::{BLOCK_SIZE, DiskId, LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::inherit::{absent_blocks, supply};
-use super::session::{Answer, Session};
+use super::session::Session;
 use crate::Gateway;
 use crate::dirty::{DirtyMap, overlay};
 use crate::image::{Gathered, Mapped};
@@ -106,7 +106,7 @@ impl Session {
         }
         let (inode, steps) = self.image_at(position, blocks);
         let mut dirty = DirtyMap::default();
-        for run in steps.iter().filter_map(|step| self.run_of(step, Answer::OnCommit)) {
+        for run in steps.iter().filter_map(|step| self.run_of(step)) {
             dirty.insert(run.part(run.blocks.start.max(blocks.start)..run.blocks.end.min(blocks.end)));
         }
         if wanted == Wanted::Extents {

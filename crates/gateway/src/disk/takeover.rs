@@ -153,7 +153,7 @@ impl Disk {
         let is_latest = || self.session.borrow().as_ref().is_some_and(|latest| Rc::ptr_eq(latest, ended));
         let mut pause = RETRY;
         while is_latest() {
-            let wanted = self.attachment().filter(|attachment| attachment.has_client() || ended.owes_guest());
+            let wanted = self.attachment().filter(|attachment| attachment.has_client());
             let Some(attachment) = wanted else {
                 // Under the lock, or a takeover in progress would find nothing to resume from.
                 let _turn = self.takeover.lock().await;

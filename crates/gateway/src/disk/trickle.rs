@@ -36,8 +36,7 @@ impl Trickle {
     pub fn note_record(&self, op: &Op, weight: u64) -> bool {
         let was_waiting = self.waits_for_round();
         self.bytes.update(|bytes| bytes + weight);
-        self.has_other_record
-            .update(|has| has || !matches!(op, Op::Write { .. } | Op::Unflushed | Op::Flushed));
+        self.has_other_record.update(|has| has || !matches!(op, Op::Write { .. }));
         was_waiting && !self.waits_for_round()
     }
 

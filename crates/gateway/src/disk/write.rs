@@ -8,11 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join;
 use kelpie_env::{Instant, Wait};
-use kelpie_front::{CacheMode, IoError};
+use kelpie_front::IoError;
 use kelpie_inode::Op;
 use kelpie_types::{BLOCK_SIZE, Position};
 
-use super::session::{Answer, Session};
+use super::session::Session;
 use super::{Client, Disk};
 use crate::image::{BLOCK, blocks_of};
 use crate::order::Turn;
@@ -72,7 +72,7 @@ impl Drop for Awaited<'_> {
         awaited.borrow_mut().retain(|serials| *serials != self.serials);
         attachment.awaited_writes.update(|count| count - 1);
         if attachment.awaited_writes.get() == 0 && !attachment.fenced.get() {
-            disk.live_session().inspect(|session| session.give_up_unanswered_writes());
+            disk.live_session().inspect(|session| session.give_up_withheld_writes());
         }
     }
 }
@@ -108,21 +108,13 @@ impl Client {
         turn: Turn<'_>,
         bytes: Range<u64>,
         data: Data,
-        fua: bool,
         serials: &Cell<Option<RangeInclusive<u64>>>,
     ) -> Result<(), IoError> {
         if bytes.is_empty() {
             drop(turn);
-            return self.flush().await;
+            return self.flush();
         }
         let _writing = Writing::begin(&self.disk);
-        let mut answer =
-            if self.cache == CacheMode::Writeback && !fua { Answer::AtOnce } else { Answer::OnCommit };
-        if answer == Answer::AtOnce {
-            // No commit will show that this node hadn't been replaced when the write came. Asking before
-            // its turn lets a chain of overlapping writes share one round.
-            self.confirmed_session().await?;
-        }
         let (whole, size) = (bytes.start.div_ceil(BLOCK)..bytes.end / BLOCK, data.size());
         let middle = match &data {
             Data::Bytes(data) if !whole.is_empty() => {
@@ -131,38 +123,34 @@ impl Client {
             }
             _ => Bytes::new(),
         };
-        let edges_in_turn = async |answer| {
+        let edges_in_turn = async || {
             turn.reached().await;
             if bytes.start.is_multiple_of(BLOCK) && bytes.end.is_multiple_of(BLOCK) {
                 return Ok(Vec::new());
             }
-            Wait::PartialBlock.during(Box::pin(self.complete_edges(&bytes, &data, answer))).await
+            Wait::PartialBlock.during(Box::pin(self.complete_edges(&bytes, &data))).await
         };
         // Whole blocks depend on no earlier write, so a chain of overlapping writes is staged all at once.
-        let stager = if answer == Answer::OnCommit { self.disk.stager_for(middle.len()) } else { None };
+        let stager = self.disk.stager_for(middle.len());
         let mut abandoned_at = self.disk.writes.abandoned_at.get();
         let (mut edges, mut pieces) = match &stager {
-            None => (edges_in_turn(answer).await?, None),
+            None => (edges_in_turn().await?, None),
             Some(stager) => {
                 let staging = stager.stage(&self.disk.gateway, self.disk.id, whole.start, middle.clone());
-                let (edges, pieces) =
-                    Box::pin(join(edges_in_turn(answer), Wait::Staging.during(staging))).await;
+                let (edges, pieces) = Box::pin(join(edges_in_turn(), Wait::Staging.during(staging))).await;
                 (edges?, Some(pieces))
             }
         };
         let logged = (middle.len() + edges.len() * BLOCK_SIZE) as u64;
         let session = loop {
-            let session = self.session_with_room(size, logged, answer).await?;
+            let session = self.session_with_room(size, logged).await?;
             // The edges may have been built on a write that has since been given up.
             let latest = self.disk.writes.abandoned_at.get();
             if edges.is_empty() || std::mem::replace(&mut abandoned_at, latest) == latest {
                 break session;
             }
-            edges = edges_in_turn(answer).await?;
+            edges = edges_in_turn().await?;
         };
-        if answer == Answer::AtOnce && !self.may_answer_early(&session) {
-            answer = Answer::OnCommit;
-        }
         // Another session's checkpoints know nothing of the pieces, and may have declared them dead.
         if !stager.as_ref().is_some_and(|stager| Rc::ptr_eq(stager, &session)) {
             pieces = None;
@@ -175,43 +163,32 @@ impl Client {
         let serial = || self.attachment.next_serial();
         let mut last = Position::ZERO;
         for (block, completed) in edges {
-            last = session.append_blocks(block, completed, serial, answer);
+            last = session.append_blocks(block, completed, serial);
         }
         if let Some(pieces) = pieces {
             last = session.append_pieces(pieces, serial);
         } else if !middle.is_empty() {
-            last = session.append_blocks(whole.start, middle, serial, answer);
+            last = session.append_blocks(whole.start, middle, serial);
         } else if !whole.is_empty() {
             let op = Op::Zero { serial: serial(), block: whole.start, count: whole.end - whole.start };
-            last = session.append(op, Bytes::new(), answer);
+            last = session.append(op, Bytes::new());
         }
         let appended = first_serial..=self.attachment.last_serial();
         serials.set(Some(appended.clone()));
         drop(turn);
-        match answer {
-            Answer::AtOnce => Ok(()),
-            Answer::OnCommit => {
-                let _awaited = Awaited::begin(self, appended);
-                self.save(session, last).await
-            }
-        }
+        let _awaited = Awaited::begin(self, appended);
+        self.save(session, last).await
     }
 
     /// A session that may take `bytes` more, and whose keepers may take the `logged` bytes.
-    async fn session_with_room(
-        &self,
-        bytes: u64,
-        logged: u64,
-        answer: Answer,
-    ) -> Result<Rc<Session>, IoError> {
-        let is_cached = answer == Answer::AtOnce;
+    async fn session_with_room(&self, bytes: u64, logged: u64) -> Result<Rc<Session>, IoError> {
         loop {
             let session = self.session().await?;
-            if Wait::Commit.during(session.until_room_in_log(logged, is_cached)).await.is_ok()
+            if Wait::Commit.during(session.until_room_in_log(logged)).await.is_ok()
                 && Wait::DirtyMemory.during(session.admit(&self.disk.gateway, bytes)).await.is_ok()
                 && !session.writer.is_deposed()
                 && !self.attachment.fenced.get()
-                && session.claim_room(logged, is_cached)
+                && session.claim_room(logged)
             {
                 return Ok(session);
             }
@@ -219,22 +196,14 @@ impl Client {
     }
 
     /// The first and last block of a write, where it covers them only in part, filled out from the disk.
-    async fn complete_edges(
-        &self,
-        bytes: &Range<u64>,
-        data: &Data,
-        answer: Answer,
-    ) -> Result<Vec<(u64, Bytes)>, IoError> {
+    async fn complete_edges(&self, bytes: &Range<u64>, data: &Data) -> Result<Vec<(u64, Bytes)>, IoError> {
         let blocks = blocks_of(bytes);
         let mut edges = vec![blocks.start, blocks.end - 1];
         edges.dedup();
         edges.retain(|block| block * BLOCK < bytes.start || (block + 1) * BLOCK > bytes.end);
         let completed = edges.into_iter().map(async |block| {
-            // If this write is itself hidden until it commits, it can build on one that is too.
-            let old = match answer {
-                Answer::AtOnce => self.read_unconfirmed(block).await?,
-                Answer::OnCommit => self.peek(block).await?,
-            };
+            // This write is hidden until it commits, so it can build on one that is too.
+            let old = self.peek(block).await?;
             let (mut new, start) = (old.concat(), block * BLOCK);
             let covered = bytes.start.max(start)..bytes.end.min(start + BLOCK);
             let target = &mut new[(covered.start - start) as usize..(covered.end - start) as usize];
@@ -253,35 +222,15 @@ impl Client {
     async fn save(&self, mut session: Rc<Session>, mut position: Position) -> Result<(), IoError> {
         while session.writer.commit(position).await.is_err() {
             drop(session);
-            session = self.session_without(Session::withholds_writes).await?;
+            session = self.session_without_withheld().await?;
             position = session.writer.last();
         }
         Ok(())
     }
 
-    /// A session whose keepers have shown that no later one had begun when this was called.
-    async fn confirmed_session(&self) -> Result<Rc<Session>, IoError> {
-        loop {
-            let session = self.session().await?;
-            if session.writer.confirm().await.is_ok() {
-                return Ok(session);
-            }
-        }
-    }
-
-    pub async fn flush(&self) -> Result<(), IoError> {
-        // Even with nothing to save, a gateway that has been replaced must not say that all is well.
-        self.confirmed_session().await?;
-        // A new session makes lost writes again, but not the record that they were flushed.
-        loop {
-            let session = self.session_without(Session::withholds_answered_writes).await?;
-            self.note_flush(&session);
-            // Another flush may have appended that record, and still be waiting for it.
-            let position = session.last_flushed.get().max(session.last_acknowledged.get());
-            if session.writer.commit(position).await.is_ok() {
-                return Ok(());
-            }
-        }
+    /// Every answered write is saved, so this only tells a client that is known to have been replaced.
+    pub fn flush(&self) -> Result<(), IoError> {
+        self.unless_fenced(())
     }
 }
 
@@ -292,13 +241,12 @@ impl Session {
         mut block: u64,
         mut bytes: Bytes,
         serial: impl Fn() -> u64,
-        answer: Answer,
     ) -> Position {
         loop {
             let part = bytes.split_to(bytes.len().min(RECORD_BYTES));
             let op = Op::Write { serial: serial(), block };
             block += (part.len() / BLOCK_SIZE) as u64;
-            let position = self.append(op, part, answer);
+            let position = self.append(op, part);
             if bytes.is_empty() {
                 return position;
             }

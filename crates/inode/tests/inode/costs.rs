@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use kelpie_env::Bounds;
-use kelpie_front::CacheMode;
 use kelpie_inode::*;
 use kelpie_types::{BLOCK_SIZE, DiskId, Position};
 
@@ -29,7 +28,7 @@ struct Disk {
 impl Disk {
     /// Every page has something, and each snapshot has its own version of block 0.
     fn aged() -> Self {
-        let meta = Meta::new(DiskId(256), 16 << 40, CacheMode::Writethrough);
+        let meta = Meta::new(DiskId(256), 16 << 40);
         let mut disk = Self { store: Store::default(), meta, position: Position::ZERO };
         disk.checkpoint((0..PAGES).map(|page| write(page * BLOCKS_PER_PAGE)));
         disk.checkpoint((0..SNAPSHOTS).flat_map(|number| [write(0), snapshot(number)]));

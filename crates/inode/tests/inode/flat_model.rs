@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kelpie_front::{CacheMode, Refusal};
+use kelpie_front::Refusal;
 use kelpie_inode::*;
 use kelpie_types::{BLOCK_SIZE, DiskId, Position, codec};
 use proptest::prelude::*;
@@ -104,7 +104,7 @@ fn play(
 }
 
 fn blank() -> Meta {
-    Meta::new(DiskId(256), 1 << 30, CacheMode::Writethrough)
+    Meta::new(DiskId(256), 1 << 30)
 }
 
 proptest! {
@@ -114,7 +114,7 @@ proptest! {
         let (parent, frozen) = play(&mut store, blank(), Image::new(), &first, with_audits, Some(per_list));
         if let Some(snapshot) = parent.snapshots.first() {
             let image = &frozen[&snapshot.position];
-            let clone = Meta::clone_of(DiskId(512), parent.cache, parent.disk, snapshot);
+            let clone = Meta::clone_of(DiskId(512), parent.disk, snapshot);
             play(&mut store, clone, image.clone(), &second, with_audits, Some(per_list));
             prop_assert!(store.image(&Inode::stored(snapshot.root), &parent) == *image);
         }

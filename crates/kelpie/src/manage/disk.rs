@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use kelpie_api::Client;
 use kelpie_front::{
-    CacheMode, DiskCommand, DiskDetails, DiskSummary, NodeState, NodeStatus, Parent, SILENT_QEMU,
-    STRANDED_GUEST, check_size,
+    DiskCommand, DiskDetails, DiskSummary, NodeState, NodeStatus, Parent, SILENT_QEMU, STRANDED_GUEST,
+    check_size,
 };
 use kelpie_types::COPIES;
 
@@ -22,15 +22,6 @@ pub enum Cache {
     Writethrough,
     /// After `disk attach`, a write is answered from memory, and saved by the next flush at the latest
     Writeback,
-}
-
-impl From<Cache> for CacheMode {
-    fn from(cache: Cache) -> Self {
-        match cache {
-            Cache::Writethrough => Self::Writethrough,
-            Cache::Writeback => Self::Writeback,
-        }
-    }
 }
 
 #[derive(clap::Subcommand)]
@@ -123,9 +114,9 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         match self {
-            Self::Create { name, size, cache } => {
+            Self::Create { name, size, cache: _ } => {
                 check_size(size.0)?;
-                client.change(&name, DiskCommand::Create { size: size.0, cache: cache.into() }).await?;
+                client.change(&name, DiskCommand::Create { size: size.0 }).await?;
                 output.done(format!("Created {name}, {size}."))
             }
             Self::List => output.show(&client.disks().await?, |disks| list(disks)),
@@ -152,10 +143,9 @@ impl Command {
                 client.change(&name, DiskCommand::Delete { with_snapshots }).await?;
                 output.done(format!("Deleted {name}."))
             }
-            Self::Clone { from, new, cache } => {
+            Self::Clone { from, new, cache: _ } => {
                 let (parent, snapshot) = from.checked()?;
-                let cache = cache.map(Into::into);
-                client.change(&new, DiskCommand::Clone { parent, snapshot, cache }).await?;
+                client.change(&new, DiskCommand::Clone { parent, snapshot }).await?;
                 output.done(format!("Cloned {from} to {new}."))
             }
             Self::Flatten { name } => {
@@ -163,9 +153,7 @@ impl Command {
                 output.done(format!("{name} shares nothing with a parent."))
             }
             Self::Tree { name } => tree::run(client, name, output).await,
-            Self::Import { file, name, cache } => {
-                import::run(client, &file, &name, cache.into(), output).await
-            }
+            Self::Import { file, name, cache: _ } => import::run(client, &file, &name, output).await,
             Self::Export { name, file } => export::run(client, &name, &file, output).await,
             Self::Limit { name, change } => limit::run(client, &name, change, output).await,
         }
@@ -218,13 +206,12 @@ fn list(disks: &[DiskSummary]) -> String {
         [
             disk.name.clone(),
             Size(disk.size).to_string(),
-            mode(disk.cache),
             parent(&disk.parent),
             if disk.reserved_at.is_empty() { "-".into() } else { disk.reserved_at.join(",") },
             date(disk.created),
         ]
     };
-    headed(["NAME", "SIZE", "CACHE", "PARENT", "RESERVED", "CREATED"], disks.iter().map(row))
+    headed(["NAME", "SIZE", "PARENT", "RESERVED", "CREATED"], disks.iter().map(row))
 }
 
 fn show(disk: &DiskDetails) -> String {
@@ -232,7 +219,6 @@ fn show(disk: &DiskDetails) -> String {
         ("Name", disk.name.clone()),
         ("Size", format!("{} ({} bytes)", Size(disk.size), disk.size)),
         ("Allocated", format!("{}, of which {} is shared", Size(disk.allocated), Size(disk.shared))),
-        ("Cache", mode(disk.cache)),
         ("Attached to", disk.attached_to.clone().unwrap_or("-".into())),
         ("Reserved at", disk.reservation.as_ref().map_or("-".into(), reserve::describe)),
         ("Parent", parent(&disk.parent)),
@@ -243,10 +229,6 @@ fn show(disk: &DiskDetails) -> String {
     let stranded = stranded.map(|node| ("Not served", format!("a guest at {node}: {STRANDED_GUEST}")));
     let silent = disk.silent_at.as_ref().map(|node| ("Not served", format!("at {node}, {SILENT_QEMU}")));
     table(rows.into_iter().chain(stranded).chain(silent).map(|(label, value)| [label.into(), value]))
-}
-
-fn mode(cache: CacheMode) -> String {
-    format!("{cache:?}").to_lowercase()
 }
 
 fn parent(parent: &Option<Parent>) -> String {

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::pin::pin;
 
 use kelpie_api::{CHUNK_SIZE, Client, Request};
-use kelpie_front::{CacheMode, DiskCommand, Refusal, SECTOR_SIZE, check_size};
+use kelpie_front::{DiskCommand, Refusal, SECTOR_SIZE, check_size};
 
 use super::disk::flatten;
 use super::image::Image;
@@ -22,7 +22,7 @@ const DRAFT_STEM_MAX: usize = 96;
 const DRAFT_ID_DIGITS: usize = 16;
 const DRAFT_SNAPSHOT: &str = "image";
 
-pub async fn run(client: &Client, path: &Path, name: &str, cache: CacheMode, output: Output) -> Result {
+pub async fn run(client: &Client, path: &Path, name: &str, output: Output) -> Result {
     let image = Image::open(path).on("read", path)?;
     let size = image.length.next_multiple_of(SECTOR_SIZE);
     check_size(size).on("import", path)?;
@@ -35,7 +35,7 @@ pub async fn run(client: &Client, path: &Path, name: &str, cache: CacheMode, out
     // Each attempt has a draft of its own, so that two can never write to the same one.
     let draft = format!("{}{:0DRAFT_ID_DIGITS$x}", draft_prefix(name), ticket.id);
     let mut stop = pin!(stop_request()?);
-    client.change(&draft, DiskCommand::Create { size, cache }).await?;
+    client.change(&draft, DiskCommand::Create { size }).await?;
     let published = async {
         fill(client, &draft, &image, &mut stop).await?;
         publish(client, &draft, name).await
@@ -112,6 +112,6 @@ async fn fill(client: &Client, name: &str, image: &Image<'_>, stop: impl Future<
 
 async fn publish(client: &Client, draft: &str, name: &str) -> Result {
     client.change(draft, DiskCommand::CreateSnapshot { snapshot: DRAFT_SNAPSHOT.into() }).await?;
-    let clone = DiskCommand::Clone { parent: draft.into(), snapshot: DRAFT_SNAPSHOT.into(), cache: None };
+    let clone = DiskCommand::Clone { parent: draft.into(), snapshot: DRAFT_SNAPSHOT.into() };
     Ok(client.change(name, clone).await?)
 }

@@ -106,7 +106,7 @@ impl Detach {
 fn show_grant(name: &str, grant: Option<Grant>, output: Output) -> Result {
     let grant =
         grant.ok_or_else(|| Error::Unfinished("the node named no export; repeat the command".into()))?;
-    if !output.json || grant.reservation.writes_lost {
+    if !output.json {
         note(format!("{name} is reserved at {}.", describe(&grant.reservation)));
     }
     output.show_changed(&grant, |grant| grant.export.clone())
@@ -123,9 +123,6 @@ pub fn describe(reservation: &ReservationInfo) -> String {
     }
     if reservation.outage == OutagePolicy::Wait {
         text += "; requests wait out an outage";
-    }
-    if reservation.writes_lost {
-        text += "; cached writes may have been lost, so it gives only errors: stop the VM, discard any saved state of it, and boot it after `kelpie disk attach --force`";
     }
     text
 }

@@ -28,7 +28,7 @@ use self::claims::{Claims, FrontEnds};
 use self::joining::Joining;
 use self::settings::Settings;
 use self::sockets::Sockets;
-use crate::error::{Context, Error, Result};
+use crate::error::{Context, Result};
 use crate::secret::api_key;
 use crate::signals::stop_request;
 
@@ -130,23 +130,18 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     };
     let (ending, dismissed) = serve_guests(&exports, &nbd, &sockets, front_ends, ending).await?;
     let Some(node) = exports.node() else { return dismissed };
-    let saved = tokio::select! {
-        saved = node.shutdown() => saved.map_err(Error::failed),
-        never = systemd::put_off_kill(|| node.has_unsaved_writes()) => match never {},
-    };
-    // `kelpie down` takes a closed API to mean that all is saved.
-    if saved.is_ok() {
-        drop(api);
-    }
+    node.shutdown().await;
+    // `kelpie down` takes a closed API to mean that the node has handed its logs over.
+    drop(api);
     if ending == Ending::Retire {
         stop.await;
     } else if ending == Ending::Rejoin && stop.now_or_never().is_none() {
-        if let Err(error) = saved.and(dismissed) {
+        if let Err(error) = dismissed {
             tracing::error!("{error}");
         }
         return start_again();
     }
-    saved.and(dismissed)
+    dismissed
 }
 
 /// Serves until `ending` or a failure, and then dismisses every guest. Also returns how that went, since the node

@@ -141,7 +141,7 @@ fn a_full_catalog_shard_refuses_new_disks_and_survives_a_takeover() {
     let limit = Bounds::STANDARD.disks_per_shard;
     let is_in_first_shard = |name: &String| xxhash_rust::xxh3::xxh3_64(name.as_bytes()).is_multiple_of(16);
     let names: Vec<_> = (0..).map(long_name).filter(is_in_first_shard).take(limit + 11).collect();
-    let create = DiskCommand::Create { size: MIB as u64, cache: CacheMode::Writethrough };
+    let create = DiskCommand::Create { size: MIB as u64 };
     let creates = names[1..].iter().map(|name| (name.clone(), create.clone())).collect();
     assert_some_refused(execute_all(&cluster, creates), 10);
     let one_more = format!("disk create {} --size 1M", names[0]);

@@ -36,19 +36,16 @@ impl Entry {
         self.write.as_ref().map_or(0, |write| write.era)
     }
 
-    /// Whether nothing older may be shown to what is issued at `tick`, in `era` or in none.
-    fn hides_older(&self, tick: Tick, era: Option<Era>) -> bool {
-        self.write.as_ref().is_some_and(|write| {
-            let is_sure = !write.cached || era == Some(write.era);
-            write.saved.get() < tick || (is_sure && write.answered.get().min(self.shown) < tick)
-        })
+    /// Whether nothing older may be shown to what is issued at `tick`.
+    fn hides_older(&self, tick: Tick) -> bool {
+        self.write.as_ref().is_some_and(|write| write.answered.get().min(self.shown) < tick)
     }
 }
 
 /// Where the entries are that may be shown, newest first.
 fn candidates(entries: &[Entry], tick: Tick, era: Option<Era>) -> impl Iterator<Item = usize> {
     let known = entries.partition_point(|entry| era.is_none_or(|era| entry.era() <= era));
-    let oldest = entries[..known].iter().rposition(|entry| entry.hides_older(tick, era)).unwrap_or(0);
+    let oldest = entries[..known].iter().rposition(|entry| entry.hides_older(tick)).unwrap_or(0);
     (oldest..known).rev().filter(move |&at| entries[at].ruled_out > tick)
 }
 

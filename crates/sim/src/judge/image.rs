@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use super::{Era, NEVER, Stamp, Tick, Write, ZEROS};
+use super::{Stamp, Tick, Write, ZEROS};
 
 struct Sector {
     /// Newest first. None stands for the parent's contents.
@@ -17,8 +17,8 @@ pub struct Image {
     /// What its disk started with.
     parent: Option<Rc<Image>>,
     sectors: Vec<Sector>,
-    /// When the newest write that it is known to hold was issued, for each era.
-    holds: RefCell<BTreeMap<Era, Tick>>,
+    /// When the newest write that it is known to hold was issued.
+    holds: Cell<Tick>,
     /// Writes that it is known to lack, by when they were issued.
     lacks: RefCell<BTreeMap<Tick, Rc<Write>>>,
 }
@@ -73,11 +73,7 @@ impl Image {
         let newer = candidates[..at].iter().flatten();
         self.lacks.borrow_mut().extend(newer.map(|write| (write.issued, write.clone())));
         match (&candidates[at], &self.parent) {
-            (Some(write), _) if stamp != ZEROS => {
-                let mut holds = self.holds.borrow_mut();
-                let newest = holds.entry(write.era).or_default();
-                *newest = write.issued.max(*newest);
-            }
+            (Some(write), _) if stamp != ZEROS => self.holds.update(|newest| newest.max(write.issued)),
             (None, Some(parent)) => parent.read(index, stamp)?,
             _ => {}
         }
@@ -86,12 +82,8 @@ impl Image {
 
     /// There must be one moment that comes after all that it holds, and before all that it lacks.
     pub fn check_point(&self) -> Result<(), String> {
-        let holds = self.holds.borrow();
-        let earliest = holds.values().fold(self.issued, |latest, &issued| latest.max(issued));
+        let point = self.holds.get().max(self.issued);
         for write in self.lacks.borrow().values() {
-            // A cached write that was never saved may have been lost, but only with the rest of its era.
-            let may_be_lost = write.saved.get() == NEVER;
-            let point = if may_be_lost { holds.get(&write.era).copied().unwrap_or(0) } else { earliest };
             if write.answered.get() < point {
                 return Err(format!("a snapshot is from after tick {point}, but lacks {write:?}"));
             }

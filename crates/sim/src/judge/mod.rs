@@ -24,17 +24,14 @@ pub struct Write {
     pub stamp: Stamp,
     pub era: Era,
     pub issued: Tick,
-    /// It may be answered, and shown, before it is saved.
-    pub cached: bool,
     pub answered: Cell<Tick>,
     pub failed: Cell<Tick>,
-    pub saved: Cell<Tick>,
 }
 
 impl Write {
-    pub fn new(stamp: Stamp, era: Era, issued: Tick, cached: bool) -> Self {
+    pub fn new(stamp: Stamp, era: Era, issued: Tick) -> Self {
         let never = || Cell::new(NEVER);
-        Self { stamp, era, issued, cached, answered: never(), failed: never(), saved: never() }
+        Self { stamp, era, issued, answered: never(), failed: never() }
     }
 }
 

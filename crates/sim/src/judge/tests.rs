@@ -19,17 +19,16 @@ impl Story {
         self.now
     }
 
-    fn issue(&mut self, index: usize, era: Era, cached: bool) -> Rc<Write> {
+    fn issue(&mut self, index: usize, era: Era) -> Rc<Write> {
         let now = self.tick();
-        let write = Rc::new(Write::new(now, era, now, cached));
+        let write = Rc::new(Write::new(now, era, now));
         self.history.write(index, &write);
         write
     }
 
-    fn write(&mut self, index: usize, era: Era, cached: bool) -> Stamp {
-        let write = self.issue(index, era, cached);
+    fn write(&mut self, index: usize, era: Era) -> Stamp {
+        let write = self.issue(index, era);
         write.answered.set(self.tick());
-        write.saved.set(if cached { NEVER } else { self.now });
         write.stamp
     }
 
@@ -42,23 +41,15 @@ impl Story {
 #[test]
 fn a_saved_write_hides_all_before_it() {
     let mut story = Story::new();
-    let (old, new) = (story.write(0, 1, false), story.write(0, 1, false));
+    let (old, new) = (story.write(0, 1), story.write(0, 1));
     assert!(!story.may_read(2, old) && !story.may_read(2, ZEROS) && story.may_read(2, new));
-}
-
-#[test]
-fn a_cached_write_is_lost_only_with_its_era_and_then_for_good() {
-    let mut story = Story::new();
-    let cached = story.write(0, 1, true);
-    assert!(!story.may_read(1, ZEROS) && story.may_read(1, cached));
-    assert!(story.may_read(2, ZEROS) && !story.may_read(3, cached));
 }
 
 #[test]
 fn an_unanswered_write_that_was_shown_stays() {
     for era in [1, 2] {
         let mut story = Story::new();
-        let stamp = story.issue(0, 1, false).stamp;
+        let stamp = story.issue(0, 1).stamp;
         assert!(story.may_read(1, ZEROS) && story.may_read(era, stamp) && !story.may_read(3, ZEROS));
     }
 }
@@ -67,7 +58,7 @@ fn an_unanswered_write_that_was_shown_stays() {
 fn a_snapshot_is_one_point_and_never_changes() {
     let mut story = Story::new();
     let issued = story.tick();
-    let (first, second) = (story.write(0, 1, true), story.write(1, 1, true));
+    let (first, second) = (story.write(0, 1), story.write(1, 1));
     let holds = |stamps: [Stamp; 2]| {
         let image = story.history.snapshot(issued);
         image.read(0, stamps[0]).and(image.read(1, stamps[1])).is_ok()

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_front::{CacheMode, CheckOptions, Control, DiskCommand, Error, Refusal};
+use kelpie_front::{CheckOptions, Control, DiskCommand, Error, Refusal};
 
 use super::Tally;
 use super::ledger::{Expected, Ledger, Stamp, WATCHED, ZEROS};
@@ -108,12 +108,12 @@ impl Customers {
         sources.retain(|name| name.contains('@') && after.entry(name).must_exist());
         if sources.is_empty() || self.cluster.random().chance(0.6) {
             *after.entry(disk) = Expected::empty();
-            return DiskCommand::Create { size: 1 << 30, cache: CacheMode::Writethrough };
+            return DiskCommand::Create { size: 1 << 30 };
         }
         let source = self.cluster.random().pick(&sources);
         after.copy(source, disk);
         let (parent, snapshot) = source.split_once('@').expect("it is a snapshot");
-        DiskCommand::Clone { parent: parent.into(), snapshot: snapshot.into(), cache: None }
+        DiskCommand::Clone { parent: parent.into(), snapshot: snapshot.into() }
     }
 
     /// Only a change to an impaired disk may fail, and it may then have happened or not.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, Control, DiskCommand};
+use kelpie_front::{Control, DiskCommand};
 
 use crate::{Cluster, Guest};
 
@@ -42,7 +42,7 @@ impl Disk {
     /// Objects that lose no copy would only cost memory.
     pub async fn fill(cluster: &Cluster, name: String, gateway: usize, quotas: &[(&[String], u64)]) -> Self {
         let server = cluster.server(gateway);
-        let create = DiskCommand::Create { size: DISK_SIZE, cache: CacheMode::Writethrough };
+        let create = DiskCommand::Create { size: DISK_SIZE };
         server.execute(&name, create).await.expect("the disk is created");
         let guest = server.open(&name).await.expect("the disk opens");
         let (mut cold, mut offset) = (Vec::new(), HOT_SLOTS * SLOT);

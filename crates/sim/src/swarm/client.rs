@@ -35,12 +35,9 @@ pub enum Request {
 /// What is owed to a client of a reserved export, where that differs from a bare name's.
 #[derive(Clone)]
 pub struct VmTerms {
-    pub reserved_at: Tick,
     pub waits_out_outages: bool,
     /// A command to end its part has been issued. Nothing else may fence it.
     pub doomed: Rc<Cell<bool>>,
-    /// A flush vouches for the cached writes of all the VM's connections, past ones too.
-    pub unsaved: Rc<RefCell<Vec<Rc<Write>>>>,
     /// It only reads, beside a guest at the other node that is in this era.
     pub watched_era: Option<Era>,
 }
@@ -54,16 +51,11 @@ pub struct Client {
     history: Rc<RefCell<History>>,
     /// The tick at which it began.
     pub era: Era,
-    /// Its writes may be answered before they are saved, which a bare name's never are.
-    writeback: bool,
-    /// Cached writes that were answered, and that no flush has covered.
-    unsaved: Rc<RefCell<Vec<Rc<Write>>>>,
     vm: Option<VmTerms>,
     /// The disk has since been attached elsewhere, rolled back or deleted.
     pub superseded: Cell<bool>,
     /// A request has failed.
     pub troubled: Cell<bool>,
-    pub has_lost_writes: Cell<bool>,
     /// It is to begin no more requests for now.
     pub idle: Cell<bool>,
     /// When its latest request that succeeded was issued, or else when it began.
@@ -87,7 +79,6 @@ impl Client {
         server: Server,
         handles: Vec<Rc<Handle>>,
         history: Rc<RefCell<History>>,
-        writeback: bool,
         vm: Option<VmTerms>,
     ) -> Rc<Self> {
         let era = vm.as_ref().and_then(|vm| vm.watched_era).unwrap_or_else(|| stage.tick());
@@ -98,12 +89,9 @@ impl Client {
             handles: handles.into_iter().map(|handle| (handle, Cell::new(false))).collect(),
             history,
             era,
-            writeback: writeback && vm.is_some(),
-            unsaved: vm.as_ref().map_or_else(Rc::default, |vm| vm.unsaved.clone()),
             vm,
             superseded: Cell::new(false),
             troubled: Cell::new(false),
-            has_lost_writes: Cell::new(false),
             idle: Cell::new(false),
             served: Cell::new(era),
             active_at: Cell::new(stage.cluster.rt().now()),
@@ -118,9 +106,9 @@ impl Client {
         self.server.process.is_alive() && !self.superseded.get() && is_quiet
     }
 
-    pub fn is_caching_vm(&self) -> bool {
+    pub fn is_running_vm(&self) -> bool {
         let is_guest = self.vm.as_ref().is_some_and(|vm| vm.watched_era.is_none() && !vm.doomed.get());
-        is_guest && self.writeback && self.server.process.is_alive()
+        is_guest && self.server.process.is_alive()
     }
 
     /// Whether it has had the disk, and nothing has gone wrong since.
@@ -196,13 +184,15 @@ impl Client {
         let (handle, fenced) = stage.random().pick(&self.handles);
         let (stopwatch, issued) = (Stopwatch::start(stage, &self.server), stage.tick());
         self.active_at.set(rt.now());
-        let must_fail = self.superseded.get() || fenced.get();
+        // A flush asks nobody, so it need only fail once its gateway knows.
+        let is_flush = matches!(request, Request::Flush);
+        let must_fail = fenced.get() || (self.superseded.get() && !is_flush);
         let outcome = match request.clone() {
             Request::Read(sectors) => self.read(handle, sectors).await,
             Request::Extents(sectors) => self.extents(handle, sectors).await,
             Request::Write { sectors, fua } => self.change(handle, sectors, false, fua).await,
             Request::Zero { sectors, fua } => self.change(handle, sectors, true, fua).await,
-            Request::Flush => self.flush(handle).await,
+            Request::Flush => handle.flush().await,
         };
         let took = stopwatch.elapsed();
         self.active_at.set(rt.now());
@@ -212,24 +202,22 @@ impl Client {
         stage.work.borrow_mut().fenced_probes += u64::from(must_fail);
         let Err(error) = outcome else {
             assert!(!must_fail, "wrong answer: {name}: {request:?} worked on a fenced handle");
-            self.served.update(|served| served.max(issued));
+            if !is_flush {
+                self.served.update(|served| served.max(issued));
+            }
             return true;
         };
         let is_doomed = self.vm.as_ref().is_some_and(|vm| vm.doomed.get());
-        let may_have_lost = |vm: &VmTerms| self.writeback && !stage.is_calm_since(vm.reserved_at);
-        let is_loss_known = error == IoError::WritesLost && self.vm.as_ref().is_some_and(may_have_lost);
         let is_excused = match error {
             IoError::Fenced if self.vm.is_some() => is_doomed,
             IoError::TimedOut | IoError::NoSpace if may_wait => false,
-            IoError::WritesLost => is_loss_known,
             IoError::Fenced | IoError::ShuttingDown => true,
             IoError::TimedOut | IoError::NoSpace => took >= ERROR_AFTER,
-            IoError::OutOfRange | IoError::ReadOnly => false,
+            IoError::OutOfRange | IoError::ReadOnly | IoError::WritesLost => false,
         };
-        let has_cause = self.superseded.get() || !self.is_healthy() || is_doomed || is_loss_known;
+        let has_cause = self.superseded.get() || !self.is_healthy() || is_doomed;
         assert!(is_excused && has_cause, "needless error: {name}: {request:?} gave {error:?} after {took:?}");
-        fenced.update(|fenced| fenced || matches!(error, IoError::Fenced | IoError::WritesLost));
-        self.has_lost_writes.update(|has_lost| has_lost || is_loss_known);
+        fenced.update(|fenced| fenced || error == IoError::Fenced);
         self.troubled.set(true);
         false
     }
@@ -272,7 +260,7 @@ impl Client {
         fua: bool,
     ) -> Result<(), IoError> {
         let (stage, issued) = (&self.stage, self.stage.tick());
-        let write = Write::new(if zeros { ZEROS } else { issued }, self.era, issued, self.writeback && !fua);
+        let write = Write::new(if zeros { ZEROS } else { issued }, self.era, issued);
         let write = Rc::new(write);
         if !self.superseded.get() {
             let mut history = self.history.borrow_mut();
@@ -286,21 +274,6 @@ impl Client {
         outcome.inspect_err(|_| write.failed.set(stage.tick()))?;
         write.answered.set(stage.tick());
         stage.work.borrow_mut().writes += 1;
-        if write.cached {
-            self.unsaved.borrow_mut().push(write);
-        } else {
-            write.saved.set(write.answered.get());
-            self.announce_save();
-        }
-        Ok(())
-    }
-
-    async fn flush(&self, handle: &Handle) -> Result<(), IoError> {
-        let issued = self.stage.tick();
-        handle.flush().await?;
-        let now = self.stage.tick();
-        let mut unsaved = self.unsaved.borrow_mut();
-        unsaved.extract_if(.., |write| write.answered.get() < issued).for_each(|write| write.saved.set(now));
         self.announce_save();
         Ok(())
     }

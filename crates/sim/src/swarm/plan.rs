@@ -27,8 +27,8 @@ pub struct Plan {
     pub tenants: usize,
     /// One more tenant reserves its disk for a VM.
     pub has_vm: bool,
-    /// So do these further ones, whose disks are always `writeback`. Only a reservation's writes are cached.
-    pub caching_vms: usize,
+    /// So do these further ones.
+    pub more_vms: usize,
     /// The most requests that a client has under way.
     pub depth: u64,
     /// The mean wait between a client's bursts, and between a tenant's deeds.
@@ -36,7 +36,8 @@ pub struct Plan {
     pub deed_gap: Duration,
     /// How many of a tenant's deeds come in a lull, when its client has been idle for long enough to rest.
     pub lull_share: f64,
-    pub writeback_share: f64,
+    /// How many further VMs there are for each plain tenant.
+    pub vm_share: f64,
     pub flush_share: f64,
     pub deeds: Vec<Deed>,
     pub faults: Vec<Fault>,
@@ -110,9 +111,9 @@ impl Extras {
 }
 
 impl Plan {
-    /// The plain tenants come first, and those that always cache last.
+    /// The plain tenants come first.
     pub fn all_tenants(&self) -> usize {
-        self.tenants + usize::from(self.has_vm) + self.caching_vms
+        self.tenants + usize::from(self.has_vm) + self.more_vms
     }
 
     pub fn has_lulls(&self) -> bool {
@@ -165,13 +166,13 @@ impl Plan {
             tenants: 1 + random.below(3) as usize,
             // Drawn apart, from the limits too.
             has_vm: Random::new(seed.rotate_left(16) ^ 3).chance(0.4),
-            caching_vms: 0,
+            more_vms: 0,
             depth: *random.pick(&[4, 8, 16, 32]),
             burst_gap: millis(&[700, 1500, 4000]),
             deed_gap: millis(&[300, 1000, 2500]),
             // Drawn apart too. Half the seeds have none, and are as busy as can be.
             lull_share: *Random::new(seed.rotate_left(32) ^ 1).pick(&[0.0, 0.0, 0.2, 0.7]),
-            writeback_share: *random.pick(&[0.0, 0.5, 1.0]),
+            vm_share: *random.pick(&[0.0, 0.5, 1.0]),
             flush_share: *random.pick(&[0.01, 0.1, 0.2]),
             deeds: [&Deed::USUAL[..], &some_of(&random, Deed::VARIANTS, 0.5)].concat(),
             faults: some_of(&random, Fault::VARIANTS, rarity),
@@ -187,6 +188,6 @@ impl Plan {
             weather: Conditions::faulty(*random.pick(&[0.0, 0.0, 0.0, 0.001, 0.01])),
             drift_max: *random.pick(&[0, 100, 30_000]),
         };
-        Self { caching_vms: (plan.tenants as f64 * plan.writeback_share).ceil() as usize, ..plan }
+        Self { more_vms: (plan.tenants as f64 * plan.vm_share).ceil() as usize, ..plan }
     }
 }

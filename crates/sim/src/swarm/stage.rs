@@ -52,8 +52,6 @@ pub struct VmWork {
     pub replacements: u64,
     /// A VM carried on at the other node of a migration.
     pub switches: u64,
-    /// A VM was told that cached writes may have been lost.
-    pub losses: u64,
     /// Strangers and replaced VMs that were turned away.
     pub refusals: u64,
 }
@@ -146,10 +144,10 @@ impl Stage {
         resting.map(|client| client.server.index)
     }
 
-    /// A running node that serves a reserved `writeback` disk.
-    pub fn caching_vm_host(&self) -> Option<usize> {
+    /// A running node that serves a running VM.
+    pub fn vm_host(&self) -> Option<usize> {
         let clients = self.clients.borrow();
-        let vm = clients.iter().filter_map(Weak::upgrade).find(|client| client.is_caching_vm());
+        let vm = clients.iter().filter_map(Weak::upgrade).find(|client| client.is_running_vm());
         vm.map(|client| client.server.index)
     }
 

@@ -46,8 +46,8 @@ enum Blow {
     Isolate,
 }
 
-/// A cached write leaves for its keepers before it is answered, so a kill alone seldom loses one.
-async fn lose_cached_writes(stage: &Stage, index: usize) {
+/// A write leaves for its keepers at once, so a kill alone seldom loses one.
+async fn kill_with_writes_under_way(stage: &Stage, index: usize) {
     let (cluster, machine) = (&stage.cluster, stage.cluster.machine(index));
     tracing::info!("churn: n{index} is cut off between two bursts, and killed");
     stage.count_fault();
@@ -66,8 +66,8 @@ pub async fn churn(stage: Rc<Stage>) {
     let cluster = &stage.cluster;
     loop {
         ambush(&stage).await;
-        if let Some(index) = stage.caching_vm_host().filter(|_| stage.random().chance(0.3)) {
-            lose_cached_writes(&stage, index).await;
+        if let Some(index) = stage.vm_host().filter(|_| stage.random().chance(0.3)) {
+            kill_with_writes_under_way(&stage, index).await;
         }
         let index = victim(&stage);
         let machine = cluster.machine(index);

@@ -1,6 +1,6 @@
 //! Hosts of unequal size, and hosts that run out of room.
 
-use kelpie_front::{CacheMode, DiskCommand, NodeStatus, Status};
+use kelpie_front::{DiskCommand, NodeStatus, Status};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -22,7 +22,7 @@ fn spread(status: &Status) -> f64 {
 
 /// A disk with `mib` in objects of a MiB, written at about 20 MiB/s.
 async fn fill(cluster: &Cluster, mib: u64) -> Guest {
-    execute(cluster, "disk", DiskCommand::Create { size: mib * SLOT, cache: CacheMode::Writethrough }).await;
+    execute(cluster, "disk", DiskCommand::Create { size: mib * SLOT }).await;
     let guest = cluster.server(0).open("disk").await.unwrap();
     for slot in 0..mib {
         guest.write(slot * SLOT, block(1).repeat(256)).await.unwrap();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use kelpie_env::{Bound, Bounds};
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Refusal};
+use kelpie_front::{ClusterCommand, Control, DiskCommand, Error, Refusal};
 use kelpie_sim::{Cluster, Layout, run_seed, scaled_bounds};
 use strum::VariantArray;
 
@@ -41,8 +41,7 @@ fn a_node_that_all_the_others_are_filling_answers_control_calls_and_keeps_its_di
     // A lane runs 64 requests, and the others ask for eight fetches each.
     let bounds = Bounds { lane_divisor: 128, long_calls: 8, ..Bounds::STANDARD };
     Cluster::simulate(1, Layout { bounds, ..Layout::of(NODES) }, async |cluster| {
-        execute(&cluster, "data", DiskCommand::Create { size: SLOTS * SLOT, cache: CacheMode::Writeback })
-            .await;
+        execute(&cluster, "data", DiskCommand::Create { size: SLOTS * SLOT }).await;
         let guest = open_reserved(&cluster, "data", cluster.any_server().await.index).await;
         write_slots(&guest, SLOTS, 1).await;
         cluster.sleep(4 * QUIET).await;
@@ -52,7 +51,7 @@ fn a_node_that_all_the_others_are_filling_answers_control_calls_and_keeps_its_di
         let newcomer = cluster.add(NODES);
         cluster.start(newcomer);
         cluster.sleep(secs(5)).await;
-        let idle = create(&cluster, "vm", CacheMode::Writethrough, newcomer).await;
+        let idle = create(&cluster, "vm", newcomer).await;
         for _ in 0..20 {
             cluster.sleep(secs(6)).await;
             let status = cluster.server(0).status().await.unwrap();
@@ -75,7 +74,7 @@ fn what_many_snapshots_need_of_many_objects_is_sent_in_pieces() {
     const SLOTS: u64 = 64;
     let bounds = Bounds { message_bytes: 768 << 10, batch_bytes: 32 << 10, pins: 8192, ..Bounds::STANDARD };
     Cluster::simulate(1, Layout { bounds, cache_size: 1 << 20, ..Layout::of(3) }, async |cluster| {
-        let guest = create(&cluster, "vm", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "vm", 0).await;
         let write_everywhere = async |offset, number| {
             let writes = (0..SLOTS).map(|slot| guest.write(slot * SLOT + offset, block(number)));
             assert!(join_all(writes).await.iter().all(Result::is_ok));
@@ -104,8 +103,7 @@ fn small_writes_far_apart_are_charged_for_their_inode_pages() {
     const WRITES: u64 = 512;
     const PAGE: u64 = 128 * SLOT;
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: WRITES * PAGE, cache: CacheMode::Writeback })
-            .await;
+        execute(&cluster, "vm", DiskCommand::Create { size: WRITES * PAGE }).await;
         let guest = open_reserved(&cluster, "vm", 0).await;
         let charged =
             async || cluster.server(0).call(async |node| node.metrics().await.dirty_bytes).await.unwrap();
@@ -128,7 +126,7 @@ fn trims_of_holes_are_charged_for_their_length() {
     const TRIM: u64 = 4 << 30;
     let layout = Layout { cache_size: 256 << 20, drives: 1, ..Layout::of(3) };
     Cluster::simulate(1, layout, async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: 2 * TRIM, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "vm", DiskCommand::Create { size: 2 * TRIM }).await;
         let guest = cluster.server(0).open("vm").await.unwrap();
         let drives: Vec<_> =
             cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()).collect();
@@ -153,7 +151,7 @@ fn a_disk_whose_state_outgrows_a_checkpoint_is_stopped_and_can_be_deleted() {
     // As if a release had got the limit on snapshots wrong.
     let bounds = Bounds { checkpoint_bytes: 4096, ..Bounds::STANDARD };
     Cluster::simulate(1, Layout { bounds, ..Layout::of(5) }, async |cluster| {
-        write_slots(&create(&cluster, "vm", CacheMode::Writethrough, 0).await, 2, 1).await;
+        write_slots(&create(&cluster, "vm", 0).await, 2, 1).await;
         for number in 0.. {
             let snapshot = format!("{number:0128}");
             if cluster.server(1).execute("vm", DiskCommand::CreateSnapshot { snapshot }).await.is_err() {
@@ -178,7 +176,7 @@ async fn expect_stopped_and_delete(cluster: &Cluster, cause: &str) {
             assert!(matches!(refusal, Some(Error::Refused(Refusal::Stopped { .. }))), "{refusal:?}");
         }
     }
-    write_slots(&create(cluster, "other", CacheMode::Writethrough, 2).await, 1, 1).await;
+    write_slots(&create(cluster, "other", 2).await, 1, 1).await;
     for disk in ["vm", "other"] {
         execute(cluster, disk, DiskCommand::Delete { with_snapshots: true }).await;
     }
@@ -194,7 +192,7 @@ mod garbled {
     #[test]
     fn a_record_that_cannot_be_decoded_stops_one_disk() {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
-            let guest = create(&cluster, "vm", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "vm", 0).await;
             write_slots(&guest, 2, 1).await;
             cluster.sleep(QUIET).await;
             sabotage::set(&[Rule::GarbleDiskRecords]);
@@ -207,7 +205,7 @@ mod garbled {
     /// Every log changes hands while its keepers lie, and must be taken over once they have stopped.
     fn survives_absurd_replies(lie: Rule) {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
-            write_slots(&create(&cluster, "vm", CacheMode::Writethrough, 0).await, 2, 1).await;
+            write_slots(&create(&cluster, "vm", 0).await, 2, 1).await;
             sabotage::set(&[lie]);
             cluster.nodes().for_each(|index| cluster.start(index));
             cluster.sleep(secs(20)).await;
@@ -230,7 +228,7 @@ mod garbled {
     #[test]
     fn a_checkpoint_that_cannot_be_decoded_stops_one_catalog_shard() {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
-            let create = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+            let create = DiskCommand::Create { size: SIZE };
             sabotage::set(&[Rule::GarbleShardCheckpoints]);
             execute(&cluster, "vm", create.clone()).await;
             cluster.sleep(QUIET).await;
@@ -257,7 +255,7 @@ fn a_relayed_call_does_not_take_the_place_of_one_that_it_waits_for() {
         cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
         for (caller, writer) in [(0, 1), (1, 0)].repeat(8) {
             let name = format!("disk{}", cluster.random().u64());
-            drop(create(&cluster, &name, CacheMode::Writethrough, writer).await);
+            drop(create(&cluster, &name, writer).await);
             let began = cluster.rt().now();
             let outcome =
                 cluster.server(caller).execute(&name, DiskCommand::Delete { with_snapshots: false }).await;

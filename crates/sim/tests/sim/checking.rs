@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use kelpie_front::{CacheMode, CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand};
+use kelpie_front::{CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -29,13 +29,13 @@ async fn check_all(cluster: &Cluster, options: CheckOptions) -> CheckReport {
 /// An image whose first block is the only one to hold 7, and clones that have each overwritten one other.
 async fn make_clones(cluster: &Cluster) {
     administer(cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
-    let image = create(cluster, "image", CacheMode::Writethrough, 0).await;
+    let image = create(cluster, "image", 0).await;
     fill_mebibytes(cluster, &image, IMAGE_MIB, 1).await;
     image.write(0, block(7)).await.unwrap();
     snapshot(cluster, "image", "gold").await;
     for nth in 0..CLONES {
         let (name, parent) = (format!("clone{nth}"), "image".into());
-        execute(cluster, &name, DiskCommand::Clone { parent, snapshot: "gold".into(), cache: None }).await;
+        execute(cluster, &name, DiskCommand::Clone { parent, snapshot: "gold".into() }).await;
         open(cluster, &name).await.write(SLOT, block(2)).await.unwrap();
     }
     cluster.sleep(2 * QUIET).await;
@@ -96,7 +96,7 @@ fn rot_is_reported_for_every_clone_and_left_until_repair_is_asked_for() {
 #[test]
 fn a_quick_check_finds_copies_that_are_missing_or_behind() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 1, 1).await;
         cluster.sleep(2 * QUIET).await;
         let older = cluster.machine(2).drive().copy();
@@ -122,7 +122,7 @@ fn a_quick_check_finds_copies_that_are_missing_or_behind() {
 fn the_far_end_of_a_snapshot_is_checked_though_the_disk_has_shrunk() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
         administer(&cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         snapshot(&cluster, "disk", "small").await;
         let size = (1 << 40) + SLOT;
         execute(&cluster, "disk", DiskCommand::Resize { size }).await;
@@ -158,7 +158,7 @@ async fn time_reads(cluster: &Cluster, guest: &Guest, mebibytes: u64) -> Vec<Dur
 fn a_guest_waits_behind_a_check_seldom_and_for_one_short_read() {
     Cluster::simulate(1, Layout { cache_size: 1 << 20, ..Layout::of(3) }, async |cluster| {
         administer(&cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         fill_mebibytes(&cluster, &guest, 64, 1).await;
         cluster.nodes().for_each(|node| cluster.machine(node).drive().set_bandwidth(200 << 20));
         let alone = time_reads(&cluster, &guest, 64).await;
@@ -175,7 +175,7 @@ fn a_guest_waits_behind_a_check_seldom_and_for_one_short_read() {
 fn beside_a_guest_a_check_is_quicker_with_more_drives() {
     let [one, twelve] = [1, 12].map(|drives| {
         Cluster::simulate(1, Layout { drives, ..Layout::of(3) }, async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             fill_mebibytes(&cluster, &guest, 64, 1).await;
             let began = cluster.rt().now();
             assert!(check_all(&cluster, CheckOptions::PLAIN).await.bytes_read >= (3 * 64) << 20);
@@ -189,7 +189,7 @@ fn beside_a_guest_a_check_is_quicker_with_more_drives() {
 fn a_check_does_not_fail_because_its_own_write_back_went_round_a_holder() {
     for pause_ms in [300, 450, 600] {
         Cluster::simulate(0, Layout::of(6), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             let (holders, _) = locate(&cluster, "disk").await;
             let late =
                 cluster.machine(holders.into_iter().find(|&holder| holder != 0).unwrap()).process().unwrap();
@@ -209,7 +209,7 @@ fn a_check_does_not_fail_because_its_own_write_back_went_round_a_holder() {
 fn health_returns_after_a_restart_of_every_node_while_a_guest_writes_all_over_a_large_disk() {
     const GIBS: u64 = 4096;
     Cluster::simulate(1, Layout { cache_size: 1 << 20, ..Layout::of(5) }, async |cluster| {
-        let create = DiskCommand::Create { size: GIBS << 30, cache: CacheMode::Writethrough };
+        let create = DiskCommand::Create { size: GIBS << 30 };
         execute(&cluster, "disk", create).await;
         let guest = open(&cluster, "disk").await;
         for gib in 0..GIBS {
@@ -233,7 +233,7 @@ fn health_returns_after_a_restart_of_every_node_while_a_guest_writes_all_over_a_
 fn expect_moving_data_not_to_be_called_lost(is_written_meanwhile: bool) {
     const SLOTS: u64 = 20;
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, SLOTS, 1).await;
         cluster.sleep(4 * QUIET).await;
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
@@ -271,7 +271,7 @@ fn data_whose_new_hosts_have_only_its_latest_writes_is_not_called_lost() {
 fn data_whose_former_homes_are_paused_is_not_called_lost() {
     const SLOTS: u64 = 60;
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, SLOTS, 1).await;
         cluster.sleep(4 * QUIET).await;
         (5..15).for_each(|host| cluster.start(cluster.add(host)));

@@ -1,7 +1,7 @@
 //! A writer's clock stops or crawls while it is replaced. It must not answer as if it were still the writer.
 
 use futures::join;
-use kelpie_front::{CacheMode, Control, DiskCommand, IoError};
+use kelpie_front::{Control, DiskCommand, IoError};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -11,8 +11,7 @@ const SEEDS: u64 = 8;
 /// Node 0 is inside a VM that is paused just after a read, and resumed after a takeover.
 pub fn read_after_a_stopped_clock(seed: u64) {
     Cluster::simulate(seed, Layout::of(7), async |cluster| {
-        let cache = [CacheMode::Writethrough, CacheMode::Writeback][seed as usize % 2];
-        let old = create(&cluster, "disk", cache, 0).await;
+        let old = create(&cluster, "disk", 0).await;
         write_slots(&old, 1, 1).await;
         old.flush().await.unwrap();
         expect_slots(&old, 1, 1).await;
@@ -23,7 +22,8 @@ pub fn read_after_a_stopped_clock(seed: u64) {
         write_slots(&new, 1, 2).await;
         new.flush().await.unwrap();
         gateway.resume();
-        let (read, flush) = join!(old.read(0, BLOCK), old.flush());
+        // The read has told the gateway that it is replaced, so the flush must fail too.
+        let (read, flush) = (old.read(0, BLOCK).await, old.flush().await);
         assert_eq!([read.map(drop), flush], [Err(IoError::Fenced); 2], "wrong answer");
         expect_slots(&new, 1, 2).await;
     });
@@ -35,10 +35,10 @@ fn a_gateway_whose_clock_stopped_serves_no_stale_read() {
 }
 
 #[test]
-fn a_gateway_whose_clock_stopped_answers_no_cached_write_once_it_is_replaced() {
+fn a_gateway_whose_clock_stopped_answers_no_write_once_it_is_replaced() {
     for seed in 0..SEEDS {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
-            let old = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+            let old = create_reserved(&cluster, "disk", 0).await;
             write_slots(&old, 4, 1).await;
             let gateway = cluster.server(0).process;
             gateway.suspend();
@@ -55,7 +55,7 @@ fn a_gateway_whose_clock_stopped_answers_no_cached_write_once_it_is_replaced() {
 #[test]
 fn a_gateway_whose_clock_crawls_serves_no_stale_read() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let old = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let old = create(&cluster, "disk", 0).await;
         write_slots(&old, 1, 1).await;
         expect_slots(&old, 1, 1).await;
         cluster.machine(0).set_drift(-990_000);
@@ -78,7 +78,7 @@ fn a_node_whose_clock_stopped_describes_no_disk_as_it_was() {
     for paused in 0..5 {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
             let (server, other) = (cluster.server(paused), cluster.server((paused + 1) % 5));
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, paused).await;
+            let guest = create(&cluster, "disk", paused).await;
             let look = async || {
                 let both =
                     async |node: std::rc::Rc<kelpie_node::Node>| join!(node.disks(), node.disk("disk"));

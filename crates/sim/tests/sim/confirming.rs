@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use kelpie_front::{CacheMode, Control};
+use kelpie_front::Control;
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -18,11 +18,8 @@ pub async fn calls(cluster: &Cluster, node: usize, kind: &str) -> u64 {
 }
 
 /// A disk whose first block the gateway has in memory. Node 0 is left to the catalog, which it founded.
-async fn cached_disk(cluster: &Cluster, name: &str, cache: CacheMode) -> Guest {
-    let guest = match cache {
-        CacheMode::Writethrough => create(cluster, name, cache, 1).await,
-        CacheMode::Writeback => create_reserved(cluster, name, cache, 1).await,
-    };
+async fn cached_disk(cluster: &Cluster, name: &str) -> Guest {
+    let guest = create(cluster, name, 1).await;
     write_slots(&guest, 1, 1).await;
     cluster.sleep(QUIET).await;
     expect_slots(&guest, 1, 1).await;
@@ -39,8 +36,7 @@ async fn timed_read(cluster: &Cluster, guest: &Guest) -> Duration {
 fn reads_of_many_disks_share_one_message_to_each_keeper() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let names: Vec<_> = (0..20).map(|number| format!("disk{number}")).collect();
-        let guests =
-            join_all(names.iter().map(|name| cached_disk(&cluster, name, CacheMode::Writethrough))).await;
+        let guests = join_all(names.iter().map(|name| cached_disk(&cluster, name))).await;
         let before = calls(&cluster, 1, "confirm").await;
         join_all(guests.iter().cycle().take(160).map(|guest| expect_slots(guest, 1, 1))).await;
         // The gateway is a keeper too, and asks itself for nothing.
@@ -51,7 +47,7 @@ fn reads_of_many_disks_share_one_message_to_each_keeper() {
 #[test]
 fn an_idle_disk_costs_no_message_at_all() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let guest = cached_disk(&cluster, "disk", CacheMode::Writeback).await;
+        let guest = cached_disk(&cluster, "disk").await;
         let about_logs = async || {
             let kinds = ["confirm", "append", "brief", "ask", "ping"];
             join_all(kinds.map(|kind| calls(&cluster, 1, kind))).await
@@ -67,7 +63,7 @@ fn an_idle_disk_costs_no_message_at_all() {
 #[test]
 fn a_read_waits_for_no_keepers_drive() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = cached_disk(&cluster, "disk", CacheMode::Writethrough).await;
+        let guest = cached_disk(&cluster, "disk").await;
         cluster.nodes().for_each(|node| cluster.machine(node).drive().set_latency(secs(1)..=secs(1)));
         let reads = async {
             for _ in 0..100 {
@@ -84,7 +80,7 @@ fn a_read_waits_for_no_keepers_drive() {
 fn a_read_hardly_notices_two_frozen_keepers() {
     for frozen in [[0, 2], [0, 3], [0, 4], [2, 3], [2, 4], [3, 4]] {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
-            let guest = cached_disk(&cluster, "disk", CacheMode::Writethrough).await;
+            let guest = cached_disk(&cluster, "disk").await;
             frozen.iter().for_each(|&node| cluster.server(node).process.pause());
             for _ in 0..300 {
                 let took = timed_read(&cluster, &guest).await;
@@ -98,7 +94,7 @@ fn a_read_hardly_notices_two_frozen_keepers() {
 #[test]
 fn a_question_that_is_lost_is_soon_asked_again() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        let guest = cached_disk(&cluster, "disk", CacheMode::Writethrough).await;
+        let guest = cached_disk(&cluster, "disk").await;
         cluster.world.cut(&cluster.machine(1), &cluster.machine(2));
         let mend = async {
             cluster.sleep(PROMPT).await;
@@ -113,7 +109,7 @@ fn a_question_that_is_lost_is_soon_asked_again() {
 #[test]
 fn two_keepers_of_three_confirm_no_read() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        let guest = cached_disk(&cluster, "disk", CacheMode::Writethrough).await;
+        let guest = cached_disk(&cluster, "disk").await;
         cluster.machine(2).set_isolated(true);
         let outage = async {
             cluster.sleep(secs(12)).await;
@@ -125,22 +121,22 @@ fn two_keepers_of_three_confirm_no_read() {
 }
 
 #[test]
-fn a_cached_write_waits_for_the_keepers_but_not_for_their_drives() {
+fn a_vms_write_waits_for_the_keepers_drives_and_its_flush_for_nothing() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let (guest, rt) = (cached_disk(&cluster, "disk", CacheMode::Writeback).await, cluster.rt());
+        let (guest, rt) = (create_reserved(&cluster, "disk", 1).await, cluster.rt());
         guest.write(0, block(1)).await.unwrap();
         cluster.nodes().for_each(|node| cluster.machine(node).drive().freeze());
-        assert_eq!(rt.timeout(PROMPT, guest.write(0, block(2))).await, Ok(Ok(())));
-        assert!(rt.timeout(PROMPT, guest.flush()).await.is_err(), "a flush was answered from memory");
+        assert!(rt.timeout(secs(1), guest.write(0, block(2))).await.is_err(), "it was answered from memory");
         cluster.machine(1).set_isolated(true);
-        assert!(rt.timeout(secs(1), guest.write(0, block(3))).await.is_err(), "an earlier round was enough");
+        assert_eq!(rt.timeout(PROMPT, guest.flush()).await, Ok(Ok(())));
+        assert!(rt.timeout(secs(1), guest.write(0, block(3))).await.is_err(), "it was answered from memory");
     });
 }
 
 #[test]
-fn a_bare_names_write_waits_for_the_keepers_drives_even_on_a_writeback_disk() {
+fn a_tools_write_waits_for_the_keepers_drives() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writeback, 1).await;
+        let guest = create(&cluster, "disk", 1).await;
         write_slots(&guest, 4, 1).await;
         cluster.nodes().for_each(|node| cluster.machine(node).drive().freeze());
         let written = cluster.rt().timeout(secs(1), guest.write(0, block(2))).await;

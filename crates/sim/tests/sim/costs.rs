@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use kelpie_front::{CacheMode, Control};
+use kelpie_front::Control;
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -59,7 +59,7 @@ fn costs_of_an_io(nodes: usize, load: &Load) -> Costs {
     let layout = Layout { racks: nodes / 20 + 3, cache_size: 256 << 20, ..Layout::of(nodes) };
     let costs = Cluster::simulate(1, layout, async |cluster| {
         let names: Vec<_> = (0..DISKS).map(|number| format!("disk{number}")).collect();
-        let guests = stream::iter(&names).map(|name| create(&cluster, name, CacheMode::Writethrough, 0));
+        let guests = stream::iter(&names).map(|name| create(&cluster, name, 0));
         let guests: Vec<_> = guests.buffered(8).collect().await;
         let run_for = async |period| {
             let end = cluster.rt().now() + period;
@@ -148,7 +148,7 @@ fn a_busy_hosts_ios_cost_little_more_among_600_hosts_than_among_10() {
 fn a_round_goes_on_without_a_frozen_holder_and_a_snapshot_does_not_wait_for_one() {
     const SLOTS: u64 = 12;
     Cluster::simulate(1, Layout::of(6), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         let is_dirty =
             async || cluster.server(0).call(async |node| node.metrics().await).await.unwrap().dirty_bytes > 0;
         let mut number = 0;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_fake::{Drive, Machine};
-use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, Health, NodeState};
+use kelpie_front::{CheckOptions, ClusterCommand, Control, DiskCommand, Health, NodeState};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -30,7 +30,7 @@ async fn scrub(cluster: &Cluster) {
 fn bad_reads_on_every_drive_at_once_lose_nothing() {
     for (hiccup, seconds) in HICCUPS.into_iter().flat_map(|hiccup| [(hiccup, 10), (hiccup, 90)]) {
         Cluster::simulate(1, Layout::of(3), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             write_slots(&guest, 20, 1).await;
             cluster.sleep(QUIET).await;
             drop(guest);
@@ -56,7 +56,7 @@ fn bad_reads_on_every_drive_at_once_lose_nothing() {
 fn a_takeover_during_bad_reads_loses_no_record() {
     for hiccup in HICCUPS {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             write_slots(&guest, 20, 1).await;
             cluster.machine(0).kill();
             drives(&cluster).for_each(|drive| hiccup(&drive));
@@ -75,7 +75,7 @@ fn a_start_of_every_node_during_bad_reads_loses_nothing() {
     let mut exits = 0;
     for seed in 0..120 {
         Cluster::simulate(seed, Layout::of(3), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             write_slots(&guest, 4, 1).await;
             cluster.sleep(QUIET).await;
             write_slots(&guest, 2, 2).await;
@@ -108,7 +108,7 @@ fn a_start_of_every_node_during_bad_reads_loses_nothing() {
 #[test]
 fn a_draining_node_that_read_badly_mends_the_copies_that_it_gave_away() {
     Cluster::simulate(1, Layout::of(6), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 1, 1).await;
         cluster.sleep(QUIET).await;
         drop(guest);
@@ -130,7 +130,7 @@ fn a_draining_node_that_read_badly_mends_the_copies_that_it_gave_away() {
 #[test]
 fn a_keeper_with_bad_sectors_starts_and_is_repaired_by_its_peers() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 20, 1).await;
         (0..3).for_each(|index| cluster.machine(index).kill());
         let drive = cluster.machine(2).drive();
@@ -162,7 +162,7 @@ fn break_pages_in_use(drive: &Drive, prefix: &str) {
 /// Lets `harm` break sectors of one node's drive, and expects that node to fetch `blocks` at least.
 fn bad_sectors_are_repaired(layout: Layout, blocks: u64, harm: fn(&Drive)) {
     Cluster::simulate(1, layout, async move |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 2, 1).await;
         widen_slot(&guest, 0, 1).await;
         cluster.sleep(QUIET).await;
@@ -225,7 +225,7 @@ fn health_is_not_ok_just_before_a_node_is_marked_down_for_its_drive() {
 #[should_panic(expected = "a sound drive is blamed")]
 fn a_busy_node_that_is_paused_again_and_again_is_not_blamed_for_its_drive() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         let latency = Duration::from_millis(20);
         cluster.machine(4).drive().set_latency(latency..=latency);
         let (process, rt) = (cluster.machine(4).process().unwrap(), cluster.rt());
@@ -250,7 +250,7 @@ fn a_busy_node_that_is_paused_again_and_again_is_not_blamed_for_its_drive() {
 #[test]
 fn a_node_whose_drive_stalls_is_marked_down_until_the_drive_answers() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         let state = async || cluster.server(0).status().await.unwrap().nodes[4].state;
         cluster.machine(4).drive().set_latency(secs(60)..=secs(60));
         let (began, mut number) = (cluster.rt().now(), 0);
@@ -276,7 +276,7 @@ fn write_backs_that_wait_for_one_node_share_their_pings() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
         let mut guests = Vec::new();
         for number in 0..40 {
-            guests.push(create(&cluster, &format!("disk{number}"), CacheMode::Writethrough, 0).await);
+            guests.push(create(&cluster, &format!("disk{number}"), 0).await);
         }
         futures::future::join_all(guests.iter().map(|guest| write_slots(guest, 1, 1))).await;
         drives(&cluster).for_each(|drive| drive.set_latency(secs(1) / 4..=secs(1) / 2));
@@ -323,7 +323,7 @@ fn a_power_cut_that_tears_a_copied_promotion_on_all_three_holders_loses_nothing(
         let torn_everywhere = torn_everywhere.clone();
         let cut = if seed % 2 == 0 { Machine::power_cut_losing_all } else { Machine::power_cut };
         Cluster::simulate(seed, Layout::of(3), async move |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             guest.write(0, block(1).repeat(64)).await.unwrap();
             // Puts the rest of the object in too many pieces for another.
             for parity in 0..2 {
@@ -359,7 +359,7 @@ fn a_power_cut_that_tears_an_overwrite_on_all_three_holders_loses_nothing() {
     for seed in 0..8 {
         let torn_everywhere = torn_everywhere.clone();
         Cluster::simulate(seed, Layout::of(3), async move |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             for index in 0..BLOCKS {
                 guest.write(index * BLOCK as u64, block(1)).await.unwrap();
             }

@@ -1,6 +1,6 @@
 //! A data directory that is emptied under its running node, whose open files go on working.
 
-use kelpie_front::{CacheMode, Health};
+use kelpie_front::Health;
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -8,7 +8,7 @@ use crate::rig::*;
 #[test]
 fn an_idle_node_whose_folder_is_emptied_stops_counting_and_is_refilled() {
     Cluster::simulate(0, Layout::of(5), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 1, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 1, 1).await;
         cluster.sleep(4 * QUIET).await;
         let holders = locate(&cluster, "disk").await.1;
         let emptied = holders[0];
@@ -31,7 +31,7 @@ fn an_idle_node_whose_folder_is_emptied_stops_counting_and_is_refilled() {
 #[test]
 fn no_write_is_saved_in_files_that_have_just_been_deleted() {
     Cluster::simulate(0, Layout::of(3), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 1, 1).await;
         cluster.machine(2).drive().wipe();
         let write = cluster.rt().timeout(secs(5), guest.write(0, block(2))).await;
@@ -47,7 +47,7 @@ fn no_write_is_saved_in_files_that_have_just_been_deleted() {
 #[test]
 fn an_empty_folder_that_is_started_under_a_stopped_members_name_costs_no_data() {
     Cluster::simulate(0, Layout::of(7), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 20, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 20, 1).await;
         cluster.sleep(4 * QUIET).await;
         let (replaced, usurper) = (5, cluster.add_named("n5".into(), 6));
         [replaced, 6].into_iter().for_each(|node| cluster.machine(node).kill());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_env::race;
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, IoError, Refusal};
+use kelpie_front::{ClusterCommand, Control, DiskCommand, IoError, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::confirming::calls;
@@ -29,7 +29,7 @@ pub fn take_over_from(mishap: Mishap, seed: u64) {
 
 fn take_over_after(idleness: Duration, mishap: Mishap, seed: u64) {
     Cluster::simulate(seed, Layout::of(7), async |cluster| {
-        let old = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let old = create(&cluster, "disk", 0).await;
         write_slots(&old, 4, 1).await;
         old.flush().await.unwrap();
         let (keepers, _) = locate(&cluster, "disk").await;
@@ -80,7 +80,7 @@ fn one_frozen_node_makes_no_request_wait_100_ms() {
         Cluster::simulate(frozen as u64, Layout::of(7), async |cluster| {
             let (rt, random) = (cluster.rt(), cluster.random());
             // Far more than the cache holds, so that reads go to holders and write-back never rests.
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             for slot in 0..32 {
                 guest.write(slot * SLOT, block(1).repeat(64)).await.unwrap();
             }
@@ -123,7 +123,7 @@ fn a_healthy_cluster_needs_no_agreement_on_epochs() {
         assert!(cluster.server(0).call(change).await.unwrap().is_err(), "agreement goes on");
 
         let began = cluster.rt().now();
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 8, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 8, 1).await;
         snapshot(&cluster, "disk", "s").await;
         expect_slots(&cluster.server(1).open("disk").await.unwrap(), 8, 1).await;
         expect_slots(&open(&cluster, "disk@s").await, 8, 1).await;
@@ -133,18 +133,18 @@ fn a_healthy_cluster_needs_no_agreement_on_epochs() {
 }
 
 #[test]
-fn a_shutdown_saves_cached_writes_and_hands_the_disk_over_at_once() {
+fn a_shutdown_keeps_every_write_and_hands_the_disk_over_at_once() {
     for is_reserved in [true, false] {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
             let attach = async |node| match is_reserved {
                 true => open_reserved(&cluster, "disk", node).await,
                 false => cluster.server(node).open("disk").await.unwrap(),
             };
-            execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
+            execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
             let guest = attach(0).await;
             cluster.machine(0).set_extra_latency(Duration::from_millis(20));
             write_slots(&guest, 50, 1).await;
-            assert_eq!(cluster.server(0).shut_down().await, Some(Ok(())));
+            assert_eq!(cluster.server(0).shut_down().await, Some(()));
             let began = cluster.rt().now();
             expect_slots(&attach(1).await, 50, 1).await;
             assert!(cluster.rt().now() - began < secs(1));
@@ -157,7 +157,7 @@ fn a_shutdown_saves_cached_writes_and_hands_the_disk_over_at_once() {
 fn one_of_several_rivals_takes_a_disk_over_within_five_seconds() {
     for seed in 0..24 {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
-            let old = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let old = create(&cluster, "disk", 0).await;
             write_slots(&old, 2, 1).await;
             cluster.sleep(crate::resting::REST * (seed % 2) as u32).await;
             cluster.machine(0).set_isolated(true);
@@ -180,7 +180,7 @@ fn one_of_several_rivals_takes_a_disk_over_within_five_seconds() {
 fn a_deaf_gateway_that_wakes_cant_put_off_the_takeover() {
     for seed in 0..50 {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
-            let old = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let old = create(&cluster, "disk", 0).await;
             write_slots(&old, 1, 1).await;
             crate::resting::until_resting(&cluster).await;
             let (gateway, began) = (cluster.machine(0), cluster.rt().now());
@@ -221,9 +221,8 @@ fn all_of_a_hosts_disks_are_taken_over_within_five_seconds() {
         Cluster::simulate(seed, Layout::of(8), async |cluster| {
             let names: Vec<_> = (0..67).map(|number| format!("disk{number}")).collect();
             let mut old = Vec::new();
-            for (name, cache) in names.iter().zip([CacheMode::Writethrough, CacheMode::Writeback].repeat(34))
-            {
-                old.push(create(&cluster, name, cache, 0).await);
+            for name in &names {
+                old.push(create(&cluster, name, 0).await);
             }
             join_all(old.iter().map(|guest| guest.write_fua(0, block(1)))).await;
             if logs_have_moved {
@@ -252,7 +251,7 @@ fn all_of_a_hosts_disks_are_taken_over_within_five_seconds() {
 fn rivals_that_are_refused_never_fence_the_gateway() {
     for idleness in [Duration::ZERO, crate::resting::REST] {
         Cluster::simulate(1, Layout::of(7), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 6).await;
+            let guest = create(&cluster, "disk", 6).await;
             write_slots(&guest, 1, 1).await;
             cluster.sleep(idleness).await;
             // A gateway that had been fenced would have to poll the keepers, to take its log back.
@@ -275,7 +274,7 @@ const MOMENT: Duration = Duration::from_millis(30);
 /// Node 6 is never disturbed, while `harass` has its way with three of the other keepers. Node 1 wants the disk.
 fn keeps_its_disk(seed: u64, harass: impl AsyncFn(&Cluster, &[usize])) {
     Cluster::simulate(seed, Layout::of(7), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 6).await;
+        let guest = create(&cluster, "disk", 6).await;
         let keepers = draw_log(&cluster, "disk", &guest, 0).await;
         let slow: Vec<_> = keepers.into_iter().filter(|&node| node != 1 && node != 6).take(3).collect();
         let writing = async {
@@ -350,7 +349,7 @@ fn a_gateway_keeps_its_disk_when_its_keepers_come_back_with_slow_drives() {
 fn a_gateway_that_is_back_in_time_keeps_its_disk_even_if_its_keepers_then_pause() {
     for (seed, keepers_pause) in (0..5).flat_map(|seed| [(seed, false), (seed, true)]) {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 6).await;
+            let guest = create(&cluster, "disk", 6).await;
             write_slots(&guest, 1, 1).await;
             cluster.sleep(crate::resting::REST).await;
             let (mut keepers, _) = locate(&cluster, "disk").await;
@@ -380,7 +379,7 @@ fn a_gateway_that_is_back_in_time_keeps_its_disk_even_if_its_keepers_then_pause(
 #[test]
 fn a_dead_gateways_writes_are_written_back_while_agreement_is_halted() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 6).await;
+        let guest = create(&cluster, "disk", 6).await;
         write_slots(&guest, 8, 1).await;
         cluster.halt_agreement(true);
         cluster.machine(6).kill();
@@ -399,7 +398,7 @@ fn a_dead_gateways_writes_are_written_back_while_agreement_is_halted() {
 pub fn older_and_longer_tail() {
     const WRITES: u64 = 32;
     Cluster::simulate(1, Layout::of(8), async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let (keepers, _) = locate(&cluster, "disk").await;
         let gateways: Vec<_> = cluster.nodes().filter(|node| !keepers.contains(node)).collect();
         let isolate = |nodes: &[usize], is_isolated| {

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use kelpie_front::{CacheMode, ClusterCommand, Health};
+use kelpie_front::{ClusterCommand, Health};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -16,7 +16,7 @@ fn part(cluster: &Cluster, some: &[usize], others: &[usize]) {
 /// Two of a disk's keepers are cut off under its VM, and removed. Others join, and a new VM writes. Then the rest of
 /// those keepers go back to before that, and reach only the two, which have run on unaware. Gives the rest.
 async fn roll_back_beside_two_removed_keepers(cluster: &Rc<Cluster>) -> Vec<usize> {
-    write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+    write_slots(&create(cluster, "disk", 0).await, 2, 1).await;
     cluster.sleep(2 * QUIET).await;
     let keepers = locate(cluster, "disk").await.0;
     let (leavers, stayers) = keepers.split_at(2);
@@ -97,7 +97,7 @@ fn two_removed_keepers_of_three_or_four_serve_nothing_stale_however_many_the_vot
 #[test]
 fn one_of_three_hosts_that_is_rebooted_or_emptied_is_taken_back_on_the_operators_word() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 2, 1).await;
         cluster.machine(1).power_cut();
         cluster.start(1);
         cluster.confirm_voters().await;
@@ -112,7 +112,7 @@ fn one_of_three_hosts_that_is_rebooted_or_emptied_is_taken_back_on_the_operators
 #[test]
 fn three_hosts_need_no_operator_when_their_processes_are_restarted() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 2, 1).await;
         for restarted in [0..1, 1..3, 0..3] {
             restarted.for_each(|node| cluster.start(node));
             cluster.sleep(secs(5)).await;
@@ -125,7 +125,7 @@ fn three_hosts_need_no_operator_when_their_processes_are_restarted() {
 fn four_nodes_need_no_operator_when_they_are_rebooted_in_turn() {
     for hosts in [3, 4] {
         Cluster::simulate(1, Layout { hosts, ..Layout::of(4) }, async |cluster| {
-            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+            write_slots(&create(&cluster, "disk", 0).await, 2, 1).await;
             for node in cluster.nodes() {
                 cluster.machine(node).power_cut();
                 cluster.start(node);
@@ -139,7 +139,7 @@ fn four_nodes_need_no_operator_when_they_are_rebooted_in_turn() {
 /// Says whether a write is served with two of five hosts down, while a third is up and perhaps draining.
 fn serves_with_two_of_five_down(is_draining: bool) -> bool {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_block(&guest, 0, 1).await;
         administer(&cluster, ClusterCommand::Drain { node: "n4".into(), on: is_draining }).await;
         cluster.sleep(secs(60)).await;

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, Control, DiskCommand};
+use kelpie_front::{Control, DiskCommand};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -16,8 +16,7 @@ type Waits = Rc<RefCell<Vec<Duration>>>;
 
 /// A disk whose first `slots` slots each have `blocks` blocks.
 async fn fill(cluster: &Cluster, slots: u64, blocks: usize) -> Guest {
-    execute(cluster, "disk", DiskCommand::Create { size: slots * SLOT, cache: CacheMode::Writethrough })
-        .await;
+    execute(cluster, "disk", DiskCommand::Create { size: slots * SLOT }).await;
     let guest = cluster.server(0).open("disk").await.unwrap();
     for slot in 0..slots {
         guest.write(slot * SLOT, block(1).repeat(blocks)).await.unwrap();
@@ -28,7 +27,7 @@ async fn fill(cluster: &Cluster, slots: u64, blocks: usize) -> Guest {
 
 /// Has a guest on the node make 200 durable writes a second.
 async fn add_guest(cluster: &Cluster, node: usize, waits: &Waits) {
-    let guest = create(cluster, &format!("guest{node}"), CacheMode::Writethrough, node).await;
+    let guest = create(cluster, &format!("guest{node}"), node).await;
     let (rt, waits) = (cluster.rt(), waits.clone());
     cluster.rt().spawn(async move {
         for count in 0.. {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_front::{CacheMode, ClusterCommand, Exports, Health, Status, Volume};
+use kelpie_front::{ClusterCommand, Exports, Health, Status, Volume};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -71,7 +71,7 @@ fn one_command_brings_back_every_disk_of_600_hosts_when_six_never_return_from_a_
         let catalog_keepers = keepers(&cluster, &cluster.until_healthy(RECOVERY).await);
         // One block of each disk is in an object by the time of the cut, and another is only in its log.
         let fill = async |index: usize| {
-            let guest = create(&cluster, &disk_of(index), CacheMode::Writethrough, index).await;
+            let guest = create(&cluster, &disk_of(index), index).await;
             guest.write(0, block(index as u64 + 1)).await.unwrap();
         };
         stream::iter(cluster.nodes()).for_each_concurrent(DISKS_AT_ONCE, fill).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use kelpie_front::{CacheMode, ClusterCommand, Control, Health};
+use kelpie_front::{ClusterCommand, Control, Health};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -18,7 +18,7 @@ async fn keepers(cluster: &Cluster) -> BTreeSet<usize> {
 
 /// A disk whose next write will have its log moved, its homes, and its gateway, which is none of them.
 async fn about_to_move(cluster: &Cluster) -> (Guest, BTreeSet<usize>, usize) {
-    drop(create(cluster, "disk", CacheMode::Writethrough, 0).await);
+    drop(create(cluster, "disk", 0).await);
     let homes = keepers(cluster).await;
     let gateway = cluster.nodes().rfind(|index| !homes.contains(index)).unwrap();
     let guest = cluster.server(gateway).open("disk").await.unwrap();
@@ -174,7 +174,7 @@ fn costs_of_a_busy_host(nodes: usize) -> Costs {
     let layout = Layout { racks: nodes / 20 + 3, cache_size: 256 << 20, ..Layout::of(nodes) };
     Cluster::simulate(1, layout, async |cluster| {
         let names: Vec<_> = (0..DISKS).map(|number| format!("disk{number}")).collect();
-        let guests = stream::iter(&names).map(|name| create(&cluster, name, CacheMode::Writethrough, 0));
+        let guests = stream::iter(&names).map(|name| create(&cluster, name, 0));
         let guests: Vec<_> = guests.buffered(8).collect().await;
         let totals = async || {
             let calls = cluster.server(0).call(async |node| node.metrics().await).await.unwrap().peer_calls;
@@ -227,8 +227,7 @@ fn a_keeper_that_freezes_or_slows_costs_a_few_writes_a_few_milliseconds() {
     for (victim, only_drive) in (0..6).map(|node| (node, true)).chain((1..6).map(|node| (node, false))) {
         Cluster::simulate(victim as u64, Layout { cache_size: 1 << 30, ..Layout::of(6) }, async |cluster| {
             let names: Vec<_> = (0..DISKS).map(|number| format!("disk{number}")).collect();
-            let guests =
-                join_all(names.iter().map(|name| create(&cluster, name, CacheMode::Writethrough, 0))).await;
+            let guests = join_all(names.iter().map(|name| create(&cluster, name, 0))).await;
             let waits_during = async |period| {
                 let end = cluster.rt().now() + period;
                 let write = async |guest: &Guest| {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_fake::{Drive, DriveImage, Machine};
-use kelpie_front::{CacheMode, ClusterCommand, DriveAction};
+use kelpie_front::{ClusterCommand, DriveAction};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -18,7 +18,7 @@ fn layout(nodes: usize, drives: usize) -> Layout {
 /// The folders of a node in another cluster, whose first disk has had more writes. The data directory comes first.
 fn retired_folders(drives: usize) -> Vec<DriveImage> {
     Cluster::simulate(100, layout(3, drives), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         for _ in 0..50 {
             write_slots(&guest, SLOTS, 9).await;
         }
@@ -30,7 +30,7 @@ fn retired_folders(drives: usize) -> Vec<DriveImage> {
 }
 
 async fn fill(cluster: &Cluster) {
-    write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, SLOTS, 1).await;
+    write_slots(&create(cluster, "disk", 0).await, SLOTS, 1).await;
     cluster.sleep(4 * QUIET).await;
 }
 
@@ -370,7 +370,7 @@ fn crash_founder(syncs: u64, crash: fn(&Machine)) -> bool {
         cluster.found(0);
         (1..3).for_each(|index| cluster.start(index));
         cluster.until_healthy(RECOVERY).await;
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 1).await, 1, 1).await;
+        write_slots(&create(&cluster, "disk", 1).await, 1, 1).await;
         was_early
     })
 }

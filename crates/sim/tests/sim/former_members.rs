@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Health, Refusal};
+use kelpie_front::{ClusterCommand, Control, DiskCommand, Health, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -11,7 +11,7 @@ use crate::rig::*;
 #[test]
 fn a_removed_host_beside_two_that_were_rolled_back_serves_nothing_stale() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 2, 1).await;
         cluster.sleep(2 * QUIET).await;
         let backups = [0, 1].map(|node| cluster.machine(node).drive().copy());
         cluster.machine(2).power_cut();
@@ -49,7 +49,7 @@ fn a_removed_host_beside_two_that_were_rolled_back_serves_nothing_stale() {
 fn three_or_four_hosts_come_back_from_a_power_cut_on_the_operators_word() {
     for hosts in [3, 4] {
         Cluster::simulate(1, Layout::of(hosts), async |cluster| {
-            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+            write_slots(&create(&cluster, "disk", 0).await, 2, 1).await;
             cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
             cluster.nodes().for_each(|node| cluster.start(node));
             cluster.confirm_voters().await;
@@ -62,7 +62,7 @@ fn three_or_four_hosts_come_back_from_a_power_cut_on_the_operators_word() {
 
 /// Of three hosts one is removed, and then the only voter is emptied or dies. Gives that one, and the other.
 async fn lose_the_sole_voter(cluster: &Cluster, is_emptied: bool) -> (String, usize) {
-    write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+    write_slots(&create(cluster, "disk", 0).await, 2, 1).await;
     cluster.destroy(2);
     administer(cluster, ClusterCommand::Remove { nodes: vec!["n2".into()], yes: true }).await;
     cluster.sleep(secs(5)).await;
@@ -122,7 +122,7 @@ fn one_removal_is_enough_for_a_sole_voter_that_is_emptied_or_dead() {
 #[test]
 fn a_survivor_that_may_be_behind_gives_up_the_sole_voter_only_with_yes() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 2, 1).await;
         cluster.sleep(2 * QUIET).await;
         cluster.destroy(2);
         administer(&cluster, ClusterCommand::Remove { nodes: vec!["n2".into()], yes: true }).await;
@@ -160,7 +160,7 @@ fn a_survivor_that_may_be_behind_gives_up_the_sole_voter_only_with_yes() {
 #[test]
 fn a_survivor_that_may_be_behind_gives_up_both_other_voters_only_with_yes() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 2, 1).await;
         cluster.sleep(2 * QUIET).await;
         let backup = cluster.machine(0).drive().copy();
         (3..12).for_each(|host| cluster.start(cluster.add(host)));
@@ -187,7 +187,7 @@ fn a_survivor_that_may_be_behind_gives_up_both_other_voters_only_with_yes() {
 fn the_last_of_three_hosts_needs_yes_to_remove_the_others_only_if_it_was_rebooted() {
     for is_rebooted in [false, true] {
         Cluster::simulate(1, Layout::of(3), async |cluster| {
-            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+            write_slots(&create(&cluster, "disk", 0).await, 2, 1).await;
             cluster.sleep(2 * QUIET).await;
             (1..3).for_each(|node| cluster.destroy(node));
             if is_rebooted {
@@ -211,7 +211,7 @@ fn the_last_of_three_hosts_needs_yes_to_remove_the_others_only_if_it_was_reboote
 #[should_panic(expected = "a removal that loses nothing needs --yes")]
 fn the_last_of_three_hosts_removes_the_others_without_yes_after_a_power_cut() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 2, 1).await;
         cluster.sleep(2 * QUIET).await;
         cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
         cluster.start(0);
@@ -231,7 +231,7 @@ fn the_last_of_three_hosts_removes_the_others_without_yes_after_a_power_cut() {
 fn one_confirmation_admits_a_host_that_replaces_a_dead_one_at_another_address() {
     for seed in 0..12 {
         Cluster::simulate(seed, Layout::of(3), async |cluster| {
-            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+            write_slots(&create(&cluster, "disk", 0).await, 2, 1).await;
             cluster.machine(2).set_isolated(true);
             cluster.destroy(2);
             cluster.sleep(secs(10)).await;
@@ -248,7 +248,7 @@ fn one_confirmation_admits_a_host_that_replaces_a_dead_one_at_another_address() 
 #[should_panic(expected = "three hosts wait for an operator after a power cut")]
 fn three_hosts_come_back_from_a_power_cut_by_themselves() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 2, 1).await;
         cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
         cluster.nodes().for_each(|node| cluster.start(node));
         cluster.sleep(secs(60)).await;
@@ -262,7 +262,7 @@ fn three_hosts_come_back_from_a_power_cut_by_themselves() {
 /// the old n5 wakes, and its VM writes.
 fn wake_beside_successor(seed: u64, is_removed_first: bool) {
     Cluster::simulate(seed, Layout::of(6), async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let export = reserve_at(&cluster, "disk", 5).await;
         let old_vm = cluster.server(5).open(&export).await.unwrap();
         write_block(&old_vm, 0, 1).await;
@@ -313,7 +313,7 @@ fn a_removed_node_that_wakes_writes_nothing_to_the_disk_of_one_that_took_its_nam
 #[test]
 fn a_replaced_node_writes_nothing_to_its_successors_disk_though_the_keepers_lack_the_epoch() {
     Cluster::simulate(1, Layout::of(20), async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let (keepers, voters) =
             (locate(&cluster, "disk").await.0, cluster.server(0).status().await.unwrap().voters);
         let is_voter = |node: usize| voters.contains(&cluster.member(node).name);
@@ -353,7 +353,7 @@ fn folders_that_are_mixed_up_during_a_power_cut_lose_nothing() {
     Cluster::simulate(0, Layout::of(6), async |cluster| {
         let disks = ["a", "b", "c", "d"];
         for name in disks {
-            write_slots(&create(&cluster, name, CacheMode::Writethrough, 0).await, 2, 1).await;
+            write_slots(&create(&cluster, name, 0).await, 2, 1).await;
         }
         cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
         let swap_folders = || {
@@ -390,7 +390,7 @@ fn folders_that_are_mixed_up_during_a_power_cut_lose_nothing() {
 fn logs_settle_after_a_node_and_a_copy_of_its_folder_have_taken_turns() {
     for seed in 0..24 {
         Cluster::simulate(seed, Layout::of(5), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             write_slots(&guest, 2, 1).await;
             let mut paused = cluster.machine(4).process().unwrap();
             paused.pause();
@@ -425,7 +425,7 @@ fn logs_settle_after_a_node_and_a_copy_of_its_folder_have_taken_turns() {
 
 /// After a power cut n2 is gone for good, and n1 runs with an empty folder. Gives what n0 says is wrong.
 async fn empty_one_host_and_lose_another(cluster: &Cluster) -> Vec<String> {
-    write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, 2, 1).await;
+    write_slots(&create(cluster, "disk", 0).await, 2, 1).await;
     cluster.sleep(QUIET).await;
     cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
     cluster.destroy(1);
@@ -472,7 +472,7 @@ fn status_advises_removing_only_the_dead_host_beside_an_emptied_one() {
 #[should_panic(expected = "it needs another command line")]
 fn a_backup_from_before_a_removal_and_a_rejoin_rejoins_unasked() {
     Cluster::simulate(1, Layout::of(6), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 8, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 8, 1).await;
         cluster.sleep(2 * QUIET).await;
         let machine = cluster.machine(5);
         machine.kill();

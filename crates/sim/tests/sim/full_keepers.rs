@@ -1,6 +1,6 @@
 //! "Full drives refuse writes, and nothing else", however often the guest tries again.
 
-use kelpie_front::{CacheMode, DiskCommand, IoError};
+use kelpie_front::{DiskCommand, IoError};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -9,9 +9,9 @@ use crate::rig::*;
 fn after_refused_writes(seed: u64, refusals: usize) -> Vec<String> {
     let layout = Layout { cache_size: 256 << 20, drive_sizes: vec![48 << 20; 3], ..Layout::of(3) };
     Cluster::simulate(seed, layout, async |cluster| {
-        create(&cluster, "bystander", CacheMode::Writethrough, 1).await.write(0, block(7)).await.unwrap();
+        create(&cluster, "bystander", 1).await.write(0, block(7)).await.unwrap();
         cluster.sleep(2 * QUIET).await;
-        let hog = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let hog = create(&cluster, "disk", 0).await;
         let (mut written, mut refused, mut wrongs) = (0, 0, Vec::new());
         while refused <= refusals {
             match hog.write(written * 4 * BLOCK as u64, block(written + 1).repeat(4)).await {
@@ -45,7 +45,7 @@ fn reads_and_deletes_go_on_after_forty_refused_writes() {
 fn after_the_gateway_dies(seed: u64, full: usize) -> Vec<String> {
     let layout = Layout { cache_size: 256 << 20, repair_after: secs(60), ..Layout::of(12) };
     Cluster::simulate(seed, layout, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         let keepers = draw_log(&cluster, "disk", &guest, 0).await;
         for &index in keepers.iter().filter(|&&index| index != 0).take(full) {
             let drive = cluster.machine(index).drive();
@@ -86,7 +86,7 @@ fn a_tail_that_two_full_keepers_refuse_is_read_at_once_and_survives_two_more_los
         2,
         Layout { cache_size: 256 << 20, repair_after: secs(600), ..Layout::of(9) },
         async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             let mut others = draw_log(&cluster, "disk", &guest, 0).await;
             others.retain(|&index| index != 0);
             for drive in others[..2].iter().map(|&index| cluster.machine(index).drive()) {
@@ -112,7 +112,7 @@ fn a_tail_that_two_full_keepers_refuse_is_read_at_once_and_survives_two_more_los
 #[test]
 fn writes_that_only_one_keeper_took_do_not_stop_the_next_takeover() {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_block(&guest, 0, 1).await;
         for drive in (1..3).map(|index| cluster.machine(index).drive()) {
             drive.set_capacity(drive.used_space());
@@ -131,7 +131,7 @@ fn writes_that_only_one_keeper_took_do_not_stop_the_next_takeover() {
 /// Two hosts of five are full, and a third dies with a long tail. Says whether the disk opens before there is room.
 fn opens_with_room_on_two_hosts() -> bool {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         let drives = [3, 4].map(|index| cluster.machine(index).drive());
         drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
         for number in 0..400 {

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use kelpie_env::Bounds;
 use kelpie_fake::Filter;
-use kelpie_front::{
-    CacheMode, Control, DiskCommand, Error, IoError, OutagePolicy, Refusal, ReservationCommand,
-};
+use kelpie_front::{Control, DiskCommand, Error, IoError, OutagePolicy, ReservationCommand};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -30,8 +28,8 @@ async fn detach(cluster: &Cluster, force: bool) -> Result<(), Error> {
 }
 
 /// A VM at n0, with a snapshot of its first block, on drives that are full from now on.
-async fn start_vm(cluster: &Cluster, cache: CacheMode, outage: OutagePolicy) -> (String, Guest) {
-    execute(cluster, "vm", DiskCommand::Create { size: SIZE, cache }).await;
+async fn start_vm(cluster: &Cluster, outage: OutagePolicy) -> (String, Guest) {
+    execute(cluster, "vm", DiskCommand::Create { size: SIZE }).await;
     let (node, outage) = ("n0".into(), Some(outage));
     let attach = ReservationCommand::Attach { node, owner: None, socket: None, outage, force: false };
     let export = reserve(cluster, attach).await.unwrap();
@@ -78,55 +76,34 @@ async fn delete(cluster: &Cluster) {
 }
 
 #[test]
-fn a_writeback_disk_that_fills_the_cluster_can_be_deleted() {
+fn a_disk_that_fills_the_cluster_keeps_every_answered_write_and_can_be_deleted() {
     Cluster::simulate(1, layout(), async |cluster| {
-        let (_, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+        let (_, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
         write_piece(&guest, 1).await.unwrap();
         guest.flush().await.unwrap();
         let last = fill(&guest).await;
         drop(guest);
-        assert_eq!(
-            detach(&cluster, false).await,
-            Err(Refusal::NoRoomForCachedWrites { node: "n0".into() }.into())
-        );
-        assert_eq!(detach(&cluster, true).await, Ok(()));
+        assert_eq!(detach(&cluster, false).await, Ok(()));
         let guest = open(&cluster, "vm").await;
         assert_eq!(read_number(&guest, 0).await, 1);
-        // Only the newest writes were given up.
-        let mut saved = last;
-        while saved > 1 && guest.read(saved * PIECE, PIECE as usize).await.unwrap() == [0; PIECE as usize] {
-            saved -= 1;
-        }
-        assert!(saved < last, "the refusal had no cause");
-        expect_pieces(&guest, 1..=saved).await;
+        expect_pieces(&guest, 1..=last).await;
         drop(guest);
         delete(&cluster).await;
     });
 }
 
 #[test]
-fn a_writethrough_disk_that_fills_the_cluster_can_be_deleted() {
+fn a_vm_whose_writes_find_no_room_can_flush_read_trim_and_be_snapshotted() {
     Cluster::simulate(1, layout(), async |cluster| {
-        let (_, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
-        fill(&guest).await;
-        drop(guest);
-        assert_eq!(detach(&cluster, false).await, Ok(()));
-        delete(&cluster).await;
-    });
-}
-
-#[test]
-fn cached_writes_that_find_no_room_are_read_and_trimmed_and_saved_once_there_is_some() {
-    Cluster::simulate(1, layout(), async |cluster| {
-        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+        let (export, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
         let last = fill(&guest).await;
-        assert_eq!(guest.flush().await, Err(IoError::NoSpace));
+        assert_eq!(guest.flush().await, Ok(()));
         drop(guest);
         let guest = cluster.server(0).open(&export).await.unwrap();
         expect_pieces(&guest, 1..=last).await;
         let snapshot = DiskCommand::CreateSnapshot { snapshot: "new".into() };
-        assert!(cluster.server(1).execute("vm", snapshot).await.is_err(), "it would lack the cached writes");
-        assert_eq!(guest.flush().await, Err(IoError::NoSpace));
+        assert_eq!(cluster.server(1).execute("vm", snapshot).await, Ok(()));
+        assert_eq!(guest.flush().await, Ok(()));
         guest.zero((last - 1) * PIECE, PIECE).await.unwrap();
         assert_eq!(read_number(&guest, (last - 1) * PIECE).await, 0);
         execute(&cluster, "vm", DiskCommand::DeleteSnapshot { snapshot: "old".into() }).await;
@@ -139,25 +116,27 @@ fn cached_writes_that_find_no_room_are_read_and_trimmed_and_saved_once_there_is_
         let guest = open(&cluster, "vm").await;
         expect_pieces(&guest, (1..last - 1).chain([last])).await;
         assert_eq!(read_number(&guest, (last - 1) * PIECE).await, 0);
+        expect_pieces(&open(&cluster, "vm@new").await, 1..=last).await;
     });
 }
 
 #[test]
-fn a_flush_does_not_succeed_over_cached_writes_that_were_lost_while_they_waited_for_room() {
+fn neither_a_crash_nor_a_forced_detach_on_full_drives_loses_an_answered_write() {
     for is_killed in [false, true] {
         Cluster::simulate(1, layout(), async |cluster| {
-            let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
-            fill(&guest).await;
+            let (export, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
+            let last = fill(&guest).await;
             if is_killed {
                 cluster.machine(0).kill();
                 make_room(&cluster);
                 cluster.start(0);
                 cluster.until_healthy(RECOVERY).await;
                 let guest = cluster.server(0).open(&export).await.unwrap();
-                assert_eq!(guest.flush().await, Err(IoError::WritesLost));
+                expect_pieces(&guest, 1..=last).await;
             } else {
-                let (flushed, detached) = futures::join!(guest.flush(), detach(&cluster, true));
-                assert_eq!((flushed, detached), (Err(IoError::Fenced), Ok(())));
+                assert_eq!(detach(&cluster, true).await, Ok(()));
+                assert_eq!(guest.flush().await, Err(IoError::Fenced));
+                expect_pieces(&open(&cluster, "vm").await, 1..=last).await;
             }
         });
     }
@@ -166,7 +145,7 @@ fn a_flush_does_not_succeed_over_cached_writes_that_were_lost_while_they_waited_
 #[test]
 fn a_write_that_waits_for_room_without_end_holds_up_no_command() {
     Cluster::simulate(1, layout(), async |cluster| {
-        let (_, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let (_, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
         let writes = async {
             for number in 1..=64 {
                 write_piece(&guest, number).await.unwrap();
@@ -187,9 +166,9 @@ fn a_write_that_waits_for_room_without_end_holds_up_no_command() {
 }
 
 #[test]
-fn a_sigterm_waits_for_room_for_cached_writes() {
+fn a_sigterm_on_full_drives_waits_for_no_room_and_loses_nothing() {
     Cluster::simulate(1, layout(), async |cluster| {
-        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+        let (export, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
         let last = fill(&guest).await;
         drop(guest);
         let (server, began) = (cluster.server(0), cluster.rt().now());
@@ -199,8 +178,8 @@ fn a_sigterm_waits_for_room_for_cached_writes() {
             make_room(&cluster);
         };
         let ((stopped, took), ()) = futures::join!(stop, room);
-        assert_eq!(stopped, Some(Ok(())));
-        assert!((secs(300)..secs(330)).contains(&took), "it stopped after {took:?}");
+        assert_eq!(stopped, Some(()));
+        assert!(took < secs(5), "it stopped after {took:?}");
 
         cluster.start(0);
         cluster.until_healthy(RECOVERY).await;
@@ -213,7 +192,7 @@ fn a_sigterm_waits_for_room_for_cached_writes() {
 /// Reads the block at `offset` while a write to the first block waits for room.
 fn read_beside_a_refused_write(offset: u64) {
     Cluster::simulate(1, layout(), async |cluster| {
-        let (_, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+        let (_, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
         fill(&guest).await;
         let read = async {
             cluster.sleep(secs(1)).await;
@@ -237,7 +216,7 @@ fn a_block_can_be_read_while_a_write_to_another_waits_for_room() {
 
 /// A bare name whose first blocks are saved, with two connections at n0, on drives that are full from now on.
 async fn connect_twice(cluster: &Cluster) -> [Guest; 2] {
-    let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+    let guest = create(cluster, "disk", 0).await;
     guest.write(0, block(1).repeat(PIECE as usize / BLOCK)).await.unwrap();
     cluster.sleep(QUIET).await;
     for drive in cluster.nodes().map(|node| cluster.machine(node).drive()) {
@@ -327,12 +306,12 @@ fn a_block_can_be_read_while_another_connections_write_to_it_waits_for_room() {
     assert!(read_behind_a_strangers_write() < secs(5), "a read waited for another connection's write");
 }
 
-/// Write-back has no room, and each trim and flush puts two marks in the log.
+/// Write-back has no room, so the log can't be trimmed.
 #[test]
 fn a_vm_that_keeps_flushing_on_full_drives_holds_up_no_command_or_restart() {
     let bounds = Bounds { pending_commands: 128, ..Bounds::STANDARD };
     Cluster::simulate(1, Layout { bounds, drives: 1, ..layout() }, async |cluster| {
-        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+        let (export, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
         make_room(&cluster);
         for drive in cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()) {
             drive.set_capacity(drive.used_space());
@@ -393,19 +372,18 @@ fn a_write_that_failed_for_lack_of_room_never_lands_after_its_own_connection_has
 }
 
 #[test]
-fn a_read_that_passes_a_waiting_write_shows_the_cached_one_beneath_it() {
+fn a_read_that_passes_a_waiting_write_shows_the_answered_one_beneath_it() {
     for is_given_up in [false, true] {
         Cluster::simulate(1, layout(), async |cluster| {
-            let (_, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+            let (_, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
             let mut number = 2;
             let forced = loop {
-                guest.write(0, block(number).repeat(64)).await.unwrap();
-                let mut forced = Box::pin(guest.write_fua(0, block(number + 1)));
+                let mut forced = Box::pin(guest.write(0, block(number + 1).repeat(64)));
                 match cluster.rt().timeout(secs(3), forced.as_mut()).await {
                     Ok(outcome) => outcome.unwrap(),
                     Err(_) => break forced,
                 }
-                number += 2;
+                number += 1;
                 assert!(number < 2048, "the drives never filled");
             };
             assert_eq!(cluster.rt().timeout(secs(1), read_number(&guest, 0)).await, Ok(number));
@@ -414,8 +392,9 @@ fn a_read_that_passes_a_waiting_write_shows_the_cached_one_beneath_it() {
             }
             assert_eq!(forced.await, if is_given_up { Err(IoError::NoSpace) } else { Ok(()) });
             let expect_both = async |guest: &Guest| {
-                assert_eq!(read_number(guest, 0).await, number + u64::from(!is_given_up));
-                assert_eq!(read_number(guest, BLOCK as u64).await, number);
+                for offset in [0, PIECE - BLOCK as u64] {
+                    assert_eq!(read_number(guest, offset).await, number + u64::from(!is_given_up));
+                }
             };
             expect_both(&guest).await;
             make_room(&cluster);

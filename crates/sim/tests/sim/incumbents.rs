@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use kelpie_front::{
-    CacheMode, ClusterCommand, Control, DiskCommand, Error, NodeState, Refusal, ReservationCommand, Ticket,
+    ClusterCommand, Control, DiskCommand, Error, NodeState, Refusal, ReservationCommand, Ticket,
 };
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Guest, Layout};
@@ -22,7 +22,7 @@ fn in_use() -> Error {
 
 /// It has written a 1, and its gateway has had nothing to say to the keepers since.
 async fn idle_guest(cluster: &Cluster) -> Guest {
-    let guest = create(cluster, "disk", CacheMode::Writethrough, GATEWAY).await;
+    let guest = create(cluster, "disk", GATEWAY).await;
     write_slots(&guest, 1, 1).await;
     cluster.sleep(REST).await;
     guest
@@ -142,8 +142,8 @@ fn a_rollback_that_another_command_has_just_made_possible_is_refused_under_a_cli
 fn is_refused_under_a_client(command: DiskCommand, is_reserved: bool) {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         let guest = match is_reserved {
-            true => create_reserved(&cluster, "disk", CacheMode::Writethrough, GATEWAY).await,
-            false => create(&cluster, "disk", CacheMode::Writethrough, GATEWAY).await,
+            true => create_reserved(&cluster, "disk", GATEWAY).await,
+            false => create(&cluster, "disk", GATEWAY).await,
         };
         snapshot(&cluster, "disk", "empty").await;
         write_slots(&guest, 1, 1).await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_front::{CacheMode, Control, DiskCommand};
+use kelpie_front::{Control, DiskCommand};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -32,7 +32,7 @@ async fn write_all(guest: &Guest, offsets: impl Iterator<Item = u64>, number: u6
 fn a_large_disk_with_many_snapshots_pays_only_for_what_changes() {
     const SIZE: u64 = 16 << 40;
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
         let guest = cluster.server(0).open("vm").await.unwrap();
         write_all(&guest, (0..SIZE).step_by(64 * PAGE as usize), 1).await;
         for number in 0..600 {
@@ -64,7 +64,7 @@ fn scattered_writes_at_a_steady_rate_seldom_rewrite_pages() {
     const SIZE: u64 = 100 << 30;
     const WRITES: u64 = 35 * 120;
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
         let guest = cluster.server(0).open("vm").await.unwrap();
         let writes = async {
             for _ in 0..WRITES {
@@ -101,12 +101,12 @@ const BITMAP_RUNS: u64 = 42;
 fn a_read_waits_once_though_its_page_has_left_the_cache_and_a_wrong_guess_never_shows() {
     const SNAPSHOTS: u64 = 350;
     Cluster::simulate(1, Layout { cache_size: 1 << 20, ..Layout::of(8) }, async |cluster| {
-        let image = create(&cluster, "image", CacheMode::Writethrough, 0).await;
+        let image = create(&cluster, "image", 0).await;
         for slot in (0..PAGE).step_by(SLOT as usize) {
             write_all(&image, (0..BITMAP_RUNS).map(|run| slot + 2 * run * BLOCK as u64), 1).await;
         }
         snapshot(&cluster, "image", "gold").await;
-        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "gold".into(), cache: None };
+        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "gold".into() };
         execute(&cluster, "vm", clone).await;
         let (vm, mut snapshots) = (cluster.server(0).open("vm").await.unwrap(), Vec::new());
         vm.zero(SLOT, BLOCK as u64).await.unwrap();
@@ -135,7 +135,7 @@ fn a_read_waits_once_though_its_page_has_left_the_cache_and_a_wrong_guess_never_
 #[test]
 fn a_disk_with_ten_thousand_snapshots_is_taken_over_within_five_seconds() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "vm", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "vm", 0).await;
         for hundred in 0..100 {
             guest.write(0, block(hundred)).await.unwrap();
             join_all((0..100).map(async |nth| snapshot(&cluster, "vm", &format!("s{hundred}-{nth}")).await))

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_front::{CacheMode, Control, DiskCommand, Health, NodeMetrics};
+use kelpie_front::{Control, DiskCommand, Health, NodeMetrics};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -22,7 +22,7 @@ fn layout() -> Layout {
 async fn guests(cluster: &Cluster) -> Vec<Guest> {
     let mut guests = Vec::new();
     for disk in 0..DISKS {
-        guests.push(create(cluster, &format!("disk{disk}"), CacheMode::Writethrough, 0).await);
+        guests.push(create(cluster, &format!("disk{disk}"), 0).await);
     }
     guests
 }
@@ -86,7 +86,7 @@ fn a_frozen_holder_is_not_felt() {
 fn a_holder_that_freezes_during_a_surge_adds_little_to_it() {
     let surge_time = |freezes: bool| {
         Cluster::simulate(0, Layout { cache_size: 256 << 20, ..layout() }, async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             cluster.nodes().for_each(|node| cluster.machine(node).drive().set_bandwidth(200 << 20));
             let writer = async |first: u64| {
                 for number in (first..160).step_by(32) {
@@ -159,7 +159,7 @@ fn hiccups_that_staging_goes_round_leave_health_ok_and_no_garbage() {
 #[test]
 fn a_staged_write_gets_its_third_copy_back_when_its_stand_in_is_lost() {
     Cluster::simulate(0, Layout { cache_size: 256 << 20, ..Layout::of(7) }, async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let (_, holders) = locate(&cluster, "disk").await;
         let gateway = cluster.nodes().rfind(|node| !holders.contains(node)).unwrap();
         let guest = cluster.server(gateway).open("disk").await.unwrap();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, DiskCommand, Limits};
+use kelpie_front::{DiskCommand, Limits};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -13,7 +13,7 @@ const BURST: Duration = secs(30);
 const ABSENCE: Duration = secs(5);
 
 async fn create_limited(cluster: &Cluster) {
-    drop(create(cluster, "disk", CacheMode::Writethrough, 0).await);
+    drop(create(cluster, "disk", 0).await);
     let limits = Limits { iops: Some(IOPS), bytes_per_second: None, burst_seconds: BURST.as_secs() as u32 };
     execute(cluster, "disk", DiskCommand::SetLimits { limits }).await;
     cluster.sleep(BURST).await;

@@ -1,6 +1,6 @@
 //! Deleting in any order never harms a relative, and leaves nothing behind.
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand};
+use kelpie_front::{ClusterCommand, Control, DiskCommand};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -8,8 +8,7 @@ use crate::rig::*;
 const DELETE: DiskCommand = DiskCommand::Delete { with_snapshots: true };
 
 async fn clone(cluster: &Cluster, name: &str, parent: &str) {
-    execute(cluster, name, DiskCommand::Clone { parent: parent.into(), snapshot: "s".into(), cache: None })
-        .await;
+    execute(cluster, name, DiskCommand::Clone { parent: parent.into(), snapshot: "s".into() }).await;
 }
 
 fn take_any(cluster: &Cluster, left: &mut Vec<u64>) -> u64 {
@@ -19,7 +18,7 @@ fn take_any(cluster: &Cluster, left: &mut Vec<u64>) -> u64 {
 #[test]
 fn a_thousand_clones_of_one_snapshot() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        write_slots(&create(&cluster, "base", CacheMode::Writethrough, 0).await, 2, 5000).await;
+        write_slots(&create(&cluster, "base", 0).await, 2, 5000).await;
         snapshot(&cluster, "base", "s").await;
         let mut left: Vec<u64> = (1..=1000).collect();
         for &number in &left {
@@ -51,7 +50,7 @@ fn a_thousand_snapshots_of_one_disk() {
     const PLACES: u64 = 5;
     let offset = |place: u64| place / 2 * SLOT + place % 2 * BLOCK as u64;
     Cluster::simulate(2, Layout::of(5), async |cluster| {
-        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", 0).await;
         let mut left: Vec<u64> = (1..=1000).collect();
         for &number in &left {
             guest.write(offset(number % PLACES), block(number)).await.unwrap();
@@ -79,7 +78,7 @@ fn a_thousand_snapshots_of_one_disk() {
 pub fn clones_fifty_deep() {
     let offset = |depth: u64| depth % 3 * SLOT + depth * BLOCK as u64;
     Cluster::simulate(3, Layout::of(5), async |cluster| {
-        drop(create(&cluster, "d0", CacheMode::Writethrough, 0).await);
+        drop(create(&cluster, "d0", 0).await);
         for depth in 1..=50 {
             let (name, parent) = (format!("d{depth}"), format!("d{}", depth - 1));
             snapshot(&cluster, &parent, "s").await;
@@ -118,7 +117,7 @@ fn clones_fifty_deep_outlive_their_ancestors() {
 fn a_flattened_clones_commands_do_not_wait_for_its_former_parent() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         const WRITER: usize = 6;
-        let image = create(&cluster, "image", CacheMode::Writethrough, WRITER).await;
+        let image = create(&cluster, "image", WRITER).await;
         write_slots(&image, 1, 1).await;
         snapshot(&cluster, "image", "s").await;
         clone(&cluster, "vm", "image").await;
@@ -147,7 +146,7 @@ fn a_flattened_clone_lets_go_of_its_parent_however_often_that_is_interrupted() {
     for (seed, dies) in (0..6).zip([false, true].into_iter().cycle()) {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
             const WRITER: usize = 6;
-            let image = create(&cluster, "image", CacheMode::Writethrough, WRITER).await;
+            let image = create(&cluster, "image", WRITER).await;
             write_slots(&image, 2, 1).await;
             snapshot(&cluster, "image", "s").await;
             clone(&cluster, "vm", "image").await;
@@ -182,7 +181,7 @@ fn a_flatten_that_cannot_go_on_does_not_say_that_its_step_was_done() {
         let clones: Vec<_> = (0..32).map(|number| format!("vm{number}")).collect();
         for name in &clones {
             let image = format!("image-of-{name}");
-            write_slots(&create(&cluster, &image, CacheMode::Writethrough, 0).await, 1, 1).await;
+            write_slots(&create(&cluster, &image, 0).await, 1, 1).await;
             snapshot(&cluster, &image, "s").await;
             clone(&cluster, name, &image).await;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use kelpie_env::race;
-use kelpie_front::{CacheMode, CheckOptions, Control, DiskCommand, Health, IoError, Refusal};
+use kelpie_front::{CheckOptions, Control, DiskCommand, Health, IoError, Refusal};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -28,7 +28,7 @@ async fn keep_busy(cluster: &Cluster, guest: &Guest, slots: u64, stop: &Cell<boo
 }
 
 async fn busy_disks(cluster: &Cluster) -> Vec<Guest> {
-    let attach = async |(node, disk)| create(cluster, disk, CacheMode::Writethrough, node).await;
+    let attach = async |(node, disk)| create(cluster, disk, node).await;
     join_all(DISKS.into_iter().enumerate().map(attach)).await
 }
 
@@ -86,7 +86,7 @@ fn repair_finishes_and_health_is_ok_despite_lasting_cuts() {
 #[test]
 fn three_nodes_keep_writing_with_one_link_cut() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
         write_slots(&guest, SLOTS, 1).await;
         // The far end goes down and comes back, while the disk is idle.
@@ -105,8 +105,7 @@ fn three_nodes_keep_writing_with_one_link_cut() {
 fn a_gateway_that_is_cut_off_from_most_keepers_cannot_keep_its_disk_by_relays() {
     for (seed, cut_earlier) in (0..12).zip([0, 2].into_iter().cycle()) {
         Cluster::simulate(seed, Layout::of(15), async |cluster| {
-            execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })
-                .await;
+            execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
             let gateway = seed as usize;
             let old = cluster.server(gateway).open("disk").await.unwrap();
             let mut keepers = draw_log(&cluster, "disk", &old, 0).await;
@@ -142,7 +141,7 @@ fn a_gateway_that_is_cut_off_from_most_keepers_cannot_keep_its_disk_by_relays() 
 #[test]
 fn the_first_check_across_a_cut_finds_every_copy() {
     Cluster::simulate(1, Layout::of(12), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 40, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 40, 1).await;
         cluster.sleep(QUIET).await;
         (2..4).for_each(|other| cluster.world.cut(&cluster.machine(1), &cluster.machine(other)));
         let report =
@@ -157,7 +156,7 @@ fn the_first_check_across_a_cut_finds_every_copy() {
 #[test]
 fn a_disk_in_use_is_refused_across_a_cut() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
         let refusal = cluster.server(1).open("disk").await.err();
         assert_eq!(refusal, Some(Refusal::InUse { node: "n0".into() }.into()));
@@ -175,7 +174,7 @@ fn a_node_that_returns_at_a_new_address_is_used_while_agreement_is_halted() {
             // A disk that can't do without the mover, once three voters are gone.
             let mut guests = Vec::new();
             for disk in DISKS {
-                let guest = create(&cluster, disk, CacheMode::Writethrough, voters[0]).await;
+                let guest = create(&cluster, disk, voters[0]).await;
                 write_slots(&guest, 1, 1).await;
                 let (keepers, _) = locate(&cluster, disk).await;
                 if [voters[0], voters[1], mover].iter().all(|node| keepers.contains(node)) {
@@ -266,8 +265,8 @@ fn empty_epochs_dont_crowd_out_the_news_of_a_restart() {
 fn write_back_does_not_choke_on_a_relays_queue() {
     let staging = kelpie_node::StagingPolicy { bytes_min: u64::MAX, ..Default::default() };
     Cluster::simulate(11, Layout { staging, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        let near = create_reserved(&cluster, "near", CacheMode::Writeback, 0).await;
-        let at_relay = create_reserved(&cluster, "at-relay", CacheMode::Writeback, 2).await;
+        let near = create_reserved(&cluster, "near", 0).await;
+        let at_relay = create_reserved(&cluster, "at-relay", 2).await;
         cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
         write_slots(&near, 1, 1).await;
         cluster.sleep(QUIET).await;
@@ -292,7 +291,7 @@ fn three_nodes_that_restart_across_a_lasting_cut_become_healthy() {
     for seed in 0..36 {
         Cluster::simulate(seed, Layout::of(3), async |cluster| {
             for (node, disk) in DISKS.into_iter().enumerate().take(4) {
-                write_slots(&create(&cluster, disk, CacheMode::Writethrough, node % 3).await, 3, 1).await;
+                write_slots(&create(&cluster, disk, node % 3).await, 3, 1).await;
             }
             let (one, step) = (seed as usize % 3, 1 + seed as usize / 3 % 2);
             let (one, other) = (cluster.machine(one), cluster.machine((one + step) % 3));
@@ -328,7 +327,7 @@ fn three_nodes_that_restart_across_a_lasting_cut_become_healthy() {
 fn a_check_reaches_a_home_beyond_a_cut_although_the_last_search_for_a_detour_was_in_vain() {
     for seed in 0..8 {
         Cluster::simulate(seed, Layout::of(4), async |cluster| {
-            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 3).await, SLOTS, 1).await;
+            write_slots(&create(&cluster, "disk", 3).await, SLOTS, 1).await;
             cluster.sleep(QUIET).await;
             let findings = async || {
                 let check = async |node: Rc<Node>| node.check_disk("disk", CheckOptions::PLAIN).await;

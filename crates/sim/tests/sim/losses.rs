@@ -1,9 +1,7 @@
 //! More losses than promised: health and `check` must say so, and there must be a way back to ok.
 
 use kelpie_env::Bounds;
-use kelpie_front::{
-    CacheMode, CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, Error, Health, Refusal,
-};
+use kelpie_front::{CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, Error, Health, Refusal};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -34,7 +32,7 @@ async fn holders(cluster: &Cluster, slot: u64) -> Vec<usize> {
 
 /// Fills a disk, and gives the holders of one slot and all the slots that have just those.
 async fn fill(cluster: &Cluster, slot: u64) -> (Vec<usize>, Vec<u64>) {
-    write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, SLOTS, 1).await;
+    write_slots(&create(cluster, "disk", 0).await, SLOTS, 1).await;
     cluster.sleep(2 * QUIET).await;
     let (doomed, mut slots) = (holders(cluster, slot).await, Vec::new());
     for slot in 0..SLOTS {
@@ -207,7 +205,7 @@ fn losses_with_recovery_between_them_never_raise_the_alarm() {
 #[test]
 fn a_check_waits_for_slow_write_back_and_does_not_pass_without_it() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         let set_bandwidth =
             |rate| (0..5).for_each(|index| cluster.machine(index).drive().set_bandwidth(rate));
         for slot in 0..SLOTS {
@@ -279,7 +277,7 @@ enum Checkpointed {
 
 /// Block 1 is saved, and then block 0 by a record that is lost. A snapshot keeps the older inode alive.
 async fn lose_a_write_that_was_written_back(cluster: &Cluster, checkpointed: Checkpointed) {
-    let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+    let guest = create(cluster, "disk", 0).await;
     guest.write(0, block(1)).await.unwrap();
     let mut keepers = draw_log(cluster, "disk", &guest, 2 * BLOCK as u64).await;
     snapshot(cluster, "disk", "old").await;
@@ -462,7 +460,7 @@ async fn recovered_name(cluster: &Cluster) -> String {
 #[test]
 fn a_disk_whose_name_went_with_the_end_of_the_catalogs_log_is_listed_under_another() {
     Cluster::simulate(1, Layout { racks: 3, ..Layout::of(5) }, async |cluster| {
-        let command = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+        let command = DiskCommand::Create { size: SIZE };
         let name = make_and_lose_name(&cluster, command).await;
         let guest = open(&cluster, &name).await;
         write_slots(&guest, SLOTS, 3).await;
@@ -476,11 +474,11 @@ fn a_disk_whose_name_went_with_the_end_of_the_catalogs_log_is_listed_under_anoth
 #[test]
 fn a_clone_whose_name_went_still_reads_from_its_parent_and_lets_go_of_it() {
     Cluster::simulate(1, Layout { racks: 3, ..Layout::of(5) }, async |cluster| {
-        let image = create(&cluster, "image", CacheMode::Writethrough, 1).await;
+        let image = create(&cluster, "image", 1).await;
         write_slots(&image, SLOTS, 1).await;
         snapshot(&cluster, "image", "old").await;
         cluster.sleep(QUIET).await;
-        let command = DiskCommand::Clone { parent: "image".into(), snapshot: "old".into(), cache: None };
+        let command = DiskCommand::Clone { parent: "image".into(), snapshot: "old".into() };
         let name = make_and_lose_name(&cluster, command).await;
         execute(&cluster, "image", DiskCommand::Delete { with_snapshots: true }).await;
         cluster.sleep(2 * QUIET).await;
@@ -497,10 +495,10 @@ fn a_stopped_image_is_not_deleted_from_under_a_clone_whose_name_went() {
     use kelpie_env::sabotage::{self, Rule};
 
     Cluster::simulate(1, Layout { racks: 3, ..Layout::of(5) }, async |cluster| {
-        write_slots(&create(&cluster, "image", CacheMode::Writethrough, 1).await, SLOTS, 1).await;
+        write_slots(&create(&cluster, "image", 1).await, SLOTS, 1).await;
         snapshot(&cluster, "image", "old").await;
         cluster.sleep(4 * QUIET).await;
-        let command = DiskCommand::Clone { parent: "image".into(), snapshot: "old".into(), cache: None };
+        let command = DiskCommand::Clone { parent: "image".into(), snapshot: "old".into() };
         let doomed = make_with_name_on_three(&cluster, command).await;
         sabotage::set(&[Rule::MisreadDiskLogs]);
         lose(&cluster, &doomed).await;
@@ -540,21 +538,21 @@ async fn names(cluster: &Cluster) -> Vec<String> {
 #[test]
 fn a_deleted_disk_that_is_listed_again_without_its_log_can_be_deleted_and_created() {
     Cluster::simulate(1, Layout { racks: 3, ..Layout::of(5) }, async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 2).await, SLOTS, 1).await;
+        write_slots(&create(&cluster, "disk", 2).await, SLOTS, 1).await;
         cluster.sleep(2 * QUIET).await;
         delete_and_lose_the_record(&cluster, "disk").await;
         assert_eq!(names(&cluster).await, ["disk"]);
         expect_named_as_harmed(&cluster).await;
         execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
         cluster.until_empty(RECOVERY).await;
-        expect_slots(&create(&cluster, "disk", CacheMode::Writethrough, 1).await, SLOTS, 0).await;
+        expect_slots(&create(&cluster, "disk", 1).await, SLOTS, 0).await;
     });
 }
 
 async fn make_image_and_clone(cluster: &Cluster) {
-    write_slots(&create(cluster, "image", CacheMode::Writethrough, 2).await, SLOTS, 1).await;
+    write_slots(&create(cluster, "image", 2).await, SLOTS, 1).await;
     snapshot(cluster, "image", "old").await;
-    let command = DiskCommand::Clone { parent: "image".into(), snapshot: "old".into(), cache: None };
+    let command = DiskCommand::Clone { parent: "image".into(), snapshot: "old".into() };
     execute(cluster, "disk", command).await;
 }
 
@@ -576,8 +574,8 @@ fn a_deleted_image_that_the_catalog_forgot_moves_to_new_keepers_and_goes_with_it
         let (doomed, spared) = ([0, 2, 3], [1, 4]);
         spared.iter().for_each(|&node| cluster.world.cut(&cluster.machine(0), &cluster.machine(node)));
         let server = cluster.server(2);
-        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "old".into(), cache: None };
-        let create = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "old".into() };
+        let create = DiskCommand::Create { size: SIZE };
         server.execute("image", create).await.unwrap();
         write_slots(&server.open("image").await.unwrap(), 2, 1).await;
         server.execute("image", DiskCommand::CreateSnapshot { snapshot: "old".into() }).await.unwrap();
@@ -608,7 +606,7 @@ async fn write_and_settle(cluster: &Cluster, offset: u64, number: u64) {
 
 /// Loses the holders of a saved write that is staged, and not yet written back. The log that names it survives.
 async fn lose_a_large_write(cluster: &Cluster) {
-    let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+    let guest = create(cluster, "disk", 0).await;
     write_slots(&guest, 2, 1).await;
     cluster.sleep(2 * QUIET).await;
     let doomed = holders(cluster, APART_FROM_INODE).await;

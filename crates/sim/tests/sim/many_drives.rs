@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_fake::Drive;
 use kelpie_front::{
-    CacheMode, Control, DriveAction, DriveCommand, DriveState, DriveStatus, Error, Health, NodeState, Refusal,
+    Control, DriveAction, DriveCommand, DriveState, DriveStatus, Error, Health, NodeState, Refusal,
 };
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -31,7 +31,7 @@ struct Disk {
 
 impl Disk {
     async fn filled(cluster: &Cluster) -> Self {
-        let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(cluster, "disk", 0).await;
         for slot in 0..SLOTS {
             guest.write(slot * SLOT, block(1).repeat(BLOCKS)).await.unwrap();
         }
@@ -222,7 +222,7 @@ fn a_drive_that_is_emptied_under_its_node_is_given_up_and_can_be_added_again() {
 #[test]
 fn a_map_on_bad_sectors_costs_its_copy_and_not_its_drive() {
     Cluster::simulate(0, Layout { drives: 2, ..with_maps_on_drives(3) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 1, 1).await;
         widen_slot(&guest, 0, 1).await;
         cluster.sleep(2 * QUIET).await;
@@ -499,7 +499,7 @@ fn throughput(drives: usize) -> (u64, u64) {
     Cluster::simulate(0, Layout { drives, cache_size: 64 << 20, ..Layout::of(3) }, async |cluster| {
         let mut guests = Vec::new();
         for disk in 0..6 {
-            guests.push(create(&cluster, &format!("disk{disk}"), CacheMode::Writethrough, disk % 3).await);
+            guests.push(create(&cluster, &format!("disk{disk}"), disk % 3).await);
         }
         for index in cluster.nodes() {
             cluster.machine(index).drives()[1..].iter().for_each(|drive| drive.set_bandwidth(20_000_000));

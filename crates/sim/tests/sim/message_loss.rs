@@ -1,7 +1,7 @@
 //! A network that never stops losing, repeating, resetting and delaying a few of its messages.
 
 use kelpie_fake::Conditions;
-use kelpie_front::{CacheMode, Control, DiskCommand, Health};
+use kelpie_front::{Control, DiskCommand, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -29,7 +29,7 @@ fn repair_finishes_and_every_check_passes() {
     for seed in 0..4 {
         Cluster::simulate(seed, Layout { repair_after: secs(5), ..Layout::of(12) }, async |cluster| {
             cluster.world.set_conditions(Conditions::faulty(ONE_PERCENT));
-            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 200, 1).await;
+            write_slots(&create(&cluster, "disk", 0).await, 200, 1).await;
             cluster.sleep(QUIET).await;
             cluster.destroy(11);
             cluster.sleep(secs(10)).await;
@@ -51,7 +51,7 @@ fn failed_tries_at_creating_disks_do_not_keep_health_from_being_ok() {
         cluster.world.set_conditions(Conditions::faulty(ONE_PERCENT));
         let mut complaints = 0;
         for nth in 0..600 {
-            let create = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+            let create = DiskCommand::Create { size: SIZE };
             execute(&cluster, &format!("disk{nth}"), create).await;
             cluster.sleep(secs(1) / 2).await;
             let problems = cluster.server(0).status().await.unwrap().problems;

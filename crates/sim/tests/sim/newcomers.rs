@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, ClusterCommand};
+use kelpie_front::ClusterCommand;
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -28,7 +28,7 @@ fn after_a_power_cut(
     vm_starts_after: Duration,
 ) -> Option<String> {
     Cluster::simulate(seed, Layout::of(NODES), async |cluster| {
-        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        drop(create(&cluster, "disk", 0).await);
         let homes: BTreeSet<_> = locate(&cluster, "disk").await.0.into_iter().collect();
         let gateway = cluster.nodes().rfind(|index| !homes.contains(index)).unwrap();
         let guest = cluster.server(gateway).open("disk").await.unwrap();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_env::race;
-use kelpie_front::{CacheMode, Control};
+use kelpie_front::Control;
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -54,7 +54,7 @@ async fn complaints_during<T>(cluster: &Cluster, work: impl Future<Output = T>) 
 async fn expect_no_collapse(cluster: Rc<Cluster>, restrict: impl Fn(usize)) {
     let mut guests = Vec::new();
     for disk in 0..NODES * DISKS_PER_NODE {
-        guests.push(create(&cluster, &format!("disk{disk}"), CacheMode::Writethrough, disk % NODES).await);
+        guests.push(create(&cluster, &format!("disk{disk}"), disk % NODES).await);
     }
     let epoch = cluster.until_healthy(RECOVERY).await.epoch;
     cluster.nodes().for_each(restrict);
@@ -117,7 +117,7 @@ fn no_write_starves_while_many_wait_for_memory() {
     const WRITERS: u64 = 64;
     for seed in 0..4 {
         Cluster::simulate(seed, Layout { cache_size: 1 << 20, ..Layout::of(3) }, async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             cluster.nodes().for_each(|node| cluster.machine(node).drive().set_bandwidth(4 << 20));
             let answered = Cell::new(0);
             let writer = async |index: u64| {

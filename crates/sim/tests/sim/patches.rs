@@ -2,7 +2,7 @@
 //!
 //! Recovery is paused, and the homes go one by one. So logs and votes move away in time, and objects don't.
 
-use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, Health};
+use kelpie_front::{CheckOptions, ClusterCommand, Control, DiskCommand, Health};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -20,7 +20,7 @@ fn at(index: u64) -> u64 {
 
 /// A disk whose first eight blocks hold 1, and the homes of those.
 async fn prepare(cluster: &Cluster) -> Vec<usize> {
-    let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+    let guest = create(cluster, "disk", 0).await;
     guest.write(0, block(1).repeat(8)).await.unwrap();
     cluster.sleep(QUIET).await;
     administer(cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
@@ -74,7 +74,7 @@ fn a_stand_in_serves_what_it_was_sent_and_that_gets_three_copies_again() {
         kill(&cluster, homes[0]).await;
         write(&cluster, &[2, 3], 2).await;
         snapshot(&cluster, "disk", "then").await;
-        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "then".into(), cache: None };
+        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "then".into() };
         execute(&cluster, "clone", clone).await;
         // Large enough to be staged.
         open(&cluster, "disk").await.write(MIB, block(5).repeat(256)).await.unwrap();

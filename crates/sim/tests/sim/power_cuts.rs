@@ -1,14 +1,14 @@
 //! Restarts, reboots and rollbacks: a keeper counts only if it can prove that it forgot nothing.
 
 use kelpie_fake::{Conditions, DriveImage};
-use kelpie_front::{CacheMode, ClusterCommand, Health};
+use kelpie_front::{ClusterCommand, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
 
 /// Writes 1, and then 2 on n0, n1 and n2 alone, and kills all five nodes. Gives n0's folder in between.
 async fn write_on_three(cluster: &Cluster) -> DriveImage {
-    let guest = create(cluster, "disk", CacheMode::Writethrough, 1).await;
+    let guest = create(cluster, "disk", 1).await;
     guest.write(0, block(1)).await.unwrap();
     cluster.sleep(QUIET).await;
     let before = cluster.machine(0).drive().copy();
@@ -127,7 +127,7 @@ fn any_number_of_restarts_needs_no_answer_from_a_dead_host() {
 #[test]
 fn three_keepers_that_know_that_they_were_rolled_back_serve_nothing() {
     Cluster::simulate(0, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 1).await;
+        let guest = create(&cluster, "disk", 1).await;
         guest.write(0, block(1)).await.unwrap();
         cluster.sleep(QUIET).await;
         let before: Vec<_> = (0..3).map(|index| cluster.machine(index).drive().copy()).collect();
@@ -152,7 +152,7 @@ fn three_keepers_that_know_that_they_were_rolled_back_serve_nothing() {
 #[test]
 fn a_gateway_whose_saved_write_three_rollbacks_have_erased_saves_it_again() {
     Cluster::simulate(0, Layout::of(6), async |cluster| {
-        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        drop(create(&cluster, "disk", 0).await);
         let (keepers, _) = locate(&cluster, "disk").await;
         let gateway = cluster.nodes().find(|node| !keepers.contains(node)).unwrap();
         let guest = cluster.server(gateway).open("disk").await.unwrap();
@@ -175,7 +175,7 @@ fn a_gateway_whose_saved_write_three_rollbacks_have_erased_saves_it_again() {
 fn power_cut_after_a_writer_returns(seed: u64) {
     Cluster::simulate(seed, Layout { repair_after: secs(8), ..Layout::of(6) }, async |cluster| {
         for disk in ["disk", "other"] {
-            drop(create(&cluster, disk, CacheMode::Writethrough, 0).await);
+            drop(create(&cluster, disk, 0).await);
         }
         let absentee = locate(&cluster, "disk").await.0[0];
         let guest = cluster.server(absentee).open("disk").await.unwrap();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, ClusterCommand};
+use kelpie_front::ClusterCommand;
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -16,7 +16,7 @@ async fn write_and_lose_the_first_rack(cluster: &Cluster) -> Vec<String> {
     spared.iter().for_each(|&node| cluster.machine(node).set_extra_latency(Duration::from_micros(200)));
     let mut guests = Vec::new();
     for disk in 0..DISKS {
-        guests.push(create(cluster, &format!("disk{disk}"), CacheMode::Writethrough, 0).await);
+        guests.push(create(cluster, &format!("disk{disk}"), 0).await);
     }
     for number in 1..=2 {
         cluster.sleep(QUIET).await;
@@ -60,7 +60,7 @@ fn a_layout_that_is_not_warned_of_rides_out_the_loss_of_its_largest_rack() {
 fn logs_settle_whenever_a_node_is_given_another_host() {
     for seed in 0..4 {
         Cluster::simulate(seed, Layout::of(4), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             for (number, host) in (1..).zip([0, 1, 2, 0, 1]) {
                 cluster.restart_on_host(3, host);
                 cluster.sleep(secs(5)).await;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_env::Lane;
-use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_front::DiskCommand;
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::confirming::calls;
@@ -27,7 +27,7 @@ fn offset_of(number: u64) -> u64 {
 
 /// A disk whose blocks hold their offsets, with its inode in the gateway's cache but none of its blocks.
 async fn cold_disk(cluster: &Cluster) -> Guest {
-    let guest = create(cluster, "disk", CacheMode::Writethrough, GATEWAY).await;
+    let guest = create(cluster, "disk", GATEWAY).await;
     for slot in 0..SLOTS {
         let offsets = (0..BLOCKS).map(|index| slot * SLOT + index * BLOCK as u64);
         guest.write(slot * SLOT, offsets.flat_map(block).collect()).await.unwrap();
@@ -89,7 +89,7 @@ fn clones_that_boot_together_fetch_each_block_once() {
         snapshot(&cluster, "disk", "base").await;
         let mut clones = Vec::new();
         for name in (0..8).map(|number| format!("clone{number}")) {
-            let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "base".into(), cache: None };
+            let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "base".into() };
             execute(&cluster, &name, clone).await;
             clones.push(cluster.server(GATEWAY).open(&name).await.unwrap());
         }
@@ -121,7 +121,7 @@ fn a_request_for_extents_looks_at_a_bounded_part_of_the_dirty_map() {
     const TRIMS: u64 = 3000;
     let bytes = |blocks: u64| blocks * BLOCK as u64;
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writeback, GATEWAY).await;
+        let guest = create(&cluster, "disk", GATEWAY).await;
         guest.write(0, (0..2 * TRIMS).flat_map(block).collect()).await.unwrap();
         cluster.sleep(secs(30)).await;
         let trims = (0..TRIMS).map(|index| guest.zero(bytes(2 * index), bytes(1)));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kelpie_env::race;
 use kelpie_fake::Machine;
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Health};
+use kelpie_front::{ClusterCommand, Control, DiskCommand, Health};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -12,7 +12,7 @@ use crate::rig::*;
 #[test]
 fn a_short_restart_copies_about_what_was_written_meanwhile() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         for slot in 0..40 {
             guest.write(slot * SLOT, block(1).repeat(128)).await.unwrap();
         }
@@ -32,7 +32,7 @@ fn a_short_restart_copies_about_what_was_written_meanwhile() {
 fn destroy_any_two(after_checkpoint: bool) {
     for (first, second) in (0..5).flat_map(|first| (0..first).map(move |second| (first, second))) {
         Cluster::simulate(1, Layout { repair_after: secs(5), ..Layout::of(7) }, async |cluster| {
-            let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+            let guest = create_reserved(&cluster, "disk", 0).await;
             let (keepers, _) = locate(&cluster, "disk").await;
             write_slots(&guest, 8, 1).await;
             guest.flush().await.unwrap();
@@ -59,7 +59,7 @@ fn a_flushed_write_survives_any_two_nodes_and_the_rest_reach_ok() {
 #[test]
 fn accepting_the_loss_of_three_of_five_brings_the_disks_back() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 1, 1).await;
         cluster.sleep(QUIET).await;
         drop(guest);
@@ -93,7 +93,7 @@ pub const BLACKOUTS: u64 = 16;
 
 pub fn blackout(seed: u64, after_checkpoint: bool, cut: fn(&Machine)) {
     Cluster::simulate(seed, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         // So that no more than the writes themselves is at stake.
         cluster.sleep(secs(60)).await;
         write_slots(&guest, 100, 1).await;
@@ -134,7 +134,7 @@ pub const TOO_LATE: Duration = secs(2);
 /// The other two are late by `delay`.
 pub fn keeper_rolled_back(seed: u64, delay: Duration) {
     Cluster::simulate(seed, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         cluster.sleep(QUIET).await;
         let backup = cluster.machine(2).drive().copy();
         write_to_three(&cluster, &guest, 0, &[0, 1, 2, 3, 4]).await;
@@ -172,7 +172,7 @@ fn a_keeper_that_was_rolled_back_unawares_is_not_trusted() {
 /// One keeper of a record is moved away while the record can't be copied, and the other two are destroyed.
 pub fn two_lost_during_a_move() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let (keepers, _) = locate(&cluster, "disk").await;
         let gateway = (0..7).find(|index| !keepers.contains(index)).unwrap();
         write_to_three(&cluster, &cluster.server(gateway).open("disk").await.unwrap(), gateway, &keepers)
@@ -198,7 +198,7 @@ fn a_move_keeps_three_copies_of_the_tail() {
 #[test]
 fn a_slow_moment_long_ago_does_not_make_a_slow_source() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         for slot in 0..40 {
             guest.write(slot * SLOT, block(1).repeat(128)).await.unwrap();
         }
@@ -239,7 +239,7 @@ fn a_slow_moment_long_ago_does_not_make_a_slow_source() {
 /// The most MiB that a replaced node copies in a second beside a guest, if its drive takes `latency`.
 fn peak_repair_rate(latency: Duration) -> u64 {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         for slot in 0..50 {
             guest.write(slot * SLOT, block(1).repeat(1024)).await.unwrap();
         }

@@ -5,15 +5,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_front::{
-    CacheMode, ClusterCommand, Control, DiskCommand, Error, Refusal, ReservationCommand, Stakes,
-};
+use kelpie_front::{ClusterCommand, Control, DiskCommand, Error, Refusal, ReservationCommand, Stakes};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
 
-const CREATE: DiskCommand = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+const CREATE: DiskCommand = DiskCommand::Create { size: SIZE };
 
 fn remove_n5() -> ClusterCommand {
     ClusterCommand::Remove { nodes: vec!["n5".into()], yes: false }
@@ -115,7 +113,7 @@ fn a_creation_that_outlasts_the_question_is_not_at_stake() {
 #[test]
 fn a_disk_that_loses_all_its_keepers_is_at_stake_among_creations() {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
-        write_block(&create(&cluster, "saved", CacheMode::Writethrough, 0).await, 0, 1).await;
+        write_block(&create(&cluster, "saved", 0).await, 0, 1).await;
         cluster.sleep(2 * QUIET).await;
         let (keepers, _) = locate(&cluster, "saved").await;
         for stakes in stakes_among_creations(&cluster, &keepers).await {
@@ -201,7 +199,7 @@ fn a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies() {
     for (sizes, fits) in [([100; 4], false), ([1000, 100, 100, 100], false), ([160; 4], true)] {
         let drive_sizes = sizes.map(|mebibytes: u64| mebibytes << 20).into();
         Cluster::simulate(1, Layout { drive_sizes, ..Layout::of(4) }, async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             fill_mebibytes(&cluster, &guest, 96, 1).await;
             cluster.until_healthy(RECOVERY).await;
             let drain = ClusterCommand::Drain { node: "n3".into(), on: true };
@@ -222,7 +220,7 @@ fn a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies() {
 #[should_panic(expected = "the drain was accepted")]
 fn a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room() {
     Cluster::simulate(1, Layout { drive_sizes: vec![100 << 20; 4], ..Layout::of(4) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         fill_mebibytes(&cluster, &guest, 96, 1).await;
         cluster.until_healthy(RECOVERY).await;
         cluster.machine(3).kill();
@@ -239,7 +237,7 @@ fn a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room() {
 fn a_drain_on_three_racks_is_refused_or_ends() {
     let layout = Layout { racks: 3, drive_sizes: vec![100 << 20; 6], ..Layout::of(6) };
     Cluster::simulate(1, layout, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         fill_mebibytes(&cluster, &guest, 112, 1).await;
         cluster.sleep(RECOVERY).await;
         assert_eq!(cluster.server(0).status().await.unwrap().problems, [""; 0]);

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{
-    CacheMode, ClusterCommand, Control, DeviceChange, DeviceRun, DiskCommand, Error, Exports, GuestSocket,
-    IoError, Limits, Listeners, Origin, OutagePolicy, Parting, Protocol, Refusal, ReservationCommand, Volume,
+    ClusterCommand, Control, DeviceChange, DeviceRun, DiskCommand, Error, Exports, GuestSocket, IoError,
+    Limits, Listeners, Origin, OutagePolicy, Parting, Protocol, Refusal, ReservationCommand, Volume,
 };
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -41,8 +41,8 @@ fn detach(node: usize) -> ReservationCommand {
 }
 
 /// A VM at n0 that has saved a 1 in its first block.
-async fn start_vm(cluster: &Cluster, cache: CacheMode, outage: OutagePolicy) -> (String, Guest) {
-    execute(cluster, "vm", DiskCommand::Create { size: SIZE, cache }).await;
+async fn start_vm(cluster: &Cluster, outage: OutagePolicy) -> (String, Guest) {
+    execute(cluster, "vm", DiskCommand::Create { size: SIZE }).await;
     let export = reserve(cluster, "vm", attach(0, outage, None)).await.unwrap();
     let guest = cluster.server(0).open(&export).await.unwrap();
     guest.write_fua(0, block(1)).await.unwrap();
@@ -62,7 +62,7 @@ async fn restart(cluster: &Cluster, node: usize) {
 #[should_panic(expected = "the VM is refused at renamed")]
 fn a_reservation_outlasts_a_restart_under_another_name() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let (export, _) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let (export, _) = start_vm(&cluster, OutagePolicy::Wait).await;
         for name in ["n0", "renamed"] {
             cluster.restart_as(0, name.into(), 0);
             cluster.until_healthy(RECOVERY).await;
@@ -77,7 +77,7 @@ fn a_reservation_outlasts_a_restart_under_another_name() {
 fn requests_outlast_five_minutes_cut_off_only_if_they_were_asked_to() {
     for outage in [OutagePolicy::Wait, OutagePolicy::Fail] {
         Cluster::simulate(1, Layout::of(7), async |cluster| {
-            let (_, guest) = start_vm(&cluster, CacheMode::Writethrough, outage).await;
+            let (_, guest) = start_vm(&cluster, outage).await;
             cluster.machine(0).set_isolated(true);
             let others = async {
                 cluster.sleep(secs(60)).await;
@@ -89,7 +89,8 @@ fn requests_outlast_five_minutes_cut_off_only_if_they_were_asked_to() {
             let (written, read, flushed, ()) =
                 futures::join!(guest.write(SLOT, block(2)), guest.read(0, BLOCK), guest.flush(), others);
             let expected = if outage == OutagePolicy::Wait { Ok(()) } else { Err(IoError::TimedOut) };
-            assert_eq!([written, read.map(|bytes| assert!(bytes == block(1))), flushed], [expected; 3]);
+            assert_eq!([written, read.map(|bytes| assert!(bytes == block(1)))], [expected; 2]);
+            assert_eq!(flushed, Ok(()), "a flush has nothing to wait for");
             assert_eq!(read_number(&guest, 0).await, 1);
         });
     }
@@ -98,7 +99,7 @@ fn requests_outlast_five_minutes_cut_off_only_if_they_were_asked_to() {
 #[test]
 fn a_request_that_waits_out_an_outage_fails_once_its_vm_is_replaced() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (_, old) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let (_, old) = start_vm(&cluster, OutagePolicy::Wait).await;
         cluster.machine(0).set_isolated(true);
         let replacement = async {
             cluster.sleep(secs(60)).await;
@@ -124,7 +125,7 @@ fn a_request_that_waits_out_an_outage_fails_once_its_vm_is_replaced() {
 /// The source's write reaches the keepers, but their answers don't reach the source.
 pub fn write_lands_unanswered_at_the_source() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let (export, source) = start_vm(&cluster, OutagePolicy::Wait).await;
         reserve(&cluster, "vm", migrate(1)).await.unwrap();
         let destination = cluster.server(1).open(&export).await.unwrap();
         let links = || (1..cluster.size()).map(|node| (cluster.machine(node), cluster.machine(0)));
@@ -145,25 +146,19 @@ fn a_write_that_was_in_doubt_when_the_log_moved_lands_only_once() {
     write_lands_unanswered_at_the_source();
 }
 
-#[test]
-fn a_lost_cached_write_is_hidden_from_nobody_who_may_rely_on_it() {
-    cached_write_dies_with_its_gateway();
-}
-
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Ending {
-    /// The VM leaves, and its node saves its writes.
+    /// The VM leaves.
     Clean,
-    /// Its node dies with a cached write, and is back before the detach.
-    LossKnown,
+    /// Its node dies with a write under way, and is back before the detach.
+    Crash,
     /// The same, but it is the detach that gives the write up.
-    LossByDetach,
+    ForcedDetach,
 }
 
-/// A vhost-user guest that was saved while suspended can't be told from one that boots, so the operator has to say.
 #[test]
-fn after_a_vhost_guest_has_lost_writes_only_a_forced_attach_reserves_its_disk() {
-    for ending in [Ending::Clean, Ending::LossKnown, Ending::LossByDetach] {
+fn however_a_vm_ends_its_answered_writes_are_kept_and_its_disk_needs_no_force() {
+    for ending in [Ending::Clean, Ending::Crash, Ending::ForcedDetach] {
         for is_vhost in [true, false] {
             Cluster::simulate(1, Layout::of(7), async |cluster| {
                 end_vm_and_attach(&cluster, ending, is_vhost).await
@@ -180,7 +175,7 @@ async fn boot_device(cluster: &Cluster, export: String) {
 #[test]
 fn a_device_with_a_bare_name_may_read_while_its_pages_are_logged() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+        start_vm(&cluster, OutagePolicy::Fail).await;
         reserve(&cluster, "vm", detach(0)).await.unwrap();
         boot_device(&cluster, "vm".into()).await;
         let copy = DeviceChange::Copy(DeviceRun { device: 1, number: 1 }, 1);
@@ -198,7 +193,7 @@ fn a_snapshots_id_is_the_same_at_every_node_and_differs_from_its_namesakes() {
             id.unwrap().expect("it is a snapshot")
         };
         for disk in ["a", "b"] {
-            create(&cluster, disk, CacheMode::Writethrough, 0).await;
+            create(&cluster, disk, 0).await;
             snapshot(&cluster, disk, "s").await;
         }
         let first = id_at(0, "a@s").await;
@@ -217,7 +212,7 @@ fn a_device_does_not_resume_after_a_rollback() {
             let change = DeviceChange::Start(DeviceRun { device, number }, origin);
             cluster.server(node).call(async move |node| node.change_device("vm", change).await).await.unwrap()
         };
-        create(&cluster, "vm", CacheMode::Writethrough, 0).await;
+        create(&cluster, "vm", 0).await;
         snapshot(&cluster, "vm", "before").await;
         boot_device(&cluster, "vm".into()).await;
         assert_eq!(start(0, 1, 2, Origin::Resume).await, Ok(()));
@@ -235,9 +230,9 @@ fn a_device_does_not_resume_after_a_rollback() {
 /// A clone's guest arrives, and its migration is called off. Says whether the guest may carry on at the source.
 fn resumes_at_the_source(meanwhile: impl AsyncFnOnce(&Cluster, &str)) -> bool {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        write_slots(&create(&cluster, "image", CacheMode::Writethrough, 0).await, 1, 1).await;
+        write_slots(&create(&cluster, "image", 0).await, 1, 1).await;
         snapshot(&cluster, "image", "base").await;
-        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "base".into(), cache: None };
+        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "base".into() };
         execute(&cluster, "vm", clone).await;
         let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Fail, None)).await.unwrap();
         let change = async |node, change| {
@@ -281,7 +276,7 @@ fn a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_
                 let (server, export) = (cluster.server(node), export.to_owned());
                 server.call(async move |node| node.change_device(&export, change).await).await.unwrap()
             };
-            let (export, _guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+            let (export, _guest) = start_vm(&cluster, OutagePolicy::Fail).await;
             boot_device(&cluster, export.clone()).await;
             // Otherwise the VM is only being saved.
             if is_migrating {
@@ -316,7 +311,7 @@ fn a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_
 fn after_a_save_that_may_lack_pages_only_a_forced_attach_reserves_the_disk_or_its_clone() {
     for is_seen_through in [true, false] {
         Cluster::simulate(1, Layout::of(7), async |cluster| {
-            let (export, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+            let (export, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
             boot_device(&cluster, export.clone()).await;
             let run = DeviceRun { device: 1, number: 1 };
             let parting = Parting { rings: 0, has_lost_writes: false, is_copied: true };
@@ -331,7 +326,7 @@ fn after_a_save_that_may_lack_pages_only_a_forced_attach_reserves_the_disk_or_it
             }
             drop(guest);
             execute(&cluster, "vm", DiskCommand::CreateSnapshot { snapshot: "saved".into() }).await;
-            let clone = DiskCommand::Clone { parent: "vm".into(), snapshot: "saved".into(), cache: None };
+            let clone = DiskCommand::Clone { parent: "vm".into(), snapshot: "saved".into() };
             execute(&cluster, "copy", clone).await;
             reserve(&cluster, "vm", detach(0)).await.unwrap();
 
@@ -348,7 +343,7 @@ fn after_a_save_that_may_lack_pages_only_a_forced_attach_reserves_the_disk_or_it
 }
 
 async fn end_vm_and_attach(cluster: &Cluster, ending: Ending, is_vhost: bool) {
-    let (export, guest) = start_vm(cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+    let (export, guest) = start_vm(cluster, OutagePolicy::Wait).await;
     if is_vhost {
         boot_device(cluster, export.clone()).await;
     }
@@ -356,52 +351,29 @@ async fn end_vm_and_attach(cluster: &Cluster, ending: Ending, is_vhost: bool) {
     if ending == Ending::Clean {
         drop(guest);
     } else {
-        isolate_after(cluster, 0, write_block(&guest, 0, 2)).await;
+        drop(isolate_during(cluster, 0, write_block(&guest, 0, 2)).await);
     }
-    if ending == Ending::LossKnown {
+    if ending == Ending::Crash {
         restart(cluster, 0).await;
-        assert_eq!(cluster.server(0).open(&export).await.unwrap().flush().await, Err(IoError::WritesLost));
+        expect_slots(&cluster.server(0).open(&export).await.unwrap(), 2, 1).await;
     }
     // n0 may be cut off.
     let through_n1 = async |command| {
         let server = cluster.server(1);
         server.call(async |node| node.reserve("vm", command, node.ticket("vm").await?).await).await.unwrap()
     };
-    let force = ending == Ending::LossByDetach;
+    let force = ending == Ending::ForcedDetach;
     through_n1(ReservationCommand::Detach { node: "n0".into(), force }).await.unwrap();
 
-    let attach_at_n1 = async |force| {
-        let (node, owner, socket, outage) = ("n1".into(), Some("uuid".into()), None, None);
-        through_n1(ReservationCommand::Attach { node, owner, socket, outage, force }).await
-    };
-    let needs_force = is_vhost && ending != Ending::Clean;
-    if needs_force {
-        // Neither time nor a repeated detach makes the disk forget.
-        for _ in 0..2 {
-            let refusal = attach_at_n1(false).await.err();
-            assert_eq!(
-                refusal,
-                Some(Refusal::UnconfirmedLoss.into()),
-                "{ending:?}: a saved guest could be deceived"
-            );
-            through_n1(detach(0)).await.unwrap();
-            cluster.sleep(secs(120)).await;
-        }
-    }
-    let guest =
-        cluster.server(1).open(&attach_at_n1(needs_force).await.unwrap().unwrap().export).await.unwrap();
-    assert_eq!(read_number(&guest, 0).await, 1);
-    guest.flush().await.unwrap();
-    drop(guest);
-    through_n1(detach(1)).await.unwrap();
-    attach_at_n1(false).await.expect("the loss has been confirmed");
+    let export = through_n1(attach(1, OutagePolicy::Wait, None)).await.unwrap().unwrap().export;
+    expect_slots(&cluster.server(1).open(&export).await.unwrap(), 2, 1).await;
 }
 
 #[test]
 fn a_forced_detach_of_a_vhost_guest_whose_writes_are_saved_leaves_its_disk_free() {
     for (has_flushed, is_node_dead) in [(true, true), (true, false), (false, true), (false, false)] {
         Cluster::simulate(1, Layout::of(7), async |cluster| {
-            let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+            let (export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
             boot_device(&cluster, export).await;
             write_block(&guest, 0, 2).await;
             if has_flushed {
@@ -418,34 +390,30 @@ fn a_forced_detach_of_a_vhost_guest_whose_writes_are_saved_leaves_its_disk_free(
     }
 }
 
-/// A vhost-user guest at n0 has lost a write, and the log knows.
-async fn lose_a_devices_write(cluster: &Cluster) {
-    let (export, guest) = start_vm(cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+/// The node of a vhost-user guest has crashed with a write under way.
+async fn crash_under_a_device(cluster: &Cluster) {
+    let (export, guest) = start_vm(cluster, OutagePolicy::Wait).await;
     boot_device(cluster, export.clone()).await;
     snapshot(cluster, "vm", "before").await;
     guest.write(SLOT, block(1)).await.unwrap();
-    isolate_after(cluster, 0, write_block(&guest, 0, 2)).await;
+    drop(isolate_during(cluster, 0, write_block(&guest, 0, 2)).await);
     restart(cluster, 0).await;
-    assert_eq!(cluster.server(0).open(&export).await.unwrap().flush().await, Err(IoError::WritesLost));
+    expect_slots(&cluster.server(0).open(&export).await.unwrap(), 2, 1).await;
     cluster.sleep(4 * QUIET).await;
 }
 
-async fn expect_force_to_be_needed(cluster: &Cluster) {
-    expect_force_to_be_needed_for(cluster, "vm", 0).await;
-}
-
-async fn expect_force_to_be_needed_for(cluster: &Cluster, disk: &'static str, node: usize) {
-    let refusal = reserve(cluster, disk, attach(node, OutagePolicy::Wait, None)).await.err();
-    assert_eq!(refusal, Some(Refusal::UnconfirmedLoss.into()), "a saved guest could be deceived");
-    let guest = open_reserved(cluster, disk, node).await;
+/// No guest can believe in a write that is lost, so the next needs nobody's word.
+async fn expect_plain_attach(cluster: &Cluster, disk: &'static str, node: usize) {
+    let export = reserve(cluster, disk, attach(node, OutagePolicy::Wait, None)).await.unwrap();
+    let guest = cluster.server(node).open(&export).await.unwrap();
     assert_eq!(read_number(&guest, 0).await, 1);
     guest.flush().await.unwrap();
 }
 
 #[test]
-fn a_vhost_guests_loss_outlasts_a_migration_a_rollback_a_checkpoint_and_a_restart() {
+fn a_crash_under_a_vhost_guest_needs_no_force_after_a_migration_a_rollback_a_checkpoint_and_a_restart() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        lose_a_devices_write(&cluster).await;
+        crash_under_a_device(&cluster).await;
         for command in [migrate(1), detach(0), detach(1)] {
             reserve(&cluster, "vm", command).await.unwrap();
         }
@@ -453,16 +421,16 @@ fn a_vhost_guests_loss_outlasts_a_migration_a_rollback_a_checkpoint_and_a_restar
         cluster.sleep(4 * QUIET).await;
         cluster.nodes().for_each(|node| cluster.start(node));
         cluster.until_healthy(RECOVERY).await;
-        expect_force_to_be_needed(&cluster).await;
+        expect_plain_attach(&cluster, "vm", 0).await;
     });
 }
 
 /// A salvage ends the reservation, if a detach hasn't.
 #[test]
-fn a_vhost_guests_loss_outlasts_a_salvage() {
+fn a_crash_under_a_vhost_guest_needs_no_force_after_a_salvage() {
     for is_detached in [true, false] {
         Cluster::simulate(1, Layout::of(12), async |cluster| {
-            lose_a_devices_write(&cluster).await;
+            crash_under_a_device(&cluster).await;
             if is_detached {
                 reserve(&cluster, "vm", detach(0)).await.unwrap();
                 cluster.sleep(4 * QUIET).await;
@@ -474,39 +442,39 @@ fn a_vhost_guests_loss_outlasts_a_salvage() {
             cluster.sleep(secs(10)).await;
             let lost = lost[..3].iter().map(|&node| cluster.member(node).name.clone()).collect();
             administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
-            expect_force_to_be_needed(&cluster).await;
+            expect_plain_attach(&cluster, "vm", 0).await;
         });
     }
 }
 
-/// Only the three hosts that are lost had the record that writes were being cached.
+/// Only the three hosts that are lost had the newest records.
 #[test]
-fn a_vhost_guests_loss_outlasts_a_salvage_that_loses_every_sign_of_it() {
+fn a_crash_under_a_vhost_guest_needs_no_force_after_a_salvage_that_loses_the_newest_records() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (lost, spared) = ([0, 1, 3], [2, 4]);
-        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+        let (export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
         boot_device(&cluster, export).await;
         cluster.sleep(4 * QUIET).await;
         spared.iter().for_each(|&node| cluster.machine(node).kill());
         guest.write(SLOT, block(1)).await.unwrap();
-        isolate_after(&cluster, 0, write_block(&guest, 0, 2)).await;
+        drop(isolate_during(&cluster, 0, write_block(&guest, 0, 2)).await);
         lost.iter().for_each(|&node| cluster.destroy(node));
         spared.iter().for_each(|&node| cluster.start(node));
         cluster.start(cluster.add(cluster.size()));
         cluster.sleep(secs(10)).await;
         let lost = lost.iter().map(|&node| cluster.member(node).name.clone()).collect();
         administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
-        expect_force_to_be_needed_for(&cluster, "vm", spared[0]).await;
+        expect_plain_attach(&cluster, "vm", spared[0]).await;
     });
 }
 
 /// The records of the device's first start are lost too, and perhaps that of the reservation.
 #[test]
-fn a_vhost_guests_loss_outlasts_a_salvage_that_loses_every_sign_of_the_guest() {
+fn a_crash_under_a_vhost_guest_needs_no_force_after_a_salvage_that_loses_every_sign_of_the_guest() {
     for is_reservation_lost in [false, true] {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
             let (lost, spared) = ([0, 1, 3], [2, 4]);
-            let (mut export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+            let (mut export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
             drop(guest);
             if is_reservation_lost {
                 reserve(&cluster, "vm", detach(0)).await.unwrap();
@@ -519,70 +487,61 @@ fn a_vhost_guests_loss_outlasts_a_salvage_that_loses_every_sign_of_the_guest() {
             let guest = cluster.server(0).open(&export).await.unwrap();
             boot_device(&cluster, export).await;
             guest.write(SLOT, block(1)).await.unwrap();
-            isolate_after(&cluster, 0, write_block(&guest, 0, 2)).await;
+            drop(isolate_during(&cluster, 0, write_block(&guest, 0, 2)).await);
             lost.iter().for_each(|&node| cluster.destroy(node));
             spared.iter().for_each(|&node| cluster.start(node));
             cluster.start(cluster.add(cluster.size()));
             cluster.sleep(secs(10)).await;
             let lost = lost.iter().map(|&node| cluster.member(node).name.clone()).collect();
             administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
-            expect_force_to_be_needed_for(&cluster, "vm", spared[0]).await;
+            expect_plain_attach(&cluster, "vm", spared[0]).await;
         });
     }
 }
 
-/// The guest may have been saved, and be restored on the clone.
 #[test]
-fn a_clone_needs_force_only_if_its_snapshot_was_taken_while_a_vhost_guests_loss_was_unconfirmed() {
+fn no_clone_needs_force_after_a_crash_under_a_vhost_guest() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+        let (export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
         boot_device(&cluster, export).await;
         guest.write(SLOT, block(1)).await.unwrap();
         snapshot(&cluster, "vm", "before").await;
-        isolate_after(&cluster, 0, write_block(&guest, 0, 2)).await;
+        drop(isolate_during(&cluster, 0, write_block(&guest, 0, 2)).await);
         restart(&cluster, 0).await;
         snapshot(&cluster, "vm", "reserved").await;
         reserve(&cluster, "vm", detach(0)).await.unwrap();
         snapshot(&cluster, "vm", "detached").await;
-        expect_force_to_be_needed(&cluster).await;
+        expect_plain_attach(&cluster, "vm", 0).await;
         snapshot(&cluster, "vm", "after").await;
 
-        for (name, has_loss) in [("before", false), ("reserved", true), ("detached", true), ("after", false)]
-        {
-            let clone = DiskCommand::Clone { parent: "vm".into(), snapshot: name.into(), cache: None };
+        for name in ["before", "reserved", "detached", "after"] {
+            let clone = DiskCommand::Clone { parent: "vm".into(), snapshot: name.into() };
             execute(&cluster, name, clone).await;
-            if has_loss {
-                expect_force_to_be_needed_for(&cluster, name, 0).await;
-            } else {
-                reserve(&cluster, name, attach(0, OutagePolicy::Wait, None)).await.unwrap();
-            }
+            expect_plain_attach(&cluster, name, 0).await;
         }
     });
 }
 
-pub fn cached_write_dies_with_its_gateway() {
+#[test]
+fn a_vm_carries_on_after_its_node_has_died_with_a_write_under_way() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+        let (export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
         guest.write(SLOT, block(1)).await.unwrap();
-        isolate_after(&cluster, 0, write_block(&guest, 0, 2)).await;
+        drop(isolate_during(&cluster, 0, write_block(&guest, 0, 2)).await);
         restart(&cluster, 0).await;
-        // The loss must be known even if the log has had other writers before the VM is back.
         snapshot(&cluster, "vm", "meanwhile").await;
         cluster.sleep(secs(30)).await;
 
         let again = cluster.server(0).open(&export).await.unwrap();
-        assert_eq!(again.flush().await, Err(IoError::WritesLost), "wrong answer");
-        assert_eq!(again.read(0, BLOCK).await, Err(IoError::WritesLost));
-        drop(again);
-        let rebooted = cluster.server(0).open_flushed(&export).await.unwrap();
-        assert_eq!(read_number(&rebooted, 0).await, 1);
+        assert_eq!(again.flush().await, Ok(()));
+        expect_slots(&again, 2, 1).await;
     });
 }
 
-/// The VM's node is told to stop just after it has answered a write that no keeper has yet.
-fn stop_with_a_cached_write(are_keepers_gone: bool) {
+/// The VM's node is told to stop just after it has answered a write, and with another that no keeper has yet.
+fn stop_with_a_write_under_way(are_keepers_gone: bool) {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        drop(create(&cluster, "vm", CacheMode::Writeback, 0).await);
+        drop(create(&cluster, "vm", 0).await);
         let (keepers, _) = locate(&cluster, "vm").await;
         // A gateway that is a keeper too has the write on its own drive.
         let gateway = cluster.nodes().find(|node| !keepers.contains(node)).unwrap();
@@ -590,7 +549,7 @@ fn stop_with_a_cached_write(are_keepers_gone: bool) {
         let guest = cluster.server(gateway).open(&export).await.unwrap();
         guest.write_fua(0, block(1)).await.unwrap();
         guest.write(SLOT, block(1)).await.unwrap();
-        isolate_after(&cluster, gateway, write_block(&guest, 0, 2)).await;
+        drop(isolate_during(&cluster, gateway, write_block(&guest, 0, 2)).await);
         let gone = if are_keepers_gone { keepers } else { Vec::new() };
         gone.iter().for_each(|&node| cluster.machine(node).kill());
         cluster.machine(gateway).set_isolated(false);
@@ -599,47 +558,46 @@ fn stop_with_a_cached_write(are_keepers_gone: bool) {
             gone.iter().for_each(|&node| cluster.start(node));
         };
         let server = cluster.server(gateway);
-        let stopped = futures::join!(server.shut_down(), keepers_return).0.unwrap();
+        let rt = cluster.rt();
+        let stop = rt.timeout(secs(5), server.shut_down());
+        assert_eq!(futures::join!(stop, keepers_return).0, Ok(Some(())));
 
         restart(&cluster, gateway).await;
         cluster.until_healthy(RECOVERY).await;
-        let rebooted = cluster.server(gateway).open_flushed(&export).await.unwrap();
-        let is_kept = read_number(&rebooted, 0).await == 2;
-        assert!(is_kept || stopped.is_err(), "the node didn't say that a write was unsaved");
-        assert!(is_kept, "a SIGTERM lost an answered write");
-        assert_eq!(stopped, Ok(()));
+        let rebooted = cluster.server(gateway).open(&export).await.unwrap();
+        assert_eq!(read_number(&rebooted, SLOT).await, 1, "a SIGTERM lost an answered write");
+        assert!([1, 2].contains(&read_number(&rebooted, 0).await));
     });
 }
 
 #[test]
-fn a_sigterm_saves_cached_writes_while_the_keepers_are_up() {
-    stop_with_a_cached_write(false);
+fn a_sigterm_is_prompt_and_loses_no_answered_write_while_the_keepers_are_up() {
+    stop_with_a_write_under_way(false);
 }
 
 #[test]
-fn a_sigterm_saves_cached_writes_while_the_keepers_are_gone() {
-    stop_with_a_cached_write(true);
+fn a_sigterm_is_prompt_and_loses_no_answered_write_while_the_keepers_are_gone() {
+    stop_with_a_write_under_way(true);
 }
 
 #[test]
-fn no_unforced_command_costs_a_vm_that_is_cut_off_its_cached_writes() {
+fn no_unforced_command_costs_a_vm_that_is_cut_off_its_write() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (_, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+        let (_, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
         snapshot(&cluster, "vm", "before").await;
         guest.write(SLOT, block(1)).await.unwrap();
-        isolate_after(&cluster, 0, write_block(&guest, 0, 2)).await;
+        let write = isolate_during(&cluster, 0, write_block(&guest, 0, 2)).await;
 
         let server = cluster.server(1);
-        let take = || server.execute("vm", DiskCommand::CreateSnapshot { snapshot: "s".into() });
+        let take = |name: &str| server.execute("vm", DiskCommand::CreateSnapshot { snapshot: name.into() });
         let change = async |command| {
             let work = async |node: Rc<kelpie_node::Node>| {
                 node.reserve("vm", command, node.ticket("vm").await?).await
             };
             server.call(work).await.unwrap().map(drop)
         };
-        let held_back = Err(Error::Refused(Refusal::CachedWrites { node: "n0".into() }));
-        assert_eq!(take().await, held_back);
-        assert_eq!(change(migrate(1)).await, held_back);
+        assert_eq!(take("s").await, Ok(()));
+        assert_eq!(change(migrate(1)).await, Ok(()));
         let unforced = ReservationCommand::Detach { node: "n0".into(), force: false };
         assert_eq!(change(unforced).await, Err(Refusal::NodeSilent { node: "n0".into() }.into()));
         assert_eq!(change(attach(0, OutagePolicy::Wait, None)).await, Ok(()));
@@ -654,17 +612,18 @@ fn no_unforced_command_costs_a_vm_that_is_cut_off_its_cached_writes() {
         cluster.sleep(secs(120)).await;
 
         cluster.machine(0).set_isolated(false);
-        assert_eq!(guest.flush().await, Ok(()));
+        write.await;
         assert_eq!(read_number(&guest, 0).await, 2);
-        assert_eq!(take().await, Ok(()));
-        assert_eq!(read_number(&open(&cluster, "vm@s").await, 0).await, 2);
+        assert_eq!(take("later").await, Ok(()));
+        expect_slots(&open(&cluster, "vm@s").await, 2, 1).await;
+        assert_eq!(read_number(&open(&cluster, "vm@later").await, 0).await, 2);
     });
 }
 
 /// The VM writes once, or before each of its `flushes`. Its node dies for good `idleness` later.
 fn snapshot_and_migrate_without_its_node(flushes: usize, idleness: Duration) {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (_, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+        let (_, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
         for _ in 0..flushes {
             write_slots(&guest, 2, 2).await;
             guest.flush().await.unwrap();
@@ -677,41 +636,36 @@ fn snapshot_and_migrate_without_its_node(flushes: usize, idleness: Duration) {
         let command = DiskCommand::CreateSnapshot { snapshot: "s".into() };
         let taken = cluster.server(1).execute("vm", command).await;
         let moved = reserve(&cluster, "vm", migrate(1)).await;
-        let held_back = Some(Error::Refused(Refusal::CachedWrites { node: "n0".into() }));
-        let errors = [taken.err(), moved.err()];
-        assert!(!errors.contains(&held_back), "refused for the sake of a silent node's cached writes");
-        assert_eq!(errors, [None, None]);
+        assert_eq!([taken.err(), moved.err()], [None, None]);
         expect_slots(&open(&cluster, "vm@s").await, 2, 2).await;
     });
 }
 
 #[test]
-fn an_idle_writeback_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent() {
+fn an_idle_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent() {
     snapshot_and_migrate_without_its_node(0, secs(2));
 }
 
 #[test]
-fn a_writeback_vm_that_keeps_flushing_can_be_snapshotted_and_migrated_while_its_node_is_silent() {
+fn a_vm_that_keeps_flushing_can_be_snapshotted_and_migrated_while_its_node_is_silent() {
     for flushes in [1, 40] {
         snapshot_and_migrate_without_its_node(flushes, Duration::ZERO);
     }
 }
 
-// Known issue: bug 80.
 #[test]
-#[should_panic(expected = "refused for the sake of a silent node's cached writes")]
-fn a_busy_writeback_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent() {
+fn a_busy_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent() {
     snapshot_and_migrate_without_its_node(0, secs(1) / 10);
 }
 
 #[test]
-fn a_snapshot_is_taken_once_a_node_that_died_with_cached_writes_is_back() {
+fn a_snapshot_is_taken_once_a_node_that_died_with_a_write_under_way_is_back() {
     for is_rebooted in [false, true] {
         Cluster::simulate(1, Layout::of(7), async |cluster| {
-            let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+            let (export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
             guest.write(SLOT, block(1)).await.unwrap();
             let machine = cluster.machine(0);
-            isolate_after(&cluster, 0, write_block(&guest, 0, 2)).await;
+            drop(isolate_during(&cluster, 0, write_block(&guest, 0, 2)).await);
             if is_rebooted {
                 machine.reboot()
             } else {
@@ -724,17 +678,16 @@ fn a_snapshot_is_taken_once_a_node_that_died_with_cached_writes_is_back() {
             snapshot(&cluster, "vm", "s").await;
             assert_eq!(read_number(&open(&cluster, "vm@s").await, 0).await, 1);
             let again = cluster.server(0).open(&export).await.unwrap();
-            assert_eq!(again.flush().await, Err(IoError::WritesLost), "wrong answer");
+            expect_slots(&again, 2, 1).await;
         });
     }
 }
 
-/// The source is cut off at each moment of the command in turn.
 /// A front end takes a long queue for an outage unless it knows that.
 #[test]
 fn a_migrations_destination_knows_that_its_reads_wait_for_the_limits() {
     Cluster::simulate(0, Layout::of(7), async |cluster| {
-        let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+        let (export, _source) = start_vm(&cluster, OutagePolicy::Fail).await;
         let limits = Limits { iops: Some(10), bytes_per_second: None, burst_seconds: 0 };
         execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
         reserve(&cluster, "vm", migrate(1)).await.unwrap();
@@ -791,12 +744,17 @@ async fn time_to_stop(cluster: &Cluster, backlog: impl Future, request: impl Fut
 }
 
 #[test]
-fn a_stopping_destinations_flush_does_not_wait_for_the_sources_limits() {
+fn a_destinations_flush_does_not_wait_for_the_sources_limits() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (_source, destination) = begin_migration(&cluster).await;
+        let limits = Limits { iops: Some(1), bytes_per_second: None, burst_seconds: 0 };
+        execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
         let reads = futures::future::join_all((0..60).map(|_| read_number(&destination, 0)));
-        let flush = async { destination.flush().await.unwrap() };
-        assert!(time_to_stop(&cluster, reads, flush).await < secs(2), "the flush waited for the limits");
+        let flush = async {
+            cluster.sleep(secs(1)).await;
+            cluster.rt().timeout(secs(1), destination.flush()).await
+        };
+        assert_eq!(futures::join!(reads, flush).1, Ok(Ok(())), "the flush waited for the limits");
     });
 }
 
@@ -814,7 +772,7 @@ fn a_stopping_destination_does_not_wait_for_the_sources_limited_writes() {
 
 /// A VM at n0, and the connection of its migration's destination, n1, which has read through n0.
 async fn begin_migration(cluster: &Cluster) -> (Guest, Guest) {
-    let (export, source) = start_vm(cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+    let (export, source) = start_vm(cluster, OutagePolicy::Fail).await;
     reserve(cluster, "vm", migrate(1)).await.unwrap();
     let destination = cluster.server(1).open(&export).await.unwrap();
     assert_eq!(read_number(&destination, 0).await, 1);
@@ -897,12 +855,12 @@ fn a_read_for_the_other_node_of_a_migration_does_not_count_as_a_client() {
     });
 }
 
+/// The source is cut off at each moment of the command in turn.
 #[test]
 fn a_migration_that_has_begun_owes_nothing_to_its_source() {
-    let mut migrations = 0;
     for step in 0..40 {
-        migrations += Cluster::simulate(step, Layout::of(7), async |cluster| {
-            let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+        Cluster::simulate(step, Layout::of(7), async |cluster| {
+            let (export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
             let server = cluster.server(1);
             let ticket = server.call(async |node| node.ticket("vm").await).await.unwrap().unwrap();
             guest.write(SLOT, block(1)).await.unwrap();
@@ -917,17 +875,12 @@ fn a_migration_that_has_begun_owes_nothing_to_its_source() {
                 cluster.machine(0).set_isolated(true);
             };
             let outcome = futures::join!(migrate, cut).0.unwrap().map(drop);
-            if outcome == Err(Refusal::CachedWrites { node: "n0".into() }.into()) {
-                return 0;
-            }
             assert_eq!(outcome, Ok(()));
             let destination = server.open(&export).await.unwrap();
             assert_eq!(destination.flush().await, Ok(()), "needless error at step {step}");
             assert_eq!(read_number(&destination, 0).await, 2);
-            1
         });
     }
-    assert!((1..40).contains(&migrations), "the cuts were to fall on both sides of the commit");
 }
 
 #[test]
@@ -935,7 +888,7 @@ fn an_attach_that_was_held_up_does_nothing_once_its_repeat_was_refused_a_socket(
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         serve_sockets(&cluster).await;
         for disk in ["one", "two"] {
-            execute(&cluster, disk, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+            execute(&cluster, disk, DiskCommand::Create { size: SIZE }).await;
         }
         let (server, at_path) = (cluster.server(1), || attach(0, OutagePolicy::Fail, Some("/run/vm")));
         reserve(&cluster, "one", at_path()).await.unwrap();
@@ -955,8 +908,7 @@ fn a_disk_that_was_reserved_just_before_its_node_died_is_at_stake() {
         Cluster::simulate(seed, Layout::of(3), async |cluster| {
             let disks = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
             for disk in disks {
-                execute(&cluster, disk, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })
-                    .await;
+                execute(&cluster, disk, DiskCommand::Create { size: SIZE }).await;
                 if disk == "l" {
                     reserve(&cluster, "a", detach(0)).await.unwrap();
                 }
@@ -976,9 +928,9 @@ fn a_disk_that_was_reserved_just_before_its_node_died_is_at_stake() {
 }
 
 #[test]
-fn a_crash_is_only_a_pause_for_a_writeback_vm_that_has_flushed_or_been_idle() {
+fn a_crash_is_only_a_pause_for_a_vm_that_has_flushed_or_been_idle() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, mut guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+        let (export, mut guest) = start_vm(&cluster, OutagePolicy::Fail).await;
         for (number, flushes) in [(2, true), (3, false)] {
             write_slots(&guest, 4, number).await;
             if flushes {
@@ -994,9 +946,9 @@ fn a_crash_is_only_a_pause_for_a_writeback_vm_that_has_flushed_or_been_idle() {
 }
 
 #[test]
-fn a_crash_is_only_a_pause_for_a_writeback_vm_however_often_it_has_flushed() {
+fn a_crash_is_only_a_pause_for_a_vm_however_often_it_has_flushed() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+        let (export, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
         for number in 1..=40 {
             write_slots(&guest, 4, number).await;
             guest.flush().await.unwrap();
@@ -1010,10 +962,10 @@ fn a_crash_is_only_a_pause_for_a_writeback_vm_however_often_it_has_flushed() {
 
 /// The VM's node is cut off as soon as either of two flushes has succeeded, and then crashes.
 #[test]
-fn a_crash_is_only_a_pause_for_a_writeback_vm_that_flushed_on_two_queues_at_once() {
+fn a_crash_is_only_a_pause_for_a_vm_that_flushed_on_two_queues_at_once() {
     for seed in 0..8 {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
-            let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Fail).await;
+            let (export, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
             drop(guest);
             let (name, machine) = (export.clone(), cluster.machine(0));
             let rt = cluster.rt().clone();
@@ -1037,13 +989,12 @@ fn a_crash_is_only_a_pause_for_a_writeback_vm_that_flushed_on_two_queues_at_once
 }
 
 /// Several queues write, trim and flush without pause, and the VM's node is cut off at any moment. Then it crashes, or
-/// another takes a snapshot. Either may be refused, but what succeeds has every write that was answered.
+/// another takes a snapshot. Either succeeds, and has every write that was answered.
 #[test]
 fn no_answered_write_is_missed_among_flushes_on_other_queues() {
-    let (mut successes, mut refusals) = (0, 0);
     for seed in 0..56 {
-        let has_succeeded = Cluster::simulate(seed, Layout::of(5), async |cluster| {
-            let (export, guest) = start_vm(&cluster, CacheMode::Writeback, OutagePolicy::Wait).await;
+        Cluster::simulate(seed, Layout::of(5), async |cluster| {
+            let (export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
             let (rt, answered) = (cluster.rt(), RefCell::new([0; 3]));
             let queue = async |queue: usize| {
                 for number in 1.. {
@@ -1070,35 +1021,24 @@ fn no_answered_write_is_missed_among_flushes_on_other_queues() {
             futures::future::select(Box::pin(cut), queues).await;
             let reader = if seed % 2 == 0 {
                 restart(&cluster, 0).await;
-                let guest = cluster.server(0).open(&export).await.unwrap();
-                match guest.flush().await {
-                    Ok(()) => guest,
-                    Err(IoError::WritesLost) => return false,
-                    Err(error) => panic!("{error}"),
-                }
+                cluster.server(0).open(&export).await.unwrap()
             } else {
                 let command = DiskCommand::CreateSnapshot { snapshot: "s".into() };
-                match cluster.server(1).execute("vm", command).await {
-                    Ok(()) => cluster.server(1).open("vm@s").await.unwrap(),
-                    Err(Error::Refused(Refusal::CachedWrites { .. })) => return false,
-                    Err(error) => panic!("{error}"),
-                }
+                cluster.server(1).execute("vm", command).await.unwrap();
+                cluster.server(1).open("vm@s").await.unwrap()
             };
             for (queue, number) in answered.take().into_iter().enumerate() {
                 let found = read_number(&reader, (1 + queue as u64) * SLOT).await;
                 assert!((number..=number + 1).contains(&found), "wrong answer: {found} for {number}");
             }
-            true
         });
-        *if has_succeeded { &mut successes } else { &mut refusals } += 1;
     }
-    assert!(successes > 0 && refusals > 0, "{successes} succeeded, and {refusals} were refused");
 }
 
 #[test]
 fn a_reserved_export_opens_while_the_catalog_is_out_of_reach() {
     Cluster::simulate(1, Layout::of(24), async |cluster| {
-        let (export, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+        let (export, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
         drop(guest);
         cluster.sleep(secs(10)).await;
         let (keepers, holders) = locate(&cluster, "vm").await;
@@ -1116,7 +1056,7 @@ fn a_reserved_export_opens_while_the_catalog_is_out_of_reach() {
 #[test]
 fn a_salvaged_log_keeps_no_reservation() {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
-        let (export, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let (export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
         cluster.sleep(QUIET).await;
         let (keepers, _) = locate(&cluster, "vm").await;
         let lost: Vec<_> = keepers.into_iter().filter(|&node| node != 0).take(3).collect();
@@ -1212,7 +1152,7 @@ fn a_node_serves_the_sockets_that_the_logs_name_whatever_became_of_it() {
         let paths = serve_sockets(&cluster).await;
         let at = |path| attach(0, OutagePolicy::Fail, Some(path));
         for disk in ["one", "two"] {
-            execute(&cluster, disk, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+            execute(&cluster, disk, DiskCommand::Create { size: SIZE }).await;
         }
         let one = ("/run/one".to_owned(), reserve(&cluster, "one", at("/run/one")).await.unwrap());
         for path in ["/etc/two", "/run/one"] {
@@ -1252,7 +1192,7 @@ const LINKED: &str = "/run/link/shared";
 
 async fn create_two(cluster: &Cluster) {
     for disk in ["one", "two"] {
-        execute(cluster, disk, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(cluster, disk, DiskCommand::Create { size: SIZE }).await;
     }
 }
 
@@ -1469,7 +1409,7 @@ async fn lose_a_listing_after(
     meanwhile: impl AsyncFnOnce(&str),
 ) -> (&'static str, String) {
     serve_sockets(cluster).await;
-    let create = || DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+    let create = || DiskCommand::Create { size: SIZE };
     let mut names = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"].into_iter();
     let (disk, keepers) = loop {
         let disk = names.next().expect("some disk shares few keepers with its shard");
@@ -1510,8 +1450,7 @@ fn forget_a_path_after_a_loss(loses_name: bool) {
         let (_, export) = lose_a_listing(&cluster, loses_name).await;
         for other in ["other", "another"] {
             let paths = forget_sockets(&cluster).await;
-            execute(&cluster, other, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })
-                .await;
+            execute(&cluster, other, DiskCommand::Create { size: SIZE }).await;
             let _ = attach_at(&cluster, other, SHARED).await;
             cluster.sleep(RECOVERY).await;
             cluster.server(0).open(&export).await.expect("the reservation has ended");
@@ -1568,7 +1507,7 @@ fn a_stopped_disks_reservation_is_listed_after_a_loss() {
 fn a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it_is_deleted() {
     Cluster::simulate(1, Layout::of(12), async |cluster| {
         let disk = lose_a_stopped_disks_listing(&cluster).await;
-        execute(&cluster, "other", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "other", DiskCommand::Create { size: SIZE }).await;
         let paths = forget_sockets(&cluster).await;
         cluster.sleep(secs(30)).await;
 
@@ -1687,7 +1626,7 @@ fn a_socket_beyond_a_nodes_limit_is_refused_until_another_has_gone() {
         let disks: Vec<&'static str> =
             (0..=SOCKETS_MAX).map(|number| &*format!("d{number}").leak()).collect();
         for &disk in &disks {
-            execute(&cluster, disk, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+            execute(&cluster, disk, DiskCommand::Create { size: SIZE }).await;
         }
         for &disk in &disks[1..] {
             reserve(&cluster, disk, at(disk)).await.unwrap();
@@ -1706,7 +1645,7 @@ fn a_socket_beyond_a_nodes_limit_is_refused_until_another_has_gone() {
 fn a_rolled_back_keeper_does_not_bring_a_deleted_disks_export_back() {
     for seed in 0..4 {
         Cluster::simulate(seed, Layout::of(3), async |cluster| {
-            let (export, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+            let (export, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
             let backup = cluster.machine(0).drive().copy();
             drop(guest);
             reserve(&cluster, "vm", detach(0)).await.unwrap();
@@ -1729,7 +1668,7 @@ fn a_rolled_back_keeper_does_not_bring_a_deleted_disks_export_back() {
 fn a_rolled_back_keeper_does_not_bring_a_deleted_disk_back_after_the_others_were_replaced() {
     for (seed, replaced) in (0..4).flat_map(|seed| [(seed, 1..2), (seed, 1..3)]) {
         Cluster::simulate(seed, Layout::of(3), async |cluster| {
-            let (export, guest) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+            let (export, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
             cluster.sleep(QUIET).await;
             let backup = cluster.machine(0).drive().copy();
             drop(guest);
@@ -1783,7 +1722,7 @@ fn a_forwarded_read_fails_on_time_in_an_outage_though_later_ones_wait_for_the_li
 #[test]
 fn a_qemu_that_was_between_two_tries_for_a_detach_is_not_let_in_by_a_later_migration() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let (export, _source) = start_vm(&cluster, OutagePolicy::Wait).await;
         reserve(&cluster, "vm", migrate(1)).await.unwrap();
         cluster.machine(0).kill();
         let new = cluster.server(1).open(&export).await.unwrap();
@@ -1821,7 +1760,7 @@ fn a_migration_needs_force_only_if_that_node_was_detached_without_seeing_its_cli
     ];
     for (events, needs_force) in cases {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
-            let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+            let (export, _source) = start_vm(&cluster, OutagePolicy::Wait).await;
             reserve(&cluster, "vm", migrate(1)).await.unwrap();
             for event in events {
                 let (server, export) = (cluster.server(1), export.clone());
@@ -1849,26 +1788,25 @@ fn a_migration_needs_force_only_if_that_node_was_detached_without_seeing_its_cli
 }
 
 #[test]
-fn a_dead_clients_last_flush_does_not_wait_for_the_limits_and_its_successor_does() {
+fn a_dead_clients_flush_does_not_wait_for_the_limits_and_its_successors_read_does() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
         let limits = Limits { iops: Some(1), bytes_per_second: None, burst_seconds: 0 };
         execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
         let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
         let (rt, name) = (cluster.rt(), export.clone());
         let die = async move |node: Rc<kelpie_node::Node>| {
-            let handle = node.open_for_device(&name, false).await.unwrap();
+            let handle = node.open(&name).await.unwrap();
             handle.write(0, block(2).into(), false).await.unwrap();
             let queue = (0..40).map(|_| handle.write(BLOCK as u64, block(3).into(), false));
             assert!(rt.timeout(secs(2), futures::future::join_all(queue)).await.is_err());
-            rt.timeout(secs(1), handle.last_flush()).await.expect("it waits for the limits").unwrap();
+            rt.timeout(secs(1), handle.flush()).await.expect("it waits for the limits").unwrap();
         };
         cluster.server(0).call(die).await.unwrap();
 
         let (next, began) = (cluster.server(0).open(&export).await.unwrap(), cluster.rt().now());
-        next.flush().await.unwrap();
-        assert!(cluster.rt().now() - began > secs(30), "dying has got a guest round its limits");
         assert_eq!(read_number(&next, 0).await, 2);
+        assert!(cluster.rt().now() - began > secs(30), "dying has got a guest round its limits");
     });
 }
 
@@ -1903,7 +1841,7 @@ fn a_hang_up_counts_as_leaving_only_at_a_destination_that_has_never_written() {
         [(0, &[false], true), (1, &[false], false), (1, &[true], true), (1, &[true, false], true)];
     for (node, visits, needs_force) in cases {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
-            execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+            execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
             let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
             reserve(&cluster, "vm", migrate(1)).await.unwrap();
             for &writes in visits {
@@ -1921,7 +1859,7 @@ fn a_hang_up_counts_as_leaving_only_at_a_destination_that_has_never_written() {
 #[should_panic(expected = "the migration back needs force")]
 fn a_vm_migrates_back_to_a_node_whose_nbd_qemu_was_killed() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
         let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
         reserve(&cluster, "vm", migrate(1)).await.unwrap();
         hang_up_at(&cluster, 0, &export, true).await;
@@ -1938,7 +1876,7 @@ fn a_vm_migrates_back_to_a_node_whose_nbd_qemu_was_killed() {
 /// A VM is cut off at n0. Another client comes and says goodbye, and the disk migrates away and back.
 fn migrates_back_after_a_visit(visitor_writes: bool, node_restarts: bool) -> bool {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
         let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
         hang_up_at(&cluster, 0, &export, true).await;
         if node_restarts {
@@ -1980,7 +1918,7 @@ fn a_tool_that_only_looks_does_not_vouch_for_a_qemu_that_a_restart_cut_off() {
 #[should_panic(expected = "a detached QEMU overwrote saved data")]
 fn a_destination_that_hung_up_before_its_first_write_is_not_let_in_by_a_later_migration() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let (export, source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let (export, source) = start_vm(&cluster, OutagePolicy::Wait).await;
         reserve(&cluster, "vm", migrate(1)).await.unwrap();
         hang_up_at(&cluster, 1, &export, false).await;
         reserve(&cluster, "vm", detach_gently(1)).await.unwrap();
@@ -2001,7 +1939,7 @@ async fn move_node(cluster: &Cluster, node: usize) {
 #[test]
 fn a_node_that_has_moved_lets_in_only_a_device_though_its_reservation_has_served_one() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let (export, source) = start_vm(&cluster, OutagePolicy::Wait).await;
         boot_device(&cluster, export.clone()).await;
         drop(source);
         for command in [migrate(1), detach(0), migrate(2)] {
@@ -2011,7 +1949,9 @@ fn a_node_that_has_moved_lets_in_only_a_device_though_its_reservation_has_served
         guest.write_fua(0, block(3)).await.unwrap();
         move_node(&cluster, 2).await;
         assert_kept_out(&cluster, 2, &export, &guest).await;
-        assert_eq!(read_number(&cluster.server(2).open_flushed(&export).await.unwrap(), 0).await, 3);
+        let open =
+            async move |node: Rc<kelpie_node::Node>| node.open_for_device(&export, true).await.map(drop);
+        assert_eq!(cluster.server(2).call(open).await, Some(Ok(())));
     });
 }
 
@@ -2019,7 +1959,7 @@ fn a_node_that_has_moved_lets_in_only_a_device_though_its_reservation_has_served
 fn an_nbd_qemu_that_was_away_for_a_detach_is_kept_out_though_its_reservation_has_served_a_device() {
     for restarts in [false, true] {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
-            let (export, source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+            let (export, source) = start_vm(&cluster, OutagePolicy::Wait).await;
             boot_device(&cluster, export.clone()).await;
             drop(source);
             reserve(&cluster, "vm", migrate(1)).await.unwrap();
@@ -2040,7 +1980,7 @@ fn an_nbd_qemu_that_was_away_for_a_detach_is_kept_out_though_its_reservation_has
 fn a_node_that_may_have_the_host_of_a_source_whose_qemu_is_away_gets_its_part_only_by_force() {
     for (has_part, is_source_back) in [(false, false), (false, true), (true, false)] {
         Cluster::simulate(1, Layout::of(7), async |cluster| {
-            let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+            let (export, _source) = start_vm(&cluster, OutagePolicy::Wait).await;
             if has_part {
                 reserve(&cluster, "vm", migrate(2)).await.unwrap();
             }
@@ -2075,7 +2015,7 @@ fn a_node_that_may_have_the_host_of_a_source_whose_qemu_is_away_gets_its_part_on
 #[test]
 fn a_connected_vm_migrates_to_a_newer_node_without_force_and_outlasts_its_sources_forced_detach() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let (export, _source) = start_vm(&cluster, OutagePolicy::Wait).await;
         move_node(&cluster, 2).await;
         for command in [migrate(2), detach(0)] {
             reserve(&cluster, "vm", command).await.unwrap();
@@ -2090,7 +2030,7 @@ fn a_connected_vm_migrates_to_a_newer_node_without_force_and_outlasts_its_source
 #[should_panic(expected = "a detached QEMU overwrote saved data")]
 fn a_node_that_a_forced_out_hosts_address_floats_to_does_not_let_its_qemu_in() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let (export, _source) = start_vm(&cluster, OutagePolicy::Wait).await;
         for command in [migrate(1), detach(0)] {
             reserve(&cluster, "vm", command).await.unwrap();
         }
@@ -2103,7 +2043,7 @@ fn a_node_that_a_forced_out_hosts_address_floats_to_does_not_let_its_qemu_in() {
 
 /// A guest at n0 reads during a save that nobody sees through.
 async fn save_without_pages(cluster: &Cluster) {
-    let (export, _guest) = start_vm(cluster, CacheMode::Writethrough, OutagePolicy::Fail).await;
+    let (export, _guest) = start_vm(cluster, OutagePolicy::Fail).await;
     boot_device(cluster, export.clone()).await;
     let copy = DeviceChange::Copy(DeviceRun { device: 1, number: 1 }, 1);
     change_device_at_n0(cluster, &export, copy).await.unwrap();
@@ -2162,7 +2102,7 @@ fn a_suspended_guest_that_was_saved_without_its_pages_does_not_wake_under_a_new_
 #[test]
 fn a_node_that_moves_during_a_migration_does_not_take_another_client_for_the_old_qemu() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, _another) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let (export, _another) = start_vm(&cluster, OutagePolicy::Wait).await;
         reserve(&cluster, "vm", migrate(2)).await.unwrap();
         move_node(&cluster, 2).await;
         let old = cluster.server(2).open(&export).await;
@@ -2173,7 +2113,7 @@ fn a_node_that_moves_during_a_migration_does_not_take_another_client_for_the_old
 #[test]
 fn a_node_that_moves_during_a_migration_serves_it_only_once_it_is_judged_again() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, _source) = start_vm(&cluster, CacheMode::Writethrough, OutagePolicy::Wait).await;
+        let (export, _source) = start_vm(&cluster, OutagePolicy::Wait).await;
         reserve(&cluster, "vm", migrate(2)).await.unwrap();
         cluster.machine(0).kill();
         move_node(&cluster, 2).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_env::Lane;
 use kelpie_fake::Conditions;
-use kelpie_front::{CacheMode, Control, DiskCommand, Error, Refusal};
+use kelpie_front::{Control, DiskCommand, Error, Refusal};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -33,7 +33,7 @@ fn idle_disks_cost_their_gateway_no_messages() {
         };
         let names: Vec<_> = (0..40).map(|number| format!("disk{number}")).collect();
         for name in &names {
-            write_slots(&create(&cluster, name, CacheMode::Writethrough, 0).await, 1, 1).await;
+            write_slots(&create(&cluster, name, 0).await, 1, 1).await;
         }
         let detached = sent_in_ten_seconds().await;
         let guests =
@@ -55,8 +55,7 @@ fn idle_disks_cost_their_gateway_no_messages() {
 fn a_resting_gateway_keeps_its_disk() {
     for seed in 0..12 {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
-            let cache = [CacheMode::Writethrough, CacheMode::Writeback][seed as usize % 2];
-            let guest = create(&cluster, "disk", cache, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             let in_use = Some(Error::Refused(Refusal::InUse { node: cluster.member(0).name.clone() }));
             for round in 1..=4 {
                 write_slots(&guest, 2, round).await;
@@ -94,7 +93,7 @@ fn a_resting_gateway_keeps_its_disk() {
 #[test]
 fn a_disk_that_was_left_moves_at_once_though_its_gateway_has_died() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 6).await, 1, 1).await;
+        write_slots(&create(&cluster, "disk", 6).await, 1, 1).await;
         cluster.sleep(REST).await;
         cluster.machine(6).set_isolated(true);
         let began = cluster.rt().now();
@@ -106,7 +105,7 @@ fn a_disk_that_was_left_moves_at_once_though_its_gateway_has_died() {
 #[test]
 fn the_first_read_is_prompt_however_short_the_rest() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 1, 1).await;
         for tenths in 0..60 {
             until_resting(&cluster).await;
@@ -124,7 +123,7 @@ fn the_first_read_is_prompt_however_short_the_rest() {
 fn a_resting_gateway_keeps_its_disk_from_a_node_that_cant_reach_it() {
     for seed in 0..20 {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             write_slots(&guest, 2, 1).await;
             cluster.sleep(REST).await;
             cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
@@ -142,7 +141,7 @@ fn disks_that_wait_for_slow_keepers_dont_call_the_whole_cluster() {
     Cluster::simulate(1, Layout::of(60), async |cluster| {
         let mut guests = Vec::new();
         for number in 0..20 {
-            guests.push(create(&cluster, &format!("disk{number}"), CacheMode::Writethrough, 0).await);
+            guests.push(create(&cluster, &format!("disk{number}"), 0).await);
             write_slots(&guests[number], 1, 1).await;
         }
         let sent_with = async |latency: Duration| {
@@ -163,12 +162,11 @@ fn disks_that_wait_for_slow_keepers_dont_call_the_whole_cluster() {
     });
 }
 
-/// Were the writer to leave while it waits for the gateway, the next try would begin the wait again elsewhere.
 #[test]
-fn a_snapshots_wait_for_a_dead_gateways_cached_writes_ends_in_a_refusal() {
+fn a_snapshot_has_the_last_writes_of_a_vm_whose_gateway_is_dead() {
     for seed in 0..20 {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
-            execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
+            execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
             let (keepers, _) = locate(&cluster, "disk").await;
             let gateway = (0..7).find(|index| !keepers.contains(index)).unwrap();
             let guest = open_reserved(&cluster, "disk", gateway).await;
@@ -177,20 +175,17 @@ fn a_snapshots_wait_for_a_dead_gateways_cached_writes_ends_in_a_refusal() {
             cluster.sleep(QUIET).await;
             let command = DiskCommand::CreateSnapshot { snapshot: "s".into() };
             let outcome = cluster.any_server().await.execute("disk", command).await;
-            assert_eq!(
-                outcome,
-                Err(Refusal::CachedWrites { node: format!("n{gateway}") }.into()),
-                "seed {seed}"
-            );
+            assert_eq!(outcome, Ok(()), "seed {seed}");
+            expect_slots(&open(&cluster, "disk@s").await, 2, 1).await;
         });
     }
 }
 
 #[test]
-fn a_snapshot_outwaits_the_dead_gateway_of_a_writeback_disk() {
+fn a_snapshot_outwaits_the_dead_gateway_of_a_tool() {
     for seed in 0..20 {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
-            execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
+            execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
             let (keepers, _) = locate(&cluster, "disk").await;
             let gateway = (0..7).find(|index| !keepers.contains(index)).unwrap();
             let guest = cluster.server(gateway).open("disk").await.unwrap();
@@ -209,7 +204,7 @@ fn a_snapshot_outwaits_the_dead_gateway_of_a_writeback_disk() {
 fn a_second_attach_across_a_known_cut_is_refused_without_waiting_for_the_far_keeper() {
     for seed in 0..10 {
         Cluster::simulate(seed, Layout::of(4), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             write_slots(&guest, 2, 1).await;
             cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
             for index in [0, 1] {
@@ -232,8 +227,7 @@ fn disks_that_keep_waking_leave_health_ok() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         let mut guests = Vec::new();
         for number in 0..60 {
-            guests
-                .push(create(&cluster, &format!("disk{number}"), CacheMode::Writethrough, number % 7).await);
+            guests.push(create(&cluster, &format!("disk{number}"), number % 7).await);
         }
         cluster.until_healthy(RECOVERY).await;
         let doze = join_all(guests.iter().map(async |guest| {
@@ -256,7 +250,7 @@ fn disks_that_keep_waking_leave_health_ok() {
 fn a_newcomer_across_a_broken_link_is_refused_without_waiting_for_a_detour() {
     for seed in 0..8 {
         Cluster::simulate(seed, Layout::of(3), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 2).await;
+            let guest = create(&cluster, "disk", 2).await;
             write_slots(&guest, 1, 1).await;
             until_resting(&cluster).await;
             cluster.world.cut(&cluster.machine(1), &cluster.machine(2));

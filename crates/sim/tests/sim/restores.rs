@@ -1,7 +1,7 @@
 //! A whole cluster goes back to Monday's backup, and saves new writes. Then one host turns up with Tuesday's files.
 
 use kelpie_fake::{Drive, DriveImage};
-use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, Health, NodeState};
+use kelpie_front::{ClusterCommand, DiskCommand, Health, NodeState};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -25,7 +25,7 @@ fn back_up(cluster: &Cluster) -> Vec<DriveImage> {
 
 /// Gives both days' backups. Each restart between them makes an epoch.
 async fn live_until_tuesday(cluster: &Cluster, restarts: usize) -> [Vec<DriveImage>; 2] {
-    drop(create(cluster, "disk", CacheMode::Writethrough, 0).await);
+    drop(create(cluster, "disk", 0).await);
     save(cluster, MONDAY).await;
     let monday = back_up(cluster);
     for _ in 0..restarts {
@@ -146,7 +146,7 @@ fn a_host_may_go_back_again_to_the_backup_that_its_cluster_was_restored_to() {
 /// Ten hosts are backed up, the voters an epoch before the rest, and all are restored. The voters are confirmed before
 /// the rest have started. Gives the backups, and the reasons of the nodes that then stop.
 async fn confirm_before_all_have_started(cluster: &Cluster) -> (Vec<DriveImage>, Vec<String>) {
-    drop(create(cluster, "disk", CacheMode::Writethrough, 0).await);
+    drop(create(cluster, "disk", 0).await);
     save(cluster, MONDAY).await;
     let names = cluster.server(0).status().await.expect("the node runs").voters;
     let (voters, rest): (Vec<_>, Vec<_>) =
@@ -275,7 +275,7 @@ fn later_files_of_the_very_epoch_that_was_restored_overwrite_nothing() {
 #[should_panic(expected = "a disk that was created since the restore is gone")]
 fn later_files_of_the_very_epoch_that_was_restored_destroy_no_new_disk() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let creation = DiskCommand::Create { size: SLOT, cache: CacheMode::Writethrough };
+        let creation = DiskCommand::Create { size: SLOT };
         let new_disks = Vec::from_iter((0..12).map(|index| format!("wednesday{index}")));
         cluster.sleep(2 * QUIET).await;
         let monday = back_up(&cluster);

@@ -1,10 +1,11 @@
 //! What the scripts have in common.
 
+use std::pin::Pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_fake::Filter;
-use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, ReservationCommand};
+use kelpie_front::{CheckOptions, ClusterCommand, Control, DiskCommand, ReservationCommand};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -83,8 +84,8 @@ pub async fn administer(cluster: &Cluster, command: ClusterCommand) {
 }
 
 /// Creates a disk and attaches it through the node `gateway`.
-pub async fn create(cluster: &Cluster, disk: &str, cache: CacheMode, gateway: usize) -> Guest {
-    execute(cluster, disk, DiskCommand::Create { size: SIZE, cache }).await;
+pub async fn create(cluster: &Cluster, disk: &str, gateway: usize) -> Guest {
+    execute(cluster, disk, DiskCommand::Create { size: SIZE }).await;
     cluster.server(gateway).open(disk).await.unwrap()
 }
 
@@ -101,9 +102,9 @@ pub async fn open_reserved(cluster: &Cluster, disk: &str, gateway: usize) -> Gue
     cluster.server(gateway).open(&export).await.unwrap()
 }
 
-/// Like [`create`], by way of a reservation, without which no write is cached.
-pub async fn create_reserved(cluster: &Cluster, disk: &str, cache: CacheMode, gateway: usize) -> Guest {
-    execute(cluster, disk, DiskCommand::Create { size: SIZE, cache }).await;
+/// Like [`create`], by way of a reservation.
+pub async fn create_reserved(cluster: &Cluster, disk: &str, gateway: usize) -> Guest {
+    execute(cluster, disk, DiskCommand::Create { size: SIZE }).await;
     open_reserved(cluster, disk, gateway).await
 }
 
@@ -115,14 +116,15 @@ pub async fn release(cluster: &Cluster, disk: &str, gateway: usize) {
     cluster.any_server().await.call(detach).await.unwrap().unwrap();
 }
 
-/// Cuts a gateway off just after `writes`, which its keepers confirm but never get. The guest must have
-/// made a cached write within the last second, or the first of these would wait to be saved.
-pub async fn isolate_after(cluster: &Cluster, gateway: usize, writes: impl Future<Output = ()>) {
-    let machine = cluster.machine(gateway);
+/// Cuts a gateway off with `writes` under way, which its keepers never get. Gives them back, still unanswered.
+pub async fn isolate_during<F: Future>(cluster: &Cluster, gateway: usize, writes: F) -> Pin<Box<F>> {
+    let (machine, mut writes) = (cluster.machine(gateway), Box::pin(writes));
     machine.set_filter(Some(Filter::OutgoingLarge));
-    writes.await;
+    let answer = cluster.rt().timeout(secs(1) / 50, writes.as_mut()).await;
+    assert!(answer.is_err(), "wrong answer: a write was answered that no other node has");
     machine.set_isolated(true);
     machine.set_filter(None);
+    writes
 }
 
 pub async fn snapshot(cluster: &Cluster, disk: &str, name: &str) {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kelpie_front::{CacheMode, Health};
+use kelpie_front::Health;
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -13,7 +13,7 @@ const DISKS: [&str; 3] = ["a", "b", "c"];
 fn with_idle_disks(script: impl AsyncFnOnce(&Cluster)) {
     Cluster::simulate(1, Layout { scrub_period: secs(PERIOD), ..Layout::of(5) }, async |cluster| {
         for disk in DISKS {
-            write_slots(&create(&cluster, disk, CacheMode::Writethrough, 0).await, 2, 7).await;
+            write_slots(&create(&cluster, disk, 0).await, 2, 7).await;
         }
         cluster.sleep(3 * QUIET).await;
         cluster.until_healthy(RECOVERY).await;

@@ -121,11 +121,6 @@ fn move_without_tail() {
 }
 
 #[test]
-fn hide_lost_writes() {
-    script_catches(Rule::HideLostWrites, WRONG, crate::reservations::cached_write_dies_with_its_gateway);
-}
-
-#[test]
 fn repeat_landed_write() {
     script_catches(Rule::RepeatLandedWrite, WRONG, crate::reservations::write_lands_unanswered_at_the_source);
 }

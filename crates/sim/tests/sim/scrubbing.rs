@@ -1,6 +1,6 @@
 //! The scrubber's rounds: their length, and what becomes of one when the node restarts.
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, Health, ScrubProgress};
+use kelpie_front::{ClusterCommand, Control, Health, ScrubProgress};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -23,7 +23,7 @@ async fn until_progress(cluster: &Cluster, is_wanted: impl Fn(ScrubProgress) -> 
 /// Small objects, which cost the scrubber much more than they cost the test. The last is the only one to hold 7.
 async fn fill(cluster: &Cluster, slots: u64) -> kelpie_sim::Guest {
     administer(cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
-    let create = kelpie_front::DiskCommand::Create { size: slots * SLOT, cache: CacheMode::Writethrough };
+    let create = kelpie_front::DiskCommand::Create { size: slots * SLOT };
     execute(cluster, "disk", create).await;
     let guest = cluster.server(0).open("disk").await.unwrap();
     write_slots(&guest, slots - 1, 1).await;

@@ -81,7 +81,7 @@ fn reserved_disks_meet_restarts_replacements_migrations_losses_and_intruders() {
     let mut seen = [0; 5];
     for seed in 404..704 {
         let met = run_seed(seed).work.vms;
-        let counts = [met.restarts, met.replacements, met.switches, met.losses, met.refusals];
+        let counts = [met.restarts, met.replacements, met.switches, met.refusals];
         seen.iter_mut().zip(counts).for_each(|(seen, count)| *seen += count);
         if seen.iter().all(|&count| count >= 2) {
             return;

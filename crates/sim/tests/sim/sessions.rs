@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use kelpie_env::race;
-use kelpie_front::{CacheMode, Control, DiskCommand, Exports, Limits, Refusal, Volume};
+use kelpie_front::{Control, DiskCommand, Exports, Limits, Refusal, Volume};
 use kelpie_node::{Handle, Node};
 use kelpie_sim::{Cluster, Layout};
 
@@ -21,7 +21,7 @@ async fn depose_and_heal(cluster: &Cluster) {
 #[test]
 fn a_front_end_learns_of_each_client_that_it_does_not_order_itself() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
         let server = cluster.server(0);
         let counts = server.call(async |node| {
             let open = async || node.open("vm").await.unwrap();
@@ -40,7 +40,7 @@ fn a_front_end_learns_of_each_client_that_it_does_not_order_itself() {
 #[test]
 fn a_front_end_can_hold_back_a_client_that_it_does_not_order_itself() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
         let (server, rt) = (cluster.server(0), cluster.server(0).process.rt());
         let steps = server.call(async move |node| {
             let open = async || node.open("vm").await.unwrap();
@@ -64,27 +64,29 @@ fn a_front_end_can_hold_back_a_client_that_it_does_not_order_itself() {
 }
 
 #[test]
-fn a_snapshot_waits_for_a_cut_off_gateways_cached_writes() {
+fn a_snapshot_neither_waits_for_a_cut_off_gateways_writes_nor_costs_it_any() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", 0).await;
         write_slots(&guest, 1, 0).await;
-        isolate_after(&cluster, 0, write_slots(&guest, 8, 1)).await;
+        let writes = isolate_during(&cluster, 0, write_slots(&guest, 8, 1)).await;
         let outage = async {
             cluster.sleep(secs(9)).await;
             cluster.world.heal();
         };
         let command = DiskCommand::CreateSnapshot { snapshot: "meanwhile".into() };
-        assert_eq!(join(cluster.server(1).execute("disk", command), outage).await.0, Ok(()));
+        let (server, rt) = (cluster.server(1), cluster.rt());
+        let snapshot = rt.timeout(secs(9), server.execute("disk", command));
+        assert_eq!(futures::join!(snapshot, outage, writes).0, Ok(Ok(())));
         assert_eq!(guest.flush().await, Ok(()));
         expect_slots(&guest, 8, 1).await;
-        expect_slots(&open(&cluster, "disk@meanwhile").await, 8, 1).await;
+        expect_slots(&open(&cluster, "disk@meanwhile").await, 8, 0).await;
     });
 }
 
 #[test]
 fn a_snapshot_costs_a_bare_names_client_nothing_while_it_is_cut_off() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 8, 1).await;
         cluster.machine(0).set_isolated(true);
         let outage = async {
@@ -101,13 +103,13 @@ fn a_snapshot_costs_a_bare_names_client_nothing_while_it_is_cut_off() {
 }
 
 #[test]
-fn a_snapshot_from_before_the_cached_writes_does_not_fence_the_guest() {
+fn a_snapshot_from_before_the_unanswered_writes_does_not_fence_the_guest() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", 0).await;
         write_slots(&guest, 8, 1).await;
         snapshot(&cluster, "disk", "before").await;
-        isolate_after(&cluster, 0, write_slots(&guest, 8, 2)).await;
-        depose_and_heal(&cluster).await;
+        let writes = isolate_during(&cluster, 0, write_slots(&guest, 8, 2)).await;
+        join(writes, depose_and_heal(&cluster)).await;
         assert_eq!(guest.flush().await, Ok(()));
         expect_slots(&guest, 8, 2).await;
         expect_slots(&open(&cluster, "disk@before").await, 8, 1).await;
@@ -117,7 +119,7 @@ fn a_snapshot_from_before_the_cached_writes_does_not_fence_the_guest() {
 #[test]
 fn an_unanswered_write_that_is_appended_again_is_not_shown_until_it_is_saved() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", 0).await;
         guest.write(SLOT, block(1)).await.unwrap();
         cluster.machine(0).set_filter(Some(kelpie_fake::Filter::OutgoingLarge));
         let unanswered = async {
@@ -126,9 +128,8 @@ fn an_unanswered_write_that_is_appended_again_is_not_shown_until_it_is_saved() {
         };
         let read = async {
             cluster.sleep(Duration::from_millis(10)).await;
-            // An answered write behind it is what made it pass for answered too.
-            isolate_after(&cluster, 0, write_block(&guest, SLOT, 2)).await;
-            join(read_number(&guest, 0), depose_and_heal(&cluster)).await.0
+            let later = isolate_during(&cluster, 0, write_block(&guest, SLOT, 2)).await;
+            futures::join!(read_number(&guest, 0), depose_and_heal(&cluster), later).0
         };
         let shown = race(read, unanswered).await;
         assert_eq!(shown, 1);
@@ -141,7 +142,7 @@ fn an_unanswered_write_that_is_appended_again_is_not_shown_until_it_is_saved() {
 /// The gateway is up, but can't reach a majority of the keepers, so one of them gets the log and the command.
 fn is_refused_between_sessions(command: DiskCommand) {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         snapshot(&cluster, "disk", "empty").await;
         let (keepers, _) = locate(&cluster, "disk").await;
         let gateway = (0..cluster.size()).find(|node| !keepers.contains(node)).unwrap();
@@ -178,7 +179,7 @@ fn a_rollback_is_refused_while_the_guests_gateway_is_between_sessions() {
 /// The old client outlives n0. It comes back while its successor's node is restarting, and sends its last write again.
 fn replaced_client_reconnects(is_reserved: bool) {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let export_at = async |node| match is_reserved {
             true => reserve_at(&cluster, "disk", node).await,
             false => "disk".into(),
@@ -215,7 +216,7 @@ fn a_replaced_client_of_a_bare_name_never_writes_again() {
 #[test]
 fn a_read_does_not_pass_a_write_that_is_waiting_for_its_position() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         guest.write(0, block(1)).await.unwrap();
         // So long a write goes to its holders before it is in the log.
         let long = guest.write(0, block(2).repeat(SLOT as usize / BLOCK));
@@ -231,7 +232,7 @@ fn a_read_does_not_pass_a_write_that_is_waiting_for_its_position() {
 #[test]
 fn requests_behind_a_throttled_write_go_ahead_when_the_limit_is_lifted() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         let limit = async |bytes_per_second| {
             let limits = Limits { bytes_per_second, ..Limits::default() };
             execute(&cluster, "disk", DiskCommand::SetLimits { limits }).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use kelpie_env::race;
 use kelpie_fake::Filter;
-use kelpie_front::{CacheMode, CheckOptions, Control, DiskCommand, Health, NodeState, Status};
+use kelpie_front::{CheckOptions, Control, DiskCommand, Health, NodeState, Status};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -58,7 +58,7 @@ fn is_repaired(seed: u64, cause: &str, restarts: bool, strike: impl Fn(&Cluster,
     Cluster::simulate(seed, Layout { repair_after: secs(8), ..Layout::of(nodes) }, async |cluster| {
         let sick = if seed % 4 < 2 { 0 } else { seed as usize % nodes };
         let well = (sick + 1) % nodes;
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, well).await;
+        let guest = create(&cluster, "disk", well).await;
         write_slots(&guest, SLOTS, 1).await;
         cluster.sleep(QUIET).await;
         let stop = Cell::new(seed % 2 == 1);
@@ -123,8 +123,7 @@ fn a_drive_that_takes_seconds_for_each_write_does_not_flap() {
 fn the_disks_of_a_gateway_that_takes_no_data_are_repaired_and_can_move() {
     for (seed, filter) in (0..60).zip(Filter::ALL.into_iter().cycle()) {
         Cluster::simulate(seed, Layout { repair_after: secs(8), ..Layout::of(7) }, async |cluster| {
-            execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })
-                .await;
+            execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
             let sick = locate(&cluster, "disk").await.0[0];
             let old = cluster.server(sick).open("disk").await.unwrap();
             write_slots(&old, SLOTS, 1).await;
@@ -183,11 +182,10 @@ fn a_sick_node_that_three_hosts_cannot_spare_is_named() {
 #[test]
 fn a_node_that_is_only_overloaded_stays_up() {
     Cluster::simulate(1, Layout::of(6), async |cluster| {
-        let attach =
-            async |node| create(&cluster, &format!("disk{node}"), CacheMode::Writethrough, node).await;
+        let attach = async |node| create(&cluster, &format!("disk{node}"), node).await;
         let guests = join_all((0..6).map(attach)).await;
         // Writers go round it, so it is its own guest's reads that keep its link full.
-        let reader = create(&cluster, "read", CacheMode::Writethrough, 5).await;
+        let reader = create(&cluster, "read", 5).await;
         for slot in 0..SLOTS {
             reader.write(slot * SLOT, block(1).repeat(256)).await.unwrap();
         }
@@ -229,7 +227,7 @@ fn repair_goes_round_a_link_that_loses_large_messages() {
     for seed in 0..4 {
         Cluster::simulate(seed, Layout::of(3), async |cluster| {
             let (from, to) = (seed as usize % 3, (seed as usize + 1) % 3);
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, from).await;
+            let guest = create(&cluster, "disk", from).await;
             cluster.world.cut_large_messages(&cluster.machine(from), &cluster.machine(to));
             write_slots(&guest, SLOTS, 1).await;
             cluster.sleep(secs(30)).await;
@@ -247,7 +245,7 @@ fn time_to_move_a_vm(seed: u64, has_stalled_drive: bool, is_reserved: bool) -> D
             true => open_reserved(&cluster, "vm", node).await,
             false => cluster.server(node).open("vm").await.unwrap(),
         };
-        execute(&cluster, "vm", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
         let old = start_at(0).await;
         write_slots(&old, 4, 1).await;
         if has_stalled_drive {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_env::{Bounds, race};
 use kelpie_fake::Filter;
-use kelpie_front::{CacheMode, ClusterCommand, NodeState};
+use kelpie_front::{ClusterCommand, NodeState};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -31,7 +31,7 @@ async fn expect_to_open(cluster: &Cluster) {
 /// Every host returns, n4 with a slow drive.
 fn after_a_power_cut(latency: Duration) {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        create(&cluster, "disk", CacheMode::Writethrough, 0).await.write(0, block(1)).await.unwrap();
+        create(&cluster, "disk", 0).await.write(0, block(1)).await.unwrap();
         cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
         cluster.machine(4).drive().set_latency(latency..=latency);
         cluster.nodes().for_each(|index| cluster.start(index));
@@ -42,7 +42,7 @@ fn after_a_power_cut(latency: Duration) {
 /// The guest's writes go on, and then its VM is restarted.
 fn on_three_hosts(latency: Duration) {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         cluster.machine(2).drive().set_latency(latency..=latency);
         guest.write(0, block(1)).await.unwrap();
         drop(guest);
@@ -81,7 +81,7 @@ fn three_hosts_write_and_open_with_syncs_of_many_seconds() {
 fn a_takeover_that_needs_longer_than_a_request_may_wait_serves_the_next_try() {
     for sync_seconds in [7, 10] {
         Cluster::simulate(1, Layout::of(3), async |cluster| {
-            write_block(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 0, 1).await;
+            write_block(&create(&cluster, "disk", 0).await, 0, 1).await;
             cluster.sleep(2 * QUIET).await;
             let latency = secs(sync_seconds) / 2;
             cluster.machine(2).drive().set_latency(latency..=latency);
@@ -99,7 +99,7 @@ fn a_takeover_that_needs_longer_than_a_request_may_wait_serves_the_next_try() {
 #[test]
 fn a_log_moves_off_a_slow_keeper_that_it_needs_and_that_is_out() {
     Cluster::simulate(1, Layout { repair_after: secs(8), ..Layout::of(4) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         let writing = async {
             loop {
                 let _ = guest.write(0, block(1)).await;
@@ -203,7 +203,7 @@ fn a_host_joins_three_of_which_one_has_a_slow_drive() {
 #[test]
 fn a_voter_whose_drive_hangs_in_the_middle_of_a_round_can_be_removed() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        write_block(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 0, 1).await;
+        write_block(&create(&cluster, "disk", 0).await, 0, 1).await;
         administer(&cluster, ClusterCommand::Drain { node: "n4".into(), on: true }).await;
         cluster.sleep(RECOVERY).await;
         let voters = cluster.server(0).status().await.unwrap().voters;
@@ -226,7 +226,7 @@ fn a_voter_whose_drive_hangs_in_the_middle_of_a_round_can_be_removed() {
 #[test]
 fn a_host_is_drained_beside_one_with_a_slow_drive() {
     Cluster::simulate(1, Layout::of(4), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_block(&guest, 0, 1).await;
         cluster.machine(2).drive().set_latency(SYNCS_IN_3800_MS..=SYNCS_IN_3800_MS);
         let drain = ClusterCommand::Drain { node: "n3".into(), on: true };
@@ -252,7 +252,7 @@ fn a_sick_bystander_does_not_hold_up_a_move_between_healthy_nodes() {
             let names: Vec<_> = (0..16).map(|number| format!("disk{number}")).collect();
             let mut guests = Vec::new();
             for name in &names {
-                guests.push(create(&cluster, name, CacheMode::Writethrough, 1).await);
+                guests.push(create(&cluster, name, 1).await);
             }
             cluster.sleep(QUIET).await;
             cluster.machine(0).set_filter(Some(filter));
@@ -276,7 +276,7 @@ fn a_sick_bystander_does_not_hold_up_a_move_between_healthy_nodes() {
 fn lose_an_append_after_a_stall(stall: Duration) {
     for seed in 0..2 {
         Cluster::simulate(seed, Layout::of(4), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             let writing = async {
                 loop {
                     let began = cluster.rt().now();
@@ -317,7 +317,7 @@ fn a_dead_gateways_disk_moves_within_five_seconds_beside_a_slow_drive() {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
             let mut guests = Vec::new();
             for index in 0..3 {
-                guests.push(create(&cluster, &format!("disk{index}"), CacheMode::Writethrough, index).await);
+                guests.push(create(&cluster, &format!("disk{index}"), index).await);
             }
             cluster.machine(slow).drive().set_latency(secs(1)..=secs(1));
             let writing = join_all(guests.iter().map(async |guest| {
@@ -341,7 +341,7 @@ fn a_dead_gateways_disk_moves_within_five_seconds_beside_a_slow_drive() {
 fn a_takeover_that_outlives_its_caller_harms_no_later_guest() {
     for pause in [0, 3, 10, 60] {
         Cluster::simulate(pause, Layout::of(3), async |cluster| {
-            write_block(&create(&cluster, "disk", CacheMode::Writeback, 0).await, 0, 1).await;
+            write_block(&create(&cluster, "disk", 0).await, 0, 1).await;
             cluster.sleep(2 * QUIET).await;
             cluster.machine(2).drive().set_latency(secs(5)..=secs(5));
             assert!(cluster.server(1).open("disk").await.is_err(), "the takeover was too quick");

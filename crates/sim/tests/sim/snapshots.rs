@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_front::{CacheMode, ClusterCommand};
+use kelpie_front::ClusterCommand;
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -19,52 +19,48 @@ fn every_snapshot_is_an_exact_prefix_and_stays_so() {
         assert!((1..=BLOCKS).map(|number| if number <= length { number } else { 0 }).eq(numbers));
         length
     };
-    for cache in [CacheMode::Writethrough, CacheMode::Writeback] {
-        Cluster::simulate(1, Layout { cache_size: 1 << 20, ..Layout::of(6) }, async |cluster| {
-            let (guest, answered) = (create_reserved(&cluster, "disk", cache, 0).await, Cell::new(0));
-            let writer = async {
-                for number in 1..=BLOCKS {
-                    guest.write(offset(number), block(number)).await.unwrap();
-                    answered.set(number);
-                    cluster
-                        .sleep(cluster.random().duration(&(Duration::ZERO..=Duration::from_millis(1))))
-                        .await;
-                }
-            };
-            let snapshotter = async {
-                let mut taken = Vec::new();
-                while answered.get() < BLOCKS {
-                    let (name, before) = (format!("s{}", taken.len()), answered.get());
-                    snapshot(&cluster, "disk", &name).await;
-                    let (export, after) = (format!("disk@{name}"), answered.get());
-                    let length = prefix(open(&cluster, &export).await).await;
-                    assert!((before..=after + 1).contains(&length), "{length}, not {before} to {after}");
-                    taken.push((export, length));
-                    cluster.sleep(cluster.rt().jitter(Duration::from_millis(10))).await;
-                }
-                taken
-            };
-            let ((), taken) = futures::join!(writer, snapshotter);
-            assert!(taken.len() >= 5, "{taken:?}");
-
+    Cluster::simulate(1, Layout { cache_size: 1 << 20, ..Layout::of(6) }, async |cluster| {
+        let (guest, answered) = (create_reserved(&cluster, "disk", 0).await, Cell::new(0));
+        let writer = async {
             for number in 1..=BLOCKS {
-                guest.write(offset(number), block(u64::MAX)).await.unwrap();
+                guest.write(offset(number), block(number)).await.unwrap();
+                answered.set(number);
+                cluster.sleep(cluster.random().duration(&(Duration::ZERO..=Duration::from_millis(1)))).await;
             }
-            cluster.sleep(QUIET).await;
-            // Nothing may come from a cache.
-            (0..cluster.size()).for_each(|index| cluster.start(index));
-            cluster.until_healthy(RECOVERY).await;
-            for (export, length) in taken {
-                assert_eq!(prefix(open(&cluster, &export).await).await, length);
+        };
+        let snapshotter = async {
+            let mut taken = Vec::new();
+            while answered.get() < BLOCKS {
+                let (name, before) = (format!("s{}", taken.len()), answered.get());
+                snapshot(&cluster, "disk", &name).await;
+                let (export, after) = (format!("disk@{name}"), answered.get());
+                let length = prefix(open(&cluster, &export).await).await;
+                assert!((before..=after + 1).contains(&length), "{length}, not {before} to {after}");
+                taken.push((export, length));
+                cluster.sleep(cluster.rt().jitter(Duration::from_millis(10))).await;
             }
-        });
-    }
+            taken
+        };
+        let ((), taken) = futures::join!(writer, snapshotter);
+        assert!(taken.len() >= 5, "{taken:?}");
+
+        for number in 1..=BLOCKS {
+            guest.write(offset(number), block(u64::MAX)).await.unwrap();
+        }
+        cluster.sleep(QUIET).await;
+        // Nothing may come from a cache.
+        (0..cluster.size()).for_each(|index| cluster.start(index));
+        cluster.until_healthy(RECOVERY).await;
+        for (export, length) in taken {
+            assert_eq!(prefix(open(&cluster, &export).await).await, length);
+        }
+    });
 }
 
 /// 64 queued writes that overlap, are misaligned and span objects, on an empty disk.
 pub fn first_failure() {
     Cluster::simulate(2, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         let start = |boundary: u64| (boundary + 1) * SLOT - 6000;
         let mut expected = vec![vec![0; 12_000]; 16];
         let writes = (0..64).map(|number: usize| {
@@ -99,7 +95,7 @@ pub fn second_failure(look: Look) {
     const SLOTS: u64 = 100;
     const BEHIND: usize = 4;
     Cluster::simulate(3, Layout::of(5), async |cluster| {
-        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", 0).await;
         write_slots(&guest, SLOTS, 1).await;
         cluster.sleep(QUIET).await;
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(BLOCK as u64) }).await;

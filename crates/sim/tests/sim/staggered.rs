@@ -1,7 +1,7 @@
 //! A whole cluster goes back to backups that were made one host at a time, so some have what no log remembers.
 
 use kelpie_fake::DriveImage;
-use kelpie_front::{CacheMode, ClusterCommand, DiskCommand};
+use kelpie_front::{ClusterCommand, DiskCommand};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -38,7 +38,7 @@ async fn save_often(cluster: &Cluster, disk: &str, number: u64) {
 async fn create_or_open(cluster: &Cluster, disk: &str) -> Guest {
     match cluster.server(0).open(disk).await {
         Ok(guest) => guest,
-        Err(_) => create(cluster, disk, CacheMode::Writethrough, 0).await,
+        Err(_) => create(cluster, disk, 0).await,
     }
 }
 
@@ -122,7 +122,7 @@ fn a_new_disk_reads_nothing_of_one_that_only_the_last_snapshot_of_a_volume_has()
 #[should_panic(expected = "the trim is refused")]
 fn a_full_cluster_takes_a_trim_after_its_folders_have_been_moved() {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, SLOTS, OLD).await;
         cluster.sleep(2 * QUIET).await;
         let drives = Vec::from_iter(cluster.nodes().map(|node| cluster.machine(node).drive()));
@@ -144,7 +144,7 @@ fn a_full_cluster_takes_a_trim_after_its_folders_have_been_moved() {
 #[test]
 fn a_move_of_every_folder_keeps_reservations_and_snapshots() {
     Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let export = reserve_at(&cluster, "disk", 0).await;
         for number in 1..4 {
             let guest = cluster.server(0).open(&export).await.unwrap();

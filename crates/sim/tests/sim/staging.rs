@@ -1,6 +1,6 @@
 //! Large writes that are on their holders and not in the log, when the gateway that has their bytes dies.
 
-use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_front::DiskCommand;
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -39,7 +39,7 @@ async fn expect_round(cluster: &Cluster, export: &str, round: u64) {
 /// Creates the disk and attaches it through a node that doesn't hold its first slot.
 /// Gives that node and the holders too.
 async fn attach_apart(cluster: &Cluster) -> (Guest, usize, Vec<usize>) {
-    execute(cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+    execute(cluster, "disk", DiskCommand::Create { size: SIZE }).await;
     let (_, holders) = locate(cluster, "disk").await;
     let gateway = (0..cluster.size()).find(|node| !holders.contains(node)).unwrap();
     (cluster.server(gateway).open("disk").await.unwrap(), gateway, holders)
@@ -151,7 +151,7 @@ fn a_staged_byte_crosses_the_network_three_times() {
 fn write_back_of_many_whole_objects_that_were_not_staged_does_not_choke_its_own_links() {
     let staging = StagingPolicy { bytes_min: u64::MAX, ..StagingPolicy::default() };
     Cluster::simulate(1, Layout { staging, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", 0).await;
         cluster.machine(0).set_bandwidth(Some(1 << 30));
         let whole = |slot| guest.write(slot * SLOT, block(1).repeat(SLOT as usize / BLOCK));
         // More than the log's tail may hold, so the later ones wait for write-back.

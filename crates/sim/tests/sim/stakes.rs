@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::select;
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, DiskRef, Refusal, Stakes};
+use kelpie_front::{ClusterCommand, Control, DiskCommand, DiskRef, Refusal, Stakes};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Layout};
 
@@ -38,7 +38,7 @@ fn exactly_the_disks_that_lose_data_are_named_while_the_voters_and_the_catalog_a
     Cluster::simulate(1, Layout::of(6), async |cluster| {
         let disks: Vec<_> = (0..DISKS).map(|disk| format!("disk{disk}")).collect();
         for disk in &disks {
-            write_slots(&create(&cluster, disk, CacheMode::Writethrough, 0).await, 4, 1).await;
+            write_slots(&create(&cluster, disk, 0).await, 4, 1).await;
         }
         cluster.sleep(2 * QUIET).await;
         let voters = cluster.until_healthy(RECOVERY).await.voters;
@@ -67,7 +67,7 @@ fn exactly_the_disks_that_lose_data_are_named_while_the_voters_and_the_catalog_a
 fn a_staged_write_that_no_inode_names_yet_is_at_stake() {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(1, Layout { staging, ..Layout::of(9) }, async |cluster| {
-        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        drop(create(&cluster, "disk", 0).await);
         let (_, holders) = locate(&cluster, "disk").await;
         let guest = cluster.server(holders[0]).open("disk").await.unwrap();
         guest.write(0, block(1).repeat(256)).await.unwrap();
@@ -79,7 +79,7 @@ fn a_staged_write_that_no_inode_names_yet_is_at_stake() {
 #[test]
 fn a_copy_that_is_not_at_its_home_yet_counts() {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         let (_, homes) = locate(&cluster, "disk").await;
         drop(guest);
         cluster.machine(homes[0]).kill();
@@ -94,7 +94,7 @@ fn a_copy_that_is_not_at_its_home_yet_counts() {
 #[test]
 fn a_node_that_is_removed_while_it_runs_leaves_no_log_out_of_reach() {
     Cluster::simulate(1, Layout::of(6), async |cluster| {
-        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", 0).await;
         administer(&cluster, ClusterCommand::Drain { node: "n0".into(), on: true }).await;
         cluster.sleep(secs(30)).await;
         assert!(has(&stakes(&cluster, &[0]).await.in_use, "disk"));
@@ -113,11 +113,7 @@ fn a_node_that_is_removed_while_it_runs_leaves_no_log_out_of_reach() {
 #[test]
 fn removed_nodes_bring_back_their_objects_and_nothing_that_has_been_overwritten_since() {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
-        create(&cluster, "disk", CacheMode::Writethrough, 0)
-            .await
-            .write(0, block(1).repeat(2))
-            .await
-            .unwrap();
+        create(&cluster, "disk", 0).await.write(0, block(1).repeat(2)).await.unwrap();
         cluster.sleep(2 * QUIET).await;
         let (_, homes) = locate(&cluster, "disk").await;
         // One by one, so that logs move away in time, and with no recovery, so that objects don't.
@@ -151,7 +147,7 @@ fn removed_nodes_bring_back_their_objects_and_nothing_that_has_been_overwritten_
 #[test]
 fn the_last_keeper_of_a_write_is_not_removed_unconfirmed_when_the_other_two_have_lost_it() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 2).await;
+        let guest = create(&cluster, "disk", 2).await;
         guest.write(0, block(1)).await.unwrap();
         cluster.sleep(2 * QUIET).await;
         let before = [0, 1].map(|node| cluster.machine(node).drive().copy());
@@ -175,7 +171,7 @@ fn the_last_keeper_of_a_write_is_not_removed_unconfirmed_when_the_other_two_have
 #[test]
 fn a_removal_within_two_losses_is_harmless_although_a_keeper_has_gone_back_to_before_a_move() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        create(&cluster, "disk", CacheMode::Writethrough, 0).await.write(0, block(1)).await.unwrap();
+        create(&cluster, "disk", 0).await.write(0, block(1)).await.unwrap();
         cluster.sleep(2 * QUIET).await;
         let (before, _) = locate(&cluster, "disk").await;
         let backups: Vec<_> = cluster.nodes().map(|node| cluster.machine(node).drive().copy()).collect();
@@ -211,7 +207,7 @@ fn a_removal_within_two_losses_is_harmless_although_a_keeper_has_gone_back_to_be
 fn remove_a_node_after_a_deletion(has_rollback: bool) -> Vec<String> {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         for disk in ["deleted", "disk"] {
-            write_slots(&create(&cluster, disk, CacheMode::Writethrough, 0).await, 1, 1).await;
+            write_slots(&create(&cluster, disk, 0).await, 1, 1).await;
         }
         cluster.sleep(4 * QUIET).await;
         let backup = cluster.machine(1).drive().copy();
@@ -255,7 +251,7 @@ fn a_removal_is_harmless_although_a_disk_was_deleted_just_before_the_power_faile
 
 /// Two holders of an object are emptied, and recovery is paused. Gives the third.
 async fn leave_one_copy(cluster: &Cluster) -> usize {
-    write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, 1, 1).await;
+    write_slots(&create(cluster, "disk", 0).await, 1, 1).await;
     cluster.sleep(2 * QUIET).await;
     cluster.until_healthy(RECOVERY).await;
     let (_, holders) = locate(cluster, "disk").await;
@@ -298,7 +294,7 @@ fn a_dismissal_forgets_no_loss_that_is_still_being_repaired() {
 /// away, and one is rolled back. Says whether the first was said to have last copies, having shown that it had none.
 fn is_alarmed_after_power_cut(seed: u64, blocks: usize, delay: Duration) -> bool {
     Cluster::simulate(seed, Layout::of(4), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         guest.write(0, block(1).repeat(blocks)).await.unwrap();
         cluster.sleep(2 * QUIET).await;
         snapshot(&cluster, "disk", "old").await;
@@ -380,7 +376,7 @@ fn cuts_through_a_write_back() -> impl Iterator<Item = Duration> {
 fn a_staged_write_that_was_promoted_only_on_the_hosts_that_leave_is_at_stake() {
     for delay in cuts_through_a_write_back() {
         Cluster::simulate(1, Layout::of(7), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             snapshot(&cluster, "disk", "old").await;
             fill_mebibytes(&cluster, &guest, 1, 1).await;
             drop(guest);
@@ -408,7 +404,7 @@ fn a_staged_write_that_was_promoted_only_on_the_hosts_that_leave_is_at_stake() {
 fn a_block_that_has_rotted_on_the_home_that_stays_is_at_stake_unless_the_log_has_it() {
     for delay in cuts_through_a_write_back().step_by(2) {
         Cluster::simulate(1, Layout { scrub_period: secs(30), ..Layout::of(7) }, async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             snapshot(&cluster, "disk", "old").await;
             guest.write(0, [block(1), block(7)].concat()).await.unwrap();
             cluster.sleep(2 * QUIET).await;
@@ -430,7 +426,7 @@ fn a_block_that_has_rotted_on_the_home_that_stays_is_at_stake_unless_the_log_has
 fn a_write_is_at_stake_from_the_moment_that_its_checkpoint_commits() {
     let is_readable = |delay| {
         Cluster::simulate(1, Layout::of(9), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             snapshot(&cluster, "disk", "old").await;
             let (keepers, mut slot) = (locate(&cluster, "disk").await.0, 0);
             let homes = loop {
@@ -466,7 +462,7 @@ fn a_write_is_at_stake_from_the_moment_that_its_checkpoint_commits() {
 /// One host stays away, and no other is harmed. Says whether that was said to cost anything.
 fn is_alarmed_by_one_loss(seed: u64, blocks: usize, delay: Duration) -> bool {
     Cluster::simulate(seed, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         guest.write(0, block(1).repeat(blocks)).await.unwrap();
         snapshot(&cluster, "disk", "old").await;
         guest.write(0, block(2).repeat(blocks)).await.unwrap();
@@ -499,7 +495,7 @@ fn warning_and_outcome(seed: u64) -> (bool, bool) {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(seed, Layout { staging, ..Layout::of(8) }, async |cluster| {
         const SPAN: usize = 48;
-        let (random, guest) = (cluster.random(), create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        let (random, guest) = (cluster.random(), create(&cluster, "disk", 0).await);
         snapshot(&cluster, "disk", "old").await;
         let (_, homes) = locate(&cluster, "disk").await;
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
@@ -564,7 +560,7 @@ fn overwrite_and_lose_holders(
     before: impl AsyncFnOnce(&Cluster, &kelpie_sim::Guest),
 ) -> (bool, [Option<Vec<u8>>; 2]) {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_block(&guest, 0, 1).await;
         before(&cluster, &guest).await;
         cluster.sleep(2 * QUIET).await;
@@ -607,7 +603,7 @@ fn a_block_that_the_log_has_replaced_is_at_stake_if_a_snapshot_has_it() {
 #[should_panic(expected = "a disk that a patch serves whole was listed")]
 fn the_last_copies_of_blocks_that_a_patch_has_replaced_are_not_at_stake() {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_block(&guest, 0, 1).await;
         cluster.sleep(2 * QUIET).await;
         let (_, homes) = locate(&cluster, "disk").await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_front::DiskCommand;
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -26,7 +26,7 @@ fn has_block(cluster: &Cluster, node: usize, number: u64) -> bool {
 /// is lost. Says whether the disk can be read and written ten minutes later.
 fn recovers(seed: u64, first_write_blocks: usize, tearing: Tearing) -> bool {
     Cluster::simulate(seed, Layout::of(7), async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let (_, holders) = locate(&cluster, "disk").await;
         let others: Vec<_> = cluster.nodes().filter(|node| !holders.contains(node)).collect();
         let (gateway, slow) = (others[0], others[1]);
@@ -42,7 +42,7 @@ fn recovers(seed: u64, first_write_blocks: usize, tearing: Tearing) -> bool {
         cluster.machine(slow).drive().freeze();
         cluster.sleep(secs(3)).await;
         guest.write(0, block(2)).await.unwrap();
-        assert_eq!(cluster.server(gateway).shut_down().await.map(|it| it.is_ok()), Some(true));
+        assert_eq!(cluster.server(gateway).shut_down().await, Some(()));
         cluster.machine(slow).drive().mend();
 
         cluster.start(gateway);
@@ -53,9 +53,9 @@ fn recovers(seed: u64, first_write_blocks: usize, tearing: Tearing) -> bool {
 /// The only fault is one power cut. A clone is being flattened, which puts a `StoreInode` in the middle of a tail.
 fn recovers_while_flattened(seed: u64, first_write_blocks: usize, tearing: Tearing) -> bool {
     Cluster::simulate(seed, Layout::of(7), async |cluster| {
-        create(&cluster, "image", CacheMode::Writethrough, 0).await.write(SIZE / 4, block(8)).await.unwrap();
+        create(&cluster, "image", 0).await.write(SIZE / 4, block(8)).await.unwrap();
         snapshot(&cluster, "image", "s").await;
-        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "s".into(), cache: None };
+        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "s".into() };
         execute(&cluster, "disk", clone).await;
         let (_, holders) = locate(&cluster, "disk").await;
         let others: Vec<_> = cluster.nodes().filter(|node| !holders.contains(node)).collect();

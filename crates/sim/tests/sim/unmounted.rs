@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_fake::DriveImage;
-use kelpie_front::{CacheMode, ClusterCommand, Health};
+use kelpie_front::{ClusterCommand, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -21,7 +21,7 @@ async fn lose_power(cluster: &Cluster) -> Vec<usize> {
 async fn lose_power_after(cluster: &Cluster, pause: Duration) -> (Vec<usize>, Vec<usize>) {
     let voters = cluster.server(0).status().await.unwrap().voters;
     let is_voter = |node: &usize| voters.contains(&cluster.member(*node).name);
-    drop(create(cluster, "disk", CacheMode::Writethrough, 0).await);
+    drop(create(cluster, "disk", 0).await);
     let mut three = locate(cluster, "disk").await.0;
     three.sort_by_key(is_voter);
     let survivors = three.split_off(3);
@@ -114,7 +114,7 @@ fn a_third_empty_folder_joins_once_the_old_one_is_given_up() {
 #[test]
 fn a_third_empty_folder_that_has_gone_out_joins_once_all_is_repaired_without_it() {
     Cluster::simulate(0, Layout { repair_after: secs(60), ..Layout::of(8) }, async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 1, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 1, 1).await;
         cluster.sleep(2 * QUIET).await;
         let holders = locate(&cluster, "disk").await.1;
         let others = Vec::from_iter(cluster.nodes().filter(|node| !holders.contains(node)));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_fake::Drive;
-use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control};
+use kelpie_front::{CheckOptions, ClusterCommand, Control};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -15,7 +15,7 @@ const SLOTS: u64 = 8;
 /// Gives the node's data file from before the last writes.
 async fn write_twice(cluster: &Cluster, store: &Drive) -> Vec<u8> {
     administer(cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
-    let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+    let guest = create(cluster, "disk", 0).await;
     fill_mebibytes(cluster, &guest, 4 * SLOTS, 1).await;
     let earlier = store.read_file(DATA).unwrap().to_vec();
     write_slots(&guest, SLOTS, 2).await;

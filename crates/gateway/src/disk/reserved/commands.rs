@@ -100,7 +100,7 @@ impl Gateway {
         if self.rt().timeout(DEPARTURE_WAIT, disk.changed.until(has_left)).await.is_err() {
             return true;
         }
-        // One that has left counts until its cached writes are saved.
+        // The other node's reads keep the attachment for a moment longer.
         let is_vacant = || has_left().filter(|()| !disk.has_client());
         self.rt().timeout(SAVE_TIMEOUT, disk.changed.until(is_vacant)).await.is_err()
     }

@@ -7,9 +7,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use kelpie_env::Wait;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_front::{
-    CacheMode, Error, Extent, IoError, OutagePolicy, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
-};
+use kelpie_front::{Error, Extent, IoError, OutagePolicy, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo};
 use kelpie_inode::Meta;
 use kelpie_types::NodeId;
 
@@ -17,12 +15,11 @@ use super::last_clients::Ending;
 use super::router::{Local, Need, Route, Router};
 use super::{Opener, Pass};
 use crate::disk::attachment::Attachment;
-use crate::disk::{Asker, Data, Disk};
+use crate::disk::{Data, Disk};
 
 /// Dropping it is the client leaving. Its requests borrow it, so none of them is still on its way then.
 pub(crate) struct Connection {
     router: Rc<Router>,
-    cache: CacheMode,
     /// It has sent no write and no goodbye, so a hang-up is all that there is to judge it by.
     is_onlooker: Cell<bool>,
     /// Of the part's client before this one.
@@ -40,21 +37,19 @@ impl Connection {
         if opener == Opener::Client {
             disk.gateway.last_clients.note(disk.id, pass.part, Ending::Nothing);
         }
-        let is_flushed = opener == Opener::Device { is_flushed: true };
-        let router = Rc::new(Router::new(disk.clone(), pass, meta, is_flushed));
+        let router = Rc::new(Router::new(disk.clone(), pass, meta));
         disk.connections.borrow_mut().push(Rc::downgrade(&router));
-        Self { router, cache: meta.cache, is_onlooker: Cell::new(true), earlier_ending }
+        Self { router, is_onlooker: Cell::new(true), earlier_ending }
     }
 
     /// Takes the log now, so that the first request needn't wait for it. But a migration's destination
     /// connects long before its VM runs, and may never run it.
     pub(super) async fn start(&self, meta: &Meta) -> Result<(), Error> {
-        if meta.reservation.as_ref().is_some_and(|held| held.is_migrating() && !held.writes_lost) {
+        if meta.reservation.as_ref().is_some_and(|held| held.is_migrating()) {
             return Ok(());
         }
         match self.router.route(Need::Log, self.router.next_number()).await {
-            // Errors stop a guest at once, where a refusal would have its QEMU reconnect for ever.
-            Ok(_) | Err(IoError::WritesLost) => Ok(()),
+            Ok(_) => Ok(()),
             Err(IoError::Fenced) => Err(Refusal::ExportEnded.into()),
             Err(_) => Err(Error::Unavailable),
         }
@@ -96,7 +91,7 @@ impl Connection {
     }
 
     /// A write whose attachment ends under it is made again under the next, unless the log kept it.
-    async fn change(&self, offset: u64, length: u64, data: Data, fua: bool) -> Result<(), IoError> {
+    async fn change(&self, offset: u64, length: u64, data: Data) -> Result<(), IoError> {
         self.is_onlooker.set(false);
         let (serials, tried_under) = (Cell::new(None), Cell::new(None));
         let here = async |local: &Local| {
@@ -107,7 +102,7 @@ impl Connection {
                 return Ok(());
             }
             let clearance = self.router.doubts.until_dispelled(offset..offset.saturating_add(length));
-            local.change(offset, length, data.clone(), fua, &serials, clearance).await
+            local.change(offset, length, data.clone(), &serials, clearance).await
         };
         self.run(Need::Log, here, async |_| unreachable!("a write takes the log")).await
     }
@@ -122,12 +117,6 @@ impl Connection {
             return Err(IoError::Fenced);
         }
         Ok(*serials.end() <= survivors.serial && !broken(Rule::RepeatLandedWrite))
-    }
-
-    async fn flush_for(&self, asker: Asker) -> Result<(), IoError> {
-        // A node gives up the log only with its writes saved, so it need only learn that it still has a part.
-        let there = async |writer| self.router.confirm_at(writer).await;
-        self.run(Need::Writer, async |local| local.flush_for(asker).await, there).await
     }
 
     /// One that has sent no write may be a tool, and says nothing of a VM that was cut off before it came.
@@ -158,10 +147,6 @@ impl Drop for Connection {
 impl Volume for Connection {
     fn info(&self) -> VolumeInfo {
         VolumeInfo { size: self.router.size(), read_only: false }
-    }
-
-    fn cache(&self) -> CacheMode {
-        self.cache
     }
 
     fn is_throttled(&self) -> bool {
@@ -199,20 +184,20 @@ impl Volume for Connection {
         self.run(Need::Writer, async |local| local.read(offset, length).await, there).await
     }
 
-    async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
-        self.change(offset, data.len() as u64, Data::Bytes(data), fua).await
+    async fn write(&self, offset: u64, data: Bytes, _fua: bool) -> Result<(), IoError> {
+        self.change(offset, data.len() as u64, Data::Bytes(data)).await
     }
 
-    async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        self.change(offset, length, Data::Zeros, fua).await
+    async fn zero(&self, offset: u64, length: u64, _fua: bool) -> Result<(), IoError> {
+        self.change(offset, length, Data::Zeros).await
     }
 
     async fn flush(&self) -> Result<(), IoError> {
-        self.flush_for(Asker::Connection).await
-    }
-
-    async fn last_flush(&self) -> Result<(), IoError> {
-        self.flush_for(Asker::EndedConnection).await
+        // Once its own attachment has ended, only the log can say whether this client has been replaced.
+        if self.router.is_waiting_as_destination() {
+            return Ok(());
+        }
+        self.run(Need::Writer, async |local| local.flush().await, async |_| Some(())).await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {

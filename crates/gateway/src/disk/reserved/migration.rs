@@ -163,7 +163,7 @@ impl Gateway {
         let local = router.local()?;
         let read = async {
             match length {
-                0 => local.flush_for(asker).await.map(|()| Vec::new()),
+                0 => local.confirm().await.map(|()| Vec::new()),
                 _ => {
                     router.doubts.raise(offset..offset.saturating_add(length));
                     local.read_for(asker, offset, length as usize).await

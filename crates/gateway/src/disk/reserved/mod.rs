@@ -11,7 +11,6 @@
 //! | getting each of them to the writer                | `router`     |
 //! | what the two nodes of a migration ask each other  | `migration`  |
 //! | writes that the other node may have overtaken     | `doubts`     |
-//! | knowing that cached writes may have been lost     | `unflushed`  |
 //! | `attach`, `migrate` and `detach`, at the writer   | `commands`   |
 //! | whether a client that is gone may come back       | `last_clients` |
 
@@ -21,7 +20,6 @@ mod doubts;
 mod last_clients;
 mod migration;
 mod router;
-mod unflushed;
 
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
@@ -44,7 +42,7 @@ pub enum Opener {
     /// It shows only the export's name, so an old QEMU looks like the right one.
     Client,
     /// See [`kelpie_front::Exports::open_for_device`].
-    Device { is_flushed: bool },
+    Device,
 }
 
 /// What a connection shows to get onto a reserved disk. Once it has stopped being good, it never is again.
@@ -61,7 +59,7 @@ pub(crate) struct Pass {
 impl Pass {
     fn find(self, meta: &Meta) -> Option<(&Reservation, &Part)> {
         let reservation = meta.reservation.as_ref().filter(|reservation| reservation.token == self.token)?;
-        let part = reservation.part(self.part)?;
+        let part = reservation.part(self.part).filter(|_| !meta.may_lack_answered_writes())?;
         let servers = [self.opened_after, self.opened_after.succeeded_by(self.opened_at)];
         servers.contains(&part.server).then_some((reservation, part))
     }
@@ -90,7 +88,10 @@ impl Gateway {
         // A node that has yet to learn its own name can't tell whether it has a part.
         let view = self.peers.view();
         let me = view.member(self.peers.me()).ok_or(Error::Unavailable)?;
-        let reservation = meta.reservation.as_ref().filter(|held| held.token == export.token);
+        let reservation = meta
+            .reservation
+            .as_ref()
+            .filter(|held| held.token == export.token && !meta.may_lack_answered_writes());
         let part = reservation.and_then(|held| held.part_at(&me.name)).ok_or(Refusal::ExportEnded)?;
         Ok(Pass {
             token: export.token,

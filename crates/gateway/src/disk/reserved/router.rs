@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kelpie_env::{Instant, Signal, race};
 use kelpie_front::{Error, IoError, OutagePolicy, PATIENCE, Refusal, Volume};
-use kelpie_inode::{Meta, Op};
+use kelpie_inode::Meta;
 use kelpie_types::NodeId;
 
 use super::Pass;
@@ -42,8 +42,6 @@ pub(crate) struct Router {
     pub(super) disk_name: String,
     pub(super) outage: OutagePolicy,
     size: Cell<u64>,
-    /// The client is known to have no unflushed write from before, and has made none since.
-    is_flushed: Cell<bool>,
     pub(super) doubts: Doubts,
     /// [`kelpie_inode::Reservation::moves`], when the connection was opened or last attached.
     moves: Cell<u64>,
@@ -110,7 +108,7 @@ impl Drop for Local<'_> {
 }
 
 impl Router {
-    pub(super) fn new(disk: Rc<Disk>, pass: Pass, meta: &Meta, is_flushed: bool) -> Self {
+    pub(super) fn new(disk: Rc<Disk>, pass: Pass, meta: &Meta) -> Self {
         let (reservation, _) = pass.find(meta).expect("the pass was made from this state");
         Self {
             disk,
@@ -118,7 +116,6 @@ impl Router {
             disk_name: reservation.disk_name.clone(),
             outage: reservation.outage,
             size: Cell::new(meta.size),
-            is_flushed: Cell::new(is_flushed),
             doubts: Doubts::default(),
             moves: Cell::new(reservation.moves),
             direct: RefCell::default(),
@@ -209,6 +206,11 @@ impl Router {
         self.let_go();
     }
 
+    /// Whether it has never had the log, and knows of nothing that has ended it.
+    pub(super) fn is_waiting_as_destination(&self) -> bool {
+        self.attachment.borrow().is_none() && !self.has_ended()
+    }
+
     pub(super) fn has_ended(&self) -> bool {
         self.ended.get().is_some()
     }
@@ -264,12 +266,8 @@ impl Router {
     async fn search(&self, need: Need) -> Result<(), Error> {
         let gateway = &self.disk.gateway;
         let description = gateway.describe(self.disk.id, Settle::No, gateway.rt().now() + PATIENCE).await?;
-        let (reservation, _) = self.pass.find(&description.meta).ok_or(Refusal::ExportEnded)?;
+        self.pass.find(&description.meta).ok_or(Refusal::ExportEnded)?;
         self.size.set(description.meta.size);
-        if reservation.writes_lost && !self.is_flushed.get() {
-            self.end_for_lost_writes();
-            return Ok(());
-        }
         match description.attached_to.filter(|&node| node != gateway.peers.me()) {
             Some(other) if need == Need::Writer => {
                 self.writer.set(Some(other));
@@ -284,10 +282,10 @@ impl Router {
         self.take_up(client).await
     }
 
-    /// Serves through a new attachment, unless making it has shown that writes were lost.
+    /// Serves through a new attachment.
     async fn take_up(&self, client: Client) -> Result<(), Error> {
         let session = client.session().await.map_err(|_| Error::Unavailable)?;
-        let writes_lost = {
+        {
             let head = session.head.borrow();
             // A change that isn't committed yet is no reason for a final answer.
             let (reservation, part) = self.pass.find(&head).ok_or(Error::Unavailable)?;
@@ -303,26 +301,10 @@ impl Router {
             if self.moves.replace(reservation.moves) != reservation.moves {
                 self.doubts.raise(0..u64::MAX);
             }
-            reservation.writes_lost
-        };
-        if writes_lost && !self.is_flushed.get() {
-            self.end_for_lost_writes();
-            return Ok(());
         }
-        if writes_lost {
-            let position = session.append_command(Op::ClearWritesLost);
-            session.writer.commit(position).await.map_err(|_| Error::Unavailable)?;
-        }
-        self.is_flushed.set(false);
         self.writer.set(None);
         self.attachment.replace(Some(client.attachment.clone()));
         self.direct.replace(Some(Rc::new(Direct::live(self.disk.gateway.clone(), client, self.outage))));
         Ok(())
-    }
-
-    fn end_for_lost_writes(&self) {
-        let cause = "cached writes may have been lost; stop the VM, discard any saved state of it, \
-                     and boot it after `kelpie disk attach --force`";
-        self.end_because(IoError::WritesLost, cause);
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_env::Bounds;
 use kelpie_fake::{Drive, Random};
-use kelpie_front::{CacheMode, DiskCommand, Error, Exports, Refusal, Volume};
+use kelpie_front::{DiskCommand, Error, Exports, Refusal, Volume};
 use kelpie_node::Node;
 
 use super::{Fault, Nemesis};
@@ -74,8 +74,7 @@ impl Nemesis {
         tracing::info!("{filling:?}");
         let mut disks = Vec::new();
         for name in (0..filling.guests).map(|number| format!("hog{number}")) {
-            let create =
-                DiskCommand::Create { size: WRITTEN_MAX / PER_SLOT * SLOT, cache: CacheMode::Writethrough };
+            let create = DiskCommand::Create { size: WRITTEN_MAX / PER_SLOT * SLOT };
             if carry_out(&Commands::new(&stage, &name), create).await {
                 disks.push(name);
             }

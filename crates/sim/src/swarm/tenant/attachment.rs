@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use kelpie_env::Task;
-use kelpie_front::{CacheMode, Error, Exports, Refusal, Volume};
+use kelpie_front::{Error, Exports, Refusal, Volume};
 use kelpie_node::Handle;
 
 use super::Tenant;
@@ -134,8 +134,8 @@ impl Tenant {
         let (stage, size) = (self.stage.clone(), self.disk().size);
         assert_eq!(handles[0].info().size, size, "wrong answer: the size of {}", self.name);
         self.supersede();
-        let (history, writeback) = (self.disk().history.clone(), self.disk().cache == CacheMode::Writeback);
-        let client = Client::new(&stage, &self.name, server, handles, history, writeback, None);
+        let history = self.disk().history.clone();
+        let client = Client::new(&stage, &self.name, server, handles, history, None);
         tracing::info!("{}: era {} begins", self.name, client.era);
         // On the same node this may be the same attachment, so the old era must be brought to an end.
         let is_same_node = self.departed.as_ref().is_some_and(|last| last.server.is(&client.server));

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use kelpie_env::Bounds;
-use kelpie_front::{CacheMode, Control, DiskCommand, Exports, Refusal};
+use kelpie_front::{Control, DiskCommand, Exports, Refusal};
 use kelpie_node::Node;
 
 use super::{Snapshot, Tenant};
@@ -14,25 +14,23 @@ use crate::swarm::plan::FIRST_SIZE;
 
 pub struct Disk {
     pub size: u64,
-    pub cache: CacheMode,
     pub history: Rc<RefCell<History>>,
     pub snapshots: Vec<Rc<Snapshot>>,
     pub deleted_snapshots: usize,
 }
 
 impl Disk {
-    fn new(size: u64, cache: CacheMode, image: Rc<Image>) -> Self {
+    fn new(size: u64, image: Rc<Image>) -> Self {
         Self {
             size,
-            cache,
             history: Rc::new(RefCell::new(History::new(image))),
             snapshots: Vec::new(),
             deleted_snapshots: 0,
         }
     }
 
-    fn clone_of(parent: &Snapshot, cache: CacheMode) -> Self {
-        Self::new(parent.size, cache, parent.image.clone())
+    fn clone_of(parent: &Snapshot) -> Self {
+        Self::new(parent.size, parent.image.clone())
     }
 }
 
@@ -40,24 +38,22 @@ impl Tenant {
     /// Usually as a clone of any tenant's snapshot. An attempt to clone may come to nothing.
     pub(super) async fn make_disk(&mut self) {
         let random = self.stage.random();
-        let writeback = self.always_caches || random.chance(self.stage.plan.writeback_share);
-        let cache = if writeback { CacheMode::Writeback } else { CacheMode::Writethrough };
         let mut parents = self.stage.known_snapshots();
         parents.retain(|snapshot| !snapshot.doomed.get());
         self.disk = if !parents.is_empty() && random.chance(0.8) {
             let parent: &Rc<Snapshot> = random.pick(&parents);
-            self.clone_disk(parent, cache).await
+            self.clone_disk(parent).await
         } else {
-            self.create_disk(cache).await
+            self.create_disk().await
         };
     }
 
-    async fn clone_disk(&self, parent: &Snapshot, cache: CacheMode) -> Option<Disk> {
+    async fn clone_disk(&self, parent: &Snapshot) -> Option<Disk> {
         let snapshot = parent.name.clone();
-        let command = DiskCommand::Clone { parent: parent.disk.clone(), snapshot, cache: Some(cache) };
+        let command = DiskCommand::Clone { parent: parent.disk.clone(), snapshot };
         let began = self.stage.tick();
         match self.commands.run(command).await {
-            Outcome::Done => Some(Disk::clone_of(parent, cache)),
+            Outcome::Done => Some(Disk::clone_of(parent)),
             Outcome::Refused(Refusal::NoRoomForSnapshot)
             | Outcome::RefusedOnRepeat(Refusal::NoRoomForSnapshot | Refusal::Superseded)
                 if self.stage.full_until.get() > began =>
@@ -88,13 +84,12 @@ impl Tenant {
             )
     }
 
-    async fn create_disk(&self, cache: CacheMode) -> Option<Disk> {
+    async fn create_disk(&self) -> Option<Disk> {
         loop {
-            match self.commands.run(DiskCommand::Create { size: FIRST_SIZE, cache }).await {
+            match self.commands.run(DiskCommand::Create { size: FIRST_SIZE }).await {
                 Outcome::Done => {
                     return Some(Disk::new(
                         FIRST_SIZE,
-                        cache,
                         Rc::new(Image::blank(self.stage.plan.area.sectors())),
                     ));
                 }

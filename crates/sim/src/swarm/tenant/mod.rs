@@ -49,7 +49,6 @@ pub struct Tenant {
     stage: Rc<Stage>,
     name: String,
     commands: Commands,
-    always_caches: bool,
     disk: Option<Disk>,
     client: Option<Busy>,
     /// Clients that have been superseded, and go on trying.
@@ -65,7 +64,6 @@ impl Tenant {
         let name = format!("disk{number}");
         let (stage, commands) = (stage.clone(), Commands::new(stage, &name));
         Self {
-            always_caches: number >= stage.plan.all_tenants() - stage.plan.caching_vms,
             stage,
             name,
             commands,

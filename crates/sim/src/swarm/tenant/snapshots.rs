@@ -45,11 +45,6 @@ impl Tenant {
             {
                 false
             }
-            Outcome::Refused(refusal) | Outcome::RefusedOnRepeat(refusal)
-                if self.may_protect_cached_writes(&refusal) =>
-            {
-                false
-            }
             outcome => panic!("wrong answer: {}: snapshot {name} gave {outcome:?}", self.name),
         };
         if is_taken {

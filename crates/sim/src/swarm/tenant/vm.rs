@@ -1,22 +1,20 @@
 //! A tenant whose disk is reserved for a VM, which reconnects, migrates and is replaced while strangers
 //! and its predecessors try to get in.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{
-    CacheMode, DiskCommand, Error, Exports, OutagePolicy, Refusal, ReservationCommand, Volume,
-};
+use kelpie_front::{DiskCommand, Error, Exports, OutagePolicy, Refusal, ReservationCommand, Volume};
 use kelpie_node::Handle;
 use strum::VariantArray;
 
 use super::attachment::Busy;
 use super::{Deed, Tenant};
 use crate::Server;
-use crate::judge::{Era, Tick, Write};
-use crate::swarm::client::{Client, Request, VmTerms};
+use crate::judge::{Era, Tick};
+use crate::swarm::client::{Client, VmTerms};
 use crate::swarm::commands::{Outcome, STUCK};
 use crate::swarm::stage::Phase;
 
@@ -66,10 +64,9 @@ struct Vm {
     export: String,
     reserved_at: Tick,
     outage: OutagePolicy,
-    unsaved: Rc<RefCell<Vec<Rc<Write>>>>,
     /// The guest runs on the first. A second only reads.
     hosts: Vec<Host>,
-    /// It must be replaced, because it has lost writes or because its parts are in doubt or unusable.
+    /// It must be replaced, because its parts are in doubt or unusable.
     is_spent: bool,
     /// The nodes to which a migration is known to need force.
     forced_out: BTreeSet<String>,
@@ -135,13 +132,6 @@ impl Tenant {
         }
     }
 
-    /// Whether this may be a refusal for the sake of a VM's cached writes, or a copy's after such a refusal.
-    pub(super) fn may_protect_cached_writes(&self, refusal: &Refusal) -> bool {
-        matches!(refusal, Refusal::CachedWrites { .. } | Refusal::Superseded)
-            && self.disk.as_ref().is_some_and(|disk| disk.cache == CacheMode::Writeback)
-            && self.reserved_at.is_some_and(|tick| !self.stage.is_calm_since(tick))
-    }
-
     fn node_name(&self, index: usize) -> String {
         self.stage.cluster.member(index).name.clone()
     }
@@ -170,17 +160,9 @@ impl Tenant {
         };
         self.reserved_at = Some(reserved_at);
         let hosts = vec![Host::new(index)];
-        let (unsaved, forced_out) = Default::default();
-        let new = Vm {
-            export,
-            reserved_at,
-            outage,
-            unsaved,
-            hosts,
-            is_spent: false,
-            forced_out,
-            detached: BTreeSet::new(),
-        };
+        let forced_out = Default::default();
+        let new =
+            Vm { export, reserved_at, outage, hosts, is_spent: false, forced_out, detached: BTreeSet::new() };
         if let Some(old) = slot.take() {
             assert_ne!(old.export, new.export, "wrong answer: a new VM got the old one's export");
             stage.work.borrow_mut().vms.replacements += 1;
@@ -242,14 +224,12 @@ impl Tenant {
         }
         let (server, handle) = host.connection.clone()?;
         let terms = VmTerms {
-            reserved_at: vm.reserved_at,
             waits_out_outages: vm.outage == OutagePolicy::Wait,
             doomed: host.doomed.clone(),
-            unsaved: vm.unsaved.clone(),
             watched_era,
         };
-        let (history, writeback) = (self.disk().history.clone(), self.disk().cache == CacheMode::Writeback);
-        Some(Client::new(&stage, &self.name, server, vec![handle], history, writeback, Some(terms)))
+        let history = self.disk().history.clone();
+        Some(Client::new(&stage, &self.name, server, vec![handle], history, Some(terms)))
     }
 
     /// Begins an era on the first host. Requests that were under way are dropped, on either host.
@@ -258,13 +238,6 @@ impl Tenant {
         vm.hosts.iter_mut().for_each(|host| host.client = None);
         let Some(client) = self.client_on(vm, 0, None).await else { return };
         tracing::info!("{}: era {} begins", self.name, client.era);
-        // This vouches for every write that the VM was ever answered, or else tells it that some are lost.
-        let flushed = stage.cluster.rt().timeout(self.commands.patience(), client.send(Request::Flush)).await;
-        if flushed != Ok(true) {
-            vm.is_spent = client.has_lost_writes.get();
-            stage.work.borrow_mut().vms.losses += u64::from(vm.is_spent);
-            return vm.hosts[0].hang_up();
-        }
         let earlier = vm.hosts[0].last_server.replace(client.server.clone());
         stage.work.borrow_mut().vms.restarts += u64::from(earlier.is_some_and(|it| !it.is(&client.server)));
         let era = client.era;
@@ -326,11 +299,6 @@ impl Tenant {
                 vm.forced_out.insert(to);
                 return;
             }
-            (Outcome::Refused(refusal) | Outcome::RefusedOnRepeat(refusal), _)
-                if self.may_protect_cached_writes(&refusal) =>
-            {
-                return;
-            }
             (refused, _) => panic!("wrong answer: {}: migrating gave {refused:?}", self.name),
         }
         vm.hosts.push(Host::new(index));
@@ -351,7 +319,7 @@ impl Tenant {
         } else {
             host.hang_up();
         }
-        let (is_running, began) = (stage.cluster.try_server(host.index).is_some(), stage.tick());
+        let is_running = stage.cluster.try_server(host.index).is_some();
         match self
             .commands
             .reserve(ReservationCommand::Detach { node: self.node_name(host.index), force })
@@ -370,9 +338,7 @@ impl Tenant {
                 let is_in_the_way = matches!(
                     refusal,
                     Refusal::InUse { .. } | Refusal::NodeSilent { .. } | Refusal::Superseded
-                ) || (matches!(refusal, Refusal::NoRoomForCachedWrites { .. })
-                    && self.disk().cache == CacheMode::Writeback
-                    && stage.full_until.get() > began);
+                );
                 let has_cause = !is_running || !stage.is_calm_since(vm.reserved_at);
                 assert!(is_in_the_way && has_cause && !force, "needless error: detaching gave {refusal:?}");
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, Health};
+use kelpie_front::{CheckOptions, ClusterCommand, Control, DiskCommand, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -16,7 +16,7 @@ const SLOW: usize = 2;
 /// have them, and one with a slower link hasn't. Gives how many objects are short of a copy once health is ok.
 fn short_when_healthy(seed: u64, is_draining: bool) -> u64 {
     Cluster::simulate(seed, Layout { repair_after: secs(30), ..Layout::of(7) }, async |cluster| {
-        let create = DiskCommand::Create { size: SLOTS * SLOT, cache: CacheMode::Writethrough };
+        let create = DiskCommand::Create { size: SLOTS * SLOT };
         execute(&cluster, "disk", create).await;
         let guest = cluster.server(0).open("disk").await.unwrap();
         for slot in 0..SLOTS {
@@ -64,7 +64,7 @@ fn control_with_no_drain() {
 fn a_home_answers_for_a_copy_while_it_is_still_paying_for_the_fetch() {
     for seed in 0..3 {
         Cluster::simulate(seed, Layout { repair_after: secs(30), ..Layout::of(8) }, async |cluster| {
-            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 1, 1).await;
+            write_slots(&create(&cluster, "disk", 0).await, 1, 1).await;
             cluster.sleep(secs(30)).await;
             let (_, homes) = locate(&cluster, "disk").await;
             let (source, lost) = (homes[0], &homes[1..]);

@@ -1,6 +1,6 @@
 //! A node that isn't a home may drop its copy only once the three homes have it.
 
-use kelpie_front::{CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand};
+use kelpie_front::{CheckOptions, ClusterCommand, Control, DiskCommand};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -14,7 +14,7 @@ const LOST: [usize; 2] = [4, 5];
 /// Gives the number of objects that have no copy in the end.
 fn lost_after(seed: u64, drive_hangs: bool) -> u64 {
     Cluster::simulate(seed, Layout { drives: 2, ..Layout::of(6) }, async |cluster| {
-        let create = DiskCommand::Create { size: SLOTS * SLOT, cache: CacheMode::Writethrough };
+        let create = DiskCommand::Create { size: SLOTS * SLOT };
         execute(&cluster, "disk", create).await;
         let guest = cluster.server(0).open("disk").await.unwrap();
         for slot in 0..SLOTS {

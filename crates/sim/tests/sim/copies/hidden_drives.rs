@@ -2,8 +2,7 @@
 
 use kelpie_env::Bounds;
 use kelpie_front::{
-    CacheMode, ClusterCommand, Control, DiskCommand, DriveAction, DriveCommand, Error, NodeState, Refusal,
-    Stakes,
+    ClusterCommand, Control, DiskCommand, DriveAction, DriveCommand, Error, NodeState, Refusal, Stakes,
 };
 use kelpie_sim::{Cluster, Layout};
 
@@ -21,7 +20,7 @@ async fn stakes(cluster: &Cluster, asked: usize, nodes: &[usize]) -> Stakes {
 /// Two of a staged write's three holders are lost, one of them its gateway. The third has it on a drive that hangs.
 /// Gives those three, and the path of that drive.
 async fn strand_staged_write(cluster: &Cluster) -> (Vec<usize>, String) {
-    execute(cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+    execute(cluster, "disk", DiskCommand::Create { size: SIZE }).await;
     let (_, homes) = locate(cluster, "disk").await;
     let guest = cluster.server(homes[0]).open("disk").await.unwrap();
     guest.write(0, block(7).repeat(64)).await.unwrap();
@@ -132,7 +131,7 @@ fn so_are_the_drives_of_a_node_that_is_out() {
 fn expect_last_copy_to_be_kept(is_slow_to_open: bool) {
     for seed in 0..10 {
         Cluster::simulate(seed, Layout { drives: 2, ..Layout::of(8) }, async |cluster| {
-            write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 1, 1).await;
+            write_slots(&create(&cluster, "disk", 0).await, 1, 1).await;
             cluster.sleep(secs(30)).await;
             let (_, homes) = locate(&cluster, "disk").await;
             let (leaving, lost) = (homes[0], &homes[1..]);
@@ -182,7 +181,7 @@ fn control_with_drives_that_open_at_once() {
 #[test]
 fn a_dead_drive_does_not_bar_the_removal_of_a_drained_node() {
     Cluster::simulate(0, Layout { drives: 2, ..Layout::of(6) }, async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 16, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 16, 1).await;
         cluster.sleep(2 * QUIET).await;
         cluster.machine(5).mounted("/drives/0").unwrap().die();
         administer(&cluster, ClusterCommand::Drain { node: cluster.member(5).name.clone(), on: true }).await;
@@ -198,7 +197,7 @@ fn a_dead_drive_does_not_bar_the_removal_of_a_drained_node() {
 fn a_disk_is_not_stopped_for_a_list_of_snapshots_that_is_only_out_of_sight() {
     let bounds = Bounds { snapshots_per_object: 1, ..Bounds::STANDARD };
     Cluster::simulate(1, Layout { bounds, drives: 2, ..Layout::of(5) }, async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 1, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 1, 1).await;
         for number in 0..60 {
             snapshot(&cluster, "disk", &format!("s{number}")).await;
         }

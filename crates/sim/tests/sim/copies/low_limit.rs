@@ -1,6 +1,6 @@
 //! A limit of `20`, where `20M` was meant, holds no longer than it is set.
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, Health};
+use kelpie_front::{ClusterCommand, Control, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -8,7 +8,7 @@ use crate::rig::*;
 /// How many minutes after the limit is lifted health is ok, up to 10.
 fn minutes_to_recover(rate: u64) -> u64 {
     Cluster::simulate(0, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         fill_mebibytes(&cluster, &guest, 200, 1).await;
         drop(guest);
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(4 << 20) }).await;
@@ -44,7 +44,7 @@ fn lifting_a_low_limit_lets_scrubbing_go_on() {
         let scrubbed =
             async || cluster.server(0).call(async |node| node.metrics().await.scrubbed_bytes).await.unwrap();
         administer(&cluster, ClusterCommand::ScrubRate { rate: Some(20) }).await;
-        fill_mebibytes(&cluster, &create(&cluster, "disk", CacheMode::Writethrough, 0).await, 16, 1).await;
+        fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, 16, 1).await;
         cluster.sleep(secs(60)).await;
         let before = scrubbed().await;
         administer(&cluster, ClusterCommand::ScrubRate { rate: None }).await;

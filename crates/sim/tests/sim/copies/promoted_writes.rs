@@ -1,7 +1,7 @@
 //! A staged write that a dead writer has moved into its object is found there, wherever that object's copy now is.
 
 use kelpie_fake::Drive;
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand};
+use kelpie_front::{ClusterCommand, Control, DiskCommand};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -38,7 +38,7 @@ enum Trouble {
 /// Says whether it can be read from the third, unless this seed's placement doesn't allow for the `loss`.
 fn is_readable(seed: u64, loss: Loss, trouble: Trouble) -> Option<bool> {
     Cluster::simulate(seed, Layout::of(9), async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let (keepers, mut holders) = locate(&cluster, "disk").await;
         holders.sort_by_key(|holder| !keepers.contains(holder));
         let (mut lost, last) = (holders[..2].to_vec(), holders[2]);

@@ -1,6 +1,6 @@
 //! A plain check mends nothing, but what it has seen counts until it is mended.
 
-use kelpie_front::{CacheMode, CheckOptions, CheckReport, ClusterCommand, Control, Health};
+use kelpie_front::{CheckOptions, CheckReport, ClusterCommand, Control, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -14,7 +14,7 @@ pub async fn check(cluster: &Cluster, options: CheckOptions) -> CheckReport {
 pub async fn write_block(cluster: &Cluster) -> Vec<usize> {
     // This stands for a store so large that the scrubber is days away.
     administer(cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
-    write_slots(&create(cluster, "disk", CacheMode::Writethrough, 0).await, 1, 7).await;
+    write_slots(&create(cluster, "disk", 0).await, 1, 7).await;
     cluster.sleep(2 * QUIET).await;
     locate(cluster, "disk").await.1
 }
@@ -110,7 +110,7 @@ fn the_last_good_copy_is_not_dropped_on_the_word_of_homes_that_were_seen_to_be_r
 /// How many objects a check finds wanting, when a block has rotted in all three copies.
 fn faults_found(is_patch: bool) -> u64 {
     Cluster::simulate(1, Layout { repair_after: secs(100), ..Layout::of(12) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 1, 1).await;
         drop(guest);
         cluster.sleep(QUIET).await;

@@ -1,6 +1,6 @@
 //! A search for a block goes on past copies that claim to be whole but can't be read.
 
-use kelpie_front::{CacheMode, ClusterCommand};
+use kelpie_front::ClusterCommand;
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -8,7 +8,7 @@ use crate::rig::*;
 /// Of an object's three homes, one has a bad block, and one is switched off. The third is well.
 fn is_readable(seed: u64, is_draining: bool) -> bool {
     Cluster::simulate(seed, Layout::of(7), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 1, 7).await;
         drop(guest);
         cluster.sleep(secs(30)).await;
@@ -46,7 +46,7 @@ fn control_with_no_drain() {
 /// switched off too, or runs with a drive that hangs.
 fn are_pieces_joined(seed: u64, third_hangs: bool) -> bool {
     Cluster::simulate(seed, Layout::of(9), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 1, 7).await;
+        write_slots(&create(&cluster, "disk", 0).await, 1, 7).await;
         cluster.sleep(secs(30)).await;
         let (_, homes) = locate(&cluster, "disk").await;
         cluster.machine(homes[0]).kill();
@@ -84,7 +84,7 @@ fn control_with_that_node_switched_off() {
 /// asked first. The third has a bad block, or else is switched off.
 fn are_far_pieces_joined(seed: u64, third_is_rotten: bool) -> bool {
     Cluster::simulate(seed, Layout::of(9), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 1, 7).await;
+        write_slots(&create(&cluster, "disk", 0).await, 1, 7).await;
         cluster.sleep(secs(30)).await;
         let (_, homes) = locate(&cluster, "disk").await;
         cluster.machine(homes[0]).kill();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, DriveAction, Health};
+use kelpie_front::{ClusterCommand, Control, DriveAction, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -26,7 +26,7 @@ enum Fault {
 /// Gives the slots that then can't be read.
 fn lost_slots(seed: u64, fault: Fault) -> Vec<u64> {
     Cluster::simulate(seed, Layout { drives: 2, ..Layout::of(3) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, SLOTS, 1).await;
         cluster.sleep(secs(30)).await;
         let drive = cluster.machine(0).mounted("/drives/0").unwrap();
@@ -110,7 +110,7 @@ fn health_is_not_ok_between_the_report_of_a_loss_and_the_comparing() {
     for seed in 0..60 {
         let layout = Layout { drives: 2, thread_stall_max: Duration::from_millis(200), ..Layout::of(3) };
         Cluster::simulate(seed, layout, async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             write_slots(&guest, SLOTS, 1).await;
             cluster.sleep(secs(30)).await;
             write_slots(&guest, SLOTS, 2).await;
@@ -143,7 +143,7 @@ fn health_is_not_ok_between_the_report_of_a_loss_and_the_comparing() {
 #[test]
 fn health_is_not_ok_on_reports_from_before_every_node_had_the_epoch() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, SLOTS, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, SLOTS, 1).await;
         cluster.sleep(secs(30)).await;
         cluster.machine(4).set_isolated(true);
         assert_eq!(
@@ -182,7 +182,7 @@ fn a_slow_node_is_not_called_silent_for_want_of_time_to_ask_it_again() {
 /// meanwhile, and so may have lost the write.
 fn is_staged(seed: u64, restarts: bool) -> bool {
     Cluster::simulate(seed, Layout { drives: 1, ..Layout::of(3) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 1, 1).await;
         cluster.sleep(2 * QUIET).await;
         let slow = cluster.machine(2).mounted("/drives/0").unwrap();

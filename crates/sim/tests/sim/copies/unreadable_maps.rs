@@ -1,13 +1,13 @@
 //! A block map on bad sectors costs only its own object, even while no other holder can vouch for a copy.
 
-use kelpie_front::{CacheMode, CheckOptions, Control, Health};
+use kelpie_front::{CheckOptions, Control, Health};
 use kelpie_sim::{Cluster, Guest};
 
 use crate::rig::*;
 
 /// A disk whose first slot has its map in leaves, which are on bad sectors at the first `harmed` of its homes.
 async fn with_unreadable_maps(cluster: &Cluster, harmed: usize) -> (Guest, Vec<usize>) {
-    let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+    let guest = create(cluster, "disk", 0).await;
     write_slots(&guest, 1, 1).await;
     widen_slot(&guest, 0, 1).await;
     cluster.sleep(2 * QUIET).await;
@@ -32,7 +32,7 @@ fn expect_no_exit(cluster: &Cluster) {
 
 /// Writes to a new disk for a minute, and has all of it written back.
 async fn expect_other_disks_to_work(cluster: &Cluster) {
-    let other = create(cluster, "other", CacheMode::Writethrough, 0).await;
+    let other = create(cluster, "other", 0).await;
     for number in 10..20 {
         write_slots(&other, 20, number).await;
         cluster.sleep(secs(6)).await;

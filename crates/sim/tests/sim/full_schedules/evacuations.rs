@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use kelpie_fake::{Drive, DriveImage};
-use kelpie_front::{CacheMode, Exports, Volume};
+use kelpie_front::{Exports, Volume};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
@@ -60,7 +60,7 @@ struct Orphan {
 
 impl Orphan {
     async fn new(cluster: &Cluster) -> Self {
-        let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(cluster, "disk", 0).await;
         let mut keepers = draw_log(cluster, "disk", &guest, 0).await;
         let spares = cluster.nodes().filter(|node| !keepers.contains(node)).collect();
         keepers.retain(|&node| node != 0);

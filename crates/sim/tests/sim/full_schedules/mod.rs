@@ -1,9 +1,9 @@
 //! Random schedules on drives that are full. The swarm's drives seldom stay so for long enough.
 
-mod cached_writes;
 mod evacuations;
 mod pieces;
 mod rollbacks;
+mod vm_writes;
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! Objects end up in many pieces, because ever different hosts have room. Then none has room to join them.
 
-use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, DriveAction};
+use kelpie_front::{ClusterCommand, DiskCommand, DriveAction};
 use kelpie_sim::{Cluster, Layout};
 
 use super::rollbacks::{BLOCKS, Image, change, expect};
@@ -12,7 +12,7 @@ fn run(seed: u64) {
         let (random, mut image) = (cluster.random(), vec![[0; BLOCKS]; 2]);
         // Or recovery would join the pieces as they are made.
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
-        let mut guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let mut guest = create(&cluster, "disk", 0).await;
         let drives: Vec<_> =
             cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()).collect();
         let mut snapshots = Vec::<(String, Image)>::new();
@@ -66,7 +66,7 @@ fn a_disk_and_its_snapshots_read_right_from_pieces_that_there_is_no_room_to_join
 #[test]
 fn a_block_is_read_from_pieces_on_two_full_drives_of_one_node() {
     Cluster::simulate(0, Layout { drives: 2, ..Layout::of(5) }, async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let (_, holders) = locate(&cluster, "disk").await;
         let (split, gateway) = (holders[0], cluster.nodes().find(|node| !holders.contains(node)).unwrap());
         let guest = cluster.server(gateway).open("disk").await.unwrap();

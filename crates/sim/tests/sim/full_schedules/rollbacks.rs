@@ -1,6 +1,6 @@
 //! A clone goes back and forth among its snapshots while its holders have no room for a checkpoint.
 
-use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_front::DiskCommand;
 use kelpie_sim::{Cluster, Guest, Layout, Server};
 
 use super::{fill, restart, sleep_up_to};
@@ -70,15 +70,14 @@ fn run(seed: u64, reads_snapshots: bool) {
     layout.staging.bytes_min = 8 << 10;
     Cluster::simulate(seed, layout, async |cluster| {
         let (random, mut image) = (cluster.random(), vec![[0; BLOCKS]; 3]);
-        execute(&cluster, "parent", DiskCommand::Create { size: 3 * SLOT, cache: CacheMode::Writethrough })
-            .await;
+        execute(&cluster, "parent", DiskCommand::Create { size: 3 * SLOT }).await;
         let guest = open(&cluster, "parent").await;
         for _ in 0..8 {
             change(&cluster, &guest, &mut image).await;
         }
         snapshot(&cluster, "parent", "gold").await;
         let (parent, gold) = ("parent".into(), "gold".into());
-        execute(&cluster, "disk", DiskCommand::Clone { parent, snapshot: gold, cache: None }).await;
+        execute(&cluster, "disk", DiskCommand::Clone { parent, snapshot: gold }).await;
 
         let drives: Vec<_> =
             cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()).collect();

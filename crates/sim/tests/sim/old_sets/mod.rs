@@ -4,7 +4,7 @@ mod dates;
 mod waits;
 
 use kelpie_fake::{Drive, DriveImage};
-use kelpie_front::{CacheMode, ClusterCommand, Control, Health, NodeState, Refusal};
+use kelpie_front::{ClusterCommand, Control, Health, NodeState, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -18,7 +18,7 @@ fn layout(nodes: usize, hosts: usize) -> Layout {
 
 /// Writes 1 to a new disk's first slot, and gives the keepers of its log.
 async fn begin(cluster: &Cluster) -> Vec<usize> {
-    create(cluster, "disk", CacheMode::Writethrough, 0).await.write(0, block(1)).await.unwrap();
+    create(cluster, "disk", 0).await.write(0, block(1)).await.unwrap();
     cluster.sleep(4 * QUIET).await;
     locate(cluster, "disk").await.0
 }
@@ -577,7 +577,7 @@ fn create_again_after_rollbacks(name: &'static str) -> bool {
     Cluster::simulate(1, layout(40, 40), async |cluster| {
         cluster.sleep(4 * QUIET).await;
         let backups: Vec<_> = cluster.nodes().map(|index| cluster.machine(index).drive().copy()).collect();
-        write_block(&create(&cluster, name, CacheMode::Writethrough, 0).await, 0, 1).await;
+        write_block(&create(&cluster, name, 0).await, 0, 1).await;
         cluster.sleep(4 * QUIET).await;
         let (keepers, holders) = locate(&cluster, name).await;
         cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
@@ -593,7 +593,7 @@ fn create_again_after_rollbacks(name: &'static str) -> bool {
             return false;
         }
 
-        let guest = create(&cluster, name, CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, name, 0).await;
         assert_eq!(read_number(&guest, 0).await, 0, "wrong answer: a new disk has another's data");
         cluster.until_healthy(RECOVERY).await;
         let recovered = list().await.into_iter().find(|disk| disk.name.starts_with("recovered-"));

@@ -1,7 +1,7 @@
 //! The catalog's own logs.
 
 use kelpie_fake::Machine;
-use kelpie_front::{CacheMode, Control, Error, Health};
+use kelpie_front::{Control, Error, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -48,7 +48,7 @@ fn restore_founder(seed: u64, stop: fn(&Machine)) {
         cluster.until_healthy(RECOVERY).await;
         let names: Vec<_> = (0..8).map(|number| format!("disk{number}")).collect();
         for name in &names {
-            write_slots(&create(&cluster, name, CacheMode::Writethrough, 1).await, 1, 1).await;
+            write_slots(&create(&cluster, name, 1).await, 1, 1).await;
         }
 
         stop(&cluster.machine(0));
@@ -84,7 +84,7 @@ fn restore_founder(seed: u64, stop: fn(&Machine)) {
 #[test]
 fn a_node_that_writes_a_shard_of_the_catalog_can_list_the_disks() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        drop(create(&cluster, "disk", 0).await);
         // A listing reads every shard, so all have writers after the first, and each writer gets its turn.
         for index in (0..5).rev() {
             let began = cluster.rt().now();

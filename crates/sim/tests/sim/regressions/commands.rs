@@ -4,14 +4,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_fake::Conditions;
-use kelpie_front::{
-    CacheMode, ClusterCommand, Control, DiskCommand, Error, Refusal, ReservationCommand, Ticket,
-};
+use kelpie_front::{ClusterCommand, Control, DiskCommand, Error, Refusal, ReservationCommand, Ticket};
 use kelpie_sim::{Cluster, Layout, Server};
 
 use crate::rig::*;
 
-const CREATE: DiskCommand = DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback };
+const CREATE: DiskCommand = DiskCommand::Create { size: SIZE };
 
 /// A command with its ticket, so that each time it is sent is a copy of the first.
 #[derive(Clone)]
@@ -37,7 +35,7 @@ impl Repeatable {
 #[test]
 fn a_late_copy_of_a_refused_delete_does_nothing() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         let server = cluster.server(1);
         let delete = Repeatable::new(&server, "disk", DiskCommand::Delete { with_snapshots: true }).await;
         assert_eq!(delete.send(&server).await, Some(Err(Refusal::InUse { node: "n0".into() }.into())));
@@ -50,10 +48,10 @@ fn a_late_copy_of_a_refused_delete_does_nothing() {
 #[test]
 fn a_first_attempt_that_was_held_up_does_nothing_once_its_repeat_has_been_refused() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         snapshot(&cluster, "disk", "old").await;
         let server = cluster.server(1);
-        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "new".into(), cache: None };
+        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "new".into() };
         let mut held_up = Vec::new();
         for (disk, command) in [
             ("clone", clone),
@@ -80,7 +78,7 @@ fn a_first_attempt_that_was_held_up_does_nothing_once_its_repeat_has_been_refuse
 #[test]
 fn a_refusal_is_not_in_the_way_of_a_different_command() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        drop(create(&cluster, "disk", 0).await);
         let server = cluster.server(1);
         let grow = Repeatable::new(&server, "disk", DiskCommand::Resize { size: 2 * SIZE }).await;
         let shrunk = server.execute("disk", DiskCommand::Resize { size: SIZE / 2 }).await;
@@ -92,7 +90,7 @@ fn a_refusal_is_not_in_the_way_of_a_different_command() {
 #[test]
 fn a_command_repeated_after_it_has_been_forgotten_is_neither_refused_nor_done_again() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        drop(create(&cluster, "disk", 0).await);
         let server = cluster.server(1);
         let take =
             Repeatable::new(&server, "disk", DiskCommand::CreateSnapshot { snapshot: "s".into() }).await;
@@ -179,7 +177,7 @@ mod stopped {
     }
 
     async fn disk_with_snapshot(cluster: &Cluster) {
-        let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(cluster, "disk", 0).await;
         snapshot(cluster, "disk", "old").await;
         write_slots(&guest, 1, 1).await;
     }
@@ -188,7 +186,7 @@ mod stopped {
     #[test]
     fn a_stopped_disk_is_not_deleted_under_a_client_whose_gateway_is_paused() {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             write_slots(&guest, 1, 1).await;
             let gateway = cluster.server(0).process;
             gateway.pause();
@@ -209,8 +207,7 @@ mod stopped {
     /// The disk's VM isn't connected when the nodes restart, as on a release that `can_replay` its log or not.
     fn delete_a_reserved_disk(can_replay: bool) {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
-            execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })
-                .await;
+            execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
             let export = reserve_at(&cluster, "disk", 0).await;
             write_slots(&cluster.server(0).open(&export).await.unwrap(), 1, 1).await;
             cluster.sleep(2 * QUIET).await;
@@ -244,7 +241,7 @@ mod stopped {
 
     /// Returns its export. It is migrating from n0 to n1.
     async fn migrating_disk(cluster: &Cluster) -> String {
-        execute(cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let export = reserve_at(cluster, "disk", 0).await;
         write_slots(&cluster.server(0).open(&export).await.unwrap(), 1, 1).await;
         reserve(cluster, ReservationCommand::Migrate { to: "n1".into(), socket: None, force: false })
@@ -293,7 +290,7 @@ mod stopped {
     #[test]
     fn a_stopped_disk_is_deleted_once_a_dead_node_has_been_removed() {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             sabotage::set(&[Rule::GarbleDiskRecords]);
             write_slots(&guest, 1, 1).await;
             sabotage::set(&[]);
@@ -313,7 +310,7 @@ mod stopped {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
             let disks: Vec<_> = (0..40).map(|number| format!("disk{number}")).collect();
             for disk in &disks {
-                let guest = create(&cluster, disk, CacheMode::Writethrough, 0).await;
+                let guest = create(&cluster, disk, 0).await;
                 sabotage::set(&[Rule::GarbleDiskRecords]);
                 write_slots(&guest, 1, 1).await;
                 sabotage::set(&[]);
@@ -364,7 +361,7 @@ mod stopped {
     fn a_refusal_to_delete_a_stopped_disk_outlasts_its_clones() {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
             disk_with_snapshot(&cluster).await;
-            let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "old".into(), cache: None };
+            let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "old".into() };
             execute(&cluster, "clone", clone).await;
             change_release(&cluster, false).await;
             let server = cluster.server(1);

@@ -1,7 +1,7 @@
 //! What is freed while the drives have no room for the checkpoint that would prove it dead.
 
 use kelpie_fake::Drive;
-use kelpie_front::{CacheMode, CheckOptions, CheckReport, Control, DiskCommand};
+use kelpie_front::{CheckOptions, CheckReport, Control, DiskCommand};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -47,7 +47,7 @@ async fn delete_snapshot(cluster: &Cluster, name: &str) {
 /// The second slot is given up by a trim, or else by a rollback.
 fn check_after_freeing(rolls_back: bool) {
     Cluster::simulate(0, layout(), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_block(&guest, 0, 1).await;
         snapshot(&cluster, "disk", "early").await;
         write_block(&guest, SLOT, 2).await;
@@ -86,7 +86,7 @@ fn what_a_rollback_has_freed_on_full_drives_is_not_called_lost() {
 /// been freed ahead of the checkpoint.
 fn problems_on_full_drives(is_block_lost: bool) -> Vec<String> {
     Cluster::simulate(0, layout(), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_block(&guest, 0, 1).await;
         write_block(&guest, SLOT, 2).await;
         cluster.sleep(QUIET).await;
@@ -131,7 +131,7 @@ fn a_disk_that_has_lost_a_block_is_named_on_full_drives_too() {
 #[test]
 fn a_check_on_full_drives_still_finds_a_block_that_is_lost() {
     Cluster::simulate(0, layout(), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_block(&guest, 0, 1).await;
         write_block(&guest, SLOT, 2).await;
         cluster.sleep(QUIET).await;
@@ -149,7 +149,7 @@ fn a_check_on_full_drives_still_finds_a_block_that_is_lost() {
 fn deleting_snapshots_on_full_drives_frees_slots_that_have_staged_writes_in_the_log() {
     const SLOTS: u64 = 4;
     Cluster::simulate(0, layout(), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         for round in 1..=4 {
             fill_mebibytes(&cluster, &guest, SLOTS * SLOT / MIB, round).await;
             snapshot(&cluster, "disk", &format!("s{round}")).await;
@@ -176,7 +176,7 @@ fn deleting_snapshots_on_full_drives_frees_slots_that_have_staged_writes_in_the_
 /// writer's fold needs its bytes all the same. The object lives on, unless `trimmed` is all of it.
 fn take_over_after_freeing(trimmed: u64) {
     Cluster::simulate(0, layout(), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         fill_mebibytes(&cluster, &guest, 1, 1).await;
         guest.write(0, block(2).repeat(LARGE)).await.unwrap();
         stall_write_back(&cluster, &guest, 24).await;

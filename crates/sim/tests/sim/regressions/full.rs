@@ -1,7 +1,7 @@
 //! Drives that are full.
 
 use kelpie_env::Bounds;
-use kelpie_front::{CacheMode, Control, DiskCommand, Error, IoError, Refusal};
+use kelpie_front::{Control, DiskCommand, Error, IoError, Refusal};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -9,7 +9,7 @@ use crate::rig::*;
 #[test]
 fn writes_that_full_keepers_refused_do_not_hold_up_a_move_or_a_delete() {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        drop(create(&cluster, "disk", 0).await);
         let hog = cluster.server(0).open("disk").await.unwrap();
         for drive in (0..3).map(|index| cluster.machine(index).drive()) {
             drive.set_capacity(drive.used_space());
@@ -34,7 +34,7 @@ fn writes_that_full_keepers_refused_do_not_hold_up_a_move_or_a_delete() {
 /// and its sender gives up while the gateway is at work on it.
 fn expect_answered_writes_to_outlast_a_delete(is_abandoned: bool) {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let export = reserve_at(&cluster, "disk", 0).await;
         let (hog, rt) = (cluster.server(0).open(&export).await.unwrap(), cluster.rt());
         // Taken now, or it would be the ticket that waits.
@@ -85,7 +85,7 @@ fn answered_writes_are_not_given_up_for_a_delete_that_is_refused() {
 /// The guest's last 8 MiB are in the log, and the stores have no room for them. Reads what the snapshot has.
 fn read_when_full(rolls_back: bool) -> Result<Vec<u8>, IoError> {
     Cluster::simulate(0, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         guest.write(0, block(1)).await.unwrap();
         snapshot(&cluster, "disk", "good").await;
         cluster.sleep(QUIET).await;
@@ -119,7 +119,7 @@ fn a_disk_can_be_read_while_the_drives_are_full() {
 #[test]
 fn rollbacks_to_snapshots_that_found_no_room_show_each_as_it_was() {
     Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         for index in 0..3 {
             write_block(&guest, index * BLOCK as u64, 1).await;
         }
@@ -169,7 +169,7 @@ fn rollbacks_to_snapshots_that_found_no_room_show_each_as_it_was() {
 #[test]
 fn inherited_staged_writes_can_be_read_after_a_rollback_while_the_drives_are_full() {
     Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         guest.write(0, block(1).repeat(256)).await.unwrap();
         let drives = cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap());
         drives.for_each(|drive| drive.set_capacity(drive.used_space()));
@@ -197,8 +197,7 @@ fn a_disk_can_be_taken_over_after_very_many_refused_deletes_in_a_full_cluster() 
         Bounds { message_bytes: 256 << 10, batch_bytes: 32 << 10, pending_commands: 512, ..Bounds::STANDARD };
     let layout = Layout { bounds, drives: 1, cache_size: 256 << 20, ..Layout::of(6) };
     Cluster::simulate(1, layout, async |cluster| {
-        let (gateway, guest) =
-            (cluster.server(0), create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        let (gateway, guest) = (cluster.server(0), create(&cluster, "disk", 0).await);
         // The drives for objects are full. Those for logs are not, so writes are still saved.
         let drives: Vec<_> =
             cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()).collect();
@@ -236,7 +235,7 @@ fn opens_after_many_clients(clients: usize) -> bool {
         1,
         Layout { bounds, drives: 1, cache_size: 256 << 20, ..Layout::of(3) },
         async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             let drives: Vec<_> =
                 cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()).collect();
             drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
@@ -273,7 +272,7 @@ fn a_disk_can_be_opened_a_few_times_while_the_drives_are_full() {
 fn reads_an_object_in_two_pieces(is_full: bool, has_rotted: bool) -> bool {
     Cluster::simulate(1, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(12) }, async |cluster| {
         let (_, homes) = {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             let mut bytes = block(1).repeat(514);
             if has_rotted {
                 bytes[100 * BLOCK..][..BLOCK].copy_from_slice(&block(7));
@@ -339,7 +338,7 @@ fn an_object_that_is_in_two_pieces_can_be_read() {
 #[test]
 fn a_writer_that_missed_its_disks_deletion_stops_reporting_full_drives() {
     Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(7) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         // It is staged, so the next writer fetches it for each try at a checkpoint.
         guest.write(0, block(1).repeat(256)).await.unwrap();
         let drives = || cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap());
@@ -372,7 +371,7 @@ fn a_writer_that_missed_its_disks_deletion_stops_reporting_full_drives() {
 #[test]
 fn a_snapshot_that_is_taken_while_the_drives_are_full_can_be_read() {
     Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_block(&guest, 0, 1).await;
         cluster.sleep(QUIET).await;
         let drives = || cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap());
@@ -415,7 +414,7 @@ fn a_snapshot_that_has_found_no_room_is_read_across_a_takeover_until_it_is_delet
 fn a_snapshot_that_is_taken_while_the_drives_are_full_can_be_cloned() {
     Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
         let _guest = snapshot_when_full(&cluster).await;
-        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "late".into(), cache: None };
+        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "late".into() };
         let outcome = cluster.rt().timeout(secs(60), cluster.server(1).execute("clone", clone)).await;
         assert!(outcome == Ok(Ok(())), "a clone waits for room: {outcome:?}");
     });
@@ -425,7 +424,7 @@ fn a_snapshot_that_is_taken_while_the_drives_are_full_can_be_cloned() {
 fn a_clone_that_finds_no_room_says_so_and_is_made_once_there_is_some() {
     Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
         let _guest = snapshot_when_full(&cluster).await;
-        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "late".into(), cache: None };
+        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "late".into() };
         let error = cluster.server(1).execute("clone", clone.clone()).await.unwrap_err();
         assert!(matches!(error, Error::Refused(_)) && error.to_string().contains("make room"), "{error}");
 
@@ -437,7 +436,7 @@ fn a_clone_that_finds_no_room_says_so_and_is_made_once_there_is_some() {
 
 /// Takes `disk@late`, which begins with a staged write of 1 MiB.
 async fn snapshot_when_full(cluster: &Cluster) -> Guest {
-    let guest = create(cluster, "disk", CacheMode::Writethrough, 0).await;
+    let guest = create(cluster, "disk", 0).await;
     guest.write(0, block(1).repeat(256)).await.unwrap();
     let drives = cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap());
     drives.for_each(|drive| drive.set_capacity(drive.used_space()));

@@ -1,6 +1,6 @@
 //! Tails that a gateway inherits while the drives have no room for their write-back.
 
-use kelpie_front::{CacheMode, Control};
+use kelpie_front::Control;
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -28,7 +28,7 @@ fn a_snapshot_that_has_found_no_room_is_soon_read_after_its_gateway_goes_silent(
     for seed in 0..3 {
         let layout = Layout { staging, drives: 1, cache_size: 256 << 20, ..Layout::of(6) };
         Cluster::simulate(seed, layout, async |cluster| {
-            let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+            let guest = create(&cluster, "disk", 0).await;
             for write in 0..WRITES {
                 guest.write(write * BLOCKS * BLOCK as u64, data(write)).await.unwrap();
             }
@@ -56,7 +56,7 @@ fn a_gateway_stays_within_its_cache_however_many_disks_come_to_it_while_the_driv
     Cluster::simulate(0, Layout { drives: 1, cache_size: CACHE_SIZE, ..Layout::of(3) }, async |cluster| {
         let names: Vec<_> = (0..10).map(|nth| format!("disk{nth}")).collect();
         for name in &names {
-            drop(create(&cluster, name, CacheMode::Writethrough, 1).await);
+            drop(create(&cluster, name, 1).await);
         }
         fill_the_drives(&cluster);
         let mut guests = Vec::new();

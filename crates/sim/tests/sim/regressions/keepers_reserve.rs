@@ -1,22 +1,22 @@
 //! What commands on full drives must leave of the keepers' reserve.
 
-use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_front::DiskCommand;
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
 
-const CREATE: DiskCommand = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+const CREATE: DiskCommand = DiskCommand::Create { size: SIZE };
 const BUSY_DISKS: u64 = 4;
 
 /// Fills the drives, and then has a script give commands until they keep failing.
 fn open_and_delete_after(command: fn(u64) -> (String, DiskCommand)) {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
-        write_block(&create(&cluster, "idle", CacheMode::Writethrough, 0).await, 0, 7).await;
+        write_block(&create(&cluster, "idle", 0).await, 0, 7).await;
         for nth in 0..BUSY_DISKS {
             execute(&cluster, &format!("busy{nth}"), CREATE).await;
         }
         cluster.sleep(QUIET).await;
-        let hog = create(&cluster, "hog", CacheMode::Writethrough, 0).await;
+        let hog = create(&cluster, "hog", 0).await;
         for drive in cluster.nodes().map(|index| cluster.machine(index).drive()) {
             drive.set_capacity(drive.used_space());
         }
@@ -37,7 +37,7 @@ fn open_and_delete_after(command: fn(u64) -> (String, DiskCommand)) {
         assert_eq!(read_number(&guest, 0).await, 7);
         execute(&cluster, "hog", DiskCommand::Delete { with_snapshots: false }).await;
         cluster.sleep(secs(30)).await;
-        write_block(&create(&cluster, "later", CacheMode::Writethrough, 1).await, 0, 8).await;
+        write_block(&create(&cluster, "later", 1).await, 0, 8).await;
     });
 }
 

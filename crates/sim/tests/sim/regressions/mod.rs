@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_env::race;
-use kelpie_front::{CacheMode, CheckOptions, Control, DiskCommand, Error, NodeState, Refusal};
+use kelpie_front::{CheckOptions, Control, DiskCommand, Error, NodeState, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::confirming::calls;
@@ -22,7 +22,7 @@ use crate::rig::*;
 #[test]
 fn the_loser_of_a_race_for_a_disk_leaves_it_with_the_winner() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        drop(create(&cluster, "disk", 0).await);
         for _ in 0..20 {
             cluster.sleep(secs(6)).await;
             let racers = join_all((0..4).map(async |index| cluster.server(index).open("disk").await)).await;
@@ -37,7 +37,7 @@ fn the_loser_of_a_race_for_a_disk_leaves_it_with_the_winner() {
 #[test]
 fn write_back_that_lands_after_its_object_was_freed_is_cleared_away() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 20, 1).await;
         cluster.sleep(QUIET).await;
         write_slots(&guest, 20, 2).await;
@@ -62,7 +62,7 @@ fn a_log_that_two_of_its_four_keepers_have_forgotten_needs_no_operator() {
         // So that the log gets four keepers, of which two are no majority.
         cluster.machine(4).kill();
         cluster.sleep(secs(8)).await;
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 8, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 8, 1).await;
         for (index, backup) in &backups {
             cluster.machine(*index).kill();
             cluster.machine(*index).drive().restore(backup);
@@ -79,19 +79,16 @@ fn a_keeper_that_missed_a_delete_finds_out_while_new_disks_keep_coming() {
         let replace = async || {
             let server = cluster.server(0);
             server.execute("disk", DiskCommand::Delete { with_snapshots: false }).await.unwrap();
-            server
-                .execute("disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writeback })
-                .await
-                .unwrap();
+            server.execute("disk", DiskCommand::Create { size: SIZE }).await.unwrap();
             cluster.sleep(secs(2)).await;
         };
-        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        drop(create(&cluster, "disk", 0).await);
         cluster.sleep(secs(10)).await;
         cluster.machine(4).set_isolated(true);
         cluster.server(0).execute("disk", DiskCommand::Delete { with_snapshots: false }).await.unwrap();
         cluster.sleep(Duration::from_millis(200)).await;
         cluster.world.heal();
-        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        drop(create(&cluster, "disk", 0).await);
         let logs = async || {
             let status = cluster.server(0).status().await.unwrap();
             (status.nodes[0].logs, status.nodes[4].logs)
@@ -122,7 +119,7 @@ fn a_voter_that_is_needed_for_a_majority_is_not_voted_out() {
 #[test]
 fn a_burst_of_writes_is_not_held_to_the_pace_of_a_tiny_checkpoint() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create_reserved(&cluster, "disk", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "disk", 0).await;
         write_slots(&guest, 1, 1).await;
         // A checkpoint's pace is noted only if a write comes while it runs. It starts after two seconds.
         cluster.sleep(secs(2) + Duration::from_micros(200)).await;
@@ -145,7 +142,7 @@ fn a_check_that_could_not_read_the_inode_does_not_pass_the_disk() {
 /// Says whether it came to that.
 fn check_while_inode_is_away(seed: u64) -> bool {
     Cluster::simulate(seed, Layout::of(32), async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         write_slots(&open(&cluster, "disk").await, 1, 1).await;
         store_inode(&cluster).await;
         let nodes = cluster.until_healthy(RECOVERY).await.nodes;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kelpie_front::{CacheMode, ClusterCommand, DiskCommand, DriveAction};
+use kelpie_front::{ClusterCommand, DiskCommand, DriveAction};
 use kelpie_sim::{Cluster, Layout};
 
 use super::rejoining::{holders_of, image};
@@ -43,7 +43,7 @@ async fn lose_three_keepers(cluster: &Cluster) -> (Vec<usize>, usize, Saved) {
 /// Also gives the other two.
 async fn lose_three_of_five_keepers(cluster: &Cluster) -> (Vec<usize>, usize, Saved, Vec<usize>) {
     let voters = cluster.server(0).status().await.unwrap().voters;
-    let creation = DiskCommand::Create { size: DISK_SLOTS * SLOT, cache: CacheMode::Writethrough };
+    let creation = DiskCommand::Create { size: DISK_SLOTS * SLOT };
     execute(cluster, "disk", creation).await;
     drop(cluster.server(0).open("disk").await.unwrap());
     let mut lost = locate(cluster, "disk").await.0;
@@ -197,7 +197,7 @@ fn a_drive_that_was_held_back_is_served_once_a_keeper_returns() {
 fn a_deleted_disks_copies_hold_no_drive_back_while_a_host_is_away() {
     Cluster::simulate(1, layout(1), async |cluster| {
         for disk in ["disk", "deleted"] {
-            write_slots(&create(&cluster, disk, CacheMode::Writethrough, 0).await, SLOTS, 1).await;
+            write_slots(&create(&cluster, disk, 0).await, SLOTS, 1).await;
         }
         cluster.sleep(4 * QUIET).await;
         // No all-clear comes while it is down, so the epoch goes on listing the two removals.

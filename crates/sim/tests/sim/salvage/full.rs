@@ -1,6 +1,6 @@
 //! The checkpoint before a leap needs room, which a cluster that has just lost three hosts may not have.
 
-use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_front::DiskCommand;
 use kelpie_sim::{Cluster, Layout};
 
 use super::accept_loss;
@@ -11,7 +11,7 @@ const WIDE: u64 = 512;
 /// Gives what the tail's first block reads as, before any room is made. The command comes before that too.
 fn salvage(is_full: bool, meanwhile: Option<DiskCommand>) -> Option<Vec<u8>> {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        write_block(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 0, 1).await;
+        write_block(&create(&cluster, "disk", 0).await, 0, 1).await;
         cluster.sleep(4 * QUIET).await;
         let (keepers, holders) = locate(&cluster, "disk").await;
         let (mut spared, mut lost): (Vec<_>, Vec<_>) = keepers.iter().partition(|it| holders.contains(it));

@@ -1,7 +1,7 @@
 //! Exactly the nodes that the operator named are given up, and for good.
 
 use kelpie_fake::Filter;
-use kelpie_front::{CacheMode, Error, Refusal};
+use kelpie_front::{Error, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
 use super::{accept_loss, cut_off, stakes};
@@ -20,7 +20,7 @@ enum Trouble {
 /// its last write is the only one to have that. Says whether the seed allowed for this.
 fn accept_loss_beside(seed: u64, trouble: Trouble) -> bool {
     Cluster::simulate(seed, Layout::of(9), async |cluster| {
-        create(&cluster, "disk", CacheMode::Writethrough, 0).await.write(0, block(1)).await.unwrap();
+        create(&cluster, "disk", 0).await.write(0, block(1)).await.unwrap();
         cluster.sleep(4 * QUIET).await;
         let (mut keepers, holders) = locate(&cluster, "disk").await;
         let voters = cluster.server(0).status().await.unwrap().voters;
@@ -98,7 +98,7 @@ fn a_keeper_whose_drive_hangs_during_accept_loss_is_not_given_up() {
 #[test]
 fn a_silent_node_that_is_out_must_be_named_too() {
     Cluster::simulate(1, Layout { repair_after: secs(20), ..Layout::of(9) }, async |cluster| {
-        write_slots(&create(&cluster, "disk", CacheMode::Writethrough, 0).await, 4, 1).await;
+        write_slots(&create(&cluster, "disk", 0).await, 4, 1).await;
         cluster.machine(8).kill();
         cluster.sleep(secs(60)).await;
         cluster.until_healthy(RECOVERY).await;
@@ -118,7 +118,7 @@ fn save_after_giving_up(seed: u64, they_return: bool) {
         let (rest, lost) = ([0, 1, 2, 3], [4, 5, 6]);
         let disks: Vec<_> = (0..16).map(|disk| format!("disk{disk}")).collect();
         for (index, disk) in disks.iter().enumerate() {
-            write_slots(&create(&cluster, disk, CacheMode::Writethrough, index % 7).await, 1, 1).await;
+            write_slots(&create(&cluster, disk, index % 7).await, 1, 1).await;
         }
         cluster.sleep(2 * QUIET).await;
         cluster.until_healthy(RECOVERY).await;
@@ -161,7 +161,7 @@ fn writes_saved_after_accept_loss_stay_while_the_hosts_that_were_given_up_stay_a
 /// Four of a disk's keepers are lost, and no data gets to the fifth. Says whether the seed allowed for this.
 fn accept_loss_beside_a_sick_last_keeper(seed: u64) -> bool {
     Cluster::simulate(seed, Layout::of(12), async |cluster| {
-        create(&cluster, "disk", CacheMode::Writethrough, 0).await.write(0, block(1)).await.unwrap();
+        create(&cluster, "disk", 0).await.write(0, block(1)).await.unwrap();
         cluster.sleep(4 * QUIET).await;
         let (keepers, holders) = locate(&cluster, "disk").await;
         let (sick, lost) = (keepers[0], &keepers[1..]);

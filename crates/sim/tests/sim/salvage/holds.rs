@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_front::DiskCommand;
 use kelpie_sim::{Cluster, Layout};
 
 use super::{accept_loss, stakes};
@@ -23,7 +23,7 @@ enum Lost {
 /// the image is deleted. Says whether the seed allowed for this: the loss itself must not harm the clone.
 fn delete_image_after_salvage(seed: u64, what: Lost, pause: u64) -> bool {
     Cluster::simulate(seed, Layout::of(12), async |cluster| {
-        create(&cluster, "image", CacheMode::Writethrough, 0).await.write(0, block(1)).await.unwrap();
+        create(&cluster, "image", 0).await.write(0, block(1)).await.unwrap();
         if matches!(what, Lost::Nothing | Lost::Hold) {
             snapshot(&cluster, "image", "base").await;
         }
@@ -64,7 +64,7 @@ fn delete_image_after_salvage(seed: u64, what: Lost, pause: u64) -> bool {
         if what == Lost::Snapshot {
             take_snapshot().await;
         }
-        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "base".into(), cache: None };
+        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "base".into() };
         cluster.server(lost[1]).execute("vm", clone).await.unwrap();
         if what == Lost::Nothing {
             cluster.world.heal();

@@ -1,7 +1,7 @@
 //! A host that rejoins may have the last good copy of a block that has rotted on the survivors.
 
 use kelpie_fake::{Drive, Filter};
-use kelpie_front::{CacheMode, ClusterCommand};
+use kelpie_front::ClusterCommand;
 use kelpie_sim::{Cluster, Layout};
 
 use super::accept_loss;
@@ -29,7 +29,7 @@ struct Case {
 
 /// Gives a slot that has a 7 in its first block, and the one of its holders that is `spared`.
 async fn write_beside_one_survivor(cluster: &Cluster, spared: [usize; 2], has_hole: bool) -> (u64, usize) {
-    let guest = create(cluster, "disk", CacheMode::Writethrough, 2).await;
+    let guest = create(cluster, "disk", 2).await;
     let mut slots = Vec::new();
     for slot in 0..40 {
         let holders = holders_of(cluster, slot).await;

@@ -1,6 +1,6 @@
 //! `disk list` agrees with a disk whose log has lost a change that the catalog kept.
 
-use kelpie_front::{CacheMode, Control, DiskCommand, DiskDetails, DiskSummary};
+use kelpie_front::{Control, DiskCommand, DiskDetails, DiskSummary};
 use kelpie_sim::{Cluster, Layout};
 
 use super::accept_loss;
@@ -21,7 +21,7 @@ async fn lose_a_change(
     let mut names = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"].into_iter();
     let (disk, keepers) = loop {
         let disk = names.next().expect("some disk shares few keepers with its shard");
-        execute(cluster, disk, DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(cluster, disk, DiskCommand::Create { size: SIZE }).await;
         let of_shard =
             keepers_of_shard(cluster, listed(cluster, disk).await.id % kelpie_catalog::SHARDS).await;
         let keepers = locate(cluster, disk).await.0;

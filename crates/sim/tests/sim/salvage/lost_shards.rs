@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kelpie_catalog::SHARDS;
-use kelpie_front::{CacheMode, Control, DiskCommand, DiskSummary};
+use kelpie_front::{Control, DiskCommand, DiskSummary};
 use kelpie_sim::{Cluster, Layout};
 
 use super::rejoining::rejoin;
@@ -26,7 +26,7 @@ async fn list(cluster: &Cluster) -> Vec<DiskSummary> {
 async fn make_disks(cluster: &Cluster, numbers: impl Iterator<Item = u64>) {
     for number in numbers {
         let node = cluster.any_server().await.index;
-        let guest = create(cluster, &format!("disk{number}"), CacheMode::Writethrough, node).await;
+        let guest = create(cluster, &format!("disk{number}"), node).await;
         write_block(&guest, 0, number).await;
     }
     cluster.sleep(4 * QUIET + secs(30)).await;

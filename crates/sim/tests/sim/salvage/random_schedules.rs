@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error};
+use kelpie_front::{ClusterCommand, Control, DiskCommand, Error};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -180,7 +180,7 @@ async fn work_and_lose(cluster: &Cluster, lost: &[usize], away: &[usize]) -> (Hi
     let blank = vec![0; (SLOTS * BLOCKS) as usize];
     let mut history =
         History { states: vec![blank], settled: 0, snapshots: BTreeMap::new(), undeleted: Vec::new() };
-    let guest = create(cluster, "disk", CacheMode::Writethrough, gateway).await;
+    let guest = create(cluster, "disk", gateway).await;
     for _ in 0..4 {
         history.work(cluster, &guest, gateway).await;
     }

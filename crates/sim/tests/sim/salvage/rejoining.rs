@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand};
+use kelpie_front::{ClusterCommand, Control, DiskCommand};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Layout};
 
@@ -46,7 +46,7 @@ pub(super) async fn holders_of(cluster: &Cluster, slot: u64) -> Vec<usize> {
 fn hosts_that_rejoin_replace_no_block_that_survived_and_bring_back_those_that_did_not() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (spared, lost) = ([0, 1], [2, 3, 4]);
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, lost[0]).await;
+        let guest = create(&cluster, "disk", lost[0]).await;
         write_slots(&guest, SLOTS, 1).await;
         cluster.sleep(4 * QUIET).await;
         let mut survivors = Vec::new();
@@ -86,7 +86,7 @@ fn hosts_that_rejoin_replace_no_block_that_survived_and_bring_back_those_that_di
 fn expect_the_older_part_to_return(is_written_back: bool) {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (spared, lost) = ([0, 1], [2, 3, 4]);
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, lost[0]).await;
+        let guest = create(&cluster, "disk", lost[0]).await;
         let mut slot = 0;
         while holders_of(&cluster, slot).await.iter().any(|it| spared.contains(it)) {
             slot += 1;
@@ -151,7 +151,7 @@ fn readings(
     they_rejoin: bool,
 ) -> BTreeSet<Vec<Option<u64>>> {
     Cluster::simulate(seed, Layout::of(nodes), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, 0).await;
+        let guest = create(&cluster, "disk", 0).await;
         guest.write(BLOCKS * BLOCK as u64, block(1)).await.unwrap();
         drop(guest);
         cluster.sleep(4 * QUIET).await;
@@ -249,8 +249,8 @@ fn a_snapshot_taken_after_a_salvage_reads_alike_on_a_holder_that_survived_with_t
 fn lose_a_staged_write_and_rejoin(rots: bool, then: impl AsyncFnOnce(&Cluster, u64, usize)) {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(1, Layout { staging, ..Layout::of(7) }, async |cluster| {
-        write_slots(&create(&cluster, "whole", CacheMode::Writethrough, 0).await, 100, 1).await;
-        drop(create(&cluster, "disk", CacheMode::Writethrough, 0).await);
+        write_slots(&create(&cluster, "whole", 0).await, 100, 1).await;
+        drop(create(&cluster, "disk", 0).await);
         cluster.sleep(4 * QUIET).await;
         let (keepers, mut slot) = (locate(&cluster, "disk").await.0, 0);
         while holders_of(&cluster, slot).await.iter().all(|holder| keepers.contains(holder)) {
@@ -304,7 +304,7 @@ fn disks_that_a_rejoin_makes_whole_are_no_longer_named_beside_one_that_stays_dam
 fn hosts_that_rejoin_replace_no_block_whose_only_copy_is_on_a_node_that_is_out() {
     Cluster::simulate(1, Layout { repair_after: secs(60), ..Layout::of(5) }, async |cluster| {
         let (spared, lost) = ([0, 1], [2, 3, 4]);
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, lost[0]).await;
+        let guest = create(&cluster, "disk", lost[0]).await;
         write_slots(&guest, SLOTS, 1).await;
         cluster.sleep(4 * QUIET).await;
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
@@ -349,7 +349,7 @@ fn blocks_after_rejoins_with(
 ) -> Vec<Option<u64>> {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (spared, lost) = ([0, 1], [2, 3, 4]);
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, lost[0]).await;
+        let guest = create(&cluster, "disk", lost[0]).await;
         let mut slot = 0;
         while holders_of(&cluster, slot).await.iter().any(|it| spared.contains(it)) {
             slot += 1;
@@ -462,7 +462,7 @@ fn an_overwritten_block_of_an_object_with_no_other_copy_does_not_come_back() {
 fn hosts_that_rejoin_free_no_block_of_a_snapshot_whose_deletion_was_lost() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (spared, lost) = ([0, 1], [2, 3, 4]);
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, lost[0]).await;
+        let guest = create(&cluster, "disk", lost[0]).await;
         write_slots(&guest, SLOTS, 1).await;
         snapshot(&cluster, "disk", "old").await;
         write_slots(&guest, SLOTS, 2).await;
@@ -498,7 +498,7 @@ fn a_staged_write_in_a_salvaged_tail_is_read_again_once_one_of_its_hosts_has_rej
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(1, Layout { staging, ..Layout::of(5) }, async |cluster| {
         let (spared, lost) = ([0, 1], [2, 3, 4]);
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, spared[0]).await;
+        let guest = create(&cluster, "disk", spared[0]).await;
         let mut slot = 0;
         while holders_of(&cluster, slot).await.iter().any(|it| spared.contains(it)) {
             slot += 1;

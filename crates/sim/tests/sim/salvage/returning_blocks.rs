@@ -1,7 +1,7 @@
 //! Blocks that a host which rejoins has intact, and that only a snapshot, a clone or a salvaged tail names.
 
 use kelpie_fake::DriveImage;
-use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_front::DiskCommand;
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Layout};
 
@@ -40,7 +40,7 @@ async fn lose_records(cluster: &Cluster, earlier: Option<DriveImage>, unseen: im
 /// The first block of a clone was written by a lost record, and its second before those.
 fn expect_a_whole_clone_of_a_lost_snapshot(groups: &[&[usize]]) {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, LOST[0]).await;
+        let guest = create(&cluster, "disk", LOST[0]).await;
         let first = doomed_offset(&cluster).await;
         let offsets = [first, first + BLOCK as u64];
         guest.write(first, block(1).repeat(2)).await.unwrap();
@@ -60,7 +60,7 @@ fn expect_a_whole_clone_of_a_lost_snapshot(groups: &[&[usize]]) {
         [LOST[0], BEHIND].iter().for_each(|&node| cluster.machine(node).set_extra_latency(secs(1) / 1000));
         // Long enough to reconnect, and too short to find a way round the cut.
         cluster.sleep(secs(7) / 4).await;
-        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "base".into(), cache: None };
+        let clone = DiskCommand::Clone { parent: "disk".into(), snapshot: "base".into() };
         cluster.server(LOST[1]).execute("vm", clone).await.unwrap();
         cluster.sleep(secs(1) / 2).await;
         lose_records(&cluster, Some(earlier), async {
@@ -94,7 +94,7 @@ fn a_clone_of_a_lost_snapshot_is_whole_in_whatever_order_its_hosts_rejoin() {
 /// The lost records delete a snapshot, and so free its block on all but `BEHIND`. Gives that block after the rejoins.
 fn block_of_a_snapshot_whose_deletion_was_lost(groups: &[&[usize]]) -> Option<u64> {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, LOST[0]).await;
+        let guest = create(&cluster, "disk", LOST[0]).await;
         let offset = doomed_offset(&cluster).await;
         write_block(&guest, offset, 1).await;
         snapshot(&cluster, "disk", "old").await;
@@ -127,7 +127,7 @@ fn a_snapshot_whose_deletion_was_lost_is_whole_if_one_of_the_hosts_that_rejoin_m
 fn expect_a_write_that_was_written_back(groups: &[&[usize]], is_behind: bool) {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(1, Layout { staging, ..Layout::of(5) }, async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, LOST[0]).await;
+        let guest = create(&cluster, "disk", LOST[0]).await;
         let offset = doomed_offset(&cluster).await;
         write_block(&guest, offset, 1).await;
         cluster.sleep(4 * QUIET).await;
@@ -167,11 +167,10 @@ fn expect_a_write_that_no_checkpoint_lists(namesakes: usize) -> bool {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(1, Layout { staging, ..Layout::of(5) }, async |cluster| {
         for _ in 0..namesakes {
-            execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough })
-                .await;
+            execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
             execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: true }).await;
         }
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, LOST[0]).await;
+        let guest = create(&cluster, "disk", LOST[0]).await;
         let offset = doomed_offset(&cluster).await;
         write_block(&guest, offset, 1).await;
         cluster.sleep(4 * QUIET).await;

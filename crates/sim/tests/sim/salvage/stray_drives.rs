@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{CacheMode, ClusterCommand, Control, DriveAction, DriveCommand, DriveState, Error};
+use kelpie_front::{ClusterCommand, Control, DriveAction, DriveCommand, DriveState, Error};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
@@ -32,7 +32,7 @@ async fn slots(cluster: &Cluster) -> Vec<Option<u64>> {
 /// Every slot saves a 1. Those that the spared hosts hold save a 2 behind their backs, and the others are lost.
 /// Gives what is left of each slot.
 async fn lose_three_hosts(cluster: &Cluster, before_the_loss: impl AsyncFnOnce()) -> Vec<Option<u64>> {
-    let guest = create(cluster, "disk", CacheMode::Writethrough, LOST[0]).await;
+    let guest = create(cluster, "disk", LOST[0]).await;
     write_slots(&guest, SLOTS, 1).await;
     cluster.sleep(4 * QUIET).await;
     let mut left = Vec::new();

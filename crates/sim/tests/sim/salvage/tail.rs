@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_env::race;
-use kelpie_front::{CacheMode, Control, DiskCommand};
+use kelpie_front::{Control, DiskCommand};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Layout};
 
@@ -76,11 +76,7 @@ async fn salvage_a_tail(cluster: &Cluster, round: u64, moment: Duration) -> Opti
 fn salvage_tails(seed: u64, rounds: &[u64], moment: Duration) -> Option<Duration> {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(seed, Layout { staging, ..Layout::of(5) }, async |cluster| {
-        create(&cluster, "disk", CacheMode::Writethrough, 0)
-            .await
-            .write(0, block(1).repeat(5))
-            .await
-            .unwrap();
+        create(&cluster, "disk", 0).await.write(0, block(1).repeat(5)).await.unwrap();
         let mut took = None;
         for &round in rounds {
             cluster.sleep(4 * QUIET).await;

@@ -1,6 +1,6 @@
 //! A block that takes two of the hosts that rejoin to vouch for: one has it, and the other shows that nothing followed it.
 
-use kelpie_front::{CacheMode, ClusterCommand};
+use kelpie_front::ClusterCommand;
 use kelpie_sim::{Cluster, Layout};
 
 use super::accept_loss;
@@ -22,7 +22,7 @@ fn expect_the_block_to_return(order: [usize; 3]) {
 
 fn lose_and_rejoin(order: [usize; 3], a_survivor_has_a_patch: bool) {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let guest = create(&cluster, "disk", CacheMode::Writethrough, AHEAD).await;
+        let guest = create(&cluster, "disk", AHEAD).await;
         let mut slot = 0;
         while holders_of(&cluster, slot).await.iter().any(|it| SPARED.contains(it)) {
             slot += 1;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_front::{CacheMode, Control, DiskCommand};
+use kelpie_front::{Control, DiskCommand};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Layout};
 
@@ -46,7 +46,7 @@ fn salvage_from_former_keepers(seed: u64, writing: Option<Duration>) {
 fn salvage_after_later_writes(seed: u64, writing: Option<Duration>, sequel: Sequel) {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
     Cluster::simulate(seed, Layout { staging, ..Layout::of(12) }, async |cluster| {
-        execute(&cluster, "disk", DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough }).await;
+        execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let (keepers, _) = locate(&cluster, "disk").await;
         let slot = slot_apart_from(&cluster, &keepers).await;
         let start = |nth: usize| slot * SLOT + (nth * WIDE * BLOCK) as u64;

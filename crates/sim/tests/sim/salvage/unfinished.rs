@@ -1,6 +1,6 @@
 //! A salvage that stores its roster and then fails is finished by an ordinary takeover.
 
-use kelpie_front::{CacheMode, Control, DiskCommand};
+use kelpie_front::{Control, DiskCommand};
 use kelpie_sim::{Cluster, Layout};
 
 use super::accept_loss;
@@ -13,7 +13,7 @@ const SECRET: u64 = 0xa11ce;
 /// A customer's disk is made and written, and the only three keepers of its name are destroyed.
 async fn lose_a_name(cluster: &Cluster) {
     SPARED.iter().for_each(|&node| cluster.world.cut(&cluster.machine(0), &cluster.machine(node)));
-    let create = DiskCommand::Create { size: SIZE, cache: CacheMode::Writethrough };
+    let create = DiskCommand::Create { size: SIZE };
     cluster.server(2).execute("alice", create).await.unwrap();
     cluster.machine(0).drive().set_latency(secs(1)..=secs(1));
     let guest = cluster.server(2).open("alice").await.unwrap();
@@ -40,7 +40,7 @@ fn accept_loss_and_reinstall(seed: u64, has_third_host: bool) {
 
         let disks = server.call(async |node| node.disks().await).await.unwrap().unwrap();
         for number in 0..48 {
-            let guest = create(&cluster, &format!("bob{number}"), CacheMode::Writethrough, SPARED[0]).await;
+            let guest = create(&cluster, &format!("bob{number}"), SPARED[0]).await;
             assert_eq!(read_number(&guest, 0).await, 0, "wrong answer: a new disk has another's data");
         }
         let [recovered] = &disks[..] else { panic!("{disks:?}") };

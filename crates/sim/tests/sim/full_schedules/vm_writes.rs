@@ -1,11 +1,11 @@
-//! A VM goes on with its `writeback` disk while keepers fill, get room again, restart and lose touch with it.
+//! A VM goes on with its disk while keepers fill, get room again, restart and lose touch with it.
 
 use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
 use futures::future::{join, join_all};
-use kelpie_front::{CacheMode, Control, DiskCommand, IoError};
+use kelpie_front::{Control, DiskCommand, IoError};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -121,7 +121,7 @@ async fn disturb(cluster: &Cluster) {
 fn run(seed: u64) {
     let layout = Layout { cache_size: 256 << 20, ..Layout::of([3, 5, 6][seed as usize % 3]) };
     Cluster::simulate(seed, layout, async |cluster| {
-        let guest = create_reserved(&cluster, "vm", CacheMode::Writeback, 0).await;
+        let guest = create_reserved(&cluster, "vm", 0).await;
         let lane = |index| Lane { first: index * LANE_SECTORS, possible: vec![vec![0]; LANE_SECTORS] };
         let (mut lanes, is_over) = ((0..LANES).map(lane).collect::<Vec<_>>(), Cell::new(false));
         let trouble = async {
@@ -131,14 +131,7 @@ fn run(seed: u64) {
         let work = join_all(lanes.iter_mut().map(|lane| lane.run(&cluster, &guest, &is_over)));
         let (snapshots, ()) = join(work, trouble).await;
 
-        // Either of these vouches for every answered write.
-        if guest.flush().await.is_err() {
-            let room = async {
-                cluster.sleep(secs(60)).await;
-                make_room(&cluster);
-            };
-            assert_eq!(join(cluster.server(0).shut_down(), room).await.0, Some(Ok(())));
-        }
+        // Every answered write is saved, with no flush and no clean stop.
         cluster.machine(0).kill();
         make_room(&cluster);
         restart(&cluster, 0).await;
@@ -154,6 +147,6 @@ fn run(seed: u64) {
 }
 
 #[test]
-fn no_read_flush_snapshot_or_stop_misses_a_cached_write_that_waited_for_room() {
+fn no_read_snapshot_or_crash_misses_an_answered_write_that_waited_for_room() {
     [1, 5, 13].into_iter().for_each(run);
 }
