@@ -7,6 +7,8 @@ TEST_PACKAGES=(
     qemu-utils qemu-system-x86 libnbd-bin fio e2fsprogs # real clients and guests
     iproute2 nftables util-linux mount                  # the audit's networks and drives
     libvirt0 libxml2-utils                              # libvirt's schema, for the documented XML
+    bzip2 xz-utils zstd                                 # images to import, and released folders
+    python3-venv                                        # the linters of Python
     chromium nodejs                                     # the dashboard
 )
 
@@ -87,6 +89,16 @@ unpack_promtool() {
     (cd "$tools" && apt-get download -qq prometheus && dpkg-deb --extract prometheus_*.deb . && rm prometheus_*.deb)
 }
 
+install_linters() {
+    if ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
+        rustup component add rustfmt clippy
+    fi
+    local tools=${CARGO_TARGET_DIR:-$PWD/target}/tools/python
+    [ -x "$tools/bin/mypy" ] || { python3 -m venv "$tools" && "$tools/bin/pip" install --quiet ruff==0.17.9 mypy==2.5.0; }
+    ruff() { "${CARGO_TARGET_DIR:-$PWD/target}/tools/python/bin/ruff" "$@"; }
+    mypy() { "${CARGO_TARGET_DIR:-$PWD/target}/tools/python/bin/mypy" "$@"; }
+}
+
 prepare_to_build() {
     if ! command -v cargo >/dev/null; then
         echo "Kelpie needs Rust; see https://rustup.rs" >&2
@@ -107,4 +119,5 @@ prepare_to_test() {
     install_packages "${TEST_PACKAGES[@]}"
     fetch_package_lists
     unpack_promtool
+    install_linters
 }

@@ -13,7 +13,8 @@ use tracing::Level;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A run of a seed that takes this much real time is in a loop that lets no virtual time pass.
+/// A run of a seed that takes this much real time is in a loop that lets no virtual time pass. Time in which the
+/// machine had no core for it doesn't count, so that seeds can run at the lowest priority.
 const SEED_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// Simulates whole Kelpie clusters under faults, and checks every answer against the promises.
@@ -92,12 +93,23 @@ fn replay(seed: u64, level: Level, Additions { fill, chores, restores }: Additio
     ExitCode::SUCCESS
 }
 
+/// How long the main thread has been ready to run, and has not been running.
+fn time_without_a_core() -> Duration {
+    let statistics = std::fs::read_to_string("/proc/self/schedstat").unwrap_or_default();
+    Duration::from_nanos(statistics.split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
+}
+
 fn within_time_limit<T>(run: impl FnOnce() -> T) -> T {
     let (_running, ended) = mpsc::channel::<()>();
+    let (began, waited_before) = (Instant::now(), time_without_a_core());
+    let time_taken = move || (began.elapsed() + waited_before).saturating_sub(time_without_a_core());
     std::thread::spawn(move || {
-        if ended.recv_timeout(SEED_TIME_MAX) == Err(RecvTimeoutError::Timeout) {
-            eprintln!("still running after {SEED_TIME_MAX:?} of real time");
-            std::process::exit(1);
+        while ended.recv_timeout(SEED_TIME_MAX.saturating_sub(time_taken())) == Err(RecvTimeoutError::Timeout)
+        {
+            if time_taken() >= SEED_TIME_MAX {
+                eprintln!("still running after {SEED_TIME_MAX:?} of real time");
+                std::process::exit(1);
+            }
         }
     });
     run()
