@@ -8,12 +8,12 @@ use bytes::Bytes;
 use kelpie_env::Instant;
 use kelpie_front::{DiskSummary, Error, Refusal, Ticket};
 use kelpie_log::Unanswered;
-use kelpie_types::{DiskId, LogId, Position, codec};
+use kelpie_types::{Branch, DiskId, LogId, Position, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::messages::{Answer, Change, Query, Request};
 use crate::shard::{ID_STRIDE, Shard};
-use crate::{Catalog, Fate, Listing, Recalled, SHARDS};
+use crate::{Catalog, Fate, Listed, Listing, Recalled, SHARDS};
 
 const RETRY: Duration = Duration::from_millis(200);
 /// A shard's owner answered with something that doesn't go with the question.
@@ -21,7 +21,7 @@ const MISMATCH: Unanswered = Unanswered { maybe_done: true };
 
 fn decode_remains(checkpoint: &Bytes, records: &BTreeSet<Bytes>) -> Option<(Shard, Vec<Change>)> {
     let changes = records.iter().map(|record| codec::decode(record).ok()).collect::<Option<_>>()?;
-    Some((codec::decode(checkpoint).ok()?, changes))
+    Some((Shard::decode(checkpoint).ok()?, changes))
 }
 
 pub(crate) fn shard_of_name(name: &str) -> LogId {
@@ -77,12 +77,12 @@ impl Catalog {
         self.list_by(Query::ReservedAt(node.into()), deadline).await
     }
 
-    /// The nodes that the disk is listed as reserved at. No change to that is answered before it is listed.
-    pub async fn parts_of(&self, disk: DiskId, deadline: Instant) -> Result<Vec<String>, Unanswered> {
-        let Answer::List(disks) = self.ask(shard_of_disk(disk), Query::List, deadline).await? else {
-            return Err(MISMATCH);
-        };
-        Ok(disks.into_iter().filter(|it| it.id == disk.0).flat_map(|it| it.reserved_at).collect())
+    /// No change to a disk's reservation is answered before it is listed.
+    pub async fn listing(&self, disk: DiskId, deadline: Instant) -> Result<Listed, Unanswered> {
+        match self.ask(shard_of_disk(disk), Query::Listing(disk), deadline).await? {
+            Answer::Listing(listed) => Ok(listed),
+            _ => Err(MISMATCH),
+        }
     }
 
     /// The disks that were cloned from this one, deleted ones included while their own clones need them.
@@ -130,7 +130,7 @@ impl Catalog {
         let shards: BTreeSet<_> = disks.iter().map(|&disk| shard_of_disk(disk)).collect();
         let names = shards.into_iter().map(async |log| {
             let mark = self.peers.rt().deadline(deadline, self.logs.read_mark(log)).await.ok()?.ok()?;
-            let shard: Shard = codec::decode(&mark.state).ok()?;
+            let shard = Shard::decode(&mark.state).ok()?;
             let named = disks.iter().filter_map(|&disk| Some((disk, shard.name_of(disk)?.to_owned())));
             Some(named.collect::<Vec<_>>())
         });
@@ -162,15 +162,9 @@ impl Catalog {
         Ok(futures::future::try_join_all(shards).await?.concat())
     }
 
-    /// The disks that are older than a salvage of their shard, which may have lost changes to their listings.
+    /// The disks whose logs have yet to answer since a salvage of their shard, which may have lost changes to their listings.
     pub async fn listed_before_salvages(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
-        let skipped = self.ids_in_doubt(deadline).await?;
-        let is_older = |disk| {
-            skipped.iter().any(|ids| shard_of_disk(ids.start) == shard_of_disk(disk) && disk < ids.end)
-        };
-        let mut disks = self.list(deadline).await?;
-        disks.retain(|disk| is_older(DiskId(disk.id)));
-        Ok(disks)
+        self.list_by(Query::Unconfirmed, deadline).await
     }
 
     /// Lists a disk whose id is in doubt, under a name that the shard makes up.
@@ -180,7 +174,7 @@ impl Catalog {
         listing: Listing,
         deadline: Instant,
     ) -> Result<(), Unanswered> {
-        self.change(DiskId(summary.id), Change::Relist { summary, listing }, deadline).await
+        self.change(DiskId(summary.id), Change::Relist { draft: summary.into(), listing }, deadline).await
     }
 
     /// Takes away the name of a disk whose log says that it is deleted, if a salvage has brought that back.
@@ -192,7 +186,7 @@ impl Catalog {
     pub async fn reserve(&self, draft: DiskSummary, deadline: Instant) -> Result<DiskId, Error> {
         let shard = shard_of_name(&draft.name);
         let limit = self.peers.rt().bounds().disks_per_shard as u64;
-        match self.ask(shard, Query::Change(Change::Reserve(draft)), deadline).await {
+        match self.ask(shard, Query::Change(Change::Reserve(draft.into())), deadline).await {
             Ok(Answer::Reserved(disk)) => Ok(disk),
             Ok(Answer::Full) => Err(Refusal::TooManyDisks { limit }.into()),
             // At worst an id was drawn, which lapses by itself.
@@ -235,9 +229,26 @@ impl Catalog {
         self.change(disk, Change::Doubt(disk), deadline).await
     }
 
-    /// Passes on a change that the disk's log has committed.
-    pub async fn update(&self, disk: DiskId, listing: Listing, deadline: Instant) -> Result<(), Unanswered> {
-        self.change(disk, Change::Update(disk, listing), deadline).await
+    /// Passes on a change that this branch of the disk's log has committed. If the catalog has another branch's
+    /// listing, that is replaced only if `is_current` then finds that the log is still on this one.
+    pub async fn update(
+        &self,
+        disk: DiskId,
+        branch: Branch,
+        listing: Listing,
+        is_current: impl AsyncFn() -> bool,
+        deadline: Instant,
+    ) -> Result<(), Unanswered> {
+        let mut replaces = branch;
+        loop {
+            let change = Change::Update { disk, listing: listing.clone(), branch, replaces };
+            match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {
+                Answer::Changed => return Ok(()),
+                Answer::OtherBranch(other) if is_current().await => replaces = other,
+                Answer::OtherBranch(_) => return Err(Unanswered { maybe_done: false }),
+                _ => return Err(MISMATCH),
+            }
+        }
     }
 
     /// Ends a [`Chore::Repeat`](crate::Chore::Repeat).

@@ -16,8 +16,8 @@ use std::rc::Rc;
 use bytes::Bytes;
 use kelpie_log::Logs;
 use kelpie_peers::Peers;
-use kelpie_types::{LogId, Map, codec};
-pub use messages::{Fate, Listing};
+use kelpie_types::{LogId, Map};
+pub use messages::{Fate, Listed, Listing};
 use shard::Shard;
 pub use shard::{Chore, Recalled, is_among};
 
@@ -46,6 +46,6 @@ impl Catalog {
 
     /// The logs that a new cluster starts with, and their first states.
     pub fn founding_logs() -> impl Iterator<Item = (LogId, Bytes)> {
-        (0..SHARDS).map(|shard| (LogId(shard), codec::encode(&Shard::new(LogId(shard)))))
+        (0..SHARDS).map(|shard| (LogId(shard), Shard::new(LogId(shard)).encode()))
     }
 }

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use kelpie_front::{DiskSummary, Error, check_name};
+use kelpie_front::{DiskSummary, Error, Parent, check_name};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{DiskId, LogId, Position, codec};
+use kelpie_types::{Branch, DiskId, LogId, Position, codec};
 use serde::{Deserialize, Serialize};
 
 /// Far more than any query with valid names takes, and far less than a log record may.
@@ -25,12 +25,14 @@ impl Call for Request {
 
     fn is_well_formed(&self) -> bool {
         let is_valid = match &self.query {
-            Query::Change(Change::Salvaged { .. }) => false,
+            Query::Change(Change::Branched { .. } | Change::SalvagedV9 { .. } | Change::UpdateV9(..)) => {
+                false
+            }
             Query::Change(Change::Reserve(draft)) => {
                 let parent = draft.parent.iter().flat_map(|parent| [&parent.disk, &parent.snapshot]);
                 parent.chain([&draft.name]).all(|name| check_name(name).is_ok())
             }
-            Query::Change(Change::Update(_, listing)) => {
+            Query::Change(Change::Update { listing, .. }) => {
                 listing.reserved_at.len() <= 2
                     && listing.reserved_at.iter().all(|node| check_name(node).is_ok())
             }
@@ -53,11 +55,14 @@ pub(crate) enum Query {
     DeletedBy(DiskId),
     /// The disks that have an id, and have never had a name.
     Unpublished,
+    Listing(DiskId),
+    /// The disks whose listings a salvage may have left out of date.
+    Unconfirmed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
-    Reserve(DiskSummary),
+    Reserve(Draft),
     Publish {
         disk: DiskId,
         name: String,
@@ -67,18 +72,19 @@ pub(crate) enum Change {
     Abandon(DiskId),
     /// The reserved id turns out to be another disk's, which the shard has forgotten.
     Doubt(DiskId),
-    Update(DiskId, Listing),
+    /// An update from before there were branches.
+    UpdateV9(DiskId, Listing),
     /// With the ticket of the command that deleted it, if that is known.
     Bury(DiskId, Option<u64>),
     Forget(DiskId),
     Relist {
-        summary: DiskSummary,
+        draft: Draft,
         listing: Listing,
     },
     Unlist(DiskId),
-    /// Records before this may have been lost. Only a shard's own writer logs it.
-    Salvaged {
-        number: u16,
+    /// A salvage from before there were branches.
+    SalvagedV9 {
+        rank: u16,
     },
     /// The command with this ticket is refused, so no ticket taken before now may publish a disk of this name.
     Refuse {
@@ -97,6 +103,62 @@ pub(crate) enum Change {
         disk: DiskId,
         salvage: u16,
     },
+    /// Positions order the listings of one branch of a disk's log. Nothing orders two branches, so a listing of
+    /// another gives way only to a writer that has heard of it, and has been confirmed since.
+    Update {
+        disk: DiskId,
+        listing: Listing,
+        branch: Branch,
+        replaces: Branch,
+    },
+    /// The log may have gone back, so new ids take a random prefix. Only a shard's own writer logs it.
+    Branched {
+        prefix: u64,
+        /// Committed records may have been lost, by the salvage of this number.
+        salvage: Option<u16>,
+    },
+}
+
+/// What the catalog stores of a disk when it is made. The layout is format 9's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Draft {
+    pub name: String,
+    pub id: u64,
+    pub size: u64,
+    _was_writeback: bool,
+    pub parent: Option<Origin>,
+    created: u64,
+    _reserved_at: Vec<String>,
+}
+
+/// The snapshot that a disk was cloned from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub id: DiskId,
+    disk: String,
+    snapshot: String,
+}
+
+impl From<DiskSummary> for Draft {
+    fn from(DiskSummary { name, id, size, parent, created, .. }: DiskSummary) -> Self {
+        let parent = parent.map(|Parent { id, disk, snapshot }| Origin { id: DiskId(id), disk, snapshot });
+        Self { name, id, size, _was_writeback: false, parent, created, _reserved_at: Vec::new() }
+    }
+}
+
+impl Draft {
+    pub fn summary(&self, listing: &Listing, unconfirmed: bool) -> DiskSummary {
+        let parent = self.parent.clone().filter(|_| !listing.flat);
+        DiskSummary {
+            name: self.name.clone(),
+            id: self.id,
+            size: self.size,
+            parent: parent.map(|Origin { id, disk, snapshot }| Parent { id: id.0, disk, snapshot }),
+            created: self.created,
+            reserved_at: listing.reserved_at.clone(),
+            unconfirmed,
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,6 +178,17 @@ pub(crate) enum Answer {
     Changed,
     InDoubt(Vec<Range<DiskId>>),
     DeletedBy(Option<u64>),
+    /// Nothing was updated, since the disk's listing is of this branch.
+    OtherBranch(Branch),
+    Listing(Listed),
+}
+
+/// A disk's listing as the catalog has it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Listed {
+    pub listing: Listing,
+    /// A salvage may have lost a change to it, and the disk's log has yet to answer.
+    pub is_unconfirmed: bool,
 }
 
 /// What the catalog shows of a disk's own state, as of a position in that disk's log.
@@ -130,7 +203,7 @@ pub struct Listing {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
-    /// No disk has had this id yet.
+    /// No disk has had this id, in this history.
     Unissued,
     Creating,
     Alive,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, garbled};
 use kelpie_env::{Bound, Rt, Signal, race};
 use kelpie_epoch::{State, View};
-use kelpie_log::{Deposed, Payload, Replay, Salvage, Unreplayable, Writer};
+use kelpie_log::{Deposed, Payload, Replay, Unreplayable, Writer};
 use kelpie_types::{LogId, NodeId, Position, codec};
 
 use crate::messages::{Answer, Change, Query, Request};
@@ -68,7 +68,7 @@ impl Owned {
 }
 
 fn replay(log: LogId, Replay { state, records, .. }: Replay, rt: &Rt) -> Result<Shard, Unreplayable> {
-    let mut shard: Shard = codec::decode(&state).map_err(Unreplayable::UnknownCheckpoint)?;
+    let mut shard = Shard::decode(&state).map_err(Unreplayable::UnknownCheckpoint)?;
     if !shard.is_possible(log) {
         return Err(Unreplayable::ImpossibleCheckpoint);
     }
@@ -100,9 +100,8 @@ impl Catalog {
 
     /// Starts again the shards of which no node has anything left. Says whether there is sure to be no other.
     pub async fn replace_lost_shards(&self) -> bool {
-        let losses_accepted = self.peers.view().losses_accepted;
         let replace = async |log: LogId| {
-            let state = codec::encode(&Shard::after_total_loss(log, losses_accepted));
+            let state = Shard::after_total_loss(log, self.peers.rt().random()).encode();
             let outcome = self.logs.recreate_if_gone(log, state).await;
             if outcome == Ok(true) {
                 tracing::warn!("no node had catalog shard {}, so it starts again without its names", log.0);
@@ -138,10 +137,12 @@ impl Catalog {
             Claim::Takeover => self.logs.take_over(log, async || true).await.ok()?,
             Claim::Salvage => self.logs.salvage(log).await.ok()?,
         };
-        if let Some(number) = contents.salvage.map(Salvage::rank) {
+        if contents.must_branch {
+            let salvage = contents.salvage.filter(|it| !it.only_follows_restore).map(|it| it.number);
+            let change = Change::Branched { prefix: self.peers.rt().random(), salvage };
             // As a record, so that it is there even for a release that can replay what this one can't.
-            let record = Payload { head: codec::encode(&Change::Salvaged { number }), body: Bytes::new() };
-            writer.record_salvage(record, &mut contents).await.ok()?;
+            let record = Payload { head: codec::encode(&change), body: Bytes::new() };
+            writer.record_branch(record, &mut contents).await.ok()?;
         }
         let shard = match replay(log, contents, self.peers.rt()) {
             Ok(shard) => shard,
@@ -182,7 +183,7 @@ impl Catalog {
 
     async fn keep_trimmed(&self, owned: &Owned) {
         loop {
-            let (through, state) = (owned.writer.last(), codec::encode(&*owned.shard.borrow()));
+            let (through, state) = (owned.writer.last(), owned.shard.borrow().encode());
             let pause = Duration::from_secs_f64(state.len() as f64 / CHECKPOINT_BYTES_PER_SECOND);
             // Always with chores, so that a shard has an owner ready before anybody needs one.
             if owned.writer.commit(through).await.is_err()

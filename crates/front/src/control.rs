@@ -52,6 +52,10 @@ pub enum DiskCommand {
     Delete {
         with_snapshots: bool,
     },
+    /// The same, even if the disk is stopped and unconfirmed, so that nobody can tell whether a VM has it.
+    ForceDelete {
+        with_snapshots: bool,
+    },
     /// Copies in up to about a second's worth of what a clone still reads from its ancestors.
     /// Repeat it until the disk's `parent` is gone.
     Flatten,

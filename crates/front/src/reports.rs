@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CacheMode, DriveStatus, Limits, ReservationInfo};
+use crate::{DriveStatus, Limits, ReservationInfo};
 
 /// The snapshot that a clone was made from, under the names that it had then.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -20,12 +20,13 @@ pub struct DiskSummary {
     pub name: String,
     pub id: u64,
     pub size: u64,
-    pub cache: CacheMode,
     pub parent: Option<Parent>,
     /// Seconds since 1970.
     pub created: u64,
     /// The nodes that its reservation is served at, if it has one.
     pub reserved_at: Vec<String>,
+    /// A loss may have taken a change to its size or reservation, and its own log has yet to answer.
+    pub unconfirmed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -25,6 +25,8 @@ pub(crate) enum Command {
         action: Action,
         /// The sender's own reason to refuse it, which only the writer can make final.
         objection: Option<Box<Refusal>>,
+        /// The operator's word that no VM has the disk, for when neither its log nor the catalog can tell.
+        is_unused: bool,
     },
     Flatten,
     /// The one part of a description that a ticket needs. The whole grows with the snapshots.

@@ -141,7 +141,23 @@ impl Gateway {
         action: Action,
         deadline: Instant,
     ) -> Result<(), Error> {
-        self.command(disk, Command::Act { ticket, seen, action, objection: None }, deadline).await.map(drop)
+        self.command(disk, Command::Act { ticket, seen, action, objection: None, is_unused: false }, deadline)
+            .await
+            .map(drop)
+    }
+
+    pub async fn force_delete(
+        &self,
+        disk: DiskId,
+        ticket: Ticket,
+        with_snapshots: bool,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let (Ticket { id: ticket, disk_seen: seen, .. }, action) =
+            (ticket, Action::Delete { with_snapshots });
+        self.command(disk, Command::Act { ticket, seen, action, objection: None, is_unused: true }, deadline)
+            .await
+            .map(drop)
     }
 
     /// With an `objection` it is refused, unless a copy of it has been carried out already. A stopped disk can't
@@ -158,7 +174,13 @@ impl Gateway {
         match self
             .command(
                 disk,
-                Command::Act { ticket: ticket.id, seen: ticket.disk_seen, action, objection },
+                Command::Act {
+                    ticket: ticket.id,
+                    seen: ticket.disk_seen,
+                    action,
+                    objection,
+                    is_unused: false,
+                },
                 deadline,
             )
             .await?

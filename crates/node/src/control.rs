@@ -101,10 +101,15 @@ impl Control for Node {
                 bytes_per_second: limits.bytes_per_second.filter(|&rate| rate > 0),
                 ..limits
             }),
-            DiskCommand::Delete { .. } if self.is_log_gone(disk.clone()?).await => {
+            DiskCommand::Delete { .. } | DiskCommand::ForceDelete { .. }
+                if self.is_log_gone(disk.clone()?).await =>
+            {
                 return self.delete_without_log(name, disk?).await;
             }
             DiskCommand::Delete { with_snapshots } => Action::Delete { with_snapshots },
+            DiskCommand::ForceDelete { with_snapshots } => {
+                return self.gateway.force_delete(disk?, ticket, with_snapshots, deadline).await;
+            }
             DiskCommand::CreateSnapshot { snapshot } => {
                 Action::Snapshot { name: named(snapshot)?, created: self.rt().unix_time() }
             }

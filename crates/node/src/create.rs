@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kelpie_env::Instant;
-use kelpie_front::{CacheMode, DiskSummary, Error, Parent, Refusal, Ticket, check_size};
+use kelpie_front::{DiskSummary, Error, Parent, Refusal, Ticket, check_size};
 use kelpie_inode::{Action, Meta};
 use kelpie_log::CreateError;
 use kelpie_membership::Request;
@@ -21,10 +21,10 @@ impl Node {
             name: name.into(),
             id: 0,
             size,
-            cache: CacheMode::Writethrough,
             parent: None,
             created: self.rt().unix_time(),
             reserved_at: Vec::new(),
+            unconfirmed: false,
         };
         let deadline = self.deadline();
         let blank = async |disk| Ok(Meta::new(disk, size));
@@ -49,7 +49,6 @@ impl Node {
                 name: name.into(),
                 id: 0,
                 size: snapshot.size,
-                cache: CacheMode::Writethrough,
                 parent: Some(Parent {
                     id: parent.0,
                     disk: parent_name.into(),
@@ -57,6 +56,7 @@ impl Node {
                 }),
                 created: self.rt().unix_time(),
                 reserved_at: Vec::new(),
+                unconfirmed: false,
             };
             let hold = async |clone| {
                 let action = Action::Hold { snapshot: snapshot.position, clone };

@@ -116,10 +116,10 @@ impl Node {
             name: String::new(),
             id: disk.0,
             size: meta.size,
-            cache: kelpie_front::CacheMode::Writethrough,
             parent: meta.parent.map(parent),
             created: self.rt().unix_time(),
             reserved_at: meta.reserved_at(),
+            unconfirmed: false,
         };
         let listing = Listing {
             flat: !meta.inherits,

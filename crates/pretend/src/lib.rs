@@ -115,10 +115,10 @@ impl State {
         let Some(disk) = self.disks.get_mut(name) else { return self.create(name, command) };
         match command {
             DiskCommand::Create { .. } | DiskCommand::Clone { .. } => return Err(Refusal::NameTaken),
-            DiskCommand::Delete { .. } if disk.clients > 0 => {
+            DiskCommand::Delete { .. } | DiskCommand::ForceDelete { .. } if disk.clients > 0 => {
                 return Err(Refusal::InUse { node: "n0".into() });
             }
-            DiskCommand::Delete { .. } => drop(self.disks.remove(name)),
+            DiskCommand::Delete { .. } | DiskCommand::ForceDelete { .. } => drop(self.disks.remove(name)),
             DiskCommand::Resize { size } => disk.summary.size = size,
             DiskCommand::SetLimits { limits } => disk.limits = limits,
             DiskCommand::Flatten => disk.summary.parent = None,
@@ -149,10 +149,10 @@ impl State {
             name: name.into(),
             id: 256 + self.executed,
             size,
-            cache: kelpie_front::CacheMode::Writethrough,
             parent,
             created: 0,
             reserved_at: Vec::new(),
+            unconfirmed: false,
         };
         let (limits, snapshots) = Default::default();
         self.disks.insert(name.into(), Disk { summary, limits, snapshots, sectors, clients: 0, flushed });

@@ -1,40 +1,32 @@
 //! One shard's state machine.
 //!
 //! A disk goes `Creating` → `Listed` → `Hidden` → `Buried`, or from `Creating` straight to `Buried`.
-//! Ids are handed out in order, so an id that was handed out and has no entry is dead too: tombstones
-//! take no space.
+//! An id that was handed out and has no entry is dead too.
 
+mod ids;
 mod recall;
+mod stored;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 
+pub(crate) use ids::ID_STRIDE;
+use ids::Ids;
+pub use ids::is_among;
 use kelpie_front::{DiskSummary, Error, Refusal};
-use kelpie_types::{DiskId, LogId, Novelty, Position, Recent};
+use kelpie_types::{Branch, DiskId, LogId, Novelty, Position, Recent};
 pub use recall::Recalled;
 use serde::{Deserialize, Serialize};
 
 use crate::client::{shard_of_disk, shard_of_name};
-use crate::messages::{Answer, Change, Fate, Listing, Query};
+use crate::messages::{Answer, Change, Draft, Fate, Listed, Listing, Query};
 
-/// The step from one of a shard's ids to its next, so that the remainder of an id names its shard.
-pub(crate) const ID_STRIDE: u64 = DiskId::FIRST.0;
-/// How many ids a first salvage skips: more than lost records can have handed out.
-const IDS_SKIPPED: u64 = 1 << 24;
 const DELETIONS_REMEMBERED: usize = 64;
-/// How many a shard that starts again skips for each loss: more than ninety salvages do together.
-const IDS_SKIPPED_WITHOUT_STATE: u64 = 1 << 36;
 
 /// The subject under which a refusal to create a disk is remembered among the removals. No disk has this name.
 fn refusal_of(name: &str) -> String {
     format!("refused {name}")
-}
-
-/// Whether a disk is in one shard's range of ids. The other shards' ids lie between its own.
-pub fn is_among(disk: DiskId, ids: &Range<DiskId>) -> bool {
-    ids.contains(&disk) && shard_of_disk(disk) == shard_of_disk(ids.start)
 }
 
 /// Work that a shard's owner must see to.
@@ -60,75 +52,63 @@ enum Phase {
 #[derive(Serialize, Deserialize)]
 struct Entry {
     phase: Phase,
-    summary: DiskSummary,
+    draft: Draft,
     listing: Listing,
+    /// The branch of the disk's log that the listing is from.
+    branch: Branch,
     /// The command that published it.
     ticket: Option<u64>,
     /// The salvage that may have lost a change to its listing, until that has been repeated.
-    stale_since: Option<u16>,
+    unconfirmed_since: Option<u16>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Shard {
-    /// The id to hand out next.
-    next: DiskId,
+    ids: Ids,
     entries: BTreeMap<DiskId, Entry>,
     /// Of exactly the entries that are listed.
     names: BTreeMap<String, DiskId>,
     /// Names that were given up, so that a late create can't bring a deleted disk back.
     removals: Recent,
-    /// Ids that records lost in a salvage may have handed out. Nothing is freed on their account.
-    in_doubt: Vec<Range<DiskId>>,
     /// The last disks to be buried, each with the ticket that deleted it. Their logs can no longer tell.
     deletions: VecDeque<(DiskId, u64)>,
 }
 
 impl Entry {
+    fn new(phase: Phase, draft: Draft, listing: Listing) -> Self {
+        Self { phase, draft, listing, branch: Branch::ZERO, ticket: None, unconfirmed_since: None }
+    }
+
     fn summary(&self) -> DiskSummary {
-        let parent = self.summary.parent.clone().filter(|_| !self.listing.flat);
-        DiskSummary { parent, reserved_at: self.listing.reserved_at.clone(), ..self.summary.clone() }
+        self.draft.summary(&self.listing, self.unconfirmed_since.is_some())
     }
 }
 
 impl Shard {
     pub fn new(log: LogId) -> Self {
         Self {
-            next: DiskId(DiskId::FIRST.0 + log.0),
+            ids: Ids::new(log),
             entries: BTreeMap::new(),
             names: BTreeMap::new(),
             removals: Recent::default(),
-            in_doubt: Vec::new(),
             deletions: VecDeque::new(),
         }
     }
 
-    /// In place of one of which nothing is left. Every id that it can have handed out is in doubt, even if it had
-    /// itself started again after an earlier loss.
-    pub fn after_total_loss(log: LogId, losses_accepted: u64) -> Self {
+    /// In place of one of which nothing is left.
+    pub fn after_total_loss(log: LogId, prefix: u64) -> Self {
         let mut shard = Self::new(log);
-        shard.put_in_doubt(IDS_SKIPPED_WITHOUT_STATE * losses_accepted.clamp(1, u16::MAX.into()));
+        shard.apply(&Change::Branched { prefix, salvage: Some(0) });
         shard
     }
 
     /// Whether changes could have made this of the new shard of `log`. The assertions here rely on that.
     pub fn is_possible(&self, log: LogId) -> bool {
-        let can_count_on = shard_of_disk(self.next) == log && self.next.0 < u64::MAX / 2;
-        let ids_were_handed_out =
-            self.entries.keys().all(|&disk| disk < self.next && shard_of_disk(disk) == log);
+        let ids_were_handed_out = self.entries.keys().all(|&disk| self.ids.fate(disk) == Fate::Dead);
         let listed = || self.entries.iter().filter(|(_, entry)| entry.phase == Phase::Listed);
         let names_are_of_the_listed = listed().count() == self.names.len()
-            && listed().all(|(disk, entry)| self.names.get(&entry.summary.name) == Some(disk));
-        let mut in_doubt = self.in_doubt.clone();
-        in_doubt.sort_by_key(|ids| ids.start);
-        let is_unaccounted_for = |ids: &Range<DiskId>| {
-            !ids.is_empty() && ids.end <= self.next && self.entries.range(ids.clone()).next().is_none()
-        };
-        let doubts_are_apart = in_doubt.is_sorted_by(|one, next| one.end <= next.start);
-        can_count_on
-            && ids_were_handed_out
-            && names_are_of_the_listed
-            && doubts_are_apart
-            && in_doubt.iter().all(is_unaccounted_for)
+            && listed().all(|(disk, entry)| self.names.get(&entry.draft.name) == Some(disk));
+        self.ids.is_possible(log) && ids_were_handed_out && names_are_of_the_listed
     }
 
     pub fn answer(&mut self, query: &Query) -> Answer {
@@ -151,10 +131,21 @@ impl Shard {
                 self.deletions.iter().find(|(dead, _)| dead == disk).map(|&(_, ticket)| ticket),
             ),
             Query::Change(change) => self.apply(change),
-            Query::InDoubt => Answer::InDoubt(self.in_doubt.clone()),
+            Query::InDoubt => Answer::InDoubt(self.ids.in_doubt()),
+            Query::Unconfirmed => {
+                Answer::List(self.names.values().map(summary).filter(|disk| disk.unconfirmed).collect())
+            }
+            Query::Listing(disk) => {
+                let listed = |entry: &Entry| Listed {
+                    listing: entry.listing.clone(),
+                    is_unconfirmed: entry.unconfirmed_since.is_some(),
+                };
+                let entry = self.entries.get(disk).filter(|entry| entry.phase == Phase::Listed);
+                Answer::Listing(entry.map(listed).unwrap_or_default())
+            }
             Query::Clones(parent) => {
                 let is_clone =
-                    |entry: &&Entry| entry.summary.parent.as_ref().is_some_and(|it| it.id == parent.0);
+                    |entry: &&Entry| entry.draft.parent.as_ref().is_some_and(|it| it.id == *parent);
                 let clones =
                     self.entries.values().filter(is_clone).filter(|entry| entry.phase != Phase::Buried);
                 Answer::List(clones.map(Entry::summary).collect())
@@ -170,9 +161,8 @@ impl Shard {
         match self.phase(disk) {
             Some(Phase::Listed | Phase::Hidden) => Fate::Alive,
             Some(Phase::Buried) => Fate::Dead,
-            None if disk >= self.next => Fate::Unissued,
-            None if !self.in_doubt.iter().any(|ids| ids.contains(&disk)) => Fate::Dead,
-            Some(Phase::Creating) | None => Fate::Creating,
+            Some(Phase::Creating) => Fate::Creating,
+            None => self.ids.fate(disk),
         }
     }
 
@@ -186,41 +176,46 @@ impl Shard {
             Change::Refuse { ref name, ticket, seen } => {
                 return Answer::Published(self.refuse(name, ticket, seen));
             }
-            Change::Salvaged { number } => {
-                self.skip_ids(number);
-                self.entries.values_mut().for_each(|entry| entry.stale_since = Some(number));
+            Change::Branched { prefix, salvage } => {
+                self.ids.count_on_from(prefix);
+                if let Some(number) = salvage {
+                    self.ids.doubt_all_others();
+                    self.doubt_entries(number);
+                }
+            }
+            Change::SalvagedV9 { rank } => {
+                self.ids.skip_as_format_9(rank);
+                self.doubt_entries(rank);
             }
             Change::Repeated { disk, salvage } => {
                 if let Some(entry) = self.entries.get_mut(&disk) {
-                    entry.stale_since.take_if(|since| *since == salvage);
+                    entry.unconfirmed_since.take_if(|since| *since == salvage);
                 }
             }
             Change::Abandon(disk) => self.abandon(disk),
             Change::Doubt(disk) => self.doubt(disk),
-            Change::Update(disk, ref listing) => self.update(disk, listing),
+            Change::UpdateV9(disk, ref listing) => {
+                return self.update(disk, listing, Branch::ZERO, Branch::ZERO);
+            }
+            Change::Update { disk, ref listing, branch, replaces } => {
+                return self.update(disk, listing, branch, replaces);
+            }
             Change::Detach { disk, ref node, position } => self.detach(disk, node, position),
             Change::Bury(disk, deleted_by) => {
                 self.note_deletion(disk, deleted_by);
                 self.bury(disk);
             }
             Change::Forget(disk) => self.forget(disk),
-            Change::Relist { ref summary, ref listing } => self.relist(summary, listing),
+            Change::Relist { ref draft, ref listing } => self.relist(draft, listing),
             Change::Unlist(disk) => self.unlist(disk),
         }
         Answer::Changed
     }
 
-    fn reserve(&mut self, draft: &DiskSummary) -> DiskId {
-        let disk = self.next;
-        self.next.0 += ID_STRIDE;
-        let summary = DiskSummary { id: disk.0, ..draft.clone() };
-        let entry = Entry {
-            phase: Phase::Creating,
-            summary,
-            listing: Listing::default(),
-            ticket: None,
-            stale_since: None,
-        };
+    fn reserve(&mut self, draft: &Draft) -> DiskId {
+        let (disk, mut draft) = (self.ids.hand_out(), draft.clone());
+        draft.id = disk.0;
+        let entry = Entry::new(Phase::Creating, draft, Listing::default());
         let replaced = self.entries.insert(disk, entry);
         assert!(replaced.is_none(), "id {disk} is handed out twice");
         disk
@@ -234,7 +229,7 @@ impl Shard {
             Novelty::Repeat | Novelty::Superseded
         );
         let is_superseded = self.removals.judge(ticket, seen, name) == Novelty::Superseded;
-        let is_reserved = |entry: &&mut Entry| entry.phase == Phase::Creating && entry.summary.name == name;
+        let is_reserved = |entry: &&mut Entry| entry.phase == Phase::Creating && entry.draft.name == name;
         let outcome = match self.was_published(name, ticket, seen) {
             _ if is_ours => Ok(true),
             Ok(false) if self.names.contains_key(name) => Err(Refusal::NameTaken.into()),
@@ -296,19 +291,22 @@ impl Shard {
     fn doubt(&mut self, disk: DiskId) {
         if self.phase(disk) == Some(Phase::Creating) {
             self.entries.remove(&disk);
-            self.in_doubt.push(disk..DiskId(disk.0 + 1));
+            self.ids.doubt(disk);
         }
     }
 
-    fn update(&mut self, disk: DiskId, listing: &Listing) {
-        let Some(entry) = self.entries.get_mut(&disk).filter(|entry| entry.listing.as_of < listing.as_of)
-        else {
-            return;
-        };
-        (entry.listing, entry.summary.size) = (listing.clone(), listing.size);
-        if listing.deleted {
-            self.unlist(disk);
+    fn update(&mut self, disk: DiskId, listing: &Listing, branch: Branch, replaces: Branch) -> Answer {
+        let Some(entry) = self.entries.get_mut(&disk) else { return Answer::Changed };
+        if entry.branch != branch && entry.branch != replaces {
+            return Answer::OtherBranch(entry.branch);
         }
+        if entry.branch != branch || entry.listing.as_of < listing.as_of {
+            (entry.listing, entry.branch, entry.draft.size) = (listing.clone(), branch, listing.size);
+            if listing.deleted {
+                self.unlist(disk);
+            }
+        }
+        Answer::Changed
     }
 
     /// It leaves `as_of` alone, so that whatever else the log has changed can still be listed.
@@ -321,9 +319,9 @@ impl Shard {
     fn unlist(&mut self, disk: DiskId) {
         if let Some(entry) = self.entries.get_mut(&disk).filter(|entry| entry.phase == Phase::Listed) {
             entry.phase = Phase::Hidden;
-            let named = self.names.remove(&entry.summary.name);
+            let named = self.names.remove(&entry.draft.name);
             assert_eq!(named, Some(disk), "a listed disk has its name");
-            self.removals.record(entry.ticket.unwrap_or_default(), &entry.summary.name);
+            self.removals.record(entry.ticket.unwrap_or_default(), &entry.draft.name);
         }
     }
 
@@ -340,7 +338,7 @@ impl Shard {
     fn bury(&mut self, disk: DiskId) {
         self.unlist(disk);
         match self.entries.get_mut(&disk) {
-            Some(entry) if entry.summary.parent.is_some() => entry.phase = Phase::Buried,
+            Some(entry) if entry.draft.parent.is_some() => entry.phase = Phase::Buried,
             _ => drop(self.entries.remove(&disk)),
         }
     }
@@ -351,44 +349,29 @@ impl Shard {
         }
     }
 
-    /// Moves on past any id that lost records may have handed out. They may include an earlier salvage's skip, so
-    /// each goes further than the one before.
-    fn skip_ids(&mut self, salvage: u16) {
-        self.put_in_doubt(IDS_SKIPPED * u64::from(salvage.max(1)));
-        // A lost record may have published any of these, so they mustn't be abandoned and freed.
+    /// Lost records may have changed any listing. They may have published any reserved id too, so none of those may be
+    /// abandoned and freed.
+    fn doubt_entries(&mut self, salvage: u16) {
         let reserved = self.entries.extract_if(.., |_, entry| entry.phase == Phase::Creating);
-        self.in_doubt.extend(reserved.map(|(disk, _)| disk..DiskId(disk.0 + 1)));
-    }
-
-    fn put_in_doubt(&mut self, count: u64) {
-        let skipped = self.next..DiskId(self.next.0 + count * ID_STRIDE);
-        self.next = skipped.end;
-        self.in_doubt.push(skipped);
+        reserved.for_each(|(disk, _)| self.ids.doubt(disk));
+        self.entries.values_mut().for_each(|entry| entry.unconfirmed_since = Some(salvage));
     }
 
     /// The id is then no longer in doubt, so a repeat does nothing, even after the disk's deletion.
-    fn relist(&mut self, summary: &DiskSummary, listing: &Listing) {
-        let disk = DiskId(summary.id);
-        let Some(index) = self.in_doubt.iter().position(|ids| is_among(disk, ids)) else { return };
-        let ids = self.in_doubt.remove(index);
-        let rest = [ids.start..disk, DiskId(disk.0 + ID_STRIDE)..ids.end];
-        self.in_doubt.extend(rest.into_iter().filter(|ids| !ids.is_empty()));
+    fn relist(&mut self, draft: &Draft, listing: &Listing) {
+        let (disk, mut draft) = (DiskId(draft.id), draft.clone());
+        if self.ids.fate(disk) != Fate::Creating {
+            return;
+        }
+        self.ids.account_for(disk);
 
         // A name is looked for in the shard that it hashes to, which must be the disk's.
-        let name = (0u64..)
+        draft.name = (0u64..)
             .map(|attempt| format!("recovered-{}-{attempt}", disk.0))
             .find(|name| shard_of_name(name) == shard_of_disk(disk) && !self.names.contains_key(name))
             .expect("the candidates never run out");
-        assert!(disk < self.next, "{disk} is in doubt, and yet to be handed out");
-        self.list(name.clone(), disk);
-        let summary = DiskSummary { name, ..summary.clone() };
-        let entry = Entry {
-            phase: Phase::Listed,
-            summary,
-            listing: listing.clone(),
-            ticket: None,
-            stale_since: None,
-        };
+        self.list(draft.name.clone(), disk);
+        let entry = Entry::new(Phase::Listed, draft, listing.clone());
         let replaced = self.entries.insert(disk, entry);
         assert!(replaced.is_none(), "{disk} was in doubt, and had an entry");
         if listing.deleted {
@@ -401,14 +384,14 @@ impl Shard {
     }
 
     pub fn name_of(&self, disk: DiskId) -> Option<&str> {
-        self.entries.get(&disk).map(|entry| entry.summary.name.as_str())
+        self.entries.get(&disk).map(|entry| entry.draft.name.as_str())
     }
 
     pub fn chores(&self) -> impl Iterator<Item = Chore> {
-        self.entries.iter().filter_map(|(&disk, entry)| match (entry.phase, &entry.summary.parent) {
+        self.entries.iter().filter_map(|(&disk, entry)| match (entry.phase, &entry.draft.parent) {
             (Phase::Creating, _) => Some(Chore::Creating(disk)),
-            (Phase::Buried, Some(parent)) => Some(Chore::Release { clone: disk, parent: DiskId(parent.id) }),
-            (Phase::Listed, _) => entry.stale_since.map(|salvage| Chore::Repeat { disk, salvage }),
+            (Phase::Buried, Some(parent)) => Some(Chore::Release { clone: disk, parent: parent.id }),
+            (Phase::Listed, _) => entry.unconfirmed_since.map(|salvage| Chore::Repeat { disk, salvage }),
             _ => None,
         })
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kelpie_front::DiskSummary;
-use kelpie_types::DiskId;
+use kelpie_types::{Branch, DiskId};
 
 use super::Shard;
 use crate::messages::{Change, Fate, Listing};
@@ -29,30 +29,45 @@ impl Shard {
     }
 
     /// `changes` may be in any order, older than this state, or never committed. An update is true all the
-    /// same, since it tells what the disk's own log has committed, and its position shows which is the newest.
+    /// same, since it tells what the disk's own log has committed, and it shows which listing it follows.
     pub fn recall(&self, changes: &[Change]) -> BTreeMap<DiskId, Recalled> {
-        let mut listings: BTreeMap<DiskId, &Listing> =
-            self.names.values().map(|disk| (*disk, &self.entries[disk].listing)).collect();
-        let mut published = BTreeMap::new();
+        let listed = |disk: &DiskId| (*disk, (self.entries[disk].branch, &self.entries[disk].listing));
+        let mut listings: BTreeMap<DiskId, (Branch, &Listing)> = self.names.values().map(listed).collect();
+        let (mut published, mut updates) = (BTreeMap::new(), Vec::new());
         for change in changes {
-            match change {
-                Change::Publish { disk, name, .. } => drop(published.insert(*disk, name.as_str())),
-                Change::Update(disk, listing)
-                    if listings.contains_key(disk)
-                        || matches!(self.fate(*disk), Fate::Creating | Fate::Unissued) =>
-                {
-                    let known = listings.entry(*disk).or_insert(listing);
-                    if known.as_of < listing.as_of {
-                        *known = listing;
-                    }
+            match *change {
+                Change::Publish { disk, ref name, .. } => drop(published.insert(disk, name.as_str())),
+                Change::UpdateV9(disk, ref listing) => {
+                    updates.push((disk, listing, Branch::ZERO, Branch::ZERO))
+                }
+                Change::Update { disk, ref listing, branch, replaces } => {
+                    updates.push((disk, listing, branch, replaces));
                 }
                 _ => {}
             }
         }
+        updates.retain(|(disk, ..)| {
+            listings.contains_key(disk) || matches!(self.fate(*disk), Fate::Creating | Fate::Unissued)
+        });
+        // An update of one branch may have to wait for that of the branch before.
+        let mut waiting = usize::MAX;
+        while updates.len() < waiting {
+            waiting = updates.len();
+            updates.retain(|&(disk, listing, branch, replaces)| {
+                let known = listings.entry(disk).or_insert((branch, listing));
+                let is_newer =
+                    if known.0 == branch { known.1.as_of < listing.as_of } else { known.0 == replaces };
+                if is_newer {
+                    *known = (branch, listing);
+                }
+                known.0 != branch
+            });
+        }
+        let listings = listings.into_iter().map(|(disk, (_, listing))| (disk, listing));
         let recall = |(disk, listing): (DiskId, &Listing)| {
             let name = self.name_of(disk).or(published.get(&disk).copied()).map(String::from);
             (disk, Recalled { name, reserved_at: listing.reserved_at.clone() })
         };
-        listings.into_iter().filter(|(_, listing)| !listing.deleted).map(recall).collect()
+        listings.filter(|(_, listing)| !listing.deleted).map(recall).collect()
     }
 }

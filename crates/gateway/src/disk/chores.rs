@@ -30,6 +30,10 @@ pub(super) struct Told {
     pub buried: Cell<bool>,
 }
 
+fn branch_of(_: &Meta) -> kelpie_types::Branch {
+    kelpie_types::Branch::ZERO
+}
+
 fn listing_of(meta: &Meta) -> Listing {
     Listing {
         as_of: meta.listing_changed,
@@ -43,8 +47,13 @@ fn listing_of(meta: &Meta) -> Listing {
 impl Gateway {
     /// Sends the catalog the last update that the disk's writer sent it. One that has heard that ignores it.
     pub async fn repeat_listing(&self, disk: DiskId, deadline: Instant) -> Result<(), Error> {
-        let meta = self.describe_log(disk, Settle::No, deadline).await?.meta;
-        self.catalog.update(disk, listing_of(&meta), deadline).await.map_err(|_| Error::Unavailable)
+        let describe = async || self.describe_log(disk, Settle::No, deadline).await.map(|it| it.meta);
+        let meta = describe().await?;
+        let is_current = async || describe().await.is_ok_and(|later| branch_of(&later) == branch_of(&meta));
+        self.catalog
+            .update(disk, branch_of(&meta), listing_of(&meta), is_current, deadline)
+            .await
+            .map_err(|_| Error::Unavailable)
     }
 }
 
@@ -68,7 +77,12 @@ impl Disk {
                 continue;
             }
             let as_of = meta.listing_changed;
-            if catalog.update(self.id, listing_of(&meta), rt.now() + PATIENCE).await.is_err() {
+            let is_current = async || session.writer.confirm().await.is_ok();
+            if catalog
+                .update(self.id, branch_of(&meta), listing_of(&meta), is_current, rt.now() + PATIENCE)
+                .await
+                .is_err()
+            {
                 continue;
             }
             session.told.listed.set(as_of);

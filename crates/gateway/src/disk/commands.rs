@@ -62,7 +62,7 @@ impl Gateway {
                         Reply::Counted(meta.recent.count())
                     })
                 }
-                Command::Act { ticket, seen, action, objection } => {
+                Command::Act { ticket, seen, action, objection, .. } => {
                     disk.act(&session, ticket, seen, action, objection.map(|boxed| *boxed)).await
                 }
                 Command::Flatten => disk.flatten(&session).await.map(|()| Reply::Done),

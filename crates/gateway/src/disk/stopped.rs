@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kelpie_catalog::Listed;
 use kelpie_env::Rt;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::Refusal;
@@ -103,8 +104,9 @@ impl Disk {
         }
         let through = writer.last();
         writer.commit(through).await.ok()?;
-        if let &Command::Act { ticket, seen: seen @ SEEN_WHILE_STOPPED.., ref action, objection: None } =
-            command
+        if let &Command::Act {
+            ticket, seen: seen @ SEEN_WHILE_STOPPED.., ref action, objection: None, ..
+        } = command
             && let Action::Reservation(ReservationChange::Detach { node, force: true }) = action
         {
             return self.detach_stopped(stopped, seen, Op::act(ticket, action.clone()), node).await.map(Err);
@@ -114,18 +116,25 @@ impl Disk {
             seen: seen @ SEEN_WHILE_STOPPED..,
             action: ref delete @ Action::Delete { with_snapshots: true },
             objection: None,
+            is_unused,
         } = command
         else {
             return Some(Err(Reply::Refused(refusal(stopped))));
         };
         // The holds can't be read. But a clone is in the catalog before it gets one, and none is given now.
         let clones = self.gateway.clones_of(self.id).await?;
-        let objection = match self.listed_parts().await?.first() {
+        let listed = self.listed().await?;
+        let objection = match listed.listing.reserved_at.first() {
             Some(node) => Some(Refusal::Unsafe {
                 why: format!(
                     "the disk is stopped, and reserved for a VM on node {node}; `kelpie disk detach --node {node} \
                      --force` ends that"
                 ),
+            }),
+            None if listed.is_unconfirmed && !is_unused => Some(Refusal::Unsafe {
+                why: "the disk is stopped, and a loss may have taken the record of its reservation; if no VM has it, \
+                      delete it with `--force`"
+                    .into(),
             }),
             None => self.object_to_blind_delete().await,
         };
@@ -154,14 +163,15 @@ impl Disk {
         Some(Ok(()))
     }
 
-    /// The reservation can't be read, but the catalog has every one that has been granted.
-    async fn listed_parts(&self) -> Option<Vec<String>> {
-        self.gateway.catalog.parts_of(self.id, self.gateway.rt().now() + CATALOG_TIMEOUT).await.ok()
+    /// The reservation can't be read, but the catalog has every one that has been granted, unless it says otherwise.
+    async fn listed(&self) -> Option<Listed> {
+        self.gateway.catalog.listing(self.id, self.gateway.rt().now() + CATALOG_TIMEOUT).await.ok()
     }
 
     /// The record ends the export for a release that can replay the log, too.
     async fn detach_stopped(&self, stopped: &Stopped, seen: u64, record: Op, node: &str) -> Option<Reply> {
-        let is_listed = self.listed_parts().await?.iter().any(|part| part == node);
+        let listing = self.listed().await?.listing;
+        let is_listed = listing.reserved_at.iter().any(|part| part == node);
         if seen != seen_now(stopped) {
             return Some(Reply::Forgotten);
         }
@@ -173,6 +183,8 @@ impl Disk {
         let position = stopped.writer.append(Payload { head: codec::encode(&record), body: Bytes::new() });
         stopped.writer.commit(position).await.ok()?;
         let deadline = self.gateway.rt().now() + CATALOG_TIMEOUT;
+        // The listing may be from further along another branch of the log.
+        let position = position.max(listing.as_of.next());
         self.gateway.catalog.detach(self.id, node, position, deadline).await.ok()?;
         Some(Reply::Done)
     }

@@ -1489,16 +1489,23 @@ async fn lose_a_stopped_disks_listing(cluster: &Cluster) -> &'static str {
     disk
 }
 
-// Known issue: bug 667.
 #[cfg(feature = "sabotage")]
 #[test]
-#[should_panic(expected = "the list lacks a reservation")]
-fn a_stopped_disks_reservation_is_listed_after_a_loss() {
+fn a_stopped_disk_whose_listing_may_be_lost_is_unconfirmed_and_needs_force() {
     Cluster::simulate(1, Layout::of(12), async |cluster| {
         let disk = lose_a_stopped_disks_listing(&cluster).await;
         let disks = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
         let listed = disks.iter().find(|it| it.name == disk).unwrap();
-        assert_eq!(listed.reserved_at, ["n0"], "the list lacks a reservation");
+        assert!(listed.unconfirmed, "the list vouches for what it doesn't know");
+        let delete = async move |node: std::rc::Rc<kelpie_node::Node>| {
+            node.execute(disk, DiskCommand::Delete { with_snapshots: true }, node.ticket(disk).await?).await
+        };
+        let refusal = cluster.server(0).call(delete).await.unwrap();
+        assert!(refusal.unwrap_err().to_string().contains("--force"));
+        assert!(
+            disks.iter().all(|it| it.name == disk || !it.unconfirmed),
+            "a log that answers confirms its entry"
+        );
     });
 }
 
@@ -1513,7 +1520,7 @@ fn a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it_is_dele
 
         let refusal = attach_at(&cluster, "other", SHARED).await.unwrap_err().to_string();
         assert!(refusal.contains(&format!("disk {disk},")) && refusal.contains("delete it"), "{refusal}");
-        execute(&cluster, disk, DiskCommand::Delete { with_snapshots: true }).await;
+        execute(&cluster, disk, DiskCommand::ForceDelete { with_snapshots: true }).await;
         let export = attach_at(&cluster, "other", SHARED).await.unwrap();
         assert_eq!(paths.0.borrow()[SHARED], export);
     });

@@ -1,0 +1,63 @@
+//! A shard's checkpoint, in this format and in those that were released before.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+use kelpie_types::codec::{self, Malformed};
+use kelpie_types::{Branch, DiskId, Recent};
+use serde::Deserialize;
+
+use super::ids::Ids;
+use super::{Entry, Phase, Shard};
+use crate::messages::{Draft, Listing};
+
+/// Format 9 has no tag. It begins with a disk's id, whose first byte is 128 or more.
+const FORMAT: u8 = 10;
+
+#[derive(Deserialize)]
+struct EntryV9 {
+    phase: Phase,
+    draft: Draft,
+    listing: Listing,
+    ticket: Option<u64>,
+    stale_since: Option<u16>,
+}
+
+#[derive(Deserialize)]
+struct ShardV9 {
+    next: DiskId,
+    entries: BTreeMap<DiskId, EntryV9>,
+    names: BTreeMap<String, DiskId>,
+    removals: Recent,
+    in_doubt: Vec<Range<DiskId>>,
+    deletions: VecDeque<(DiskId, u64)>,
+}
+
+impl From<ShardV9> for Shard {
+    fn from(ShardV9 { next, entries, names, removals, in_doubt, deletions }: ShardV9) -> Self {
+        let convert = |EntryV9 { phase, draft, listing, ticket, stale_since }| Entry {
+            phase,
+            draft,
+            listing,
+            branch: Branch::ZERO,
+            ticket,
+            unconfirmed_since: stale_since,
+        };
+        let entries = entries.into_iter().map(|(disk, entry)| (disk, convert(entry))).collect();
+        Self { ids: Ids::of_format_9(next, &in_doubt), entries, names, removals, deletions }
+    }
+}
+
+impl Shard {
+    pub fn encode(&self) -> Bytes {
+        codec::encode(&(FORMAT, self))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        match bytes {
+            [FORMAT, rest @ ..] => codec::decode(rest),
+            _ => codec::decode::<ShardV9>(bytes).map(Self::from),
+        }
+    }
+}
