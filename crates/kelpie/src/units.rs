@@ -45,6 +45,43 @@ impl fmt::Display for Size {
     }
 }
 
+/// A length of time. It parses from `8s`, `5m` or `1h 30m`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span(pub Duration);
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum SpanError {
+    #[error("M could mean minutes, months or MiB; this is a duration, such as 8s, 5m or 2h")]
+    Ambiguous,
+    #[error("{0}")]
+    Malformed(#[from] humantime::DurationError),
+}
+
+impl FromStr for Span {
+    type Err = SpanError;
+
+    fn from_str(text: &str) -> Result<Self, SpanError> {
+        if text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M") {
+            return Err(SpanError::Ambiguous);
+        }
+        Ok(Self(humantime::parse_duration(text)?))
+    }
+}
+
+impl From<Span> for Duration {
+    fn from(span: Span) -> Self {
+        span.0
+    }
+}
+
+impl std::ops::Deref for Span {
+    type Target = Duration;
+
+    fn deref(&self) -> &Duration {
+        &self.0
+    }
+}
+
 pub fn date(unix_seconds: u64) -> String {
     const END_OF_9999: u64 = 253_402_300_799;
     let time = UNIX_EPOCH + Duration::from_secs(unix_seconds.min(END_OF_9999));
@@ -70,6 +107,19 @@ mod tests {
         }
         for text in ["16777216T", "18446744073709551616"] {
             assert_eq!(text.parse::<Size>(), Err(SizeError::TooLarge));
+        }
+    }
+
+    #[test]
+    fn a_duration_has_no_capital_m() {
+        for (text, seconds) in [("8s", 8), ("5m", 300), ("1h 30m", 5400), ("14d", 14 * 86_400)] {
+            assert_eq!(text.parse(), Ok(Span(Duration::from_secs(seconds))));
+        }
+        for text in ["5M", "5 M", "1h5M", "4M30s"] {
+            assert_eq!(text.parse::<Span>(), Err(SpanError::Ambiguous), "{text}");
+        }
+        for text in ["", "5", "4MB", "4K", "-1s"] {
+            assert!(text.parse::<Span>().is_err(), "{text}");
         }
     }
 

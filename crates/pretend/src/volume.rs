@@ -31,8 +31,9 @@ pub struct Handle {
 
 impl Handle {
     fn with<T>(&self, offset: u64, length: u64, act: impl FnOnce(&mut Disk) -> T) -> Result<T, IoError> {
-        offset.checked_add(length).filter(|&end| end <= self.info.size).ok_or(IoError::OutOfRange)?;
-        self.node.with(&self.name, act).map_err(|_| IoError::Fenced)
+        let fits = |disk: &Disk| offset.checked_add(length).is_some_and(|end| end <= disk.summary.size);
+        let outcome = self.node.with(&self.name, |disk| fits(disk).then(|| act(disk)));
+        outcome.map_err(|_| IoError::Fenced)?.ok_or(IoError::OutOfRange)
     }
 }
 

@@ -17,7 +17,7 @@ use crate::error::{Context, Error, Result};
 use crate::output::{Output, note};
 use crate::secret::write_new_secret;
 use crate::signals::stop_request;
-use crate::units::{Size, count};
+use crate::units::{Size, Span, count};
 
 #[derive(clap::Args)]
 pub struct Folder {
@@ -49,7 +49,7 @@ pub struct Up {
     #[arg(long, value_name = "SIZE", value_parser = as_typed::<Size>)]
     cache_size: Option<String>,
     /// Passed on to each node
-    #[arg(long, value_name = "DURATION", value_parser = as_typed::<humantime::Duration>)]
+    #[arg(long, value_name = "DURATION", value_parser = as_typed::<Span>)]
     repair_after: Option<String>,
 }
 

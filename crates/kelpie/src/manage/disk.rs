@@ -11,7 +11,8 @@ use kelpie_front::{
 use kelpie_types::COPIES;
 
 use super::snapshot::SnapshotName;
-use super::{export, import, limit, reserve, tree};
+use super::transfer::{Reading, export, import};
+use super::{limit, reserve, tree};
 use crate::error::{Error, Result};
 use crate::output::{Output, bytes_bar, headed, table};
 use crate::units::{Size, date};
@@ -73,6 +74,9 @@ pub enum Command {
         /// Delete its snapshots too
         #[arg(long)]
         with_snapshots: bool,
+        /// Your word that no VM has it, if it is stopped and `disk list` says that it is unconfirmed
+        #[arg(long)]
+        force: bool,
     },
     /// Make a disk that starts as a snapshot, and shares its data
     Clone {
@@ -90,10 +94,12 @@ pub enum Command {
         /// Only this disk and its descendants
         name: Option<String>,
     },
-    /// Make a disk from a raw image or block device
+    /// Make a disk from an image, a block device, or - for stdin
     Import {
         file: PathBuf,
         name: String,
+        #[arg(long, default_value = "auto")]
+        format: Reading,
         #[arg(long, default_value = "writethrough")]
         cache: Cache,
     },
@@ -139,8 +145,13 @@ impl Command {
                 client.change(&name, DiskCommand::Resize { size: size.0 }).await?;
                 output.done(format!("{name} is now {size}."))
             }
-            Self::Delete { name, with_snapshots } => {
-                client.change(&name, DiskCommand::Delete { with_snapshots }).await?;
+            Self::Delete { name, with_snapshots, force } => {
+                let delete = if force {
+                    DiskCommand::ForceDelete { with_snapshots }
+                } else {
+                    DiskCommand::Delete { with_snapshots }
+                };
+                client.change(&name, delete).await?;
                 output.done(format!("Deleted {name}."))
             }
             Self::Clone { from, new, cache: _ } => {
@@ -153,7 +164,9 @@ impl Command {
                 output.done(format!("{name} shares nothing with a parent."))
             }
             Self::Tree { name } => tree::run(client, name, output).await,
-            Self::Import { file, name, cache: _ } => import::run(client, &file, &name, output).await,
+            Self::Import { file, name, format, cache: _ } => {
+                import::run(client, &file, &name, format, output).await
+            }
             Self::Export { name, file } => export::run(client, &name, &file, output).await,
             Self::Limit { name, change } => limit::run(client, &name, change, output).await,
         }
@@ -207,7 +220,11 @@ fn list(disks: &[DiskSummary]) -> String {
             disk.name.clone(),
             Size(disk.size).to_string(),
             parent(&disk.parent),
-            if disk.reserved_at.is_empty() { "-".into() } else { disk.reserved_at.join(",") },
+            match (disk.reserved_at.join(","), disk.unconfirmed) {
+                (nodes, true) => format!("{nodes} (unconfirmed)").trim().into(),
+                (nodes, false) if nodes.is_empty() => "-".into(),
+                (nodes, false) => nodes,
+            },
             date(disk.created),
         ]
     };

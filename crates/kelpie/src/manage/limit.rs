@@ -5,7 +5,7 @@ use kelpie_front::Limits;
 
 use crate::error::Result;
 use crate::output::Output;
-use crate::units::Size;
+use crate::units::{Size, Span};
 
 const BURST_SECONDS_DEFAULT: u32 = 1;
 
@@ -18,11 +18,19 @@ pub struct Change {
     #[arg(long, value_name = "SIZE", visible_alias = "bandwidth")]
     bytes_per_second: Option<Size>,
     /// How much unused allowance can be spent at once, such as 10s
-    #[arg(long, value_name = "DURATION")]
-    burst: Option<humantime::Duration>,
+    #[arg(long, value_name = "DURATION", value_parser = whole_seconds)]
+    burst: Option<u32>,
     /// Lift both caps
     #[arg(long, conflicts_with_all = ["iops", "bytes_per_second", "burst"])]
     clear: bool,
+}
+
+fn whole_seconds(text: &str) -> std::result::Result<u32, String> {
+    let span = text.parse::<Span>().map_err(|error| error.to_string())?;
+    if span.subsec_nanos() != 0 {
+        return Err("a burst is a whole number of seconds".into());
+    }
+    span.as_secs().try_into().map_err(|_| "that is too long".into())
 }
 
 pub async fn run(client: &Client, name: &str, change: Change, output: Output) -> Result {
@@ -38,13 +46,12 @@ pub async fn run(client: &Client, name: &str, change: Change, output: Output) ->
 impl Change {
     fn apply(&self, old: Limits) -> Limits {
         let cap = |new: Option<u64>, old: Option<u64>| new.or(old).filter(|&cap| cap > 0 && !self.clear);
-        let burst = self.burst.map(|burst| burst.as_secs().try_into().unwrap_or(u32::MAX));
         let was_capped = old.iops.or(old.bytes_per_second).is_some();
         let iops = cap(self.iops, old.iops);
         let bytes_per_second = cap(self.bytes_per_second.map(|size| size.0), old.bytes_per_second);
         let burst_seconds = match iops.or(bytes_per_second) {
-            Some(_) if !was_capped => burst.unwrap_or(BURST_SECONDS_DEFAULT),
-            _ => burst.unwrap_or(old.burst_seconds),
+            Some(_) if !was_capped => self.burst.unwrap_or(BURST_SECONDS_DEFAULT),
+            _ => self.burst.unwrap_or(old.burst_seconds),
         };
         Limits { iops, bytes_per_second, burst_seconds }
     }

@@ -5,15 +5,13 @@ mod check;
 mod cluster;
 mod disk;
 mod drive;
-mod export;
-mod image;
-mod import;
 mod limit;
 mod member;
 mod reserve;
 mod snapshot;
 mod stakes;
 mod status;
+mod transfer;
 mod tree;
 
 use std::time::Duration;

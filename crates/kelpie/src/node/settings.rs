@@ -17,7 +17,7 @@ use super::logging::LogFormat;
 use crate::environment;
 use crate::error::{Context, Error, Result};
 use crate::target::Target;
-use crate::units::Size;
+use crate::units::{Size, Span};
 
 const CACHE_SIZE_DEFAULT: u64 = 256 << 20;
 const CACHE_SIZE_MIN: Size = Size(1 << 20);
@@ -118,13 +118,13 @@ pub struct Flags {
     stage_above: Option<Parsed<Size>>,
     /// How long a node may be down before all its data is re-copied [default: 5m]
     #[arg(long, value_name = "DURATION")]
-    repair_after: Option<Parsed<humantime::Duration>>,
+    repair_after: Option<Parsed<Span>>,
     /// Log where guests' requests spent their time, if they take this long [default: 50ms]
     #[arg(long, value_name = "DURATION")]
-    slow_request: Option<Parsed<humantime::Duration>>,
+    slow_request: Option<Parsed<Span>>,
     /// How long the scrubber may take to read all that this node holds [default: 14d]
     #[arg(long, value_name = "DURATION")]
-    scrub_period: Option<Parsed<humantime::Duration>>,
+    scrub_period: Option<Parsed<Span>>,
     /// How to log to stderr; KELPIE_LOG sets how much, such as `debug` [default: text]
     #[arg(long)]
     log_format: Option<LogFormat>,

@@ -7,7 +7,6 @@ mod model;
 mod reservations;
 mod restarts;
 mod service;
-mod urls;
 
 use super::report::Rule;
 use crate::history::*;
@@ -28,9 +27,9 @@ fn span(start: u64, end: u64) -> Span {
 }
 
 impl Story {
-    fn new() -> Story {
+    fn new(writeback: bool) -> Story {
         let mut story = Story { events: Vec::new(), next_id: 0, volume: 0 };
-        story.begin_volume(None);
+        story.begin_volume(writeback, None);
         story
     }
 
@@ -39,10 +38,16 @@ impl Story {
         self.next_id
     }
 
-    fn begin_volume(&mut self, base: Option<Id>) {
+    fn begin_volume(&mut self, writeback: bool, base: Option<Id>) {
         let id = self.id();
         self.volume = id;
-        self.events.push(Event::Volume(Volume { id, name: format!("d{id}"), sectors: SECTORS, base }));
+        self.events.push(Event::Volume(Volume {
+            id,
+            name: format!("d{id}"),
+            sectors: SECTORS,
+            writeback,
+            base,
+        }));
     }
 
     fn try_attach(&mut self, target: Target, node: &str, span: Span, admission: Admission) -> Id {
@@ -52,7 +57,7 @@ impl Story {
             target,
             node: node.into(),
             front: Front::Nbd,
-            key: Key::Url(session),
+            part: None,
             span,
             admission,
         }));
@@ -61,25 +66,6 @@ impl Story {
 
     fn attach(&mut self, node: &str, at: u64) -> Id {
         self.try_attach(Target::Volume(self.volume), node, span(at, at), Admission::Granted)
-    }
-
-    /// Tries the URL that `first` asked for again.
-    fn try_again(&mut self, first: Id, node: &str, at: u64, admission: Admission) -> Id {
-        let session = self.try_attach(Target::Volume(self.volume), node, span(at, at), admission);
-        self.last_attach().key = Key::Url(first);
-        session
-    }
-
-    fn last_attach(&mut self) -> &mut Attach {
-        let Some(Event::Attach(attach)) = self.events.last_mut() else { unreachable!() };
-        attach
-    }
-
-    /// The node's process ends at the start of `down`, and the next begins at its end.
-    fn restart(&mut self, kind: FaultKind, node: &str, down: Span) -> &mut Story {
-        self.events.push(Event::Death(node.into(), Span { end: down.start, ..down }));
-        self.events.push(Event::Start(node.into(), down.end));
-        self.fault(kind, node, down)
     }
 
     fn detach(&mut self, session: Id, at: u64, ending: Ending) {

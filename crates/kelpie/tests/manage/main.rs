@@ -1,5 +1,7 @@
 //! The management commands of the real binary, against a node that exists only in memory.
 
+mod images;
+
 use std::fs;
 use std::io::Read;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -94,6 +96,24 @@ fn a_change_that_cannot_be_printed_still_counts_as_done() {
 }
 
 #[test]
+fn a_duration_that_could_be_misread_is_refused() {
+    let rig = Rig::new();
+    rig.run(0, "disk create a --size 1M");
+    for line in ["disk limit a --iops 5 --burst 4M", "up --repair-after 5M", "node --scrub-period 5M"] {
+        assert!(rig.run(2, line).contains("minutes, months or MiB"), "{line}");
+    }
+    assert!(rig.run(2, "disk limit a --iops 5 --burst 500ms").contains("whole number of seconds"));
+    assert_eq!(rig.json("disk limit a --iops 5 --burst 4m --json")["burst_seconds"], 240);
+}
+
+#[test]
+fn a_secret_may_be_saved_with_a_byte_order_mark() {
+    let rig = Rig::new();
+    fs::write(rig.path("secret"), format!("\u{feff}{SECRET}\r\n")).unwrap();
+    rig.run(0, "disk list");
+}
+
+#[test]
 fn common_options_go_anywhere_on_the_line() {
     let rig = Rig::new();
     assert_eq!(rig.json("--json disk list"), json!([]));
@@ -179,8 +199,9 @@ fn a_failed_export_leaves_its_destination_alone_or_says_that_it_did_not() {
     rig.node.state().read_failure = Some(IoError::TimedOut);
     rig.run(1, "disk export a backup");
     rig.run(1, "disk export missing link");
+    rig.run(1, "disk export a link");
     assert_eq!(fs::read(rig.path("backup")).unwrap(), b"precious");
-    assert!(rig.run(3, "disk export a link").contains("incomplete"));
+    assert!(rig.run(3, "disk export a -").contains("incomplete"));
 }
 
 /// A node ends a transfer that is idle for two minutes, and a slow pipe can take longer than that over one hole.

@@ -7,12 +7,14 @@
 use std::path::Path;
 use std::pin::pin;
 
-use kelpie_api::{CHUNK_SIZE, Client, Request};
+use kelpie_api::{Client, Request};
 use kelpie_front::{DiskCommand, Refusal, SECTOR_SIZE, check_size};
+use tokio::task::spawn_blocking;
 
-use super::disk::flatten;
-use super::image::Image;
+use super::image::{Image, Reading};
+use super::wait_for_file;
 use crate::error::{Context, Error, Result};
+use crate::manage::disk::flatten;
 use crate::output::{Output, bytes_bar, note};
 use crate::signals::stop_request;
 use crate::units::Size;
@@ -22,34 +24,38 @@ const DRAFT_STEM_MAX: usize = 96;
 const DRAFT_ID_DIGITS: usize = 16;
 const DRAFT_SNAPSHOT: &str = "image";
 
-pub async fn run(client: &Client, path: &Path, name: &str, output: Output) -> Result {
-    let image = Image::open(path).on("read", path)?;
-    let size = image.length.next_multiple_of(SECTOR_SIZE);
-    check_size(size).on("import", path)?;
+pub async fn run(client: &Client, path: &Path, name: &str, reading: Reading, output: Output) -> Result {
     let ticket = client.ticket(name).await?;
     discard_old_drafts(client, name).await;
     if ticket.disk.is_some() {
         return Err(Refusal::NameTaken.into());
     }
+    let image = Image::open(path, reading).on("import", path)?;
+    // A stream's draft grows as it is read.
+    let size = image.length().unwrap_or(SECTOR_SIZE).next_multiple_of(SECTOR_SIZE);
+    check_size(size).on("import", path)?;
 
     // Each attempt has a draft of its own, so that two can never write to the same one.
     let draft = format!("{}{:0DRAFT_ID_DIGITS$x}", draft_prefix(name), ticket.id);
     let mut stop = pin!(stop_request()?);
     client.change(&draft, DiskCommand::Create { size }).await?;
     let published = async {
-        fill(client, &draft, &image, &mut stop).await?;
-        publish(client, &draft, name).await
+        let size = fill(client, &draft, size, image, path, &mut stop).await?;
+        publish(client, &draft, name).await.map(|()| size)
     };
-    match (published.await, discard(client, &draft).await) {
-        (Ok(()), Ok(())) => {}
-        (Ok(()), Err(error)) => note(format_args!("The draft {draft} is left, and can be deleted: {error}")),
+    let size = match (published.await, discard(client, &draft).await) {
+        (Ok(size), Ok(())) => size,
+        (Ok(size), Err(error)) => {
+            note(format_args!("The draft {draft} is left, and can be deleted: {error}"));
+            size
+        }
         (Err(error), Ok(())) => return Err(error),
         (Err(error), Err(_)) => {
             let left =
                 format!("The draft {draft} may be left. Repeating this command deletes it, or says why not.");
             return Err(Error::Unfinished(format!("{error}\n{left}")));
         }
-    }
+    };
 
     let flattened = tokio::select! {
         flattened = flatten(client, name) => flattened,
@@ -89,18 +95,34 @@ async fn discard(client: &Client, draft: &str) -> Result {
     }
 }
 
-async fn fill(client: &Client, name: &str, image: &Image<'_>, stop: impl Future<Output = ()>) -> Result {
+/// One batch is read while the last is sent. Gives the size that the disk has come to.
+async fn fill(
+    client: &Client,
+    name: &str,
+    mut size: u64,
+    image: Image,
+    path: &Path,
+    stop: impl Future<Output = ()>,
+) -> Result<u64> {
     let mut session = client.open(name).await?;
-    let bar = bytes_bar("Importing", image.length);
-    let offsets =
-        std::iter::successors(image.next_data(0), |offset| image.next_data(offset + CHUNK_SIZE as u64));
-    let writes = offsets.map(|offset| {
-        bar.set_position(offset);
-        Ok(Request::Write { runs: image.read(offset).on("read", image.path)? })
-    });
+    let bar = bytes_bar("Importing", size);
+    let read = |mut image: Image| spawn_blocking(move || image.read_batch().map(|batch| (batch, image)));
     let copy = async {
-        session.pipeline(writes, |_| Result::Ok(())).await?;
-        Ok(session.call(Request::Flush).await.map(drop)?)
+        let mut next = Some(read(image));
+        while let Some(reading) = next {
+            let (batch, image) = wait_for_file(&mut session, reading).await?.on("read", path)?;
+            next = (!batch.is_last).then(|| read(image));
+            check_size(batch.size).on("import", path)?;
+            if batch.size > size {
+                size = batch.size;
+                client.change(name, DiskCommand::Resize { size }).await?;
+                bar.set_length(size);
+            }
+            let writes = batch.chunks.into_iter().map(|runs| Ok(Request::Write { runs }));
+            session.pipeline(writes, |_| Result::Ok(())).await?;
+            bar.set_position(batch.end);
+        }
+        Ok(session.call(Request::Flush).await.map(|_| size)?)
     };
     let outcome = tokio::select! {
         outcome = copy => outcome,
