@@ -1,8 +1,6 @@
 # Bug 667: after `accept-loss`, `disk list` may lack a reservation that still holds
 
-Status: partly fixed.
-
-Known issue: if a disk was attached in the last seconds before a loss that `accept-loss` lists its catalog shard for, `kelpie disk list` may not show that reservation until the disk's log has answered, and so never while that disk is stopped. Deleting it is then not refused, so end its VM first.
+Status: fixed.
 
 ## How it showed
 
@@ -19,10 +17,8 @@ A shard's salvage marks each of its entries, and a marked disk is a chore of the
 
 A disk's state now keeps the position of the last change to its listing, and the repeat carries that. So it is the very update that was lost, and can't outrank a later one. A lost resize or flatten is repeated by the same update.
 
-## What is left
-
-A stopped disk's log can't be replayed, and the catalog has lost its only other record of the reservation. The chore stays, for a release that can replay it.
-Any other listing is stale from the salvage until its chore is done. Chores are looked for every second.
+A stopped disk's log can't be replayed, and the catalog has lost its only other record of the reservation. So the list shows the mark, as `unconfirmed`, and deleting a stopped disk that has it takes `--force`.
+The chore stays, for a release that can replay the log.
 
 ## Cost
 
@@ -32,7 +28,7 @@ Format: a field in a disk's state, one in a shard's entry, and a new record of t
 ## Tests
 
 `a_reservation_whose_listing_went_with_a_loss_is_listed_again` was the expected failure. It now also dismisses the loss, and detaches afterwards. `a_listing_is_asked_for_until_it_has_been_repeated_since_the_last_salvage` covers the marks.
-`a_stopped_disks_reservation_is_listed_after_a_loss` is expected to fail.
+`a_stopped_disk_whose_listing_may_be_lost_is_unconfirmed_and_needs_force` has the schedule of the last expected failure, which asked for the reservation itself to be listed. Nothing has it any more.
 
 Bug 664's `a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it_is_deleted` needs a listing that stays lost. So its disk now stops before the loss is accepted, and not after recovery. Its assertions are the same.
 

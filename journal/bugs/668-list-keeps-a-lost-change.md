@@ -1,8 +1,6 @@
 # Bug 668: after `accept-loss`, `disk list` may keep a reservation or a size that the disk has lost
 
-Status: open.
-
-Known issue: if a disk was attached or resized in the last seconds before a loss that `accept-loss` lists it for, `kelpie disk list` may go on showing that reservation or size although the disk has lost it. `kelpie disk show` is right, and the next attach or resize mends the list.
+Status: fixed.
 
 ## How it showed
 
@@ -16,13 +14,10 @@ It is there without bug 667's fix too. In the control the three nodes came back,
 This was read, and not traced. A disk's log tells the catalog of its listing only when a record changes that (`Meta::apply`). A salvage is compared with the state that survived, which never had the lost change, so nothing is sent.
 Bug 667's repeat doesn't help. It is made only after the shard's own salvage, and carries the position of the last change that survived, which is older than what the catalog has.
 
-## What was tried
+## Fix
 
-Nothing: no fix was built.
-
-A fix would have every salvage count as a change to the listing, so that the log sends it. The catalog takes only a listing that is later than its own, so this one needs a position past every lost record. The salvage's record doesn't have that by itself, but the end of its leap does.
-The writer also waits on that position, for a command's answer and before it releases a parent, so those uses would have to be checked. So would a lost flatten or deletion that the catalog has acted on, and replays of salvages that are already in a log.
+Every branch of a disk's log counts as a change to its listing, and a listing of a new branch [replaces the old one's](../disk-ids.md#listings) whatever their positions.
 
 ## Tests
 
-In `sim/salvage/listings.rs`, `an_attach_that_a_disks_log_has_lost_is_not_listed` and `a_resize_that_a_disks_log_has_lost_is_not_listed` are expected to fail. Each first checks that the disk has lost the change.
+In `sim/salvage/listings.rs`, `an_attach_that_a_disks_log_has_lost_is_not_listed` and `a_resize_that_a_disks_log_has_lost_is_not_listed` were the expected failures. Each first checks that the disk has lost the change.
