@@ -23,6 +23,10 @@ const SNAPSHOTS: [&str; 2] = ["s0", "s1"];
 /// A guest that still writes after this long has its log follow its gateway.
 const STAY: Duration = Duration::from_millis(3200);
 
+/// More than most disks get between two backups.
+const OVERTAKING_WRITES: usize = 45;
+const CREATE: DiskCommand = DiskCommand::Create { size: 1 << 30 };
+
 /// What all the histories of one seed share.
 #[derive(Default)]
 pub struct Record {
@@ -108,7 +112,7 @@ impl Customers {
         sources.retain(|name| name.contains('@') && after.entry(name).must_exist());
         if sources.is_empty() || self.cluster.random().chance(0.6) {
             *after.entry(disk) = Expected::empty();
-            return DiskCommand::Create { size: 1 << 30 };
+            return CREATE;
         }
         let source = self.cluster.random().pick(&sources);
         after.copy(source, disk);
@@ -143,6 +147,32 @@ impl Customers {
             }
             if random.chance(0.02) {
                 cluster.sleep(STAY).await;
+            }
+        }
+    }
+
+    /// Writes most blocks of every disk once, and then others until its log has passed the positions of any undone
+    /// history. Only then would a holder's undone version of a block pass for the new one.
+    pub async fn overtake(&mut self) {
+        let (cluster, window) = (self.cluster.clone(), &mut Ledger::default());
+        for disk in (0..DISKS).map(|number| format!("d{number}")) {
+            if !self.ledger.entry(&disk).may_exist() {
+                let mut after = self.ledger.clone();
+                *after.entry(&disk) = Expected::empty();
+                let outcome = self.server().execute(&disk, CREATE).await;
+                self.conclude(
+                    &disk,
+                    after,
+                    outcome.map_err(|error| format!("a create gave {error:?}")),
+                    window,
+                );
+            }
+            let Some(guest) = self.open(&disk).await else { continue };
+            let once = (0..WATCHED).filter(|_| cluster.random().chance(0.6));
+            for block in once.chain((0..WATCHED).step_by(PER_SLOT).cycle().take(OVERTAKING_WRITES)) {
+                if !self.write(&disk, &guest, block..block + 1, window).await {
+                    break;
+                }
             }
         }
     }

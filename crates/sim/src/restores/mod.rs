@@ -14,11 +14,11 @@ use std::time::Duration;
 use backups::{Backup, HostCopy, Method};
 use customers::{Customers, Record};
 use kelpie_fake::Random;
-use kelpie_front::{ClusterCommand, Health, NodeState};
+use kelpie_front::{ClusterCommand, DriveState, Health, NodeState, NodeStatus};
 use kelpie_node::StagingPolicy;
 use ledger::Ledger;
 
-use crate::{Cluster, Layout, logging};
+use crate::{Cluster, Layout, Server, logging};
 
 const RECOVERY: Duration = Duration::from_secs(120);
 /// How long a cluster is given that need never be healthy again.
@@ -88,6 +88,10 @@ fn draw_layout(random: &Random) -> Layout {
     Layout { drives: *random.pick(&[0, 0, 1, 2]), staging, ..Layout::of(nodes) }
 }
 
+fn is_sound(node: &NodeStatus) -> bool {
+    node.reporting && node.state == NodeState::Up && node.drives.iter().all(|it| it.state == DriveState::Ok)
+}
+
 impl Site {
     fn new(cluster: Rc<Cluster>, record: &Rc<RefCell<Record>>, history: &str) -> Self {
         let customers = Customers::new(cluster.clone(), record.clone(), history.into());
@@ -124,7 +128,8 @@ impl Site {
             self.work(10).await;
             if self.may_have_losses {
                 // The backups themselves have what no log remembers.
-                self.work(10).await;
+                self.customers.overtake().await;
+                cluster.sleep(QUIET).await;
                 self.verify_all().await;
             }
             self.meet_strays().await;
@@ -265,8 +270,12 @@ impl Site {
             cluster.sleep(2 * QUIET).await;
             self.verify_all().await;
         }
-        if !self.is_healthy().await || random.chance(0.3) {
-            for node in self.customers.strays.clone() {
+        // A cluster with losses is never healthy, so there only the hosts that it shuns are wiped.
+        let wipes_all = !self.may_have_losses && (!self.is_healthy().await || random.chance(0.3));
+        let status = self.customers.server().status().await.expect("a sound node runs on");
+        for node in self.customers.strays.clone() {
+            let is_listed_up = |it: &NodeStatus| it.name == cluster.member(node).name && is_sound(it);
+            if wipes_all || cluster.try_server(node).is_none() || !status.nodes.iter().any(is_listed_up) {
                 self.tell(format!("n{node} is wiped"));
                 cluster.destroy(node);
                 cluster.start(node);
@@ -294,7 +303,9 @@ impl Site {
             self.customers.ledger.put_at_risk();
             self.may_have_losses = true;
         }
-        self.customers.strays.push(node);
+        if !self.customers.strays.contains(&node) {
+            self.customers.strays.push(node);
+        }
         self.tell(step);
     }
 
@@ -310,12 +321,22 @@ impl Site {
 
     async fn is_healthy(&self) -> bool {
         let status = self.customers.server().status().await.expect("a sound node runs on");
-        let are_all_up = status.nodes.iter().all(|node| node.reporting && node.state == NodeState::Up);
+        let are_all_up = status.nodes.iter().all(is_sound);
         status.health == Health::Ok && are_all_up && self.are_all_serving()
     }
 
     fn are_all_serving(&self) -> bool {
         self.cluster.nodes().all(|node| self.cluster.try_server(node).is_some())
+    }
+
+    /// While some data may have no copy left, an empty folder waits for the word that the old one is gone.
+    async fn admit_wiped_hosts(&self, server: &Server) {
+        let problems = server.status().await.map(|status| status.problems).unwrap_or_default();
+        let waiting = problems.iter().find_map(|it| it.split_once("waiting to be admitted: "));
+        let Some((_, names)) = waiting.filter(|_| self.may_have_losses) else { return };
+        let nodes = names.split(", ").map(String::from).collect();
+        let outcome = server.administer(ClusterCommand::Remove { nodes, yes: true }).await;
+        tracing::info!("removing {names} ended with {outcome:?}");
     }
 
     /// Waits for health, and gives the operator's word on the voters whenever the status asks for it.
@@ -327,6 +348,9 @@ impl Site {
             if server.is_confirmation_advised().await {
                 let outcome = server.administer(ClusterCommand::ConfirmVoter).await;
                 tracing::info!("confirming the voters ended with {outcome:?}");
+            }
+            if cluster.rt().now() > began + SETTLING / 2 {
+                self.admit_wiped_hosts(&server).await;
             }
             if self.may_have_losses && self.are_all_serving() && cluster.rt().now() > began + SETTLING {
                 return;
