@@ -20,11 +20,11 @@ def reserve(kelpie, node, place, name):
     return f"nbd://{place}/{json.loads(kelpie(*attach))['export']}"
 
 
-def main():
+def main() -> None:
     node, place, *rest = sys.argv[1:]
     program, words = rest[: rest.index("--")], rest[rest.index("--") + 1 :]
 
-    def kelpie(*words):
+    def kelpie(*words: str) -> str:
         return subprocess.run([*program, *words], check=True, stdout=subprocess.PIPE, text=True).stdout
 
     kelpie(*words)

@@ -2,19 +2,18 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use humantime::Duration;
 use kelpie_bench::host::{self, Site, Statistics};
 use kelpie_bench::{Action, Contents, Mix, Overrides, Pace, Plan, Report, Uri};
 
 use crate::error::{Context, Error, Result};
 use crate::output::Output;
-use crate::units::Size;
+use crate::units::{Size, Span};
 
 /// As deep as a guest's virtio queue commonly is.
 const OPEN_LOOP_DEPTH: usize = 128;
-const BATCH_DURATION_MAX: std::time::Duration = std::time::Duration::from_secs(86_400);
+const BATCH_DURATION_MAX: Duration = Duration::from_secs(86_400);
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -78,13 +77,13 @@ pub struct Bench {
 struct Common {
     /// How long to measure
     #[arg(long, default_value = "30s")]
-    duration: Duration,
+    duration: Span,
     /// How long to load the disks before measuring
     #[arg(long, default_value = "2s", value_name = "DURATION")]
-    warm_up: Duration,
+    warm_up: Span,
     /// A run of three or more such stretches has figures for each
     #[arg(long, default_value = "60s", value_name = "DURATION")]
-    interval: Duration,
+    interval: Span,
     /// In an open loop, drop a request that falls due while its disk is at its depth, instead of queueing it
     #[arg(long)]
     drop_excess: bool,
@@ -93,7 +92,7 @@ struct Common {
     span: Option<Size>,
     /// When to run the matching --run; the earliest divides the report into before and after
     #[arg(long, value_name = "DURATION")]
-    at: Vec<Duration>,
+    at: Vec<Span>,
     /// A shell command, such as 'kill -STOP 1234'; may be repeated, each with its --at
     #[arg(long, value_name = "COMMAND")]
     run: Vec<String>,
@@ -108,7 +107,7 @@ struct Common {
     pids: Vec<u32>,
     /// Give up on a server that is silent for this long
     #[arg(long, default_value = "60s", value_name = "DURATION")]
-    patience: Duration,
+    patience: Span,
     #[command(flatten)]
     files: Files,
 }
@@ -183,7 +182,7 @@ struct Files {
 }
 
 fn unix_time(text: &str) -> std::result::Result<SystemTime, &'static str> {
-    let since = text.parse().ok().and_then(|seconds| std::time::Duration::try_from_secs_f64(seconds).ok());
+    let since = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     since.and_then(|since| UNIX_EPOCH.checked_add(since)).ok_or("expected seconds since 1970")
 }
 
@@ -217,7 +216,7 @@ impl Bench {
         };
         let mut common = self.common.plan()?;
         if self.requests.is_some() {
-            (common.warm_up, common.duration) = (std::time::Duration::ZERO, BATCH_DURATION_MAX);
+            (common.warm_up, common.duration) = (Duration::ZERO, BATCH_DURATION_MAX);
         }
         Ok(Plan {
             uris,
@@ -288,7 +287,7 @@ impl Common {
             return Err(Error::Usage("give one --at for each --run".into()));
         }
         let actions =
-            self.at.iter().zip(&self.run).map(|(at, run)| Action { at: **at, command: run.clone() });
+            self.at.iter().zip(&self.run).map(|(at, run)| Action { at: at.0, command: run.clone() });
         Ok(Plan {
             uris: Vec::new(),
             mix: Mix::Small,
@@ -299,9 +298,9 @@ impl Common {
             skew: 0.0,
             span: self.span.map(|size| size.0),
             contents: Contents::Sparse,
-            warm_up: *self.warm_up,
-            duration: *self.duration,
-            interval: *self.interval,
+            warm_up: self.warm_up.0,
+            duration: self.duration.0,
+            interval: self.interval.0,
             start_at: self.start_at,
             actions: actions.collect(),
             background: Vec::new(),
@@ -309,7 +308,7 @@ impl Common {
             pids: self.pids.clone(),
             threads: 1,
             seed: 0,
-            patience: *self.patience,
+            patience: self.patience.0,
         })
     }
 
