@@ -4,6 +4,7 @@
 """
 
 import contextlib
+import functools
 import json
 import os
 import re
@@ -31,6 +32,11 @@ def host_disks(options):
     """The recorded host's names, and sizes in MiB."""
     listing = call(options.kelpie, "bench", "host", "--list", "--span", f"{options.span_mib}M")
     return {name: int(size) // MIB for name, size in map(str.split, listing.splitlines())}
+
+
+def gives_urls(binary: Path) -> bool:
+    """Releases up to fa0616ac serve disks under their bare names instead."""
+    return subprocess.run([binary, "disk", "url", "--help"], capture_output=True, check=False).returncode == 0
 
 
 def scaled_cache_bytes(data_mib):
@@ -73,7 +79,9 @@ class Kelpie(Cluster):
         super().__init__(*common)
         self.binary, self.nodes, self.env, self.restarted = binary, [], None, []
         self.cache_mib = 1024 if self.setup.large_cache else self.options.cache_mib
-        self.cache_mode = "writeback" if self.setup.writeback else "writethrough"
+        self.gives_urls = gives_urls(binary)
+        # Only a reservation has a vhost-user socket, except in releases that served bare names.
+        self.reserves = self.setup.vhost and self.gives_urls
         # The gateway and URI of each disk that `uri` has reserved.
         self.reserved = {}
 
@@ -81,7 +89,7 @@ class Kelpie(Cluster):
         # A killed node's sockets stay open until the kernel has finished its I/O.
         ports = range(self.options.base_port, self.options.base_port + 3 * NODES)
         wait_until(lambda: all(map(is_free, ports)), "the last cluster's ports", 30)
-        flags = ["--cache-size", f"{self.cache_mib}M", *(["--vhost"] if self.setup.vhost else [])]
+        flags = ["--cache-size", f"{self.cache_mib}M", *(["--vhost"] if self.setup.vhost and not self.reserves else [])]
         # The store's memory is in proportion by itself, but for its floor. It has all of the share.
         scaled = {"KELPIE_STORE_MEMORY": "64K", "KELPIE_BLOCK_CACHE": "64K"} if has_scaled_caches else {}
         call(self.binary, "up", "--detach", "--dir", self.folder, "--nodes", NODES, *flags,
@@ -91,7 +99,7 @@ class Kelpie(Cluster):
         self.env = dict(os.environ, KELPIE_API=self.nodes[0]["api"], KELPIE_SECRET_FILE=manifest["secret_file"])
 
     def create(self, name, mib):
-        self.command("disk", "create", name, "--size", f"{mib}M", "--cache", self.cache_mode)
+        self.command("disk", "create", name, "--size", f"{mib}M")
 
     def snapshot(self, snapshot):
         self.command("snapshot", "create", snapshot)
@@ -101,10 +109,12 @@ class Kelpie(Cluster):
 
     def host_flags(self):
         manage = [str(self.binary), "--api", self.env["KELPIE_API"], "--secret-file", self.env["KELPIE_SECRET_FILE"]]
-        flags = ["--cache", self.cache_mode, "--pids", ",".join(map(str, self.all_pids()))]
-        if self.setup.writeback:
-            wrapper = [sys.executable, reserving.__file__, *self.node_and_place(0)]
+        flags = ["--pids", ",".join(map(str, self.all_pids()))]
+        if self.reserves:
+            wrapper = [sys.executable, reserving.__file__, *self.node_and_folder(0)]
             return ["--manage", shlex.join([*wrapper, *manage, "--"]), *flags]
+        if self.gives_urls:
+            return ["--manage", shlex.join(manage), *flags]
         if self.setup.vhost:
             for name in [*host_disks(self.options), *(f"bench-image-{image}" for image in range(HOST_IMAGES))]:
                 self.uri(name)
@@ -131,22 +141,29 @@ class Kelpie(Cluster):
     def socket(self, name, gateway):
         return self.folder / f"{self.nodes[gateway]['name']}.vhost" / f"{name}.sock"
 
-    def node_and_place(self, gateway):
+    def node_and_folder(self, gateway: int) -> tuple[str, str]:
+        name = self.nodes[gateway]["name"]
+        return name, str((self.folder / f"{name}.sockets").absolute())
+
+    def url(self, name: str, gateway: int = 0) -> str:
+        """Over NBD. A URL is good until another has had the disk."""
         node = self.nodes[gateway]
-        return node["name"], str(self.socket("", gateway).parent.absolute()) if self.setup.vhost else node["nbd"]
+        if self.gives_urls:
+            return self.command("disk", "url", name, "--api", node["api"]).strip()
+        return f"nbd://{node['nbd']}/{name}"
 
     def release(self, name):
         if name in self.reserved:
             self.command("disk", "detach", name, "--node", self.nodes[self.reserved.pop(name)[0]]["name"], "--force")
 
     def uri(self, name, gateway=0):
-        if self.setup.writeback:
-            # Only a reservation's writes are cached.
+        if self.reserves:
             if name not in self.reserved or self.reserved[name][0] != gateway:
-                self.reserved[name] = gateway, reserving.reserve(self.command, *self.node_and_place(gateway), name)
+                kelpie = functools.partial(self.command, "--api", self.nodes[gateway]["api"])
+                self.reserved[name] = gateway, reserving.reserve(kelpie, *self.node_and_folder(gateway), name)
             return self.reserved[name][1]
         if not self.setup.vhost:
-            return f"nbd://{self.nodes[gateway]['nbd']}/{name}"
+            return self.url(name, gateway)
         socket = self.socket(name, gateway)
         if not socket.exists():
             socket.touch()

@@ -4,9 +4,11 @@ import os
 import signal
 import threading
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from . import machine
-from .clusters import NODES, REPAIR_AFTER_SECONDS, host_disks
+from .clusters import NODES, REPAIR_AFTER_SECONDS, Kelpie, host_disks
 from .machine import Failure, wait_until
 
 REPAIR_PATIENCE_SECONDS = 300
@@ -164,24 +166,37 @@ def slow_drive(trial):
 def takeover(trial):
     """The recorded host's own gateway freezes under load, and all its VMs are started on one other at once."""
     cluster, busy_for = trial.cluster, trial.seconds(10)
-    uris = [cluster.uri(name, gateway=1) for name in host_disks(trial.options)]
     # The load is planned for as long as the main number's, so that its snapshots come as often.
     with trial.host_load(6 * busy_for, mark=busy_for):
+        uris = prepare_move(cluster, list(host_disks(trial.options)))
         frozen_at = freeze_gateway(cluster)
-    return reopen(trial, uris, "--after-host", frozen_at)
+    return reopen(trial, uris(), "--after-host", frozen_at)
 
 
 def saturated_takeover(trial):
     """The same at its worst: every disk is writing small blocks flat out, so the logs are as long as they may be."""
     cluster, names = trial.cluster, [f"busy{index}" for index in range(len(host_disks(trial.options)))]
     old_uris = trial.disks(names, min(SATURATED_DISK_MIB, trial.options.span_mib))
-    uris = [cluster.uri(name, gateway=1) for name in names]
+    uris = prepare_move(cluster, names)
     with trial.started([*old_uris, "--mix", "write", "--depth", 8, "--duration", "1h"], "report") as process:
         time.sleep(trial.seconds(10))
         if process.poll() is not None:
             raise trial.complaint("report")
         frozen_at = freeze_gateway(cluster)
-    return reopen(trial, uris, "--prefilled", frozen_at)
+    return reopen(trial, uris(), "--prefilled", frozen_at)
+
+
+def prepare_move(cluster: Kelpie, names: list[str]) -> Callable[[], list[str]]:
+    """Gives a function for the disks' URIs at a second gateway. Asking for a URL moves nothing, but reserving does."""
+
+    def ask() -> list[str]:
+        with ThreadPoolExecutor(16) as pool:
+            return list(pool.map(lambda name: cluster.uri(name, gateway=1), names))
+
+    if cluster.reserves:
+        return ask
+    uris = ask()
+    return lambda: uris
 
 
 def freeze_gateway(cluster):

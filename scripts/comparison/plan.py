@@ -82,21 +82,20 @@ GROUPS = {
     "reads": ["read", "read-deep", "read-cached"],
     "writes": ["write-flush", "write-1m", "write-32k-seq", "write-32k", "write-4k"],
     "disk": ["reads", "writes"],
-    "goals": ["main", "main:tmpfs", "host:vhost", "host:writeback", "aged", "cost", "slow-drive", "boot",
+    "goals": ["main", "main:tmpfs", "host:vhost", "aged", "cost", "slow-drive", "boot",
               "takeover", "takeover:1g", "takeover-busy", "takeover-busy:1g",
-              "disk", "disk:tmpfs", "disk:tmpfs:vhost", "writes:tmpfs:writeback", "neighbour", "memory",
+              "disk", "disk:tmpfs", "disk:tmpfs:vhost", "neighbour", "memory",
               "overload", "starved"],
     "all": ["goals", *(name for name in EXPERIMENTS if name != "long")],
 }
 # What may follow a row's name, and the field of `Setup` that each sets.
-SUFFIXES = {"tmpfs": "tmpfs", "vhost": "vhost", "writeback": "writeback", "1g": "large_cache"}
+SUFFIXES = {"tmpfs": "tmpfs", "vhost": "vhost", "1g": "large_cache"}
 
 
 @dataclass(frozen=True)
 class Setup:
     tmpfs: bool = False
     vhost: bool = False
-    writeback: bool = False
     large_cache: bool = False
 
 

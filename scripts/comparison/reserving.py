@@ -1,27 +1,24 @@
-"""`kelpie bench host --manage` for `writeback` disks, whose writes are cached only for a reservation.
+"""`kelpie bench host --manage` for vhost-user, which only a reserved disk has.
 
-usage: reserving.py NODE PLACE KELPIE... -- WORDS...
+usage: reserving.py NODE FOLDER KELPIE... -- WORDS...
 
-Runs a `kelpie` command. If that made a disk, reserves it at NODE and prints its URI. PLACE is NODE's NBD address, or
-its folder for vhost-user sockets.
+Runs a `kelpie` command. If that made a disk, reserves it at NODE, with its socket in FOLDER, and prints its URI.
 """
 
-import json
 import subprocess
 import sys
+from collections.abc import Callable
 
 
-def reserve(kelpie, node, place, name):
+def reserve(kelpie: Callable[..., str], node: str, folder: str, name: str) -> str:
     """Ends any earlier reservation, and gives the new one's URI. `kelpie` runs a command and gives its output."""
-    attach = ["--json", "disk", "attach", name, "--node", node, "--force"]
-    if place.startswith("/"):
-        kelpie(*attach, "--vhost", f"{place}/{name}.sock")
-        return f"vhost-user:{place}/{name}.sock"
-    return f"nbd://{place}/{json.loads(kelpie(*attach))['export']}"
+    socket = f"{folder}/{name}.sock"
+    kelpie("disk", "attach", name, "--node", node, "--force", "--vhost", socket)
+    return f"vhost-user:{socket}"
 
 
 def main() -> None:
-    node, place, *rest = sys.argv[1:]
+    node, folder, *rest = sys.argv[1:]
     program, words = rest[: rest.index("--")], rest[rest.index("--") + 1 :]
 
     def kelpie(*words: str) -> str:
@@ -30,7 +27,7 @@ def main() -> None:
     kelpie(*words)
     match words:
         case ["disk", "create", name, *_] | ["disk", "clone", _, name, *_]:
-            print(reserve(kelpie, node, place, name))
+            print(reserve(kelpie, node, folder, name))
 
 
 if __name__ == "__main__":

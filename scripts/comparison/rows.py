@@ -40,7 +40,7 @@ def reads(depth, span=None):
 
 
 def writes(mix, kib, depth):
-    """As fast as one disk takes them, with no flushes. Unless the disk is `writeback`, each is durable when answered."""
+    """As fast as one disk takes them, with no flushes. Each is durable when answered."""
 
     def row(trial):
         if isinstance(trial.cluster, Drive):
@@ -213,7 +213,7 @@ def first_writes(trial):
     writes = [word for slot in range(slots) for word in ("-c", f"write {slot * SLOT_BYTES} 4k")]
     figures = {}
     for kind, disk in ("snapshot", "image"), ("clone", "copy"):
-        call("qemu-io", "--format", "raw", *writes, f"nbd://{cluster.nodes[0]['nbd']}/{disk}")
+        call("qemu-io", "--format", "raw", *writes, cluster.url(disk))
         last, (seconds, sent, used) = change(last)
         figures[f"{kind}_sent"] = (sent - idle_sent * seconds / idle_seconds) / slots / 1024
         figures[f"{kind}_space"] = used / slots / 1024

@@ -1,5 +1,6 @@
 """The least NBD client. Failures raise OSError, which is a ConnectionError unless the server answered with an error or took too long."""
 
+import json
 import socket
 import struct
 
@@ -12,7 +13,12 @@ TIMEOUT_SECONDS = 60
 
 
 class Client:
-    def __init__(self, node, export):
+    def __init__(self, node, name):
+        """Connects through a new URL of the disk or snapshot."""
+        asked = node.cluster.run("disk", "url", name, "--json", node=node, timeout=TIMEOUT_SECONDS)
+        if asked.returncode != 0:
+            raise ConnectionRefusedError(asked.stdout + asked.stderr)
+        export = json.loads(asked.stdout)["export"]
         self.socket = socket.create_connection(("127.0.0.1", node.port + 2), TIMEOUT_SECONDS)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.take(GREETING_LENGTH)
