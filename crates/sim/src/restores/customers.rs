@@ -23,8 +23,8 @@ const SNAPSHOTS: [&str; 2] = ["s0", "s1"];
 /// A guest that still writes after this long has its log follow its gateway.
 const STAY: Duration = Duration::from_millis(3200);
 
-/// More than most disks get between two backups.
-const OVERTAKING_WRITES: usize = 45;
+/// More than most visits make.
+const HOT_WRITES: usize = 45;
 const CREATE: DiskCommand = DiskCommand::Create { size: 1 << 30 };
 
 /// What all the histories of one seed share.
@@ -151,10 +151,10 @@ impl Customers {
         }
     }
 
-    /// Writes most blocks of every disk once, and then others until its log has passed the positions of any undone
-    /// history. Only then would a holder's undone version of a block pass for the new one.
-    pub async fn overtake(&mut self) {
-        let (cluster, window) = (self.cluster.clone(), &mut Ledger::default());
+    /// Writes most blocks of every disk once, and then a few many times. So the same positions in two histories'
+    /// logs have different blocks, and a holder's undone version of a block can pass for the new one.
+    pub async fn write_everywhere(&mut self, window: &mut Ledger) {
+        let cluster = self.cluster.clone();
         for disk in (0..DISKS).map(|number| format!("d{number}")) {
             if !self.ledger.entry(&disk).may_exist() {
                 let mut after = self.ledger.clone();
@@ -168,8 +168,9 @@ impl Customers {
                 );
             }
             let Some(guest) = self.open(&disk).await else { continue };
+            let hot = (cluster.random().below(PER_SLOT as u64) as usize..WATCHED).step_by(PER_SLOT);
             let once = (0..WATCHED).filter(|_| cluster.random().chance(0.6));
-            for block in once.chain((0..WATCHED).step_by(PER_SLOT).cycle().take(OVERTAKING_WRITES)) {
+            for block in once.chain(hot.cycle().take(HOT_WRITES)) {
                 if !self.write(&disk, &guest, block..block + 1, window).await {
                     break;
                 }

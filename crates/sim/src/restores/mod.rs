@@ -128,7 +128,7 @@ impl Site {
             self.work(10).await;
             if self.may_have_losses {
                 // The backups themselves have what no log remembers.
-                self.customers.overtake().await;
+                self.customers.write_everywhere(&mut Ledger::default()).await;
                 cluster.sleep(QUIET).await;
                 self.verify_all().await;
             }
@@ -174,6 +174,9 @@ impl Site {
             let late_share = *random.pick(&[0.2, 0.3, 0.7]);
             let draw_turn = |_| if random.chance(late_share) { 1 + random.below(turns) } else { 0 };
             let turn_of: Vec<_> = cluster.nodes().map(draw_turn).collect();
+            if random.chance(0.5) {
+                self.customers.write_everywhere(&mut ledger).await;
+            }
             for turn in 1..=turns {
                 for _ in 0..=random.below(10) {
                     self.customers.act(&mut ledger).await;
