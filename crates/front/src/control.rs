@@ -170,7 +170,9 @@ pub enum Refusal {
     UnconfirmedLoss,
     #[error("the disk is already migrating from node {from} to node {to}; detach one of them first")]
     Migrating { from: String, to: String },
-    #[error("that export has been ended, or is not served at this node")]
+    #[error(
+        "that export has been ended, or is another node's; `kelpie disk attach` and `kelpie disk migrate` give each node its own"
+    )]
     ExportEnded,
     #[error("another QEMU has been served since this one was; stop this one")]
     DeviceReplaced,
@@ -224,15 +226,6 @@ pub enum Refusal {
         "that would lose data or stop a VM, so nothing was done; `kelpie member remove` lists the disks, and takes --yes"
     )]
     Unconfirmed,
-    #[error(
-        "node {} was detached by force, or may have lost a client without seeing it leave, so its old QEMU may still be \
-         trying to reconnect on the destination's host, and would overwrite newer data; make sure that it has been stopped, \
-         and add --force to a `kelpie disk migrate` to the destination. Add it too if that QEMU is the one being \
-         migrated, and the destination is on another host. If it is a node that refuses its VM, after a change of its \
-         addresses, the destination to give is that node",
-        nodes.join(" and node ")
-    )]
-    ForcedOut { nodes: Vec<String> },
     #[error("the ticket was not taken for that name; take one that is")]
     WrongTicket,
     #[error(

@@ -47,19 +47,14 @@ pub enum ReservationCommand {
         node: String,
         owner: Option<String>,
         socket: Option<GuestSocket>,
+        /// The disk keeps this until another is given.
         outage: Option<OutagePolicy>,
         /// Ends any earlier reservation or client.
         #[serde(default)]
         force: bool,
     },
-    /// Lets the same export be opened at a second node too.
-    Migrate {
-        to: String,
-        socket: Option<GuestSocket>,
-        /// The QEMU that a forced detach left at that node has been stopped.
-        #[serde(default)]
-        force: bool,
-    },
+    /// Gives a second node a part, with an export of its own. The first write there ends the other part.
+    Migrate { to: String, socket: Option<GuestSocket> },
     /// Ends this node's part, and the reservation with the last part.
     Detach {
         node: String,
@@ -69,7 +64,7 @@ pub enum ReservationCommand {
     },
 }
 
-/// All that may be shown of a reservation, which leaves out its export.
+/// All that may be shown of a reservation, which leaves out its exports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReservationInfo {
     pub owner: Option<String>,
@@ -82,6 +77,9 @@ pub struct ReservationInfo {
 pub struct ReservedNode {
     pub node: String,
     pub socket: Option<GuestSocket>,
+    /// Its export is refused for ever, as a source's is once its destination has written.
+    pub is_ended: bool,
+    pub relay_fault: Option<RelayFault>,
 }
 
 /// Why a vhost-user guest has no disk. Either way, its VM must be destroyed and booted again.
@@ -103,8 +101,8 @@ pub struct Grant {
     pub reservation: ReservationInfo,
 }
 
-/// The secret that tells a disk's VM from every other client.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// The secret that tells a VM's QEMU at one node from every other client.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Token(pub u128);
 
 impl fmt::Debug for Token {

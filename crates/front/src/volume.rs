@@ -96,10 +96,6 @@ pub trait Volume: 'static {
     /// The client has been seen since [`doubt`](Self::doubt) gave this number. No write waits for that unless
     /// the front end has begun by dispelling 0.
     fn dispel_doubt(&self, _doubt: u64) {}
-    /// The client has said that it is leaving. One that goes in any other way may try to come back.
-    fn note_goodbye(&self) {}
-    /// The connection has been closed or reset from the client's side. It may have ended, or be making another.
-    fn note_hang_up(&self) {}
     /// The front end has failed a request that queued for too long. It is logged and counted like any other.
     fn note_overdue(&self, _cause: IoError) {}
     /// The request that the front end makes next has queued there for this long.

@@ -7,11 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Instant, Wait};
-use kelpie_front::{Error, Extent, IoError, OutagePolicy, Refusal, ReservedExport, Volume, VolumeInfo};
+use kelpie_front::{
+    Error, Extent, IoError, OutagePolicy, Refusal, Relay, ReservedExport, Volume, VolumeInfo,
+};
 use kelpie_types::DiskId;
 
 use crate::Gateway;
-use crate::Opener;
 use crate::disk::{Client, Connection};
 use crate::image::BLOCK;
 use crate::url::{Target, Url, ended_if_gone};
@@ -118,14 +119,14 @@ impl Gateway {
     pub async fn open_reserved(
         self: &Rc<Self>,
         export: ReservedExport,
-        opener: Opener,
+        relay: Option<Relay>,
         deadline: Instant,
     ) -> Result<Handle, Error> {
         let disk = export.disk;
         let meta = self.look_up(export, deadline).await;
         let reservation = meta.as_ref().ok().and_then(|meta| meta.reservation.as_ref());
         let name = reservation.map_or_else(|| disk.to_string(), |held| held.disk_name.clone());
-        let connection = async { self.connect(export, &meta?, opener, deadline).await };
+        let connection = async { self.connect(export, &meta?, relay, deadline).await };
         let connection = connection.await.inspect_err(|error| self.log_refusal(disk, &name, error))?;
         Ok(self.handle(disk, &name, Export::Reserved(connection)))
     }
@@ -137,13 +138,13 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<VolumeInfo, Error> {
         let meta = self.look_up(export, deadline).await?;
-        self.pass_for(export, &meta).map(|_| VolumeInfo { size: meta.size, read_only: false })
+        self.pass_for(export, None, &meta).map(|_| VolumeInfo { size: meta.size, read_only: false })
     }
 
     /// See [`kelpie_front::Exports::awaits_guest`].
     pub async fn awaits_guest(&self, export: ReservedExport, deadline: Instant) -> Result<bool, Error> {
         let meta = self.look_up(export, deadline).await?;
-        let own = self.pass_for(export, &meta)?.part;
+        let own = self.pass_for(export, None, &meta)?.part;
         let part = meta.reservation.as_ref().and_then(|held| held.part(own));
         // Its QEMU must stay tethered after the source has been detached.
         if part.is_some_and(|part| meta.device.doubts_guest_at(&part.node)) {
@@ -268,12 +269,8 @@ impl Volume for Handle {
         with_volume!(self, |volume| volume.dispel_doubt(doubt));
     }
 
-    fn note_goodbye(&self) {
-        with_volume!(self, |volume| volume.note_goodbye());
-    }
-
-    fn note_hang_up(&self) {
-        with_volume!(self, |volume| volume.note_hang_up());
+    fn last_writer(&self) -> u64 {
+        with_volume!(self, |volume| volume.last_writer())
     }
 
     fn note_overdue(&self, cause: IoError) {

@@ -33,7 +33,7 @@ use std::time::Duration;
 
 pub use audit::Judgement;
 use disk::Disk;
-pub use disk::{Opener, StagingPolicy};
+pub use disk::StagingPolicy;
 pub use handle::Handle;
 use kelpie_catalog::Catalog;
 use kelpie_env::{Local, Pacer, Rt};
@@ -69,7 +69,6 @@ pub struct Gateway {
     staging: StagingPolicy,
     window: window::Window,
     disks: RefCell<BTreeMap<DiskId, Weak<Disk>>>,
-    last_clients: disk::LastClients,
     listeners: OnceCell<Rc<dyn Listeners>>,
     ledgers: meter::Ledgers,
     traffic: RefCell<Traffic>,
@@ -106,7 +105,6 @@ impl Gateway {
             staging,
             window: window::Window::new(peers.rt().clone()),
             disks: RefCell::default(),
-            last_clients: disk::LastClients::default(),
             listeners: OnceCell::new(),
             ledgers: meter::Ledgers::default(),
             traffic: RefCell::default(),

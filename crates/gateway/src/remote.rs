@@ -205,7 +205,7 @@ impl Gateway {
         if !matches!(change, DeviceChange::HandOver(..)) {
             let meta = self.describe(disk, Settle::No, deadline).await?.meta;
             match (export, &meta.reservation) {
-                (Some(export), _) => drop(self.pass_for(export, &meta)?),
+                (Some(export), _) => drop(self.pass_for(export, None, &meta)?),
                 (None, Some(reservation)) => return Err(reservation.refusal().into()),
                 // Only a reservation has a destination to warn.
                 (None, None) if matches!(change, DeviceChange::Copy(..)) => return Ok(()),

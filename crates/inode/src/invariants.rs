@@ -6,7 +6,7 @@
 use kelpie_front::{DISK_SIZE_MAX, check_name, check_size};
 use kelpie_types::{BLOCK_SIZE, Position, Slot, codec};
 
-use crate::{Action, Application, Meta, Op, ReservationChange, Step, Verdict};
+use crate::{Action, Meta, Op, ReservationChange, Step, Verdict};
 
 /// More than any with a valid owner and path takes, and far less than a log record may.
 const RESERVATION_CHANGE_SIZE_MAX: usize = 2 << 10;
@@ -34,10 +34,7 @@ impl Action {
 
 impl ReservationChange {
     fn is_well_formed(&self) -> bool {
-        let (Self::Attach(Application { node, .. })
-        | Self::Migrate { to: node, .. }
-        | Self::Detach { node, .. }) = self;
-        check_name(node).is_ok() && codec::size(self) <= RESERVATION_CHANGE_SIZE_MAX
+        check_name(self.node()).is_ok() && codec::size(self) <= RESERVATION_CHANGE_SIZE_MAX
     }
 }
 
@@ -51,6 +48,8 @@ impl Meta {
             // The writer of a stopped disk logs it without knowing the state.
             Action::Reservation(ReservationChange::Detach { force: true, .. }) => true,
             Action::Reservation(change) => change.vet(self.reservation.as_ref()) == Ok(Verdict::Append),
+            Action::ReservationV9(change) => change.fits(self.reservation.as_ref()),
+            Action::Relay(record) => self.vet_relay(record) == Ok(Verdict::Append),
             Action::Device(record) => self.device.vet(record) == Ok(true),
             Action::Hold { snapshot, .. } => self.visible_snapshots().any(|held| held.position == *snapshot),
             _ => true,
@@ -101,7 +100,7 @@ impl Meta {
                 within_a_disk(block, fingerprints.len() as u64) && origin.birth >= Position::FIRST_STAGED
             }
             &Op::Attach { part, .. } => self.has_part(part),
-            Op::Unflushed | Op::Flushed => self.attached.is_some(),
+            Op::Unflushed | Op::Flushed | Op::UseWriter { .. } => self.attached.is_some(),
             Op::Act { action, .. } => action.is_well_formed() && self.allows(action),
             Op::UseUrl { .. } => self.attached.is_some() && self.reservation.is_none(),
             Op::Detach | Op::ClearWritesLost => true,

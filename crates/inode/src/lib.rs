@@ -36,7 +36,10 @@ pub use layer::{Layer, Layers};
 pub use meta::{Attached, LostWrite, Meta, Snapshot, Verdict};
 pub use op::{Action, Op, Step};
 pub use page::{BLOCKS_PER_PAGE, Page, SLOTS_PER_PAGE, blocks_of_page, page_of, slot_runs};
-pub use reservation::{Application, LastWrite, Listing, Part, Reservation, ReservationChange, Server};
+pub use reservation::{
+    Application, Fault, Guests, LastWrite, NamedRelay, Outage, Part, RelayChange, RelayRecord, Reservation,
+    ReservationChange, Server, Socket,
+};
 pub use retired::{Retired, Walk};
 pub use salvaged::Salvaged;
 

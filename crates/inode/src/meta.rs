@@ -8,7 +8,8 @@ use kelpie_front::{DeviceChange, DeviceRecord, DeviceState, Limits, Refusal};
 use kelpie_types::{Branch, DiskId, Map, NodeId, Novelty, ObjectId, Position, Promoted, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Ancestry, Inode, LastWrite, Op, Reservation, ReservationChange, Salvaged, SnapshotList};
+use crate::reservation::format_9;
+use crate::{Action, Ancestry, Guests, Inode, Op, Reservation, Salvaged, SnapshotList};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
@@ -39,6 +40,7 @@ pub struct Meta {
     /// The objects that have the older ones. The writer sets them at each checkpoint.
     pub snapshot_lists: Vec<SnapshotList>,
     pub attached: Option<Attached>,
+    #[serde(with = "format_9")]
     pub reservation: Option<Reservation>,
     /// It outlasts a reservation, so that a saved VM can be restored on another host.
     pub device: DeviceState,
@@ -61,11 +63,15 @@ pub struct Meta {
     /// The last URL that has had the disk, unless a reservation has had it since, or records may have been lost.
     #[serde(deserialize_with = "absent_in_format_9")]
     pub last_url: Option<u64>,
+    #[serde(deserialize_with = "absent_in_format_9")]
+    pub guests: Guests,
 }
 
 /// A checkpoint of that format ends before this field.
-fn absent_in_format_9<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or_default())
+fn absent_in_format_9<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,8 +116,8 @@ pub struct Attached {
     pub position: Position,
     /// Its part in the reservation, if the disk has one.
     pub part: Option<Position>,
-    /// The [`Op::Unflushed`] that no [`Op::Flushed`] has followed.
-    pub unflushed_since: Option<Position>,
+    /// The [`Op::Unflushed`] of format 9 that no [`Op::Flushed`] has followed.
+    pub(crate) unflushed_since: Option<Position>,
 }
 
 /// What is to be done about a command that isn't refused.
@@ -150,6 +156,7 @@ impl Meta {
             staging_horizon: Position::ZERO,
             lost_writes: Vec::new(),
             last_url: None,
+            guests: Guests::default(),
         }
     }
 
@@ -259,14 +266,10 @@ impl Meta {
             Action::Rollback { .. } | Action::Delete { .. } if let Some(held) = &self.reservation => {
                 return Err(held.refusal());
             }
-            Action::Reservation(ReservationChange::Attach(application))
-                if self.has_unconfirmed_loss && !application.force =>
-            {
-                return Err(Refusal::UnconfirmedLoss);
-            }
-            Action::Reservation(change) if change.vet(self.reservation.as_ref())? == Verdict::AlreadyDone => {
+            Action::Reservation(change) if self.vet_reservation(change)? == Verdict::AlreadyDone => {
                 return Ok(Verdict::AlreadyDone);
             }
+            Action::Relay(record) => return self.vet_relay(record),
             Action::Device(DeviceRecord { change: DeviceChange::Copy(..), node, .. })
                 if self.reservation.as_ref().is_none_or(|held| held.part_at(node).is_none()) =>
             {
@@ -311,17 +314,12 @@ impl Meta {
                 self.written = true;
                 // A flatten's writes have no serial, and change nothing that a guest can read.
                 if *serial != 0 {
-                    self.device.note_write();
-                }
-                if let Some(attached) = self.attached.as_mut().filter(|_| *serial != 0) {
-                    (attached.serial, attached.position) = (*serial, position);
-                    if let (Some(reservation), Some(part)) = (&mut self.reservation, attached.part) {
-                        reservation.note_write(part, LastWrite { attachment: attached.id, serial: *serial });
-                    }
+                    self.note_guest_write(*serial, position);
                 }
             }
             &Op::Attach { id, gateway, life, epoch, part } => {
                 self.end_attachment();
+                self.guests.writer = None;
                 if let Some((reservation, part)) = self.reservation.as_mut().zip(part) {
                     reservation.note_server(part, life, epoch);
                 }
@@ -329,12 +327,13 @@ impl Meta {
                     Some(Attached { id, gateway, serial: 0, position, part, unflushed_since: None });
             }
             &Op::UseUrl { id } => self.last_url = Some(id),
+            &Op::UseWriter { writer } => self.guests.writer = writer,
             Op::Detach => self.end_attachment(),
             Op::Unflushed | Op::Flushed => {
                 let attached = self.attached.as_mut().expect("only an attachment marks its writes");
                 attached.unflushed_since = (*op == Op::Unflushed).then_some(position);
             }
-            Op::ClearWritesLost => self.reservation.iter_mut().for_each(|held| held.writes_lost = false),
+            Op::ClearWritesLost => self.note_lost_writes(false),
             Op::Act { ticket, action } => {
                 let listing = |meta: &Self| {
                     (meta.size, meta.inherits, meta.needs_parent(), meta.deleted, meta.reserved_at())
@@ -356,44 +355,6 @@ impl Meta {
         Vec::new()
     }
 
-    /// Whether folder format 9 left its VM believing in writes that may be lost.
-    pub fn may_lack_answered_writes(&self) -> bool {
-        let may_owe_writes = self.attached.is_some_and(|attached| attached.unflushed_since.is_some());
-        self.reservation.as_ref().is_some_and(|held| held.writes_lost || may_owe_writes)
-    }
-
-    fn end_attachment(&mut self) {
-        let may_owe_writes = self.attached.take().is_some_and(|attached| attached.unflushed_since.is_some());
-        if let Some(reservation) = &mut self.reservation {
-            reservation.writes_lost |= may_owe_writes;
-        }
-    }
-
-    /// Whether a vhost-user guest might be left believing in lost writes or lost pages, if the reservation ended now.
-    fn may_deceive_guest(&self) -> bool {
-        let may_owe_writes = self.attached.is_some_and(|attached| attached.unflushed_since.is_some());
-        let may_lack_writes =
-            |held: &Reservation| held.has_served_device && (held.writes_lost || may_owe_writes);
-        self.reservation.as_ref().is_some_and(may_lack_writes) || self.device.doubts_saved_guest()
-    }
-
-    /// Ends the attachment unless it has the right to the disk under `reservation`.
-    fn set_reservation(&mut self, reservation: Option<Reservation>) {
-        let token = |reservation: &Option<Reservation>| reservation.as_ref().map(|held| held.token);
-        if token(&reservation) != token(&self.reservation) {
-            // Whatever it may have lost is no concern of the next VM's.
-            self.attached = None;
-            self.device.note_end_of_reservation(reservation.is_some() && self.reservation.is_some());
-        }
-        // Also after a salvage, whose lost records may have been another URL's.
-        self.last_url = None;
-        self.reservation = reservation;
-        let part = self.attached.and_then(|attached| attached.part);
-        if part.is_some_and(|part| self.reservation.as_ref().and_then(|held| held.part(part)).is_none()) {
-            self.end_attachment();
-        }
-    }
-
     fn act(&mut self, position: Position, action: &Action) {
         assert!(self.allows(action), "{action:?} at {position} of {} was appended unvetted", self.disk);
         assert!(
@@ -404,26 +365,24 @@ impl Meta {
         match action {
             Action::Resize { size } => self.size = *size,
             Action::SetLimits(limits) => self.limits = *limits,
-            Action::Snapshot { name, created } => Rc::make_mut(&mut self.snapshots).push(Snapshot {
-                ancestry: std::mem::replace(
-                    &mut self.ancestry,
-                    Ancestry { parent: position, since: position },
-                ),
-                name: name.as_str().into(),
-                position,
-                size: self.size,
-                created: *created,
-                root: self.root,
-                inherits: self.inherits,
-                has_unconfirmed_loss: self.has_unconfirmed_loss
-                    || self.device.doubts_saved_guest()
-                    || self
-                        .reservation
-                        .as_ref()
-                        .is_some_and(|held| held.has_served_device && held.writes_lost),
-                holds: BTreeSet::new(),
-                hidden: false,
-            }),
+            Action::Snapshot { name, created } => {
+                let has_unconfirmed_loss = self.may_deceive_clones_guest();
+                Rc::make_mut(&mut self.snapshots).push(Snapshot {
+                    ancestry: std::mem::replace(
+                        &mut self.ancestry,
+                        Ancestry { parent: position, since: position },
+                    ),
+                    name: name.as_str().into(),
+                    position,
+                    size: self.size,
+                    created: *created,
+                    root: self.root,
+                    inherits: self.inherits,
+                    has_unconfirmed_loss,
+                    holds: BTreeSet::new(),
+                    hidden: false,
+                });
+            }
             Action::DeleteSnapshot { name } => {
                 Rc::make_mut(&mut self.snapshots)
                     .iter_mut()
@@ -436,6 +395,7 @@ impl Meta {
                 self.ancestry = ancestry;
                 (self.rolled_back, self.attached) = (position, None);
                 self.device.note_rollback();
+                self.outdate_guests(position);
             }
             Action::Delete { .. } => {
                 (self.deleted, self.root, self.inherits, self.attached) = (true, None, false, None);
@@ -469,25 +429,20 @@ impl Meta {
                     // Others may have been the only sign of cached writes, of their guest, or of its reservation.
                     self.has_unconfirmed_loss |= self.may_deceive_guest() || self.was_writeback;
                     self.set_reservation(None);
+                    self.outdate_guests(position);
                 }
             }
             Action::RecoverHold { clone } => {
                 self.salvaged.iter_mut().for_each(|it| it.holds.extend([*clone]))
             }
             Action::HoldsRecovered => self.salvaged.iter_mut().for_each(|it| it.may_lack_holds = false),
-            Action::Reservation(change)
-                if change.vet(self.reservation.as_ref()) == Ok(Verdict::AlreadyDone) => {}
-            Action::Reservation(change) => {
-                let reservation = change.apply(self.reservation.clone(), position);
-                self.has_unconfirmed_loss = reservation.is_none() && self.may_deceive_guest();
-                self.set_reservation(reservation);
-                self.device
-                    .note_parts(&self.reserved_at(), matches!(change, ReservationChange::Detach { .. }));
-            }
+            Action::Reservation(change) => self.change_reservation(change, position),
+            Action::ReservationV9(change) => self.change_reservation_v9(change, position),
+            Action::Relay(record) => self.change_relay(record),
             Action::Device(record) => {
                 self.device.apply(record, self.reservation.as_ref().is_some_and(Reservation::is_migrating));
-                if let (Some(reservation), DeviceChange::Start(..)) = (&mut self.reservation, record.change) {
-                    reservation.has_served_device = true;
+                if let DeviceChange::Start(..) = record.change {
+                    self.note_device_start();
                 }
             }
             Action::Refused { .. } | Action::Stopped | Action::StoreInode => {}

@@ -5,7 +5,8 @@ use kelpie_front::{DeviceRecord, Limits};
 use kelpie_types::{BLOCK_SIZE, DiskId, Life, NodeId, ObjectId, Origin, Position, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::ReservationChange;
+use crate::reservation::format_9::ChangeV9;
+use crate::{RelayRecord, ReservationChange};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
@@ -45,7 +46,7 @@ pub enum Op {
     },
     /// The attachment's last client has left, so nobody need ask its gateway before using the disk.
     Detach,
-    /// From here on, a reserved disk's attachment may answer writes before they are saved.
+    /// Only format 9 wrote this and the next two. From here on, the attachment may answer writes before they are saved.
     Unflushed,
     /// Every write that it has answered comes before this.
     Flushed,
@@ -54,6 +55,10 @@ pub enum Op {
     /// The attachment's clients come by this URL. It ends every other that has been used.
     UseUrl {
         id: u64,
+    },
+    /// The attachment's writes leave this mark from here on. See [`kelpie_front::Relay::writer`].
+    UseWriter {
+        writer: Option<u64>,
     },
 }
 
@@ -111,10 +116,12 @@ pub enum Action {
     HoldsRecovered,
     /// A writer couldn't replay the log, and so refused every command. It ends all older tickets.
     Stopped,
-    Reservation(ReservationChange),
+    ReservationV9(ChangeV9),
     /// The live inode's patches become stored pages.
     StoreInode,
     Device(DeviceRecord),
+    Reservation(ReservationChange),
+    Relay(RelayRecord),
 }
 
 /// One record, decoded.
@@ -135,6 +142,7 @@ impl Step {
             Op::Staged { block, ref fingerprints, .. } => Some(block..block + fingerprints.len() as u64),
             Op::Attach { .. }
             | Op::UseUrl { .. }
+            | Op::UseWriter { .. }
             | Op::Detach
             | Op::Act { .. }
             | Op::Unflushed
@@ -161,6 +169,7 @@ impl Op {
             Self::Write { serial, .. } | Self::Zero { serial, .. } | Self::Staged { serial, .. } => serial,
             Self::Attach { .. }
             | Self::UseUrl { .. }
+            | Self::UseWriter { .. }
             | Self::Detach
             | Self::Act { .. }
             | Self::Unflushed
@@ -183,9 +192,7 @@ impl Action {
             Self::Snapshot { name, .. } => format!("create @{name}"),
             Self::Rollback { name } => format!("rollback @{name}"),
             Self::Reservation(ReservationChange::Attach(it)) => format!("attach {} {}", it.node, it.force),
-            Self::Reservation(ReservationChange::Migrate { to, force, .. }) => {
-                format!("migrate {to} {force}")
-            }
+            Self::Reservation(ReservationChange::Migrate { to, .. }) => format!("migrate {to}"),
             Self::Reservation(ReservationChange::Detach { node, force }) => format!("detach {node} {force}"),
             Self::Refused { intent } => intent.clone(),
             _ => self.subject().unwrap_or_default(),
@@ -202,7 +209,7 @@ impl Action {
             Self::SetLimits(_) => Some("limits".into()),
             Self::Resize { .. } => Some("size".into()),
             Self::Delete { .. } => Some("delete".into()),
-            Self::Reservation(_) => Some("reservation".into()),
+            Self::Reservation(_) | Self::ReservationV9(_) => Some("reservation".into()),
             Self::Refused { intent } => Some(format!("refused {intent}")),
             Self::Stopped => Some(kelpie_types::Recent::EVERY_SUBJECT.into()),
             Self::Flattened
@@ -212,7 +219,8 @@ impl Action {
             | Self::RecoverHold { .. }
             | Self::HoldsRecovered
             | Self::StoreInode
-            | Self::Device(_) => None,
+            | Self::Device(_)
+            | Self::Relay(_) => None,
         }
     }
 }

@@ -152,7 +152,6 @@ impl Intake {
 
     fn begin(&mut self, request: Request, volume: &impl Volume) {
         if request.command == Command::Disconnect {
-            volume.note_goodbye();
             self.closed = true;
             return;
         }

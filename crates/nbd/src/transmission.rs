@@ -81,11 +81,7 @@ pub async fn transmit(
     };
     let turn = |cx: &mut Context<'_>| connection.turn(cx, Piece::run);
     // A turn bounds its own work. Tokio's budget would put off some pieces' first steps, out of order.
-    let end = tokio::task::unconstrained(poll_fn(turn)).await;
-    if matches!(end, Err(Hangup::Left)) {
-        workshop.volume.note_hang_up();
-    }
-    end
+    tokio::task::unconstrained(poll_fn(turn)).await
 }
 
 /// `F` is the future of [`Piece::run`]. That type has no name, and boxing it would cost an allocation.

@@ -3,12 +3,12 @@
 use kelpie_env::Instant;
 use kelpie_front::{
     CheckOptions, CheckReport, ClusterCommand, Control, DeviceChange, DiskCommand, DiskDetails, DiskSummary,
-    DiskUrl, DriveCommand, Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal,
-    ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status, Ticket, VolumeInfo, check_name,
-    check_size, is_reserved, is_url,
+    DiskUrl, DriveCommand, Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal, Relay,
+    RelayFault, ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status, Ticket, VolumeInfo,
+    check_name, check_size, is_reserved, is_url,
 };
-use kelpie_gateway::{Handle, Opener, Settle};
-use kelpie_inode::{Action, Inode, Reservation};
+use kelpie_gateway::{Handle, Settle};
+use kelpie_inode::{Action, Inode};
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Slot};
 
 use crate::Node;
@@ -166,7 +166,7 @@ impl Control for Node {
                 allocated: bytes(allocation.mapped),
                 shared: bytes(allocation.inherited),
                 attached_to: description.attached_to.map(|node| self.peers.view().name_of(node)),
-                reservation: meta.reservation.as_ref().map(Reservation::info),
+                reservation: meta.reservation_info(),
                 stranded_at: meta.device.stranded_at.clone(),
                 silent_at: meta.device.silent_at.clone(),
                 snapshots: meta.visible_snapshots().count() as u64,
@@ -226,11 +226,11 @@ impl Control for Node {
 }
 
 impl Node {
-    async fn open_reserved(&self, export: ReservedExport, opener: Opener) -> Result<Handle, Error> {
+    async fn open_reserved(&self, export: ReservedExport, relay: Option<Relay>) -> Result<Handle, Error> {
         let deadline = self.deadline();
         let listed = self.rt().deadline(deadline, self.membership.until_listed_here()).await;
         listed.map_err(|_| Error::Unavailable)?;
-        self.gateway.open_reserved(export, opener, deadline).await
+        self.gateway.open_reserved(export, relay, deadline).await
     }
 }
 
@@ -260,7 +260,7 @@ impl Exports for Node {
             return self.open_url(export).await;
         }
         if is_reserved(export) {
-            return self.open_reserved(parse_reserved(export)?, Opener::Client).await;
+            return self.open_reserved(parse_reserved(export)?, None).await;
         }
         let ((name, snapshot), deadline) = (parse_export(export), self.deadline());
         let disk = DiskId(self.find(name, deadline).await?.id);
@@ -270,11 +270,15 @@ impl Exports for Node {
         }
     }
 
-    async fn open_for_device(&self, export: &str, _is_flushed: bool) -> Result<Handle, Error> {
-        match ReservedExport::parse(export) {
-            Some(export) => self.open_reserved(export, Opener::Device).await,
-            None => self.open(export).await,
+    async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<Handle, Error> {
+        if !is_reserved(export) {
+            return self.open(export).await;
         }
+        self.open_reserved(parse_reserved(export)?, Some(relay)).await
+    }
+
+    async fn report_relay(&self, export: &str, relay: u64, fault: RelayFault) -> Result<(), Error> {
+        self.gateway.report_relay(parse_reserved(export)?, relay, fault, self.deadline()).await
     }
 
     async fn awaits_guest(&self, export: &str) -> Result<bool, Error> {

@@ -8,7 +8,7 @@ use kelpie_front::{
     Error, Grant, GuestSocket, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name,
 };
 use kelpie_gateway::ReservationOutcome;
-use kelpie_inode::{Application, Listing, Reservation, ReservationChange};
+use kelpie_inode::{Application, Reservation, ReservationChange};
 use kelpie_types::{DiskId, NodeId};
 
 use crate::Node;
@@ -59,11 +59,11 @@ impl Node {
         };
         // An earlier copy of this command may have been carried out, and since been undone.
         let reservation = granted.ok_or(Error::Unknown)?;
-        let part = reservation.part_at(node).ok_or(Error::Unknown)?;
+        let part = reservation.part_at(node).filter(|part| !part.is_ended).ok_or(Error::Unknown)?;
         if part.socket.is_some() && failed.contains(node) {
             return Err(Error::Unknown);
         }
-        let export = ReservedExport { disk, token: reservation.token }.name();
+        let export = ReservedExport { disk, token: part.token }.name();
         Ok(Some(Grant { export, reservation: reservation.info() }))
     }
 
@@ -74,31 +74,23 @@ impl Node {
         command: ReservationCommand,
         ticket: Ticket,
     ) -> Result<ReservationChange, Error> {
+        let token = Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
         match command {
             ReservationCommand::Attach { node, owner, socket, outage, force } => {
                 owner.as_deref().map_or(Ok(()), check_owner)?;
                 check_form(&node, socket.as_ref())?;
-                let token =
-                    Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
-                let (ticket, disk_name, listing) = (ticket.id, name.into(), self.listing_of(&node));
+                let (ticket, disk_name) = (ticket.id, name.into());
+                let (socket, outage) = (socket.map(Into::into), outage.map(Into::into));
                 let application =
-                    Application { token, ticket, disk_name, node, listing, owner, socket, outage, force };
+                    Application { token, ticket, disk_name, node, owner, socket, outage, force };
                 Ok(ReservationChange::Attach(application))
             }
-            ReservationCommand::Migrate { to, socket, force } => {
+            ReservationCommand::Migrate { to, socket } => {
                 check_form(&to, socket.as_ref())?;
-                Ok(ReservationChange::Migrate { listing: self.listing_of(&to), to, socket, force })
+                Ok(ReservationChange::Migrate { to, token, socket: socket.map(Into::into) })
             }
             ReservationCommand::Detach { node, force } => Ok(ReservationChange::Detach { node, force }),
         }
-    }
-
-    /// A name that isn't listed is objected to later.
-    fn listing_of(&self, name: &str) -> Listing {
-        let view = self.peers.view();
-        let listing =
-            view.named(name).map(|it| Listing { epoch: view.number, placed_in: it.placed_in, life: it.life });
-        listing.unwrap_or_default()
     }
 
     fn node_named(&self, name: &str) -> Result<NodeId, Refusal> {
@@ -107,13 +99,11 @@ impl Node {
 
     /// The node needn't be running, unless it is to say whether it can serve a socket.
     async fn check_target(&self, disk: DiskId, change: &ReservationChange) -> Result<(), Refusal> {
-        let (ReservationChange::Attach(Application { node, socket, .. })
-        | ReservationChange::Migrate { to: node, socket, .. }) = change
-        else {
+        if matches!(change, ReservationChange::Detach { .. }) {
             return Ok(());
-        };
-        let id = self.node_named(node)?;
-        let Some(socket) = socket.clone() else { return Ok(()) };
+        }
+        let (node, id) = (change.node(), self.node_named(change.node())?);
+        let Some(socket) = change.socket().cloned().map(Into::into) else { return Ok(()) };
         let call = self.peers.call_by_any_way(id, CheckSocket { disk, socket }, SOCKET_CALL_TIMEOUT, SILENCE);
         let verdict = call.await.unwrap_or_else(|error| Err(format!("node {node} can't be asked: {error}")));
         verdict.map_err(|why| Refusal::BadSocket { why })
@@ -121,9 +111,8 @@ impl Node {
 
     /// Ends the claim that `check_target` made, for a change that has come to nothing.
     async fn give_up_path(&self, disk: DiskId, change: &ReservationChange) {
-        if let ReservationChange::Attach(Application { node, socket: Some(_), .. })
-        | ReservationChange::Migrate { to: node, socket: Some(_), .. } = change
-            && let Ok(id) = self.node_named(node)
+        if change.socket().is_some()
+            && let Ok(id) = self.node_named(change.node())
         {
             let request = UpdateSocket { disk, released: None };
             let _ = self.peers.call_by_any_way(id, request, SOCKET_CALL_TIMEOUT, SILENCE).await;
@@ -141,8 +130,8 @@ impl Node {
         let released_at = |node: &str| {
             let is_unforced = matches!(change, ReservationChange::Detach { force: false, .. });
             let has_gone = after.is_none_or(|held| held.part_at(node).is_none());
-            let held = before.filter(|_| is_unforced && has_gone)?;
-            Some((held.part_at(node)?.socket.clone()?, held.token))
+            let part = before.filter(|_| is_unforced && has_gone)?.part_at(node)?;
+            Some((part.socket.clone()?.into(), part.token))
         };
         let parts =
             before.into_iter().chain(after).flat_map(|held| &held.parts).filter(|part| part.socket.is_some());

@@ -505,8 +505,9 @@ impl Node {
         let view = self.peers.view();
         let me = view.member(self.peers.me()).ok_or(Error::Unavailable)?;
         Ok(reservation.and_then(|held| {
-            let socket = held.part_at(&me.name)?.socket.clone()?;
-            Some(Served { socket, disk_name: held.disk_name, token: held.token, outage: held.outage })
+            let part = held.part_at(&me.name)?;
+            let (socket, token) = (part.socket.clone()?.into(), part.token);
+            Some(Served { socket, disk_name: held.disk_name, token, outage: held.outage.into() })
         }))
     }
 }

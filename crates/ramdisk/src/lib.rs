@@ -110,8 +110,6 @@ pub struct RamDisk {
     blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
     clients: watch::Sender<usize>,
     most_clients: Cell<usize>,
-    goodbyes: Cell<usize>,
-    hang_ups: Cell<usize>,
     last_flushes: Cell<usize>,
     other_clients: Cell<u64>,
     /// How many volumes are holding other clients back.
@@ -249,16 +247,6 @@ impl RamDisk {
         self.most_clients.get()
     }
 
-    /// How many clients have said that they are leaving.
-    pub fn goodbyes(&self) -> usize {
-        self.goodbyes.get()
-    }
-
-    /// How many connections have been closed or reset from the client's side.
-    pub fn hang_ups(&self) -> usize {
-        self.hang_ups.get()
-    }
-
     /// How many flushes have been made by [`Volume::last_flush`], which a disk's limits wouldn't have held back.
     pub fn last_flushes(&self) -> usize {
         self.last_flushes.get()
@@ -378,14 +366,6 @@ impl Volume for RamVolume {
 
     fn is_throttled(&self) -> bool {
         self.0.throttled.get()
-    }
-
-    fn note_goodbye(&self) {
-        self.0.goodbyes.update(|count| count + 1);
-    }
-
-    fn note_hang_up(&self) {
-        self.0.hang_ups.update(|count| count + 1);
     }
 
     fn other_clients(&self) -> u64 {

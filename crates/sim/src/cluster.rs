@@ -322,8 +322,8 @@ impl Cluster {
                 Ok(node) => {
                     member.node.replace(Some(node.clone()));
                     node.until_former().await;
-                    let outcome = node.shutdown().await;
-                    process.rt().halt(&format!("removed, and shut down: {outcome:?}")).await
+                    node.shutdown().await;
+                    process.rt().halt("removed, and shut down").await
                 }
                 Err(error) => process.rt().halt(&error.to_string()).await,
             }

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use kelpie_front::{Error, Exports, Extent, IoError, Volume};
+use kelpie_front::{Error, Exports, Extent, IoError, Relay, Volume};
 use kelpie_node::Handle;
 
 use crate::Server;
@@ -20,6 +20,14 @@ impl Server {
     pub async fn open(&self, export: &str) -> Result<Guest, Error> {
         let export = export.to_owned();
         let opened = self.call(async move |node| node.open(&export).await).await;
+        Ok(Guest { server: self.clone(), handle: Rc::new(opened.expect("the node outlives the opening")?) })
+    }
+
+    /// # Panics
+    /// If the node dies meanwhile.
+    pub async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<Guest, Error> {
+        let export = export.to_owned();
+        let opened = self.call(async move |node| node.open_for_relay(&export, relay).await).await;
         Ok(Guest { server: self.clone(), handle: Rc::new(opened.expect("the node outlives the opening")?) })
     }
 }
@@ -48,6 +56,10 @@ impl Guest {
 
     pub async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
         self.request(async move |handle| handle.extents(offset, length).await).await
+    }
+
+    pub async fn last_writer(&self) -> u64 {
+        self.request(async |handle| handle.last_writer()).await
     }
 
     pub async fn is_throttled(&self) -> bool {

@@ -21,19 +21,10 @@ pub(super) struct Attachment {
     pub other_clients: Cell<u64>,
     /// How many clients have called for [`kelpie_front::Volume::hold_other_clients`].
     pub holds: Cell<usize>,
-    /// What the log kept of it, once a later attachment of the same VM has found that out.
-    pub survivors: Cell<Option<Survivors>>,
+    /// The serial of the last change that the log kept, once a later attachment of the same VM has found that out.
+    pub last_survivor: Cell<Option<u64>>,
     serial: Cell<u64>,
     pub meter: Meter,
-}
-
-/// The changes of an ended attachment that are in the log.
-#[derive(Clone, Copy)]
-pub(super) struct Survivors {
-    /// They are those up to this serial.
-    pub serial: u64,
-    /// Another node has written after them.
-    pub are_overwritten: bool,
 }
 
 impl Attachment {
@@ -47,7 +38,7 @@ impl Attachment {
             awaited_writes: Cell::new(0),
             other_clients: Cell::new(0),
             holds: Cell::new(0),
-            survivors: Cell::new(None),
+            last_survivor: Cell::new(None),
             serial: Cell::new(0),
             meter: Meter::new(rt),
         }

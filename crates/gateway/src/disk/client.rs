@@ -98,7 +98,9 @@ impl Disk {
         if changes_url() {
             self.is_vacated().await;
         }
-        if self.attachment().is_none() || (changes_url() && !self.has_client()) {
+        let writer = pass.and_then(Pass::writer);
+        let changes_writer = || session.head.borrow().guests.writer != writer;
+        if self.attachment().is_none() || changes_writer() || (changes_url() && !self.has_client()) {
             session.admit_command().await.map_err(|_| Setback::Delay)?;
         }
         self.outlast_gateway(session).await?;
@@ -138,6 +140,9 @@ impl Disk {
             self.attachment.replace(Some(attachment.clone()));
             attachment
         });
+        if changes_writer() {
+            session.append_command(Op::UseWriter { writer });
+        }
         if changes_url() {
             // After the attachment's record, so that no URL is ended while its own attachment can be resumed.
             session.append_command(Op::UseUrl { id: url_id });

@@ -41,14 +41,7 @@ impl Gateway {
         }
         let session = session.ok()?;
         session.last_use.set(self.rt().now());
-        let is_forced = match &request.command {
-            Command::Act { action: Action::Reservation(change), .. } => match change {
-                ReservationChange::Attach(application) => application.force,
-                ReservationChange::Detach { force, .. } => *force,
-                ReservationChange::Migrate { .. } => false,
-            },
-            _ => false,
-        };
+        let is_forced = matches!(&request.command, Command::Act { action: Action::Reservation(change), .. } if change.is_forced());
         let work = async {
             match request.command {
                 Command::Describe(settle) => {
@@ -136,7 +129,6 @@ impl Disk {
             _ => false,
         };
         let vet = || session.vet(ticket, seen, &action);
-        let mut record = action.clone();
         // These can't be repeated without end, and may be what lets write-back go on.
         let deletes = matches!(
             action,
@@ -163,10 +155,7 @@ impl Disk {
             self.is_vacated().await;
         }
         if objection.is_none() && is_due {
-            objection = self.object_to_migration(session, &action).await;
-        }
-        if objection.is_none() && is_due {
-            objection = self.object_to_detach(session, &mut record).await;
+            objection = self.object_to_detach(session, &action).await;
         }
         // A refusal is logged too, and that of a delete can be repeated without end.
         let is_in_use = needs_vacancy && (self.has_client() || cut_off.is_some());
@@ -196,12 +185,12 @@ impl Disk {
         let before = session.head.borrow().reservation.clone();
         if verdict == Ok(Verdict::Append) {
             let frees = needs_vacancy || matches!(action, Action::DeleteSnapshot { .. });
-            let position = session.append_command(Op::act(ticket, record));
+            let position = session.append_command(Op::act(ticket, action.clone()));
             // Keepers' checkpoints tell what a node's loss would stop, even when the disk has no writer.
             if frees || is_about_reservation {
                 session.ask_for_checkpoint(position);
             }
-            if is_about_reservation {
+            if is_about_reservation || matches!(action, Action::Relay(_)) {
                 self.obey_reservation(session);
             }
         }
@@ -243,7 +232,7 @@ impl Session {
         verdict: Result<Verdict, Refusal>,
     ) -> Result<Verdict, Refusal> {
         // It has no ticket, and an arrival that is refused is meant to get in once its hand-over has.
-        if matches!(action, Action::Device(_)) {
+        if matches!(action, Action::Device(_) | Action::Relay(_)) {
             return verdict;
         }
         let was_refused = self.head.borrow().has_refused(ticket, seen, action);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, garbled};
 use kelpie_env::{Instant, Rt, Signal, YieldBudget, race};
-use kelpie_inode::{Action, Meta, Op, Step};
+use kelpie_inode::{Action, Meta, Op, Reservation, Step};
 use kelpie_log::{Deposed, Payload, Writer};
 use kelpie_types::{BLOCK_SIZE, Position, codec};
 
@@ -64,7 +64,7 @@ pub(super) struct Session {
     cache: Rc<Cache>,
     /// How many of the records in the tail are neither writes nor trims.
     pub pending_commands: Cell<usize>,
-    /// The newest record that is neither a write nor a trim.
+    /// The newest record that has changed more than the disk's contents.
     pub last_command: Cell<Position>,
 
     /// A checkpoint was committed, or inherited staged blocks have arrived.
@@ -159,11 +159,9 @@ impl Session {
         }
         let attached = head.attached.expect("a guest's write has an attachment");
         assert!(op.serial() > attached.serial, "an attachment's writes are appended once, and in order");
-        assert_eq!(
-            attached.part.is_some(),
-            head.reservation.is_some(),
-            "only its VM writes to a reserved disk"
-        );
+        let is_live = |held: &Reservation| held.live_parts().any(|part| Some(part.id) == attached.part);
+        let has_right = head.reservation.as_ref().map_or(attached.part.is_none(), is_live);
+        assert!(has_right, "only its VM writes to a reserved disk, through a part that hasn't ended");
     }
 
     pub fn append_command(&self, op: Op) -> Position {
@@ -196,6 +194,10 @@ impl Session {
     }
 
     fn take_in(&self, step: Step) {
+        // The source is told that it has ended only once that is committed, as for a command.
+        if step.op.serial() != 0 && self.head.borrow().next_write_ends_source() {
+            self.last_command.set(step.position);
+        }
         self.head.borrow_mut().apply(step.position, &step.op);
         match self.run_of(&step) {
             Some(run) => {

@@ -92,6 +92,8 @@ fn effect_on_inodes(op: &Op, through: Position) -> Option<Op> {
         | Action::HoldsRecovered
         | Action::Stopped
         | Action::Reservation(_)
+        | Action::ReservationV9(_)
+        | Action::Relay(_)
         | Action::Device(_) => None,
     }
 }

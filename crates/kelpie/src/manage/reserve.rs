@@ -1,7 +1,9 @@
 //! `kelpie disk attach`, `migrate` and `detach`.
 
 use kelpie_api::Client;
-use kelpie_front::{Grant, GuestSocket, OutagePolicy, Protocol, ReservationCommand, ReservationInfo};
+use kelpie_front::{
+    Grant, GuestSocket, OutagePolicy, Protocol, RelayFault, ReservationCommand, ReservationInfo, ReservedNode,
+};
 
 use crate::error::{Error, Result};
 use crate::output::{Output, note};
@@ -45,7 +47,7 @@ pub struct Attach {
     /// End any earlier reservation or client
     #[arg(long)]
     force: bool,
-    /// What becomes of a request that can't be served [default: fail]
+    /// What becomes of a request that can't be served [default: as last given for this disk, or fail]
     #[arg(long)]
     outage: Option<Outage>,
 }
@@ -58,8 +60,7 @@ pub struct Migrate {
     to: String,
     #[command(flatten)]
     socket: Socket,
-    /// Even if a detach may have cut a QEMU off on that host: it has been stopped
-    #[arg(long)]
+    #[arg(long, hide = true)]
     force: bool,
 }
 
@@ -88,8 +89,13 @@ impl Attach {
 
 impl Migrate {
     pub async fn run(self, client: &Client, output: Output) -> Result {
-        let command =
-            ReservationCommand::Migrate { to: self.to, socket: self.socket.chosen(), force: self.force };
+        if self.force {
+            return Err(Error::Usage(
+                "`migrate` needs no --force: each node now gets an export of its own, which `migrate` prints"
+                    .into(),
+            ));
+        }
+        let command = ReservationCommand::Migrate { to: self.to, socket: self.socket.chosen() };
         show_grant(&self.name, client.reserve(&self.name, command).await?, output)
     }
 }
@@ -113,11 +119,7 @@ fn show_grant(name: &str, grant: Option<Grant>, output: Output) -> Result {
 }
 
 pub fn describe(reservation: &ReservationInfo) -> String {
-    let nodes = reservation.nodes.iter().map(|part| match &part.socket {
-        Some(socket) => format!("{} ({})", part.node, socket.path),
-        None => part.node.clone(),
-    });
-    let mut text = nodes.collect::<Vec<_>>().join(", migrating to ");
+    let mut text = reservation.nodes.iter().map(describe_part).collect::<Vec<_>>().join(", migrating to ");
     if let Some(owner) = &reservation.owner {
         text += &format!(", for {owner}");
     }
@@ -125,4 +127,15 @@ pub fn describe(reservation: &ReservationInfo) -> String {
         text += "; requests wait out an outage";
     }
     text
+}
+
+fn describe_part(part: &ReservedNode) -> String {
+    let fault = part.relay_fault.map(|fault| match fault {
+        RelayFault::Died => "its relay has died, so the VM hangs: destroy it and boot it",
+        RelayFault::Stale => "the VM was restored over newer data, and gets only errors: boot it again",
+    });
+    let path = part.socket.as_ref().map(|socket| socket.path.as_str());
+    let notes: Vec<_> =
+        [path, part.is_ended.then_some("its export has ended"), fault].into_iter().flatten().collect();
+    if notes.is_empty() { part.node.clone() } else { format!("{} ({})", part.node, notes.join("; ")) }
 }

@@ -134,19 +134,6 @@ fn a_stuck_connection_drops_its_backlog_if_its_client_vanishes_but_not_if_it_say
 }
 
 #[test]
-fn only_the_disconnect_request_is_a_goodbye() {
-    for (farewell, endings) in [(vec![], (0, 1)), (request(DISC, 0, 0, 0), (1, 0))] {
-        run(Options::default(), async |rig| {
-            let mut client = rig.open("disk", false).await;
-            client.send(&farewell).await;
-            drop(client);
-            rig.disk.until_clients(0).await;
-            assert_eq!((rig.disk.goodbyes(), rig.disk.hang_ups()), endings);
-        });
-    }
-}
-
-#[test]
 fn a_challenge_that_waits_for_the_socket_holds_no_newcomer_up() {
     run(Options::default(), async |rig| {
         let mut old = rig.open("disk", false).await;
@@ -270,14 +257,11 @@ fn a_stuck_client_whose_host_goes_silent_is_not_taken_to_have_left() {
         sleep(Duration::from_secs(3)).await;
         ignore_all_packets(&client);
         timeout(Duration::from_secs(90), rig.disk.until_clients(0)).await.unwrap();
-        let endings = || (rig.disk.goodbyes(), rig.disk.hang_ups());
-        assert_eq!(endings(), (0, 0), "a client that was cut off is taken to have left");
 
         let mut control = TcpStream::connect(rig.listen("127.0.0.1:0")).await.unwrap();
         open_bare(&mut control).await;
         drop(control);
         expect_the_disk_to_be_free(&rig).await;
-        assert_eq!(endings(), (0, 1));
     });
 }
 

@@ -36,10 +36,24 @@ pub enum Request {
 #[derive(Clone)]
 pub struct VmTerms {
     pub waits_out_outages: bool,
-    /// A command to end its part has been issued. Nothing else may fence it.
+    /// A command to end its part has been issued. Nothing else may fence it, but its `ending`.
     pub doomed: Rc<Cell<bool>>,
+    /// Whether a write through a migration's destination has ended its part.
+    pub ending: Rc<Cell<Ending>>,
+    /// That of the source, if this is the destination.
+    pub sources_ending: Option<Rc<Cell<Ending>>>,
     /// It only reads, beside a guest at the other node that is in this era.
     pub watched_era: Option<Era>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ending {
+    #[default]
+    NotYet,
+    /// Such a write has been issued.
+    Possible,
+    /// One has been answered.
+    Certain,
 }
 
 pub struct Client {
@@ -186,7 +200,8 @@ impl Client {
         self.active_at.set(rt.now());
         // A flush asks nobody, so it need only fail once its gateway knows.
         let is_flush = matches!(request, Request::Flush);
-        let must_fail = fenced.get() || (self.superseded.get() && !is_flush);
+        let has_ended = self.vm.as_ref().is_some_and(|vm| vm.ending.get() == Ending::Certain);
+        let must_fail = fenced.get() || ((self.superseded.get() || has_ended) && !is_flush);
         let outcome = match request.clone() {
             Request::Read(sectors) => self.read(handle, sectors).await,
             Request::Extents(sectors) => self.extents(handle, sectors).await,
@@ -207,7 +222,8 @@ impl Client {
             }
             return true;
         };
-        let is_doomed = self.vm.as_ref().is_some_and(|vm| vm.doomed.get());
+        let is_doomed =
+            self.vm.as_ref().is_some_and(|vm| vm.doomed.get() || vm.ending.get() != Ending::NotYet);
         let is_excused = match error {
             IoError::Fenced if self.vm.is_some() => is_doomed,
             IoError::TimedOut | IoError::NoSpace if may_wait => false,
@@ -266,6 +282,7 @@ impl Client {
             let mut history = self.history.borrow_mut();
             stage.plan.area.within(sectors.clone()).for_each(|(index, _)| history.write(index, &write));
         }
+        self.end_source(Ending::Possible);
         let offset = sectors.start * SECTOR;
         let outcome = match zeros {
             true => handle.zero(offset, sectors.end * SECTOR - offset, fua).await,
@@ -273,9 +290,16 @@ impl Client {
         };
         outcome.inspect_err(|_| write.failed.set(stage.tick()))?;
         write.answered.set(stage.tick());
+        self.end_source(Ending::Certain);
         stage.work.borrow_mut().writes += 1;
         self.announce_save();
         Ok(())
+    }
+
+    fn end_source(&self, ending: Ending) {
+        if let Some(source) = self.vm.as_ref().and_then(|vm| vm.sources_ending.as_ref()) {
+            source.update(|so_far| so_far.max(ending));
+        }
     }
 
     fn announce_save(&self) {

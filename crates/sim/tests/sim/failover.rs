@@ -57,8 +57,9 @@ fn take_over_after(idleness: Duration, mishap: Mishap, seed: u64) {
         if let Some(process) = gateway.process() {
             process.resume();
             cluster.world.heal();
-            let (read, write, flush) =
-                futures::join!(old.read(0, BLOCK), old.write(0, block(3)), old.flush());
+            let (read, write) = futures::join!(old.read(0, BLOCK), old.write(0, block(3)));
+            // By now the gateway knows that it has been replaced.
+            let flush = old.flush().await;
             assert_eq!([read.map(drop), write, flush], [Err(IoError::Fenced); 3], "wrong answer");
         }
         drop(new);

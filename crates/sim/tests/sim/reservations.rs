@@ -14,9 +14,9 @@ use kelpie_sim::{Cluster, Guest, Layout};
 use crate::rig::*;
 use crate::salvage::lost_shards::keepers_of_shard;
 
-const ENDED: Error = Error::Refused(Refusal::ExportEnded);
+pub const ENDED: Error = Error::Refused(Refusal::ExportEnded);
 
-async fn reserve(
+pub async fn reserve(
     cluster: &Cluster,
     disk: &'static str,
     command: ReservationCommand,
@@ -26,22 +26,22 @@ async fn reserve(
     Ok(grant.unwrap()?.map(|grant| grant.export).unwrap_or_default())
 }
 
-fn attach(node: usize, outage: OutagePolicy, path: Option<&str>) -> ReservationCommand {
+pub fn attach(node: usize, outage: OutagePolicy, path: Option<&str>) -> ReservationCommand {
     let socket = path.map(|path| GuestSocket { protocol: Protocol::Nbd, path: path.into() });
     let (node, owner) = (format!("n{node}"), Some("uuid".into()));
     ReservationCommand::Attach { node, owner, socket, outage: Some(outage), force: false }
 }
 
-fn migrate(node: usize) -> ReservationCommand {
-    ReservationCommand::Migrate { to: format!("n{node}"), socket: None, force: false }
+pub fn migrate(node: usize) -> ReservationCommand {
+    ReservationCommand::Migrate { to: format!("n{node}"), socket: None }
 }
 
-fn detach(node: usize) -> ReservationCommand {
+pub fn detach(node: usize) -> ReservationCommand {
     ReservationCommand::Detach { node: format!("n{node}"), force: true }
 }
 
 /// A VM at n0 that has saved a 1 in its first block.
-async fn start_vm(cluster: &Cluster, outage: OutagePolicy) -> (String, Guest) {
+pub async fn start_vm(cluster: &Cluster, outage: OutagePolicy) -> (String, Guest) {
     execute(cluster, "vm", DiskCommand::Create { size: SIZE }).await;
     let export = reserve(cluster, "vm", attach(0, outage, None)).await.unwrap();
     let guest = cluster.server(0).open(&export).await.unwrap();
@@ -49,7 +49,19 @@ async fn start_vm(cluster: &Cluster, outage: OutagePolicy) -> (String, Guest) {
     (export, guest)
 }
 
-async fn restart(cluster: &Cluster, node: usize) {
+/// Both slots were answered with a 1, and a 2 for the first was under way. Gives what became of that.
+async fn expect_answered_writes(guest: &Guest) -> u64 {
+    let first = read_number(guest, 0).await;
+    assert!([1, 2].contains(&first) && read_number(guest, SLOT).await == 1, "wrong answer");
+    first
+}
+
+/// Begins a migration, and gives the destination's export.
+pub async fn migrate_to(cluster: &Cluster, node: usize) -> String {
+    reserve(cluster, "vm", migrate(node)).await.unwrap()
+}
+
+pub async fn restart(cluster: &Cluster, node: usize) {
     cluster.start(node);
     cluster.machine(node).set_isolated(false);
     while cluster.try_server(node).is_none() {
@@ -123,11 +135,11 @@ fn a_request_that_waits_out_an_outage_fails_once_its_vm_is_replaced() {
 }
 
 /// The source's write reaches the keepers, but their answers don't reach the source.
-pub fn write_lands_unanswered_at_the_source() {
+#[test]
+fn a_write_that_was_in_doubt_when_the_log_moved_lands_only_once() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, source) = start_vm(&cluster, OutagePolicy::Wait).await;
-        reserve(&cluster, "vm", migrate(1)).await.unwrap();
-        let destination = cluster.server(1).open(&export).await.unwrap();
+        let (_, source) = start_vm(&cluster, OutagePolicy::Wait).await;
+        let destination = cluster.server(1).open(&migrate_to(&cluster, 1).await).await.unwrap();
         let links = || (1..cluster.size()).map(|node| (cluster.machine(node), cluster.machine(0)));
         links().for_each(|(from, to)| cluster.world.cut_one_way(&from, &to));
         let meanwhile = async {
@@ -136,14 +148,10 @@ pub fn write_lands_unanswered_at_the_source() {
             destination.write(0, block(3)).await.unwrap();
             cluster.world.heal();
         };
-        assert_eq!(futures::join!(source.write(0, block(2)), meanwhile).0, Ok(()));
-        assert_eq!(read_number(&source, 0).await, 3, "wrong answer: a write landed twice");
+        assert_eq!(futures::join!(source.write(0, block(2)), meanwhile).0, Err(IoError::Fenced));
+        assert_eq!(source.read(0, BLOCK).await, Err(IoError::Fenced));
+        assert_eq!(read_number(&destination, 0).await, 3, "wrong answer: a write landed twice");
     });
-}
-
-#[test]
-fn a_write_that_was_in_doubt_when_the_log_moved_lands_only_once() {
-    write_lands_unanswered_at_the_source();
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -235,17 +243,17 @@ fn resumes_at_the_source(meanwhile: impl AsyncFnOnce(&Cluster, &str)) -> bool {
         let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "base".into() };
         execute(&cluster, "vm", clone).await;
         let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Fail, None)).await.unwrap();
-        let change = async |node, change| {
-            let (server, export) = (cluster.server(node), export.clone());
+        boot_device(&cluster, export.clone()).await;
+        let exports = [export, migrate_to(&cluster, 1).await];
+        let change = async |node: usize, change| {
+            let (server, export) = (cluster.server(node), exports[node].clone());
             server.call(async move |node| node.change_device(&export, change).await).await.unwrap()
         };
         let run = |device, number| DeviceRun { device, number };
-        boot_device(&cluster, export.clone()).await;
-        reserve(&cluster, "vm", migrate(1)).await.unwrap();
         let parting = Parting { rings: 7, has_lost_writes: false, is_copied: true };
         change(0, DeviceChange::HandOver(run(1, 1), parting)).await.unwrap();
         change(1, DeviceChange::Start(run(2, 1), Origin::Arrival { rings: 7 })).await.unwrap();
-        meanwhile(&cluster, &export).await;
+        meanwhile(&cluster, &exports[1]).await;
         reserve(&cluster, "vm", detach(1)).await.unwrap();
         change(0, DeviceChange::Start(run(1, 2), Origin::Resume)).await.is_ok()
     })
@@ -284,7 +292,7 @@ fn a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_
             }
             change(0, &export, DeviceChange::Copy(DeviceRun { device: 1, number: 1 }, 1)).await.unwrap();
             restart(&cluster, 0).await;
-            reserve(&cluster, "vm", migrate(1)).await.unwrap();
+            let export = migrate_to(&cluster, 1).await;
             reserve(&cluster, "vm", detach(0)).await.unwrap();
             cluster.nodes().for_each(|node| cluster.start(node));
             cluster.sleep(secs(120)).await;
@@ -355,7 +363,7 @@ async fn end_vm_and_attach(cluster: &Cluster, ending: Ending, is_vhost: bool) {
     }
     if ending == Ending::Crash {
         restart(cluster, 0).await;
-        expect_slots(&cluster.server(0).open(&export).await.unwrap(), 2, 1).await;
+        expect_answered_writes(&cluster.server(0).open(&export).await.unwrap()).await;
     }
     // n0 may be cut off.
     let through_n1 = async |command| {
@@ -366,7 +374,7 @@ async fn end_vm_and_attach(cluster: &Cluster, ending: Ending, is_vhost: bool) {
     through_n1(ReservationCommand::Detach { node: "n0".into(), force }).await.unwrap();
 
     let export = through_n1(attach(1, OutagePolicy::Wait, None)).await.unwrap().unwrap().export;
-    expect_slots(&cluster.server(1).open(&export).await.unwrap(), 2, 1).await;
+    expect_answered_writes(&cluster.server(1).open(&export).await.unwrap()).await;
 }
 
 #[test]
@@ -398,7 +406,7 @@ async fn crash_under_a_device(cluster: &Cluster) {
     guest.write(SLOT, block(1)).await.unwrap();
     drop(isolate_during(cluster, 0, write_block(&guest, 0, 2)).await);
     restart(cluster, 0).await;
-    expect_slots(&cluster.server(0).open(&export).await.unwrap(), 2, 1).await;
+    expect_answered_writes(&cluster.server(0).open(&export).await.unwrap()).await;
     cluster.sleep(4 * QUIET).await;
 }
 
@@ -406,7 +414,7 @@ async fn crash_under_a_device(cluster: &Cluster) {
 async fn expect_plain_attach(cluster: &Cluster, disk: &'static str, node: usize) {
     let export = reserve(cluster, disk, attach(node, OutagePolicy::Wait, None)).await.unwrap();
     let guest = cluster.server(node).open(&export).await.unwrap();
-    assert_eq!(read_number(&guest, 0).await, 1);
+    assert!([1, 2].contains(&read_number(&guest, 0).await), "wrong answer");
     guest.flush().await.unwrap();
 }
 
@@ -534,7 +542,7 @@ fn a_vm_carries_on_after_its_node_has_died_with_a_write_under_way() {
 
         let again = cluster.server(0).open(&export).await.unwrap();
         assert_eq!(again.flush().await, Ok(()));
-        expect_slots(&again, 2, 1).await;
+        expect_answered_writes(&again).await;
     });
 }
 
@@ -676,9 +684,8 @@ fn a_snapshot_is_taken_once_a_node_that_died_with_a_write_under_way_is_back() {
 
             restart(&cluster, 0).await;
             snapshot(&cluster, "vm", "s").await;
-            assert_eq!(read_number(&open(&cluster, "vm@s").await, 0).await, 1);
-            let again = cluster.server(0).open(&export).await.unwrap();
-            expect_slots(&again, 2, 1).await;
+            let found = expect_answered_writes(&open(&cluster, "vm@s").await).await;
+            assert_eq!(expect_answered_writes(&cluster.server(0).open(&export).await.unwrap()).await, found);
         });
     }
 }
@@ -687,11 +694,10 @@ fn a_snapshot_is_taken_once_a_node_that_died_with_a_write_under_way_is_back() {
 #[test]
 fn a_migrations_destination_knows_that_its_reads_wait_for_the_limits() {
     Cluster::simulate(0, Layout::of(7), async |cluster| {
-        let (export, _source) = start_vm(&cluster, OutagePolicy::Fail).await;
+        let _source = start_vm(&cluster, OutagePolicy::Fail).await;
         let limits = Limits { iops: Some(10), bytes_per_second: None, burst_seconds: 0 };
         execute(&cluster, "vm", DiskCommand::SetLimits { limits }).await;
-        reserve(&cluster, "vm", migrate(1)).await.unwrap();
-        let destination = cluster.server(1).open(&export).await.unwrap();
+        let destination = cluster.server(1).open(&migrate_to(&cluster, 1).await).await.unwrap();
         assert!(!destination.is_throttled().await);
         let reads = futures::future::join_all((0..50).map(|_| read_number(&destination, 0)));
         let meanwhile = async {
@@ -772,9 +778,8 @@ fn a_stopping_destination_does_not_wait_for_the_sources_limited_writes() {
 
 /// A VM at n0, and the connection of its migration's destination, n1, which has read through n0.
 async fn begin_migration(cluster: &Cluster) -> (Guest, Guest) {
-    let (export, source) = start_vm(cluster, OutagePolicy::Fail).await;
-    reserve(cluster, "vm", migrate(1)).await.unwrap();
-    let destination = cluster.server(1).open(&export).await.unwrap();
+    let (_, source) = start_vm(cluster, OutagePolicy::Fail).await;
+    let destination = cluster.server(1).open(&migrate_to(cluster, 1).await).await.unwrap();
     assert_eq!(read_number(&destination, 0).await, 1);
     (source, destination)
 }
@@ -860,7 +865,7 @@ fn a_read_for_the_other_node_of_a_migration_does_not_count_as_a_client() {
 fn a_migration_that_has_begun_owes_nothing_to_its_source() {
     for step in 0..40 {
         Cluster::simulate(step, Layout::of(7), async |cluster| {
-            let (export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
+            let (_, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
             let server = cluster.server(1);
             let ticket = server.call(async |node| node.ticket("vm").await).await.unwrap().unwrap();
             guest.write(SLOT, block(1)).await.unwrap();
@@ -874,8 +879,7 @@ fn a_migration_that_has_begun_owes_nothing_to_its_source() {
                 cluster.sleep(Duration::from_micros(500 * step)).await;
                 cluster.machine(0).set_isolated(true);
             };
-            let outcome = futures::join!(migrate, cut).0.unwrap().map(drop);
-            assert_eq!(outcome, Ok(()));
+            let export = futures::join!(migrate, cut).0.unwrap().unwrap().unwrap().export;
             let destination = server.open(&export).await.unwrap();
             assert_eq!(destination.flush().await, Ok(()), "needless error at step {step}");
             assert_eq!(read_number(&destination, 0).await, 2);
@@ -1727,74 +1731,6 @@ fn a_forwarded_read_fails_on_time_in_an_outage_though_later_ones_wait_for_the_li
 }
 
 #[test]
-fn a_qemu_that_was_between_two_tries_for_a_detach_is_not_let_in_by_a_later_migration() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let (export, _source) = start_vm(&cluster, OutagePolicy::Wait).await;
-        reserve(&cluster, "vm", migrate(1)).await.unwrap();
-        cluster.machine(0).kill();
-        let new = cluster.server(1).open(&export).await.unwrap();
-        new.write_fua(0, block(3)).await.unwrap();
-        restart(&cluster, 0).await;
-        cluster.sleep(secs(10)).await;
-        reserve(&cluster, "vm", ReservationCommand::Detach { node: "n0".into(), force: false })
-            .await
-            .unwrap();
-        let _ = reserve(&cluster, "vm", migrate(0)).await;
-        if let Ok(old) = cluster.server(0).open(&export).await {
-            let _ = old.write(0, block(2)).await;
-        }
-        assert_eq!(read_number(&new, 0).await, 3, "a detached QEMU overwrote saved data");
-    });
-}
-
-/// A destination's first write may be the one that is waiting, and the log then has no sign of its QEMU.
-#[test]
-fn a_migration_needs_force_only_if_that_node_was_detached_without_seeing_its_client_leave() {
-    use Event::*;
-    #[derive(Debug)]
-    enum Event {
-        IsCutOff,
-        Leaves,
-        NodeRestarts,
-    }
-    let cases: [(&[Event], bool); 6] = [
-        (&[], false),
-        (&[Leaves], false),
-        (&[IsCutOff, NodeRestarts, Leaves], false),
-        (&[IsCutOff], true),
-        (&[Leaves, IsCutOff], true),
-        (&[IsCutOff, NodeRestarts], true),
-    ];
-    for (events, needs_force) in cases {
-        Cluster::simulate(1, Layout::of(5), async |cluster| {
-            let (export, _source) = start_vm(&cluster, OutagePolicy::Wait).await;
-            reserve(&cluster, "vm", migrate(1)).await.unwrap();
-            for event in events {
-                let (server, export) = (cluster.server(1), export.clone());
-                match event {
-                    IsCutOff => drop(server.open(&export).await.unwrap()),
-                    Leaves => {
-                        let leave = async move |node: Rc<kelpie_node::Node>| {
-                            node.open(&export).await.unwrap().note_goodbye()
-                        };
-                        server.call(leave).await.unwrap();
-                    }
-                    NodeRestarts => restart(&cluster, 1).await,
-                }
-                cluster.sleep(secs(10)).await;
-            }
-            reserve(&cluster, "vm", ReservationCommand::Detach { node: "n1".into(), force: false })
-                .await
-                .unwrap();
-            let refusal = needs_force.then(|| Refusal::ForcedOut { nodes: vec!["n1".into()] }.into());
-            assert_eq!(reserve(&cluster, "vm", migrate(1)).await.err(), refusal, "{events:?}");
-            let forced = ReservationCommand::Migrate { to: "n1".into(), socket: None, force: true };
-            assert_eq!(reserve(&cluster, "vm", forced).await, Ok(export));
-        });
-    }
-}
-
-#[test]
 fn a_dead_clients_flush_does_not_wait_for_the_limits_and_its_successors_read_does() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
@@ -1814,237 +1750,6 @@ fn a_dead_clients_flush_does_not_wait_for_the_limits_and_its_successors_read_doe
         let (next, began) = (cluster.server(0).open(&export).await.unwrap(), cluster.rt().now());
         assert_eq!(read_number(&next, 0).await, 2);
         assert!(cluster.rt().now() - began > secs(30), "dying has got a guest round its limits");
-    });
-}
-
-/// Connects, and closes the connection without a goodbye.
-async fn hang_up_at(cluster: &Cluster, node: usize, export: &str, writes: bool) {
-    let export = export.to_owned();
-    let visit = async move |node: Rc<kelpie_node::Node>| {
-        let handle = node.open(&export).await.unwrap();
-        if writes {
-            handle.write(0, block(2).into(), true).await.unwrap();
-        }
-        handle.note_hang_up();
-    };
-    cluster.server(node).call(visit).await.unwrap();
-}
-
-fn detach_gently(node: usize) -> ReservationCommand {
-    ReservationCommand::Detach { node: format!("n{node}"), force: false }
-}
-
-/// The old QEMU tries to write at `node`, where the guest must still read the 3 that it saved.
-async fn assert_kept_out(cluster: &Cluster, node: usize, export: &str, guest: &Guest) {
-    if let Ok(old) = cluster.server(node).open(export).await {
-        let _ = old.write_fua(0, block(2)).await;
-    }
-    assert_eq!(read_number(guest, 0).await, 3, "a detached QEMU overwrote saved data");
-}
-
-#[test]
-fn a_hang_up_counts_as_leaving_only_at_a_destination_that_has_never_written() {
-    let cases: [(usize, &[bool], bool); 4] =
-        [(0, &[false], true), (1, &[false], false), (1, &[true], true), (1, &[true, false], true)];
-    for (node, visits, needs_force) in cases {
-        Cluster::simulate(1, Layout::of(5), async |cluster| {
-            execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
-            let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
-            reserve(&cluster, "vm", migrate(1)).await.unwrap();
-            for &writes in visits {
-                hang_up_at(&cluster, node, &export, writes).await;
-            }
-            reserve(&cluster, "vm", detach_gently(node)).await.unwrap();
-            let refusal = needs_force.then(|| Refusal::ForcedOut { nodes: vec![format!("n{node}")] }.into());
-            assert_eq!(reserve(&cluster, "vm", migrate(node)).await.err(), refusal, "n{node}, {visits:?}");
-        });
-    }
-}
-
-// Known issue: bug 767.
-#[test]
-#[should_panic(expected = "the migration back needs force")]
-fn a_vm_migrates_back_to_a_node_whose_nbd_qemu_was_killed() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
-        let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
-        reserve(&cluster, "vm", migrate(1)).await.unwrap();
-        hang_up_at(&cluster, 0, &export, true).await;
-        let destination = cluster.server(1).open(&export).await.unwrap();
-        destination.write_fua(0, block(3)).await.unwrap();
-        reserve(&cluster, "vm", detach_gently(0)).await.unwrap();
-        let outcome = reserve(&cluster, "vm", migrate(0)).await;
-        let refusal = Refusal::ForcedOut { nodes: vec!["n0".into()] };
-        assert_ne!(outcome, Err(refusal.into()), "the migration back needs force");
-        outcome.unwrap();
-    });
-}
-
-/// A VM is cut off at n0. Another client comes and says goodbye, and the disk migrates away and back.
-fn migrates_back_after_a_visit(visitor_writes: bool, node_restarts: bool) -> bool {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
-        let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
-        hang_up_at(&cluster, 0, &export, true).await;
-        if node_restarts {
-            restart(&cluster, 0).await;
-        }
-        let visit = async move |node: Rc<kelpie_node::Node>| {
-            let handle = node.open(&export).await.unwrap();
-            if visitor_writes {
-                handle.write(0, block(2).into(), true).await.unwrap();
-            }
-            handle.note_goodbye();
-        };
-        cluster.server(0).call(visit).await.unwrap();
-        for command in [migrate(1), detach_gently(0)] {
-            reserve(&cluster, "vm", command).await.unwrap();
-        }
-        let refusal = reserve(&cluster, "vm", migrate(0)).await.err();
-        refusal
-            .inspect(|it| assert_eq!(*it, Refusal::ForcedOut { nodes: vec!["n0".into()] }.into()))
-            .is_none()
-    })
-}
-
-#[test]
-fn a_tool_that_only_looks_does_not_vouch_for_a_qemu_that_was_cut_off() {
-    assert!(migrates_back_after_a_visit(true, false), "a VM that came back and left is feared");
-    assert!(!migrates_back_after_a_visit(false, false), "the old QEMU can get back in");
-}
-
-// Known issue: bug 512.
-#[test]
-#[should_panic(expected = "the old QEMU can get back in")]
-fn a_tool_that_only_looks_does_not_vouch_for_a_qemu_that_a_restart_cut_off() {
-    assert!(!migrates_back_after_a_visit(false, true), "the old QEMU can get back in");
-}
-
-// Known issue: bug 512.
-#[test]
-#[should_panic(expected = "a detached QEMU overwrote saved data")]
-fn a_destination_that_hung_up_before_its_first_write_is_not_let_in_by_a_later_migration() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let (export, source) = start_vm(&cluster, OutagePolicy::Wait).await;
-        reserve(&cluster, "vm", migrate(1)).await.unwrap();
-        hang_up_at(&cluster, 1, &export, false).await;
-        reserve(&cluster, "vm", detach_gently(1)).await.unwrap();
-        source.write_fua(0, block(3)).await.unwrap();
-        let _ = reserve(&cluster, "vm", migrate(1)).await;
-        assert_kept_out(&cluster, 1, &export, &source).await;
-    });
-}
-
-/// Restarts the node at an address that it hasn't had, which may be on any host.
-async fn move_node(cluster: &Cluster, node: usize) {
-    cluster.machine(node).kill();
-    cluster.machine(node).set_address("elsewhere:1");
-    restart(cluster, node).await;
-    cluster.sleep(secs(10)).await;
-}
-
-#[test]
-fn a_node_that_has_moved_lets_in_only_a_device_though_its_reservation_has_served_one() {
-    Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, source) = start_vm(&cluster, OutagePolicy::Wait).await;
-        boot_device(&cluster, export.clone()).await;
-        drop(source);
-        for command in [migrate(1), detach(0), migrate(2)] {
-            reserve(&cluster, "vm", command).await.unwrap();
-        }
-        let guest = cluster.server(1).open(&export).await.unwrap();
-        guest.write_fua(0, block(3)).await.unwrap();
-        move_node(&cluster, 2).await;
-        assert_kept_out(&cluster, 2, &export, &guest).await;
-        let open =
-            async move |node: Rc<kelpie_node::Node>| node.open_for_device(&export, true).await.map(drop);
-        assert_eq!(cluster.server(2).call(open).await, Some(Ok(())));
-    });
-}
-
-#[test]
-fn an_nbd_qemu_that_was_away_for_a_detach_is_kept_out_though_its_reservation_has_served_a_device() {
-    for restarts in [false, true] {
-        Cluster::simulate(1, Layout::of(5), async |cluster| {
-            let (export, source) = start_vm(&cluster, OutagePolicy::Wait).await;
-            boot_device(&cluster, export.clone()).await;
-            drop(source);
-            reserve(&cluster, "vm", migrate(1)).await.unwrap();
-            let guest = cluster.server(1).open(&export).await.unwrap();
-            guest.write_fua(0, block(3)).await.unwrap();
-            if restarts {
-                restart(&cluster, 0).await;
-                cluster.sleep(secs(10)).await;
-            }
-            reserve(&cluster, "vm", detach_gently(0)).await.unwrap();
-            let _ = reserve(&cluster, "vm", migrate(0)).await;
-            assert_kept_out(&cluster, 0, &export, &guest).await;
-        });
-    }
-}
-
-#[test]
-fn a_node_that_may_have_the_host_of_a_source_whose_qemu_is_away_gets_its_part_only_by_force() {
-    for (has_part, is_source_back) in [(false, false), (false, true), (true, false)] {
-        Cluster::simulate(1, Layout::of(7), async |cluster| {
-            let (export, _source) = start_vm(&cluster, OutagePolicy::Wait).await;
-            if has_part {
-                reserve(&cluster, "vm", migrate(2)).await.unwrap();
-            }
-            cluster.machine(0).kill();
-            move_node(&cluster, 2).await;
-            if is_source_back {
-                restart(&cluster, 0).await;
-                cluster.sleep(secs(10)).await;
-            }
-            let refusal = Refusal::ForcedOut { nodes: vec!["n0".into()] }.into();
-            let outcome = reserve(&cluster, "vm", migrate(2)).await;
-            if outcome.is_ok() {
-                // The new QEMU writes, and the old one gets in between two of its connections.
-                reserve(&cluster, "vm", detach(0)).await.unwrap();
-                let open = async || cluster.server(2).open(&export).await.unwrap();
-                for number in [3, 2] {
-                    open().await.write_fua(0, block(number)).await.unwrap();
-                }
-                assert_eq!(read_number(&open().await, 0).await, 3, "a detached QEMU overwrote saved data");
-            }
-            assert_eq!(outcome, Err(refusal));
-
-            let forced = ReservationCommand::Migrate { to: "n2".into(), socket: None, force: true };
-            for command in [forced, migrate(2), detach(0)] {
-                reserve(&cluster, "vm", command).await.unwrap();
-            }
-            assert_eq!(read_number(&cluster.server(2).open(&export).await.unwrap(), 0).await, 1);
-        });
-    }
-}
-
-#[test]
-fn a_connected_vm_migrates_to_a_newer_node_without_force_and_outlasts_its_sources_forced_detach() {
-    Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, _source) = start_vm(&cluster, OutagePolicy::Wait).await;
-        move_node(&cluster, 2).await;
-        for command in [migrate(2), detach(0)] {
-            reserve(&cluster, "vm", command).await.unwrap();
-        }
-        assert_eq!(read_number(&cluster.server(2).open(&export).await.unwrap(), 0).await, 1);
-    });
-}
-
-/// All that n2 sees of a floating IP address that has come from n0 is a client with the export's name.
-// Known issue: bug 570.
-#[test]
-#[should_panic(expected = "a detached QEMU overwrote saved data")]
-fn a_node_that_a_forced_out_hosts_address_floats_to_does_not_let_its_qemu_in() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
-        let (export, _source) = start_vm(&cluster, OutagePolicy::Wait).await;
-        for command in [migrate(1), detach(0)] {
-            reserve(&cluster, "vm", command).await.unwrap();
-        }
-        let guest = cluster.server(1).open(&export).await.unwrap();
-        guest.write_fua(0, block(3)).await.unwrap();
-        let _ = reserve(&cluster, "vm", migrate(2)).await;
-        assert_kept_out(&cluster, 2, &export, &guest).await;
     });
 }
 
@@ -2101,43 +1806,5 @@ fn a_suspended_guest_that_was_saved_without_its_pages_does_not_wake_under_a_new_
         let export = replace_vm_at_n0(&cluster).await;
         let waking = change_device_at_n0(&cluster, &export, DeviceChange::Wake).await;
         assert!(waking.is_err(), "a guest that had suspended wakes without its pages");
-    });
-}
-
-/// Once the old QEMU is connected there, no later detach of its own node would cut it off.
-/// The other part's node knows only of its last client, which needn't be the old QEMU.
-#[test]
-fn a_node_that_moves_during_a_migration_does_not_take_another_client_for_the_old_qemu() {
-    Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, _another) = start_vm(&cluster, OutagePolicy::Wait).await;
-        reserve(&cluster, "vm", migrate(2)).await.unwrap();
-        move_node(&cluster, 2).await;
-        let old = cluster.server(2).open(&export).await;
-        assert_eq!(old.err(), Some(Refusal::ForcedOut { nodes: vec!["n0".into()] }.into()));
-    });
-}
-
-#[test]
-fn a_node_that_moves_during_a_migration_serves_it_only_once_it_is_judged_again() {
-    Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let (export, _source) = start_vm(&cluster, OutagePolicy::Wait).await;
-        reserve(&cluster, "vm", migrate(2)).await.unwrap();
-        cluster.machine(0).kill();
-        move_node(&cluster, 2).await;
-        let old = cluster.server(2).open(&export).await;
-        for command in [detach(0), migrate(1)] {
-            reserve(&cluster, "vm", command).await.unwrap();
-        }
-        let guest = cluster.server(1).open(&export).await.unwrap();
-        guest.write_fua(0, block(3)).await.unwrap();
-        if let Ok(old) = &old {
-            let _ = old.write_fua(0, block(2)).await;
-        }
-        assert_eq!(read_number(&guest, 0).await, 3, "a detached QEMU overwrote saved data");
-        assert_eq!(old.err(), Some(Refusal::ForcedOut { nodes: vec!["n0".into()] }.into()));
-
-        let forced = ReservationCommand::Migrate { to: "n2".into(), socket: None, force: true };
-        reserve(&cluster, "vm", forced).await.unwrap();
-        assert_eq!(read_number(&cluster.server(2).open(&export).await.unwrap(), 0).await, 3);
     });
 }

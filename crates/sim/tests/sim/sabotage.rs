@@ -122,7 +122,11 @@ fn move_without_tail() {
 
 #[test]
 fn repeat_landed_write() {
-    script_catches(Rule::RepeatLandedWrite, WRONG, crate::reservations::write_lands_unanswered_at_the_source);
+    script_catches(
+        Rule::RepeatLandedWrite,
+        WRONG,
+        crate::migrations::write_lands_unanswered_under_a_later_one,
+    );
 }
 
 #[test]

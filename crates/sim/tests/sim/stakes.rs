@@ -103,7 +103,7 @@ fn a_node_that_is_removed_while_it_runs_leaves_no_log_out_of_reach() {
         write_slots(&guest, 4, 1).await;
         administer(&cluster, ClusterCommand::Remove { nodes: vec!["n0".into()], yes: true }).await;
         cluster.sleep(secs(2)).await;
-        assert_eq!(cluster.member(0).exit_reason().unwrap(), "removed, and shut down: Ok(())");
+        assert_eq!(cluster.member(0).exit_reason().unwrap(), "removed, and shut down");
         release(&cluster, "disk", 0).await;
         expect_slots(&open(&cluster, "disk").await, 4, 1).await;
         cluster.until_healthy(RECOVERY).await;

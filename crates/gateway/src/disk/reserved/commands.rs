@@ -4,13 +4,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use kelpie_front::{Listeners, Protocol, Refusal, ReservedExport, Token};
-use kelpie_inode::{Action, Part, Reservation, ReservationChange};
+use kelpie_front::{Listeners, Refusal, ReservedExport, Token};
+use kelpie_inode::{Action, Part, ReservationChange};
 use kelpie_peers::{Call, Kind};
-use kelpie_types::{DiskId, Life, NodeId, Position};
+use kelpie_types::{DiskId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use super::last_clients::Ending;
 use crate::Gateway;
 use crate::disk::session::Session;
 use crate::disk::{DEPARTURE_WAIT, Disk};
@@ -26,43 +25,13 @@ pub(crate) struct HasClient {
     pub disk: DiskId,
     /// Its part of a reservation, if only that is of interest.
     pub part: Option<Position>,
-    /// The reservation's, if a vhost-user QEMU counts although it doesn't have the disk open.
+    /// That part's, if a vhost-user QEMU counts although it doesn't have the disk open.
     pub token: Option<Token>,
 }
 
 impl Call for HasClient {
     const KIND: Kind = Kind::HasClient;
-    type Reply = Presence;
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Presence {
-    Connected,
-    /// Its last connection was cut, so it may be between two tries for another.
-    Away,
-    /// Its last client sent no write, and closed its connection without a goodbye.
-    HungUp,
-    Left,
-    /// This process knows of no NBD client. An earlier one may have had one.
-    Unseen(Life),
-}
-
-impl Presence {
-    /// Whether an NBD QEMU may be trying to reconnect to the part.
-    fn may_come_back(self, held: &Reservation, part: &Part) -> bool {
-        match self {
-            Self::Connected | Self::Left => false,
-            Self::Away => true,
-            // That is how QEMU ends at the destination of a migration that is cancelled.
-            Self::HungUp => !held.is_unused_destination(part),
-            Self::Unseen(life) => life != part.listing.life && !is_for_device(held, part),
-        }
-    }
-}
-
-/// The log knows an old vhost-user device, and refuses it.
-fn is_for_device(held: &Reservation, part: &Part) -> bool {
-    held.has_served_device && part.socket.as_ref().is_some_and(|socket| socket.protocol == Protocol::Vhost)
+    type Reply = bool;
 }
 
 impl Gateway {
@@ -71,17 +40,9 @@ impl Gateway {
         assert!(self.listeners.set(listeners).is_ok(), "a node has one set of listeners");
     }
 
-    pub(crate) async fn has_client(self: Rc<Self>, _: NodeId, request: HasClient) -> Presence {
+    pub(crate) async fn has_client(self: Rc<Self>, _: NodeId, request: HasClient) -> bool {
         let (is_connected, has_qemu) = join(self.is_connected(&request), self.has_qemu(&request)).await;
-        if is_connected || has_qemu {
-            return Presence::Connected;
-        }
-        match request.part.and_then(|part| self.last_clients.ending(request.disk, part)) {
-            Some(Ending::Goodbye) => Presence::Left,
-            Some(Ending::HangUp) => Presence::HungUp,
-            Some(Ending::Nothing) => Presence::Away,
-            None => Presence::Unseen(self.logs.life()),
-        }
+        is_connected || has_qemu
     }
 
     async fn has_qemu(&self, request: &HasClient) -> bool {
@@ -108,53 +69,26 @@ impl Gateway {
 
 impl Disk {
     /// Why the action may not go ahead, if it is a detach that would need `--force`.
-    ///
-    /// One that may leave a client trying to reconnect goes ahead, but is logged as forced, so that no migration
-    /// lets that client back in.
     pub(in crate::disk) async fn object_to_detach(
         &self,
         session: &Session,
-        action: &mut Action,
+        action: &Action,
     ) -> Option<Refusal> {
-        let Action::Reservation(ReservationChange::Detach { node, force: force @ false }) = action else {
+        let Action::Reservation(ReservationChange::Detach { node, force: false }) = action else {
             return None;
         };
         let held = session.head.borrow().reservation.clone()?;
         let part = held.part_at(node)?;
         // A migration leaves a stopped QEMU at one of its two nodes. At the only one, that is the VM's own.
-        let token = (!held.is_migrating()).then_some(held.token);
-        match self.presence_at(part, token).await {
+        let token = (!held.is_migrating()).then_some(part.token);
+        match self.has_client_at(part, token).await {
             None => Some(Refusal::NodeSilent { node: node.clone() }),
-            Some(Presence::Connected) => Some(Refusal::InUse { node: node.clone() }),
-            Some(presence) => {
-                *force = presence.may_come_back(&held, part);
-                None
-            }
+            Some(has_client) => has_client.then(|| Refusal::InUse { node: node.clone() }),
         }
     }
 
-    /// Why the action may not go ahead, if it is a migration to what may be the other part's host.
-    ///
-    /// A later detach of that part wouldn't keep its QEMU out, since the destination isn't judged again.
-    pub(in crate::disk) async fn object_to_migration(
-        &self,
-        session: &Session,
-        action: &Action,
-    ) -> Option<Refusal> {
-        let Action::Reservation(ReservationChange::Migrate { to, listing, force: false, .. }) = action else {
-            return None;
-        };
-        let held = session.head.borrow().reservation.clone()?;
-        let part = held.older_part(to, *listing)?;
-        let may_come_back = match self.presence_at(part, None).await {
-            Some(presence) => presence.may_come_back(&held, part),
-            None => !is_for_device(&held, part),
-        };
-        may_come_back.then(|| Refusal::ForcedOut { nodes: vec![part.node.clone()] })
-    }
-
     /// `None` if the part's node doesn't answer.
-    async fn presence_at(&self, part: &Part, token: Option<Token>) -> Option<Presence> {
+    async fn has_client_at(&self, part: &Part, token: Option<Token>) -> Option<bool> {
         let peers = &self.gateway.peers;
         let node = peers.view().named(&part.node)?.id;
         let question = HasClient { disk: self.id, part: Some(part.id), token };
@@ -170,8 +104,8 @@ impl Disk {
         let mut silent = Vec::new();
         for (member, reply) in view.members.iter().zip(join_all(calls).await) {
             match reply {
-                Ok(Presence::Connected) => return Some(Refusal::InUse { node: member.name.clone() }),
-                Ok(Presence::Away | Presence::HungUp | Presence::Left | Presence::Unseen(_)) => {}
+                Ok(true) => return Some(Refusal::InUse { node: member.name.clone() }),
+                Ok(false) => {}
                 Err(_) => silent.push(member.name.as_str()),
             }
         }

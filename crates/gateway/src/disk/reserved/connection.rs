@@ -11,48 +11,39 @@ use kelpie_front::{Error, Extent, IoError, OutagePolicy, REQUEST_SIZE_MAX, Refus
 use kelpie_inode::Meta;
 use kelpie_types::NodeId;
 
-use super::last_clients::Ending;
+use super::Pass;
 use super::router::{Local, Need, Route, Router};
-use super::{Opener, Pass};
 use crate::disk::attachment::Attachment;
 use crate::disk::{Data, Disk};
 
 /// Dropping it is the client leaving. Its requests borrow it, so none of them is still on its way then.
 pub(crate) struct Connection {
     router: Rc<Router>,
-    /// It has sent no write and no goodbye, so a hang-up is all that there is to judge it by.
-    is_onlooker: Cell<bool>,
-    /// Of the part's client before this one.
-    earlier_ending: Option<Ending>,
 }
 
 impl Connection {
-    pub(super) fn new(disk: Rc<Disk>, pass: Pass, meta: &Meta, opener: Opener) -> Self {
+    pub(super) fn new(disk: Rc<Disk>, pass: Pass, meta: &Meta) -> Self {
         assert!(
-            disk.connection(|other| other.part == pass.part).is_none(),
+            disk.connection(|other| other.token == pass.token).is_none(),
             "an export has one connection at a node"
         );
-        let earlier_ending = disk.gateway.last_clients.ending(disk.id, pass.part);
-        // The log knows an old vhost-user device, and refuses it.
-        if opener == Opener::Client {
-            disk.gateway.last_clients.note(disk.id, pass.part, Ending::Nothing);
-        }
         let router = Rc::new(Router::new(disk.clone(), pass, meta));
         disk.connections.borrow_mut().push(Rc::downgrade(&router));
-        Self { router, is_onlooker: Cell::new(true), earlier_ending }
+        Self { router }
     }
 
     /// Takes the log now, so that the first request needn't wait for it. But a migration's destination
     /// connects long before its VM runs, and may never run it.
     pub(super) async fn start(&self, meta: &Meta) -> Result<(), Error> {
-        if meta.reservation.as_ref().is_some_and(|held| held.is_migrating()) {
-            return Ok(());
+        let has_rival = meta.reservation.as_ref().is_some_and(|held| held.live_parts().count() > 1);
+        if !has_rival {
+            self.router.route(Need::Log, self.router.next_number()).await.map_err(|error| match error {
+                IoError::Fenced => Refusal::ExportEnded.into(),
+                _ => Error::Unavailable,
+            })?;
         }
-        match self.router.route(Need::Log, self.router.next_number()).await {
-            Ok(_) => Ok(()),
-            Err(IoError::Fenced) => Err(Refusal::ExportEnded.into()),
-            Err(_) => Err(Error::Unavailable),
-        }
+        self.router.is_open.set(true);
+        Ok(())
     }
 
     /// Runs a request `here`, or `there` at a writer on another node, through any number of changes of writer.
@@ -92,12 +83,11 @@ impl Connection {
 
     /// A write whose attachment ends under it is made again under the next, unless the log kept it.
     async fn change(&self, offset: u64, length: u64, data: Data) -> Result<(), IoError> {
-        self.is_onlooker.set(false);
         let (serials, tried_under) = (Cell::new(None), Cell::new(None));
         let here = async |local: &Local| {
             let earlier = tried_under.replace(Some(local.attachment.clone())).zip(serials.take());
             if let Some((attachment, serials)) = earlier
-                && self.has_landed(&attachment, serials)?
+                && has_landed(&attachment, serials)
             {
                 return Ok(());
             }
@@ -107,32 +97,18 @@ impl Connection {
         self.run(Need::Log, here, async |_| unreachable!("a write takes the log")).await
     }
 
-    /// Whether the log has all of a write that an ended attachment appended with these serials.
-    fn has_landed(&self, attachment: &Attachment, serials: RangeInclusive<u64>) -> Result<bool, IoError> {
-        let survivors = attachment.survivors.get().expect("each attachment accounts for the one before");
-        let is_partly_there = serials.contains(&survivors.serial) && survivors.serial < *serials.end();
-        if is_partly_there && survivors.are_overwritten {
-            // Its first blocks would land twice. Only a VM that runs on both nodes at once comes to this.
-            self.router.end_because(IoError::Fenced, "another node wrote while a write here was half done");
-            return Err(IoError::Fenced);
-        }
-        Ok(*serials.end() <= survivors.serial && !broken(Rule::RepeatLandedWrite))
-    }
-
-    /// One that has sent no write may be a tool, and says nothing of a VM that was cut off before it came.
-    fn note_ending(&self, ending: Ending) {
-        let ending = match (self.is_onlooker.replace(false), self.earlier_ending) {
-            (true, Some(earlier)) => earlier.min(ending),
-            _ => ending,
-        };
-        let disk = &self.router.disk;
-        disk.gateway.last_clients.note(disk.id, self.router.pass.part, ending);
-    }
-
     fn check_range(&self, offset: u64, length: u64) -> Result<(), IoError> {
         let is_within = offset.checked_add(length).is_some_and(|end| end <= self.router.size());
         if is_within { Ok(()) } else { Err(IoError::OutOfRange) }
     }
+}
+
+/// Whether the log has all of a write that an ended attachment appended with these serials.
+///
+/// If it has only some, they can land again: any write through the other part since would have ended this one.
+fn has_landed(attachment: &Attachment, serials: RangeInclusive<u64>) -> bool {
+    let last_survivor = attachment.last_survivor.get().expect("each attachment accounts for the one before");
+    *serials.end() <= last_survivor && !broken(Rule::RepeatLandedWrite)
 }
 
 impl Drop for Connection {
@@ -165,14 +141,8 @@ impl Volume for Connection {
         self.router.doubts.dispel(doubt);
     }
 
-    fn note_goodbye(&self) {
-        self.note_ending(Ending::Goodbye);
-    }
-
-    fn note_hang_up(&self) {
-        if self.is_onlooker.get() {
-            self.note_ending(Ending::HangUp);
-        }
+    fn last_writer(&self) -> u64 {
+        self.router.last_writer.get()
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
@@ -194,7 +164,7 @@ impl Volume for Connection {
 
     async fn flush(&self) -> Result<(), IoError> {
         // Once its own attachment has ended, only the log can say whether this client has been replaced.
-        if self.router.is_waiting_as_destination() {
+        if self.router.has_never_attached() {
             return Ok(());
         }
         self.run(Need::Writer, async |local| local.flush().await, async |_| Some(())).await

@@ -1,8 +1,8 @@
 //! What the two nodes of a migration ask of each other.
 //!
-//! Both serve the export, and one is the writer: the one that last had a write to make. The other sends
-//! it reads, so that a destination which only looks at the disk never stalls the running VM. Writes are
-//! never forwarded, since one that was delayed on its way could land on a later one.
+//! Both serve the disk until the destination writes, and one is the writer. The other sends it reads, so that a
+//! destination which only looks at the disk never stalls the running VM. Writes are never forwarded, since one that
+//! was delayed on its way could land on a later one.
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Serving a disk that is reserved for a VM.
 //!
-//! A bare name's client is one attachment, and dies with it. A VM's [`Connection`] lasts for as long as
+//! A tool's client is one attachment, and dies with it. A VM's [`Connection`] lasts for as long as
 //! its node's part in the reservation does, and makes an attachment whenever it needs one. So it survives
 //! losing the log to the other node of a migration, or to a command.
 //!
@@ -12,12 +12,10 @@
 //! | what the two nodes of a migration ask each other  | `migration`  |
 //! | writes that the other node may have overtaken     | `doubts`     |
 //! | `attach`, `migrate` and `detach`, at the writer   | `commands`   |
-//! | whether a client that is gone may come back       | `last_clients` |
 
 mod commands;
 mod connection;
 mod doubts;
-mod last_clients;
 mod migration;
 mod router;
 
@@ -26,24 +24,14 @@ use std::rc::{Rc, Weak};
 
 pub(crate) use connection::Connection;
 use kelpie_env::Instant;
-use kelpie_front::{Error, Refusal, ReservedExport, Token};
-use kelpie_inode::{Listing, Meta, Part, Reservation, Server};
+use kelpie_front::{Error, Refusal, Relay, RelayFault, ReservedExport, Token};
+use kelpie_inode::{Action, Meta, Part, RelayChange, RelayRecord, Reservation, Server};
 use kelpie_types::{Life, Position};
-pub(crate) use last_clients::LastClients;
 use serde::{Deserialize, Serialize};
 
 use self::router::Router;
 use super::{DEPARTURE_WAIT, Disk};
 use crate::{Gateway, Settle};
-
-/// What is asking for a reserved export.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Opener {
-    /// It shows only the export's name, so an old QEMU looks like the right one.
-    Client,
-    /// See [`kelpie_front::Exports::open_for_device`].
-    Device,
-}
 
 /// What a connection shows to get onto a reserved disk. Once it has stopped being good, it never is again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,18 +42,25 @@ pub(crate) struct Pass {
     /// If any other has served it since, the VM has connected there, and this connection is a relic.
     opened_after: Server,
     opened_at: Life,
+    /// The id and the [`Relay::writer`] of the relay that it is for, if any.
+    relay: Option<(u64, u64)>,
 }
 
 impl Pass {
     fn find(self, meta: &Meta) -> Option<(&Reservation, &Part)> {
-        let reservation = meta.reservation.as_ref().filter(|reservation| reservation.token == self.token)?;
-        let part = reservation.part(self.part).filter(|_| !meta.may_lack_answered_writes())?;
-        let servers = [self.opened_after, self.opened_after.succeeded_by(self.opened_at)];
-        servers.contains(&part.server).then_some((reservation, part))
+        let part = meta.part_for(self.token).filter(|part| part.id == self.part)?;
+        let is_served_here =
+            [self.opened_after, self.opened_after.succeeded_by(self.opened_at)].contains(&part.server);
+        let is_named = self.relay.is_none_or(|(id, _)| part.names_relay(id));
+        meta.reservation.as_ref().zip(Some(part)).filter(|_| is_served_here && is_named)
+    }
+
+    pub fn writer(self) -> Option<u64> {
+        self.relay.map(|(_, writer)| writer)
     }
 }
 
-/// Whether a client with this pass, or one that gave the bare name, may use the disk.
+/// Whether a client with this pass, or a tool, may use the disk.
 pub(super) fn admit(meta: &Meta, pass: Option<Pass>) -> Result<(), Refusal> {
     match (pass, &meta.reservation) {
         (None, None) => Ok(()),
@@ -83,21 +78,26 @@ impl Gateway {
         }
     }
 
-    /// The pass for an export, if this node serves it.
-    pub(crate) fn pass_for(&self, export: ReservedExport, meta: &Meta) -> Result<Pass, Error> {
+    /// The pass for an export, if this node serves it. A new relay's is good only once the log has named that.
+    pub(crate) fn pass_for(
+        &self,
+        export: ReservedExport,
+        relay: Option<Relay>,
+        meta: &Meta,
+    ) -> Result<Pass, Error> {
         // A node that has yet to learn its own name can't tell whether it has a part.
         let view = self.peers.view();
         let me = view.member(self.peers.me()).ok_or(Error::Unavailable)?;
-        let reservation = meta
-            .reservation
-            .as_ref()
-            .filter(|held| held.token == export.token && !meta.may_lack_answered_writes());
-        let part = reservation.and_then(|held| held.part_at(&me.name)).ok_or(Refusal::ExportEnded)?;
+        let is_open = |part: &&Part| {
+            part.node == me.name && relay.is_none_or(|it| it.is_new || part.names_relay(it.id))
+        };
+        let part = meta.part_for(export.token).filter(is_open).ok_or(Refusal::ExportEnded)?;
         Ok(Pass {
             token: export.token,
             part: part.id,
             opened_after: part.server,
             opened_at: self.logs.life(),
+            relay: relay.map(|relay| (relay.id, relay.writer)),
         })
     }
 
@@ -110,23 +110,41 @@ impl Gateway {
         }
     }
 
-    /// `migrate` judged this node by the address that it had then. It may since have moved to a forced-out host, or to
-    /// the other part's, whose QEMU would stay connected here when that part was detached. Asking that part's node
-    /// wouldn't do: it knows only of its last client, which may have been another.
-    fn object_to_move(&self, meta: &Meta, opener: Opener) -> Result<(), Error> {
-        // The log knows an old vhost-user device, and a refusal would give the right one errors.
-        let is_judged = |held: &&Reservation| opener == Opener::Client || !held.has_served_device;
-        let Some(held) = meta.reservation.as_ref().filter(is_judged) else {
+    /// Makes it the part's relay, unless it is that in `meta` already.
+    async fn name_relay(
+        &self,
+        export: ReservedExport,
+        relay: u64,
+        meta: &Meta,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let Some(part) = meta.part_for(export.token).filter(|part| !part.names_relay(relay)) else {
             return Ok(());
         };
-        let view = self.peers.view();
-        let me = view.member(self.peers.me()).ok_or(Error::Unavailable)?;
-        let listing = Listing { epoch: view.number, placed_in: me.placed_in, life: me.life };
-        let mut nodes = held.forced_out_at(&me.name, listing);
-        if nodes.is_empty() {
-            nodes.extend(held.older_part(&me.name, listing).map(|part| part.node.clone()));
-        }
-        if nodes.is_empty() { Ok(()) } else { Err(Refusal::ForcedOut { nodes }.into()) }
+        let change = RelayChange::Name { seen: part.relays_named() };
+        self.change_relay(export, relay, change, deadline).await
+    }
+
+    /// See [`kelpie_front::Exports::report_relay`].
+    pub async fn report_relay(
+        &self,
+        export: ReservedExport,
+        relay: u64,
+        fault: RelayFault,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        self.change_relay(export, relay, RelayChange::Report(fault.into()), deadline).await
+    }
+
+    async fn change_relay(
+        &self,
+        export: ReservedExport,
+        relay: u64,
+        change: RelayChange,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let record = RelayRecord { token: export.token, relay, change };
+        self.act(export.disk, 0, 0, Action::Relay(record), deadline).await
     }
 
     /// `meta` is from [`Self::look_up`].
@@ -134,22 +152,25 @@ impl Gateway {
         self: &Rc<Self>,
         export: ReservedExport,
         meta: &Meta,
-        opener: Opener,
+        relay: Option<Relay>,
         deadline: Instant,
     ) -> Result<Connection, Error> {
         self.rt()
             .deadline(deadline, self.catch_up_with_server(meta))
             .await
             .map_err(|_| Error::Unavailable)?;
-        let pass = self.pass_for(export, meta)?;
-        self.object_to_move(meta, opener)?;
+        let pass = self.pass_for(export, relay, meta)?;
         let disk = self.disk(export.disk);
         // The older connection always wins, or two QEMUs that reconnect would take turns to write.
-        let is_free = || disk.connection(|other| other.part == pass.part).is_none().then_some(());
+        let is_free = || disk.connection(|other| other.token == pass.token).is_none().then_some(());
         if self.rt().timeout(DEPARTURE_WAIT, disk.changed.until(is_free)).await.is_err() {
             return Err(Refusal::InUse { node: self.peers.view().name_of(self.peers.me()) }.into());
         }
-        let connection = Connection::new(disk, pass, meta, opener);
+        let connection = Connection::new(disk, pass, meta);
+        // Only now, so that a newcomer displaces no relay that is connected.
+        if let Some(relay) = relay {
+            self.name_relay(export, relay.id, meta, deadline).await?;
+        }
         let started = self.rt().deadline(deadline, connection.start(meta)).await;
         started.map_err(|_| Error::Unavailable)?.map(|()| connection)
     }

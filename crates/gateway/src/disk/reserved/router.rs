@@ -15,7 +15,7 @@ use kelpie_types::NodeId;
 use super::Pass;
 use super::doubts::Doubts;
 use crate::Settle;
-use crate::disk::attachment::{Attachment, Survivors};
+use crate::disk::attachment::Attachment;
 use crate::disk::{Client, Disk, RETRY};
 use crate::volume::Direct;
 
@@ -42,6 +42,9 @@ pub(crate) struct Router {
     pub(super) disk_name: String,
     pub(super) outage: OutagePolicy,
     size: Cell<u64>,
+    /// The client has been given the connection, and with it this [`Volume::last_writer`].
+    pub(super) is_open: Cell<bool>,
+    pub(super) last_writer: Cell<u64>,
     pub(super) doubts: Doubts,
     /// [`kelpie_inode::Reservation::moves`], when the connection was opened or last attached.
     moves: Cell<u64>,
@@ -109,13 +112,15 @@ impl Drop for Local<'_> {
 
 impl Router {
     pub(super) fn new(disk: Rc<Disk>, pass: Pass, meta: &Meta) -> Self {
-        let (reservation, _) = pass.find(meta).expect("the pass was made from this state");
+        let reservation = meta.reservation.as_ref().expect("the pass was made from this state");
         Self {
             disk,
             pass,
             disk_name: reservation.disk_name.clone(),
-            outage: reservation.outage,
+            outage: reservation.outage.into(),
             size: Cell::new(meta.size),
+            is_open: Cell::new(false),
+            last_writer: Cell::new(meta.last_writer()),
             doubts: Doubts::default(),
             moves: Cell::new(reservation.moves),
             direct: RefCell::default(),
@@ -207,7 +212,7 @@ impl Router {
     }
 
     /// Whether it has never had the log, and knows of nothing that has ended it.
-    pub(super) fn is_waiting_as_destination(&self) -> bool {
+    pub(super) fn has_never_attached(&self) -> bool {
         self.attachment.borrow().is_none() && !self.has_ended()
     }
 
@@ -289,14 +294,25 @@ impl Router {
             let head = session.head.borrow();
             // A change that isn't committed yet is no reason for a final answer.
             let (reservation, part) = self.pass.find(&head).ok_or(Error::Unavailable)?;
+            if !self.is_open.get() {
+                self.last_writer.set(head.last_writer());
+            }
+            if self
+                .pass
+                .writer()
+                .is_some_and(|own| ![own, self.last_writer.get()].contains(&head.last_writer()))
+            {
+                self.end_because(
+                    IoError::Fenced,
+                    "another client has written since its relay opened the disk",
+                );
+                return Ok(());
+            }
             if let Some(ended) =
                 self.attachment.borrow().as_ref().filter(|last| last.id != client.attachment.id)
             {
                 let last_write = part.last_write.filter(|write| write.attachment == ended.id);
-                ended.survivors.set(Some(Survivors {
-                    serial: last_write.map_or(0, |write| write.serial),
-                    are_overwritten: reservation.last_writer != Some(part.id),
-                }));
+                ended.last_survivor.set(Some(last_write.map_or(0, |write| write.serial)));
             }
             if self.moves.replace(reservation.moves) != reservation.moves {
                 self.doubts.raise(0..u64::MAX);

@@ -2,11 +2,10 @@
 //! and its predecessors try to get in.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{DiskCommand, Error, Exports, OutagePolicy, Refusal, ReservationCommand, Volume};
+use kelpie_front::{DiskCommand, Error, Exports, OutagePolicy, Refusal, Relay, ReservationCommand, Volume};
 use kelpie_node::Handle;
 use strum::VariantArray;
 
@@ -14,7 +13,7 @@ use super::attachment::Busy;
 use super::{Deed, Tenant};
 use crate::Server;
 use crate::judge::{Era, Tick};
-use crate::swarm::client::{Client, VmTerms};
+use crate::swarm::client::{Client, Ending, VmTerms};
 use crate::swarm::commands::{Outcome, STUCK};
 use crate::swarm::stage::Phase;
 
@@ -39,7 +38,13 @@ enum VmDeed {
 /// A node's part in the reservation, and the QEMU there.
 struct Host {
     index: usize,
+    export: String,
     doomed: Rc<Cell<bool>>,
+    ending: Rc<Cell<Ending>>,
+    sources_ending: Option<Rc<Cell<Ending>>>,
+    /// The relay that it connects through, and one that the log has named before that.
+    relay: Option<Relay>,
+    earlier_relay: Option<Relay>,
     connection: Option<(Server, Rc<Handle>)>,
     client: Option<Busy>,
     /// The run of the node that last served it.
@@ -47,8 +52,21 @@ struct Host {
 }
 
 impl Host {
-    fn new(index: usize) -> Self {
-        Self { index, doomed: Rc::default(), connection: None, client: None, last_server: None }
+    fn new(index: usize, export: String) -> Self {
+        let (doomed, ending, sources_ending, relay, earlier_relay) = Default::default();
+        let (connection, client, last_server) = (None, None, None);
+        Self {
+            index,
+            export,
+            doomed,
+            ending,
+            sources_ending,
+            relay,
+            earlier_relay,
+            connection,
+            client,
+            last_server,
+        }
     }
 
     fn is_well(&self) -> bool {
@@ -61,17 +79,14 @@ impl Host {
 }
 
 struct Vm {
-    export: String,
+    /// The [`Relay::writer`] of all its relays, if it has a vhost-user disk.
+    writer: Option<u64>,
     reserved_at: Tick,
     outage: OutagePolicy,
     /// The guest runs on the first. A second only reads.
     hosts: Vec<Host>,
     /// It must be replaced, because its parts are in doubt or unusable.
     is_spent: bool,
-    /// The nodes to which a migration is known to need force.
-    forced_out: BTreeSet<String>,
-    /// The nodes for which a detach has been sent. Only their QEMUs and the source's can be feared.
-    detached: BTreeSet<String>,
 }
 
 impl Tenant {
@@ -88,7 +103,7 @@ impl Tenant {
             while let Some(last) = &mut vm {
                 if last.is_spent {
                     self.replace(&mut vm, &mut ended_exports).await;
-                } else if self.release(last).await {
+                } else if self.release(last, &mut ended_exports).await {
                     vm = None;
                 }
             }
@@ -112,14 +127,19 @@ impl Tenant {
         match deed {
             VmDeed::Reconnect => {
                 stage.stir_up().await;
-                vm.hosts[0].hang_up();
+                let host = &mut vm.hosts[0];
+                host.hang_up();
+                // The VM boots again, with a new relay.
+                if let Some(last) = host.relay.take_if(|relay| !relay.is_new && stage.random().chance(0.5)) {
+                    host.earlier_relay = Some(last);
+                }
                 self.run_guest(vm).await;
             }
-            VmDeed::Migrate => self.migrate(vm).await,
+            VmDeed::Migrate => self.migrate(vm, ended_exports).await,
             VmDeed::Replace => self.replace(slot, ended_exports).await,
             VmDeed::Intrude => self.intrude(vm, ended_exports).await,
-            VmDeed::Release if self.release(vm).await => {
-                ended_exports.extend(slot.take().map(|vm| vm.export));
+            VmDeed::Release if self.release(vm, ended_exports).await => {
+                *slot = None;
                 self.reserved_at = None;
                 self.perform(*stage.random().pick(&[Deed::Rollback, Deed::Delete])).await;
             }
@@ -159,21 +179,19 @@ impl Tenant {
             }
         };
         self.reserved_at = Some(reserved_at);
-        let hosts = vec![Host::new(index)];
-        let forced_out = Default::default();
-        let new =
-            Vm { export, reserved_at, outage, hosts, is_spent: false, forced_out, detached: BTreeSet::new() };
+        let writer = stage.random().chance(0.5).then(|| stage.random().u64());
         if let Some(old) = slot.take() {
-            assert_ne!(old.export, new.export, "wrong answer: a new VM got the old one's export");
             stage.work.borrow_mut().vms.replacements += 1;
-            old.hosts.into_iter().for_each(|host| self.cast_off(host));
-            ended_exports.push(old.export);
+            old.hosts.into_iter().for_each(|host| self.cast_off(host, ended_exports));
         }
+        assert!(!ended_exports.contains(&export), "wrong answer: a new VM got an old one's export");
+        let new = Vm { writer, reserved_at, outage, hosts: vec![Host::new(index, export)], is_spent: false };
         self.run_guest(slot.insert(new)).await;
     }
 
     /// The host's part has ended. Its QEMU goes on trying.
-    fn cast_off(&mut self, host: Host) {
+    fn cast_off(&mut self, host: Host, ended_exports: &mut Vec<String>) {
+        ended_exports.push(host.export);
         if let Some(busy) = host.client {
             busy.client.superseded.set(true);
             self.old_clients.push_front(busy);
@@ -182,17 +200,23 @@ impl Tenant {
     }
 
     /// Gives `None` if the node died or took too long.
-    async fn try_open(&self, server: &Server, export: &str) -> Option<Result<Handle, Error>> {
+    async fn try_open(
+        &self,
+        server: &Server,
+        export: &str,
+        relay: Option<Relay>,
+    ) -> Option<Result<Handle, Error>> {
         self.stage.announce_command(server.index);
         let export = export.to_owned();
-        let opening = server.call(async move |node| node.open(&export).await);
+        let opening = server.call(async move |node| match relay {
+            Some(relay) => node.open_for_relay(&export, relay).await,
+            None => node.open(&export).await,
+        });
         self.stage.cluster.rt().timeout(self.commands.patience(), opening).await.ok().flatten()
     }
 
     /// Connects the QEMU on one of the VM's hosts if need be, and gives it a client that isn't yet busy.
     async fn client_on(&mut self, vm: &mut Vm, which: usize, watched_era: Option<Era>) -> Option<Rc<Client>> {
-        let other = vm.hosts.get(1 - which).map(|other| self.node_name(other.index));
-        let may_be_feared = |node: &String| vm.detached.contains(node) || other.as_ref() == Some(node);
         let (stage, host) = (self.stage.clone(), &mut vm.hosts[which]);
         let size = self.disk().size;
         host.connection.take_if(|(server, _)| !server.process.is_alive());
@@ -200,17 +224,21 @@ impl Tenant {
             let (server, began) = (stage.cluster.try_server(host.index)?, stage.tick());
             let began_at = stage.cluster.rt().now();
             tracing::info!("{}: the VM connects to n{}", self.name, host.index);
-            match self.try_open(&server, &vm.export).await {
+            let new_relay = |writer| Relay { id: stage.random().u64(), is_new: true, writer };
+            host.relay = host.relay.or_else(|| vm.writer.map(new_relay));
+            let has_ended = host.ending.get() == Ending::Certain;
+            match self.try_open(&server, &host.export, host.relay).await {
                 Some(Ok(handle)) => {
+                    assert!(
+                        !has_ended,
+                        "wrong answer: {}: a source opened after its destination wrote",
+                        self.name
+                    );
+                    host.relay.iter_mut().for_each(|relay| relay.is_new = false);
                     assert_eq!(handle.info().size, size, "wrong answer: the size of {}", self.name);
                     host.connection = Some((server, Rc::new(handle)));
                 }
-                // A fault has given its node a new address, which may be on a forced-out host.
-                Some(Err(Error::Refused(Refusal::ForcedOut { nodes })))
-                    if nodes.iter().all(may_be_feared) && !stage.is_calm_since(vm.reserved_at) =>
-                {
-                    vm.is_spent = true
-                }
+                Some(Err(Error::Refused(Refusal::ExportEnded))) if host.ending.get() != Ending::NotYet => {}
                 Some(Err(Error::Refused(refusal))) => {
                     panic!("wrong answer: {}: its own VM was told {refusal:?}", self.name)
                 }
@@ -226,6 +254,8 @@ impl Tenant {
         let terms = VmTerms {
             waits_out_outages: vm.outage == OutagePolicy::Wait,
             doomed: host.doomed.clone(),
+            ending: host.ending.clone(),
+            sources_ending: host.sources_ending.clone(),
             watched_era,
         };
         let history = self.disk().history.clone();
@@ -247,16 +277,17 @@ impl Tenant {
         }
     }
 
-    async fn migrate(&mut self, vm: &mut Vm) {
+    async fn migrate(&mut self, vm: &mut Vm, ended_exports: &mut Vec<String>) {
         let stage = self.stage.clone();
         if vm.hosts.len() == 1 {
-            return self.begin_migration(vm).await;
+            return self.begin_migration(vm, ended_exports).await;
         }
         stage.stir_up().await;
-        match stage.random().below(6) {
-            0 => vm.hosts[1].hang_up(),
-            1 => drop(self.detach(vm, 1).await),
-            _ => {
+        match (stage.random().below(6), vm.hosts[1].ending.get()) {
+            (0, _) => vm.hosts[1].hang_up(),
+            (2, Ending::Certain) => self.go_back_to_source(vm, ended_exports).await,
+            (1, _) | (_, Ending::Possible | Ending::Certain) => drop(self.detach(vm, 1, ended_exports).await),
+            (_, Ending::NotYet) => {
                 vm.hosts.swap(0, 1);
                 self.run_guest(vm).await;
                 stage.work.borrow_mut().vms.switches += u64::from(vm.hosts[0].is_well());
@@ -264,44 +295,51 @@ impl Tenant {
         }
     }
 
-    async fn begin_migration(&mut self, vm: &mut Vm) {
+    /// Detaches a destination that has written, and boots the VM at its source, whose export stays ended.
+    async fn go_back_to_source(&mut self, vm: &mut Vm, ended_exports: &mut Vec<String>) {
+        if !self.detach(vm, 0, ended_exports).await {
+            return;
+        }
+        let (index, owner) = (vm.hosts[0].index, Some(OWNER.into()));
+        let node = self.node_name(index);
+        let command = ReservationCommand::Attach { node, owner, socket: None, outage: None, force: false };
+        let grant = match self.commands.reserve(command).await {
+            (_, Some(grant)) => grant,
+            (
+                Outcome::Unavailable
+                | Outcome::Refused(Refusal::NoSuchNode)
+                | Outcome::RefusedOnRepeat(Refusal::NoSuchNode),
+                _,
+            ) => {
+                return vm.is_spent = true;
+            }
+            (refused, _) => {
+                panic!("wrong answer: {}: attaching at an ended source gave {refused:?}", self.name)
+            }
+        };
+        self.cast_off(vm.hosts.remove(0), ended_exports);
+        assert!(!ended_exports.contains(&grant.export), "wrong answer: an ended export was given out again");
+        assert_eq!(grant.reservation.outage, vm.outage, "wrong answer: the disk forgot its setting");
+        vm.hosts.push(Host::new(index, grant.export));
+        self.run_guest(vm).await;
+    }
+
+    async fn begin_migration(&mut self, vm: &mut Vm, ended_exports: &[String]) {
         let index = self.stage.cluster.any_member().await;
         if index == vm.hosts[0].index {
             return;
         }
-        // A QEMU that has been cast off keeps its connection, and never makes another.
-        let to = self.node_name(index);
-        let force = vm.forced_out.contains(&to);
-        let command = ReservationCommand::Migrate { to: to.clone(), socket: None, force };
-        let outcome = self.commands.reserve(command).await;
-        // Only a fault can put the destination on another node's host.
-        let may_have_moved = !self.stage.is_calm_since(vm.reserved_at);
-        let source = self.node_name(vm.hosts[0].index);
-        let may_be_feared = |node: &String| {
-            let has_old_qemu = vm.detached.contains(node) || *node == source;
-            !force && has_old_qemu && (*node == to || may_have_moved)
-        };
-        match outcome {
-            (_, Some(grant)) => {
-                assert!(grant.export == vm.export, "wrong answer: a migration changed the export");
-                vm.forced_out.remove(&to);
-            }
+        let command = ReservationCommand::Migrate { to: self.node_name(index), socket: None };
+        let export = match self.commands.reserve(command).await {
+            (_, Some(grant)) => grant.export,
             (Outcome::Unavailable | Outcome::Refused(Refusal::NoSuchNode), _) => return,
             (Outcome::RefusedOnRepeat(Refusal::NoSuchNode), _) => return vm.is_spent = true,
-            // An earlier copy may have been granted before the node moved.
-            (Outcome::RefusedOnRepeat(Refusal::ForcedOut { nodes }), _)
-                if nodes.iter().all(may_be_feared) =>
-            {
-                return vm.is_spent = true;
-            }
-            // Its QEMUs say no goodbye, so even an unforced detach may seem to have left one behind.
-            (Outcome::Refused(Refusal::ForcedOut { nodes }), _) if nodes.iter().all(may_be_feared) => {
-                vm.forced_out.insert(to);
-                return;
-            }
             (refused, _) => panic!("wrong answer: {}: migrating gave {refused:?}", self.name),
-        }
-        vm.hosts.push(Host::new(index));
+        };
+        let is_new = export != vm.hosts[0].export && !ended_exports.contains(&export);
+        assert!(is_new, "wrong answer: a destination got another part's export");
+        let sources_ending = Some(vm.hosts[0].ending.clone());
+        vm.hosts.push(Host { sources_ending, ..Host::new(index, export) });
         if let Some(era) = vm.hosts[0].client.as_ref().map(|busy| busy.client.era) {
             vm.hosts[1].client =
                 self.client_on(vm, 1, Some(era)).await.map(|it| Busy::start(&self.stage, it));
@@ -309,13 +347,11 @@ impl Tenant {
     }
 
     /// Ends a host's part, by force or after its QEMU has quit. Says whether it did.
-    async fn detach(&mut self, vm: &mut Vm, which: usize) -> bool {
+    async fn detach(&mut self, vm: &mut Vm, which: usize, ended_exports: &mut Vec<String>) -> bool {
         let (stage, host) = (self.stage.clone(), &mut vm.hosts[which]);
         let force = stage.random().chance(0.5);
-        vm.detached.insert(self.node_name(host.index));
         if force {
             host.doomed.set(true);
-            vm.forced_out.insert(self.node_name(host.index));
         } else {
             host.hang_up();
         }
@@ -327,7 +363,7 @@ impl Tenant {
             .0
         {
             Outcome::Done => {
-                self.cast_off(vm.hosts.remove(which));
+                self.cast_off(vm.hosts.remove(which), ended_exports);
                 return true;
             }
             Outcome::Unavailable => {}
@@ -346,9 +382,9 @@ impl Tenant {
         false
     }
 
-    async fn release(&mut self, vm: &mut Vm) -> bool {
+    async fn release(&mut self, vm: &mut Vm, ended_exports: &mut Vec<String>) -> bool {
         while let Some(last) = vm.hosts.len().checked_sub(1) {
-            if !self.detach(vm, last).await {
+            if !self.detach(vm, last, ended_exports).await {
                 return false;
             }
         }
@@ -359,16 +395,18 @@ impl Tenant {
     async fn intrude(&mut self, vm: &Vm, ended_exports: &[String]) {
         let (stage, random) = (self.stage.clone(), self.stage.random());
         let server = stage.cluster.any_server().await;
-        let has_room = vm.hosts.iter().any(|host| {
-            host.index == server.index && !host.connection.as_ref().is_some_and(|(own, _)| own.is(&server))
-        });
-        let export = match random.below(5) {
+        let host = random.pick(&vm.hosts);
+        let has_room =
+            host.index == server.index && !host.connection.as_ref().is_some_and(|(own, _)| own.is(&server));
+        let is_replaced = host.earlier_relay.is_some() && host.relay.is_some_and(|relay| !relay.is_new);
+        let (export, relay) = match random.below(5) {
             0 => return self.expect_refusal().await,
-            1 if !has_room => &vm.export,
-            2 | 3 if !ended_exports.is_empty() => random.pick(ended_exports),
-            _ => &self.name,
+            1 if !has_room => (&host.export, None),
+            1 | 4 if is_replaced => (&host.export, host.earlier_relay),
+            2 | 3 if !ended_exports.is_empty() => (random.pick(ended_exports), None),
+            _ => (&self.name, None),
         };
-        match self.try_open(&server, export).await {
+        match self.try_open(&server, export, relay).await {
             Some(Ok(_)) => panic!("wrong answer: {}: an intruder got in at n{}", self.name, server.index),
             Some(Err(Error::Refused(_))) => stage.work.borrow_mut().vms.refusals += 1,
             _ => {}

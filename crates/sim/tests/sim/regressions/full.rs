@@ -30,7 +30,7 @@ fn writes_that_full_keepers_refused_do_not_hold_up_a_move_or_a_delete() {
     });
 }
 
-/// A delete comes while answered writes have no room. If it `is_abandoned`, they are still in the log ahead of it,
+/// A delete comes behind answered writes, and one that has no room. If it `is_abandoned`, that is still in the log,
 /// and its sender gives up while the gateway is at work on it.
 fn expect_answered_writes_to_outlast_a_delete(is_abandoned: bool) {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
@@ -39,19 +39,18 @@ fn expect_answered_writes_to_outlast_a_delete(is_abandoned: bool) {
         let (hog, rt) = (cluster.server(0).open(&export).await.unwrap(), cluster.rt());
         // Taken now, or it would be the ticket that waits.
         let ticket = cluster.server(1).call(async |node| node.ticket("disk").await).await.unwrap().unwrap();
-        let flush_wait = if is_abandoned { secs(1) / 4 } else { secs(1) };
+        let write_wait = if is_abandoned { secs(1) / 4 } else { secs(1) };
         let drives: Vec<_> = (0..3).map(|index| cluster.machine(index).drive()).collect();
         drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
         let mut written = 0;
         loop {
-            // After a flush, the first write is saved before it is answered.
             hog.zero(SIZE - SLOT, SLOT).await.unwrap();
-            hog.write(written << 18, block(written + 1).repeat(64)).await.unwrap();
+            match rt.timeout(write_wait, hog.write(written << 18, block(written + 1).repeat(64))).await {
+                Ok(outcome) => outcome.unwrap(),
+                Err(_) => break,
+            }
             written += 1;
             assert!(written < 256, "the drives never filled");
-            if rt.timeout(flush_wait, hog.flush()).await.is_err() {
-                break;
-            }
         }
         drop(hog);
         let (server, delete) = (cluster.server(0), DiskCommand::Delete { with_snapshots: false });
