@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, Result, at};
 use crate::sector::Value;
 
-const MAGIC: &[u8] = b"kelpie-audit history 7\n";
+const MAGIC: &[u8] = b"kelpie-audit history 8\n";
 
 /// Microseconds since the recorder started.
 pub type Micros = u64;
@@ -50,17 +50,22 @@ pub enum Event {
     /// The cluster has only this many hosts. Otherwise it has five or more.
     FewHosts(usize),
     Volume(Volume),
+    /// The volume had been rolled back or deleted by then.
+    VolumeEnd(Id, Micros),
     Snapshot(Snapshot),
     Part(Part),
     PartEnd(PartEnd),
     Attach(Attach),
-    Interruption(Interruption),
     RingStop(RingStop),
     Shelving(Shelving),
     Detach(Detach),
     Request(Request),
     Command(Command),
     Fault(Fault),
+    /// The node's process ended within this span.
+    Death(String, Span),
+    /// A process of the node had been started by then.
+    Start(String, Micros),
     Incident(Incident),
     /// Every node said `health: ok`, long enough after the last fault for that to be true.
     Healthy(Micros),
@@ -81,8 +86,6 @@ pub struct Volume {
     pub name: String,
     /// At first. It may grow.
     pub sectors: u32,
-    /// Its writes may be cached, which takes both the mode and a reservation.
-    pub writeback: bool,
     /// The snapshot that it starts as; otherwise it starts as zeros.
     pub base: Option<Id>,
 }
@@ -106,7 +109,8 @@ pub enum Target {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {
     pub id: Id,
-    pub reservation: Id,
+    /// The part that it is to take over from, if `disk migrate` granted it.
+    pub source: Option<Id>,
     pub volume: Id,
     pub node: String,
     /// `--outage wait`.
@@ -131,10 +135,26 @@ pub struct Attach {
     pub target: Target,
     pub node: String,
     pub front: Front,
-    /// Whose export was asked for. With none, it was the bare name.
-    pub part: Option<Id>,
+    pub key: Key,
     pub span: Span,
     pub admission: Admission,
+}
+
+/// Whose export a client asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Key {
+    /// A URL has the id of the attach that asked for it. So any other attach that has it uses it again.
+    Url(Id),
+    Part(Id),
+}
+
+impl Attach {
+    pub fn part(&self) -> Option<Id> {
+        match self.key {
+            Key::Part(part) => Some(part),
+            Key::Url(_) => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -145,20 +165,14 @@ pub enum Front {
     Transfer,
 }
 
-/// From when a node hung up on a vhost-user session until the session reconnected or ended. The requests
-/// in flight stay so, and are run again.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Interruption {
-    pub session: Id,
-    pub span: Span,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Admission {
     Granted,
     Refused(String),
     /// The export was asked for and no answer came, so the disk may have moved.
     Unknown,
+    /// `disk url` failed, which moves nothing.
+    NoUrl(String),
     /// The export was never asked for.
     Unreachable,
 }
@@ -189,7 +203,7 @@ pub struct Detach {
 pub enum Ending {
     ByClient,
     ByServer,
-    /// A live migration: the node has said that it has let go, though the client is still connected.
+    /// A live migration: every ring has been stopped.
     Migrated,
     /// The client's socket had been closed, with no goodbye, by the time given.
     Deserted,
@@ -267,20 +281,6 @@ impl Command {
         self.exits.iter().all(|exit| *exit == Some(1))
     }
 
-    /// It was last refused because a VM may have been saved without its cached writes.
-    pub fn is_told_to_force(&self) -> bool {
-        self.exits.last() == Some(&Some(1))
-            && self.said.contains("discard any saved state of it, and add --force")
-    }
-
-    /// The nodes named, if it was last refused because their old VMs might come back.
-    pub fn feared_nodes(&self) -> Vec<&str> {
-        let refusal =
-            self.said.split_once(" was detached by force").filter(|_| self.exits.last() == Some(&Some(1)));
-        let names = refusal.into_iter().flat_map(|(subject, _)| subject.split("node ").skip(1));
-        names.map(|name| name.trim_end_matches(" and ")).collect()
-    }
-
     pub fn done(&self) -> bool {
         self.exits.last() == Some(&Some(0))
     }
@@ -334,6 +334,8 @@ pub enum IncidentKind {
     NeverServed,
     CheckFailed,
     BadProtocol,
+    /// A node served a disk's name as if it were an export.
+    BareName,
     SecretLogged,
     /// A node that was removed or replaced didn't stop.
     Lingered,

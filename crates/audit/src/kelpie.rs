@@ -12,15 +12,15 @@ use serde_json::Value as Json;
 
 /// Longer than any command should take, even through a node that is paused for a while.
 pub const COMMAND_TIMEOUT: Duration = Duration::from_secs(90);
-const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Endpoint {
     pub name: String,
     pub api: String,
     pub nbd: String,
-    /// Only a node on this machine can have one.
-    pub vhost_dir: Option<PathBuf>,
+    /// Where it may serve VMs' sockets. Only a node on this machine can have one.
+    pub socket_dir: Option<PathBuf>,
 }
 
 pub struct Kelpie {

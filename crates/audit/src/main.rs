@@ -62,7 +62,7 @@ struct Record {
     #[arg(long, conflicts_with = "node", required_unless_present = "node")]
     cluster: Option<PathBuf>,
     /// A node, as [NAME=]HOST:API_PORT,HOST:NBD_PORT; --reserved needs its name. Give every node, each once. For one on this machine,
-    /// add its --vhost-dir after another comma, and guests will use that too.
+    /// add its --socket-dir after another comma, and VMs will use vhost-user too.
     #[arg(long, value_parser = parse_node, requires = "secret_file")]
     node: Vec<Endpoint>,
     #[arg(long, env = "KELPIE_SECRET_FILE")]
@@ -100,8 +100,9 @@ struct LocalNode {
 
 impl LocalNode {
     fn endpoint(self) -> Endpoint {
-        let vhost_dir = self.argv.iter().skip_while(|word| *word != "--vhost-dir").nth(1).map(PathBuf::from);
-        Endpoint { vhost_dir, ..self.endpoint }
+        let socket_dir =
+            self.argv.iter().skip_while(|word| *word != "--socket-dir").nth(1).map(PathBuf::from);
+        Endpoint { socket_dir, ..self.endpoint }
     }
 }
 
@@ -126,10 +127,10 @@ fn parse_node(text: &str) -> std::result::Result<Endpoint, &'static str> {
     let (name, text) = text.split_once('=').map_or((None, text), |(name, rest)| (Some(name), rest));
     match text.split(',').collect::<Vec<_>>()[..] {
         [api, nbd, ref folder @ ..] if folder.len() <= 1 => {
-            let vhost_dir = folder.first().map(PathBuf::from);
-            Ok(Endpoint { name: name.unwrap_or(nbd).into(), api: api.into(), nbd: nbd.into(), vhost_dir })
+            let socket_dir = folder.first().map(PathBuf::from);
+            Ok(Endpoint { name: name.unwrap_or(nbd).into(), api: api.into(), nbd: nbd.into(), socket_dir })
         }
-        _ => Err("expected [NAME=]HOST:API_PORT,HOST:NBD_PORT[,VHOST_DIR]"),
+        _ => Err("expected [NAME=]HOST:API_PORT,HOST:NBD_PORT[,SOCKET_DIR]"),
     }
 }
 
@@ -144,7 +145,7 @@ fn record(options: Record) -> Result<bool> {
     };
     let binary = std::fs::canonicalize(&options.kelpie).map_err(at(&options.kelpie))?;
     let kelpie = Kelpie { binary, secret_file, members: nodes.into() };
-    let wants_reservations = options.load.reserved + options.load.caching > 0;
+    let wants_reservations = options.load.reserved > 0;
     let recorder = Recorder::new(Journal::create(&options.history)?, kelpie, options.load);
     if wants_reservations {
         recorder.journal.log(Event::Needed("disk attach".into()));

@@ -10,6 +10,8 @@ const PORT_DEFAULT: u16 = 10809;
 pub struct Uri {
     pub(crate) server: Server,
     pub(crate) export: String,
+    /// What reports call the disk, if its export doesn't say which it is.
+    pub(crate) label: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -30,12 +32,12 @@ impl FromStr for Uri {
 
     fn from_str(text: &str) -> Result<Self, UriError> {
         if let Some(path) = text.strip_prefix("vhost-user:").filter(|path| !path.is_empty()) {
-            return Ok(Self { server: Server::Vhost(path.into()), export: String::new() });
+            return Ok(Self { server: Server::Vhost(path.into()), export: String::new(), label: None });
         }
         if let Some(rest) = text.strip_prefix("nbd+unix://") {
             let (path, socket) = rest.split_once("?socket=").ok_or(UriError)?;
             let export = path.strip_prefix('/').unwrap_or(path).into();
-            return Ok(Self { server: Server::Unix(socket.into()), export });
+            return Ok(Self { server: Server::Unix(socket.into()), export, label: None });
         }
         let rest = text.strip_prefix("nbd://").ok_or(UriError)?;
         let (authority, export) = rest.split_once('/').unwrap_or((rest, ""));
@@ -45,12 +47,15 @@ impl FromStr for Uri {
             Some(_) if !authority.ends_with(']') => return Err(UriError),
             _ => format!("{authority}:{PORT_DEFAULT}"),
         };
-        Ok(Self { server: Server::Tcp(address), export: export.into() })
+        Ok(Self { server: Server::Tcp(address), export: export.into(), label: None })
     }
 }
 
 impl fmt::Display for Uri {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(label) = &self.label {
+            return f.write_str(label);
+        }
         match &self.server {
             Server::Tcp(address) => write!(f, "nbd://{address}/{}", self.export),
             Server::Unix(path) => write!(f, "nbd+unix:///{}?socket={}", self.export, path.display()),

@@ -16,7 +16,7 @@ async fn with_host(test: impl AsyncFnOnce(Vec<Rc<RamDisk>>, Plan)) {
     let folder = tempfile::tempdir().unwrap();
     let socket = folder.path().join("nbd").display().to_string();
     let uri = Some(format!("nbd+unix:///{{}}?socket={socket}"));
-    let site = Site { uri, name: "vm".into(), manage: None, cache: None, age: 1 };
+    let site = Site { uri, name: "vm".into(), manage: None, age: 1 };
     let served = Rc::new(RamDisks::default());
     let disks = site.names_and_sizes(Some(SIZE)).iter().map(|(name, size)| served.add(name, *size)).collect();
     let mut plan = Plan {

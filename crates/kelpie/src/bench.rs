@@ -20,7 +20,8 @@ const BATCH_DURATION_MAX: Duration = Duration::from_secs(86_400);
 pub struct Bench {
     #[command(subcommand)]
     other: Option<Other>,
-    /// nbd://HOST:PORT/NAME, nbd+unix:///NAME?socket=PATH or vhost-user:PATH. Their data is overwritten!
+    /// What `kelpie disk url` prints, or any nbd://HOST:PORT/EXPORT, nbd+unix:///EXPORT?socket=PATH or
+    /// vhost-user:PATH. Their data is overwritten!
     #[arg(value_name = "URI")]
     uris: Vec<Uri>,
     /// A file of more URIs, one a line
@@ -114,15 +115,15 @@ struct Common {
 
 #[derive(clap::Args)]
 struct Host {
-    /// Where each disk is served, with {} for its name, such as nbd://127.0.0.1:7402/{}. Their data is overwritten!
+    /// For a server that takes disks' names: where each is served, with {} for its name, such as nbd://HOST:PORT/{}.
+    /// Their data is overwritten! For Kelpie, give only --manage
     #[arg(value_name = "URI", required_unless_present_any = ["manage", "describe", "list"])]
     uri: Option<String>,
-    /// Creates, clones and snapshots the disks: `kelpie`, or a command that takes the same words. Without it the
+    /// Creates, clones and snapshots the disks, and gives their URLs: `kelpie`, or a command that takes the same words. Without it the
     /// disks must exist, and there are no clones or snapshots
     #[arg(long, value_name = "COMMAND")]
     manage: Option<String>,
-    /// Passed on to `disk create`
-    #[arg(long, value_name = "MODE", requires = "manage")]
+    #[arg(long, hide = true)]
     cache: Option<String>,
     /// First write this many times its size over each disk, at random, with snapshots coming and going
     #[arg(long, value_name = "TIMES", default_value_t = 0)]
@@ -244,11 +245,15 @@ impl Bench {
 
 impl Host {
     fn run(&self, output: Output) -> Result {
+        if self.cache.is_some() {
+            return Err(Error::Usage(
+                "--cache is gone, since every answered write is saved; leave it out".into(),
+            ));
+        }
         let site = Site {
             uri: self.uri.clone(),
             name: self.name.clone(),
             manage: self.manage.clone(),
-            cache: self.cache.clone(),
             age: self.age,
         };
         let mut plan = Plan {

@@ -1,5 +1,5 @@
 //! Times 4 KiB requests through both front ends of one node, from the same one-threaded client.
-//! scripts/bench-front-ends runs it. It overwrites the start of the disk.
+//! scripts/bench-front-ends runs it. It overwrites the start of both disks.
 //!
 //!     front_ends NBD_SOCKET EXPORT VHOST_SOCKET NODE_PID
 
@@ -206,8 +206,10 @@ fn main() {
     };
     let mut links: [Box<dyn Link>; 2] =
         [Box::new(Nbd::connect(nbd, export)), Box::new(Vhost::connect(vhost))];
-    drive(&mut *links[0], true, 64, |sent| sent < BLOCKS);
-    drive(&mut *links[0], false, 64, |sent| sent < BLOCKS);
+    for link in &mut links {
+        drive(&mut **link, true, 64, |sent| sent < BLOCKS);
+        drive(&mut **link, false, 64, |sent| sent < BLOCKS);
+    }
 
     println!("| 4 KiB | Depth | NBD, thousands a second | Gateway µs each | vhost-user | Gateway µs each |");
     println!("|---|---|---|---|---|---|");

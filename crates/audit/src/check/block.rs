@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use super::horizon::{Horizon, Witness};
 use super::index::Index;
-use crate::history::{Id, Kind, Micros, NEVER, Reply, Request, Volume};
+use crate::history::{Id, Kind, Micros, NEVER, Reply, Request};
 use crate::sector::{BLOCK, Value};
 
 /// A block's sectors, where they are known.
@@ -14,8 +14,6 @@ pub type Sectors = [Option<Value>; BLOCK as usize];
 pub struct Touch<'a> {
     pub request: &'a Request,
     pub sectors: Sectors,
-    /// `Index::saved`.
-    pub saved: Micros,
 }
 
 /// Something that may have put a value in the block: a write, or with none the volume's first contents.
@@ -34,8 +32,6 @@ impl Source<'_> {
 }
 
 pub struct Block<'a> {
-    index: &'a Index<'a>,
-    volume: &'a Volume,
     /// In order of start.
     touches: &'a [Touch<'a>],
     base: Sectors,
@@ -44,25 +40,9 @@ pub struct Block<'a> {
     zeros: Vec<Source<'a>>,
 }
 
-/// The witnesses of one sector.
-pub struct Horizons<'a> {
-    /// Those that bind everyone.
-    saved: Horizon<'a>,
-    /// Cached writes bind their own attachment at once, since it can't outlive them.
-    cached: HashMap<Id, Horizon<'a>>,
-}
-
-impl<'a> Horizons<'a> {
-    pub fn against(&self, value: Value, source: &Source, attachment: Option<Id>) -> Option<Witness<'a>> {
-        let horizons = [Some(&self.saved), attachment.and_then(|id| self.cached.get(&id))];
-        let witnesses = horizons.into_iter().filter_map(|horizon| horizon?.against(value, source.known));
-        witnesses.min_by_key(|witness| witness.binds)
-    }
-}
-
 impl<'a> Block<'a> {
-    pub fn new(index: &'a Index, volume: &'a Volume, touches: &'a [Touch<'a>], base: Sectors) -> Block<'a> {
-        let mut block = Block { index, volume, touches, base, data: HashMap::new(), zeros: Vec::new() };
+    pub fn new(index: &Index, touches: &'a [Touch<'a>], base: Sectors) -> Block<'a> {
+        let mut block = Block { touches, base, data: HashMap::new(), zeros: Vec::new() };
         for touch in touches.iter().filter(|touch| touch.request.op.changes_data()) {
             let request = touch.request;
             let answered = if matches!(request.reply, Reply::Unanswered) { NEVER } else { request.span.end };
@@ -77,14 +57,10 @@ impl<'a> Block<'a> {
         }
         for read in touches.iter().filter(|touch| touch.request.op.kind == Kind::Read) {
             for value in read.sectors {
-                if let Some(Value::Data(id)) = value {
-                    let once =
-                        |write: &Touch| !index.sessions[&write.request.session].may_repeat(write.request);
-                    if let Some(source) =
-                        block.data.get_mut(&id).filter(|source| source.write.is_some_and(once))
-                    {
-                        source.known = source.known.min(read.request.span.end);
-                    }
+                if let Some(Value::Data(id)) = value
+                    && let Some(source) = block.data.get_mut(&id)
+                {
+                    source.known = source.known.min(read.request.span.end);
                 }
             }
         }
@@ -113,45 +89,17 @@ impl<'a> Block<'a> {
         sector > 0 && alike(&self.base) && self.touches.iter().all(|touch| alike(&touch.sectors))
     }
 
-    pub fn horizons(&self, sector: usize) -> Horizons<'a> {
-        let mut saved = Vec::new();
-        let mut cached: HashMap<Id, Vec<Witness>> = HashMap::new();
+    pub fn horizon(&self, sector: usize) -> Horizon<'a> {
+        let mut witnesses = Vec::new();
         for touch in self.touches.iter().filter(|touch| touch.request.succeeded()) {
             let (request, Some(value)) = (touch.request, touch.sectors[sector]) else { continue };
-            let mut binds = touch.saved;
-            if request.op.kind == Kind::Read {
-                // An impossible read is reported once, and not held against the reads that follow.
-                if self.sources(sector, value, request.span.end).next().is_none() {
-                    continue;
-                } else if binds > request.span.end {
-                    binds = binds.min(self.sighting_saved(sector, value, request));
-                }
-            }
-            saved.push(Witness { request, value, binds });
-            if self.volume.writeback {
-                let witness = Witness { request, value, binds: request.span.end };
-                cached.entry(self.index.sessions[&request.session].attachment).or_default().push(witness);
+            // An impossible read is reported once, and not held against the reads that follow.
+            if request.op.changes_data() || self.sources(sector, value, request.span.end).next().is_some() {
+                // Every answered write is saved, and so is whatever a read has shown.
+                witnesses.push(Witness { request, value, binds: request.span.end });
             }
         }
-        let cached = cached.into_iter().map(|(id, list)| (id, Horizon::new(&list))).collect();
-        Horizons { saved: Horizon::new(&saved), cached }
-    }
-
-    /// Reading a cached write doesn't save it. But a write seen through another node isn't in a cache,
-    /// unless both nodes serve one reservation.
-    fn sighting_saved(&self, sector: usize, value: Value, read: &Request) -> Micros {
-        let reader = &self.index.sessions[&read.session];
-        let writes = self.sources(sector, value, read.span.end).filter_map(|source| source.write);
-        let local = writes.filter(|write| {
-            let writer = &self.index.sessions[&write.request.session];
-            writer.attach.node == reader.attach.node || writer.attachment == reader.attachment
-        });
-        let saved = local.map(|write| match (write.request.op.fua, write.request.succeeded()) {
-            (true, _) => read.span.end,
-            (false, true) => write.saved,
-            (false, false) => NEVER,
-        });
-        saved.fold(read.span.end, Micros::max)
+        Horizon::new(&witnesses)
     }
 
     /// A sector of `seen` whose write is missing from another sector that the same write covered.

@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 
-use super::block::{Block, Horizons, Sectors, Source, Touch};
-use super::horizon::Witness;
+use super::block::{Block, Sectors, Source, Touch};
+use super::horizon::{Horizon, Witness};
 use super::index::Index;
 use super::report::{Report, Rule, seconds};
 use crate::history::{Id, Kind, Micros, NEVER, Reply, Request, Snapshot, Target, Volume};
@@ -17,7 +17,7 @@ pub fn check(index: &Index, report: &mut Report) {
     let mut bases: HashMap<Id, Image> = HashMap::new();
     for volume in index.volumes.values() {
         let own = index.snapshots.values().filter(|snapshot| snapshot.volume == volume.id);
-        let mut points: Vec<_> = own.map(|snapshot| Point::new(index, volume, snapshot, report)).collect();
+        let mut points: Vec<_> = own.map(|snapshot| Point::new(index, snapshot, report)).collect();
         let base = volume.base.map(|id| bases.get(&id));
         if base.is_some_and(|image| image.is_none_or(|image| image.contains(&None))) {
             let name = &volume.name;
@@ -26,10 +26,10 @@ pub fn check(index: &Index, report: &mut Report) {
         }
         for (number, requests) in (0..).zip(requests_by_block(index, volume)) {
             let first = number * BLOCK;
-            let touch = |&(request, saved)| Touch { request, sectors: sectors_of(request, first), saved };
+            let touch = |&request| Touch { request, sectors: sectors_of(request, first) };
             let touches: Vec<_> = requests.iter().map(touch).collect();
             let base = base.flatten().map_or([Some(Value::Zero); BLOCK as usize], |image| cut(image, first));
-            let block = Block::new(index, volume, &touches, base);
+            let block = Block::new(index, &touches, base);
             Judge { index, volume, block: &block, first, report }.judge(&touches, &mut points);
         }
         for point in points {
@@ -41,8 +41,8 @@ pub fn check(index: &Index, report: &mut Report) {
     }
 }
 
-/// For each block, its requests in order of start, with `Index::saved`.
-fn requests_by_block<'a>(index: &'a Index, volume: &Volume) -> Vec<Vec<(&'a Request, Micros)>> {
+/// For each block, its requests in order of start.
+fn requests_by_block<'a>(index: &'a Index, volume: &Volume) -> Vec<Vec<&'a Request>> {
     let all = index.sessions_on(Target::Volume(volume.id)).flat_map(|session| &session.requests);
     let mut requests: Vec<_> = all.filter(|r| r.op.changes_data() || r.succeeded()).collect();
     requests.sort_by_key(|request| request.span.start);
@@ -51,9 +51,9 @@ fn requests_by_block<'a>(index: &'a Index, volume: &Volume) -> Vec<Vec<(&'a Requ
     let ends = requests.iter().map(|r| r.op.first + r.op.count).chain(snapshots.map(|s| s.sectors));
     let mut blocks = vec![Vec::new(); ends.fold(volume.sectors, u32::max).div_ceil(BLOCK) as usize];
     for &request in requests {
-        let (op, saved) = (request.op, index.saved(volume, request));
+        let op = request.op;
         for number in op.first / BLOCK..(op.first + op.count).div_ceil(BLOCK) {
-            blocks[number as usize].push((request, saved));
+            blocks[number as usize].push(request);
         }
     }
     blocks
@@ -86,14 +86,12 @@ fn cut(image: &Image, first: u32) -> Sectors {
 struct Point<'a> {
     snapshot: &'a Snapshot,
     image: Image,
-    /// An attachment that outlived the snapshot, so that none of its cached writes had been lost.
-    survivor: Option<Id>,
     earliest: (Micros, String),
     latest: (Micros, String),
 }
 
 impl<'a> Point<'a> {
-    fn new(index: &Index, volume: &Volume, snapshot: &'a Snapshot, report: &mut Report) -> Point<'a> {
+    fn new(index: &Index, snapshot: &'a Snapshot, report: &mut Report) -> Point<'a> {
         let mut image: Image = vec![None; snapshot.sectors as usize];
         for read in index.sessions_on(Target::Snapshot(snapshot.id)).flat_map(|session| &session.requests) {
             let Reply::Done(runs) = &read.reply else { continue };
@@ -114,15 +112,9 @@ impl<'a> Point<'a> {
             }
         }
         let span = snapshot.span;
-        let survivor = index.sessions_on(Target::Volume(volume.id)).find(|session| {
-            session.attach.span.start < span.end
-                && session.open_until() > span.end
-                && session.requests.iter().any(|request| request.succeeded() && request.span.start > span.end)
-        });
         Point {
             snapshot,
             image,
-            survivor: survivor.map(|session| session.attachment),
             earliest: (span.start, "it was issued then".into()),
             latest: (span.end, "it was acknowledged then".into()),
         }
@@ -152,19 +144,19 @@ impl Judge<'_, '_> {
     fn judge(&mut self, touches: &[Touch], points: &mut [Point]) {
         let reads = || touches.iter().filter(|touch| touch.request.op.kind == Kind::Read);
         let index = self.index;
-        let mut horizons = self.block.horizons(0);
+        let mut horizon = self.block.horizon(0);
         for sector in 0..BLOCK as usize {
             let repeats = self.block.repeats(sector);
             if !repeats {
                 if sector > 0 {
-                    horizons = self.block.horizons(sector);
+                    horizon = self.block.horizon(sector);
                 }
-                reads().for_each(|read| self.judge_read(&horizons, sector, read));
+                reads().for_each(|read| self.judge_read(&horizon, sector, read));
             }
             for point in points.iter_mut() {
                 let seen = cut(&point.image, self.first);
                 if !repeats || seen[sector] != seen[sector - 1] {
-                    self.narrow(&horizons, sector, point);
+                    self.narrow(&horizon, sector, point);
                 }
             }
         }
@@ -176,12 +168,11 @@ impl Judge<'_, '_> {
         }
     }
 
-    fn judge_read(&mut self, horizons: &Horizons, sector: usize, read: &Touch) {
+    fn judge_read(&mut self, horizon: &Horizon, sector: usize, read: &Touch) {
         let (request, Some(value)) = (read.request, read.sectors[sector]) else { return };
-        let attachment = self.index.sessions[&request.session].attachment;
         let mut stale: Option<(Source, Witness)> = None;
         for source in self.block.sources(sector, value, request.span.end) {
-            match horizons.against(value, &source, Some(attachment)) {
+            match horizon.against(value, source.known) {
                 Some(witness) if witness.binds < request.span.start => {
                     _ = stale.get_or_insert((source, witness))
                 }
@@ -202,10 +193,8 @@ impl Judge<'_, '_> {
             Rule::Deserted
         } else if witness.request.op.kind == Kind::Read {
             Rule::Settled
-        } else if index.saved(self.volume, witness.request) < request.span.start {
-            Rule::Saved
         } else {
-            Rule::Fresh
+            Rule::Saved
         };
         self.report.breach(rule, || {
             format!(
@@ -219,13 +208,13 @@ impl Judge<'_, '_> {
         });
     }
 
-    fn narrow(&mut self, horizons: &Horizons, sector: usize, point: &mut Point) {
+    fn narrow(&mut self, horizon: &Horizon, sector: usize, point: &mut Point) {
         let number = self.first as usize + sector;
         let Some(&Some(value)) = point.image.get(number) else { return };
         let (index, snapshot) = (self.index, point.snapshot);
         let expiry = |witness: Option<Witness>| witness.map_or(NEVER, |witness| witness.binds);
         let sources = self.block.sources(sector, value, NEVER);
-        let mut lives: Vec<_> = sources.map(|s| (s, horizons.against(value, &s, point.survivor))).collect();
+        let mut lives: Vec<_> = sources.map(|s| (s, horizon.against(value, s.known))).collect();
         let fits = |(source, witness): &(Source, Option<Witness>)| {
             source.start <= snapshot.span.end && expiry(*witness) >= snapshot.span.start
         };
@@ -260,12 +249,7 @@ impl Judge<'_, '_> {
     }
 
     fn place(&self, sector: usize) -> String {
-        let mode = if self.volume.writeback { "writeback" } else { "writethrough" };
-        format!(
-            "{mode} {} sector {}",
-            self.index.name(Target::Volume(self.volume.id)),
-            self.first as usize + sector
-        )
+        format!("{} sector {}", self.index.name(Target::Volume(self.volume.id)), self.first as usize + sector)
     }
 }
 

@@ -4,30 +4,22 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::report::seconds;
 use crate::history::{
-    Admission, Attach, Command, DESERTION_GRACE, Detach, Ending, Event, Fault, FaultKind, Front, Id, Kind,
-    Micros, NEVER, Part, Reply, Request, Snapshot, Span, Target, Volume,
+    Admission, Attach, Command, DESERTION_GRACE, Detach, Ending, Event, Fault, FaultKind, Id, Key, Micros,
+    NEVER, Part, Reply, Request, Snapshot, Span, Target, Volume,
 };
 
 pub struct Session<'a> {
     pub attach: &'a Attach,
     pub detach: Option<Detach>,
     pub requests: Vec<&'a Request>,
-    /// When its node was away, in order.
-    pub interruptions: Vec<Span>,
-    /// What its cached writes and flushes belong to: over NBD its reservation, and otherwise the session itself.
-    pub attachment: Id,
-    /// When another node was first known to have the disk. On a reserved disk: when its part had ended,
+    /// When somebody else was first known to have the disk. On a reserved disk: when its export had ended,
     /// or a newer connection had been let in.
     pub superseded: Micros,
-    /// When its gateway was known to have no more use for the session's cached writes.
-    relieved: Micros,
     /// By when its unanswered writes have happened or never will. A live gateway may still be working
     /// through a connection that the client has abandoned, so hanging up is not enough.
     pub concluded: Micros,
     /// If its client closed its socket: its unanswered writes come before any request sent after this, or never.
     pub deserted: Micros,
-    /// The attachment's successful flushes in order of start, each with the earliest end of it and all that follow.
-    flushes: Vec<Span>,
 }
 
 impl Session<'_> {
@@ -38,23 +30,6 @@ impl Session<'_> {
     pub fn migrated(&self) -> bool {
         self.detach.is_some_and(|detach| detach.ending == Ending::Migrated)
     }
-
-    /// Whether the request may have been run twice, once by each life of its node.
-    pub fn may_repeat(&self, request: &Request) -> bool {
-        self.interruptions.iter().any(|gap| request.span.start <= gap.start && request.span.end >= gap.start)
-    }
-
-    /// Whether any write sent by `time` had yet to be flushed.
-    pub fn unflushed_at(&self, time: Micros) -> bool {
-        let mut writes = self.requests.iter().filter(|r| r.op.changes_data() && r.span.start <= time);
-        writes.any(|write| self.flushed_after(write.span.end) > time)
-    }
-
-    /// When a flush that covers all that was acknowledged by `time` was first answered.
-    fn flushed_after(&self, time: Micros) -> Micros {
-        let next = self.flushes.partition_point(|flush| flush.start <= time);
-        self.flushes.get(next).map_or(NEVER, |flush| flush.end)
-    }
 }
 
 /// A part in a reservation, and what is known of its end.
@@ -64,11 +39,24 @@ pub struct Term<'a> {
     pub may_end: Micros,
     /// It was over by this time.
     pub ended: Micros,
+    /// When a migration's destination first sent a write, which may have ended this part's reads and writes.
+    may_be_left: Micros,
+    /// When such a write was first answered.
+    left: Micros,
 }
 
 impl Term<'_> {
     pub fn covers(&self, span: Span) -> bool {
         self.part.span.end <= span.start && span.end < self.may_end
+    }
+
+    /// Its export was good until this time at least. The part stays listed after that, until it is detached.
+    pub fn export_may_end(&self) -> Micros {
+        self.may_end.min(self.may_be_left)
+    }
+
+    pub fn export_ended(&self) -> Micros {
+        self.ended.min(self.left)
     }
 }
 
@@ -86,6 +74,9 @@ pub struct Index<'a> {
     pub faults: Vec<(&'a Fault, Span)>,
     /// When each shelved request was.
     pub shelved: HashMap<Id, Micros>,
+    volume_ends: HashMap<Target, Micros>,
+    deaths: Vec<(&'a str, Span)>,
+    starts: Vec<(&'a str, Micros)>,
     /// In order of start.
     attaches: HashMap<Target, Vec<&'a Attach>>,
 }
@@ -99,7 +90,10 @@ impl<'a> Index<'a> {
                 Event::FaultsAreKnown => index.faults_known = true,
                 Event::FewHosts(hosts) => index.few_hosts = Some(*hosts),
                 Event::Part(part) => {
-                    index.parts.insert(part.id, Term { part, may_end: NEVER, ended: NEVER });
+                    index.parts.insert(
+                        part.id,
+                        Term { part, may_end: NEVER, ended: NEVER, may_be_left: NEVER, left: NEVER },
+                    );
                 }
                 Event::PartEnd(end) => {
                     index.parts.entry(end.part).and_modify(|term| {
@@ -113,9 +107,9 @@ impl<'a> Index<'a> {
                 Event::Detach(detach) => {
                     index.sessions.entry(detach.session).and_modify(|s| s.detach = Some(*detach));
                 }
-                Event::Interruption(gap) => {
-                    index.sessions.entry(gap.session).and_modify(|s| s.interruptions.push(gap.span));
-                }
+                Event::VolumeEnd(volume, at) => _ = index.volume_ends.insert(Target::Volume(*volume), *at),
+                Event::Death(node, span) => index.deaths.push((node, *span)),
+                Event::Start(node, at) => index.starts.push((node, *at)),
                 Event::Shelving(shelving) => _ = index.shelved.insert(shelving.request, shelving.at),
                 Event::Request(request) => {
                     index.sessions.entry(request.session).and_modify(|s| s.requests.push(request));
@@ -135,16 +129,27 @@ impl<'a> Index<'a> {
             aftermath.end = healthy.iter().copied().filter(|at| *at > fault.span.end).min().unwrap_or(NEVER);
         }
         index.attaches.values_mut().for_each(|attaches| attaches.sort_by_key(|attach| attach.span.start));
-        let flushes = flushes_by_attachment(&index.sessions);
+        index.note_first_writes();
         for session in index.sessions.values_mut() {
-            session.flushes = flushes[&session.attachment].clone();
             let attaches = &index.attaches[&session.attach.target];
-            deduce(session, attaches, session.attach.part.map(|part| &index.parts[&part]));
+            deduce(session, attaches, session.attach.part().map(|part| &index.parts[&part]));
             // A fault that the history doesn't list may have come between the client and its gateway.
             let close = session.detach.filter(|d| d.ending == Ending::Deserted && index.faults_known);
             session.deserted = close.map_or(NEVER, |close| close.at + DESERTION_GRACE);
         }
         index
+    }
+
+    /// A migration goes one way: the destination's first write ends the source's export.
+    fn note_first_writes(&mut self) {
+        for session in self.sessions.values() {
+            let source = session.attach.part().and_then(|part| self.parts[&part].part.source);
+            let Some(source) = source.and_then(|source| self.parts.get_mut(&source)) else { continue };
+            for write in session.requests.iter().filter(|request| request.op.changes_data()) {
+                source.may_be_left = source.may_be_left.min(write.span.start);
+                source.left = source.left.min(if write.succeeded() { write.span.end } else { NEVER });
+            }
+        }
     }
 
     fn add_attach(&mut self, attach: &'a Attach) {
@@ -154,16 +159,9 @@ impl<'a> Index<'a> {
                 attach,
                 detach: None,
                 requests: Vec::new(),
-                interruptions: Vec::new(),
-                attachment: attach
-                    .part
-                    .filter(|_| attach.front == Front::Nbd)
-                    .map_or(attach.session, |part| self.parts[&part].part.reservation),
                 superseded: NEVER,
-                relieved: NEVER,
                 concluded: NEVER,
                 deserted: NEVER,
-                flushes: Vec::new(),
             };
             self.sessions.insert(attach.session, session);
         }
@@ -204,23 +202,36 @@ impl<'a> Index<'a> {
             && disturbed.len() <= self.few_hosts.map_or(2, |hosts| hosts.saturating_sub(3))
     }
 
-    /// From when the effect that `request` wrote or saw can no longer be lost with its gateway.
-    pub fn saved(&self, volume: &Volume, request: &Request) -> Micros {
-        let session = &self.sessions[&request.session];
-        if !volume.writeback || request.op.fua {
-            return request.span.end;
+    /// The times for which the node may have had no process.
+    pub fn downtimes(&self, node: &str) -> impl Iterator<Item = Span> {
+        self.deaths.iter().filter(move |(name, _)| *name == node).map(move |(_, death)| {
+            let starts = self.starts.iter().filter(|(name, at)| *name == node && *at >= death.end);
+            Span { start: death.start, end: starts.map(|(_, at)| *at).min().unwrap_or(NEVER) }
+        })
+    }
+
+    /// The attach that asked for the URL that this one uses, if that was an earlier one.
+    pub fn first_use(&self, attach: &Attach) -> Option<&Session<'a>> {
+        match attach.key {
+            Key::Url(id) if id != attach.session => self.sessions.get(&id),
+            _ => None,
         }
-        let flushed = session.flushed_after(request.span.end);
-        // Cached writes may be lost only if their gateway dies or is cut off. Not when it hands over or
-        // stops cleanly, nor when its client leaves, nor when other nodes fail.
-        let exposed = Span { start: request.span.start, end: flushed.min(session.relieved) };
-        if self.sound(&session.attach.node, exposed) {
-            request.span.end
-        } else if session.relieved < flushed && self.calm_but_for(exposed, |f| f.kind == FaultKind::Stop) {
-            session.relieved.max(request.span.end)
-        } else {
-            flushed
+    }
+
+    /// By when the export that `attach` asked for was dead for ever.
+    pub fn key_ended(&self, attach: &Attach) -> Micros {
+        if let Some(part) = attach.part() {
+            return self.parts[&part].export_ended();
         }
+        let Some(first) = self.first_use(attach) else { return NEVER };
+        let deaths = self.deaths.iter().filter(|(node, _)| *node == first.attach.node);
+        let deaths =
+            deaths.filter(|(_, death)| death.start > first.attach.span.end).map(|(_, death)| death.end);
+        deaths.fold(first.superseded.min(self.volume_end(attach.target)), Micros::min)
+    }
+
+    pub fn volume_end(&self, target: Target) -> Micros {
+        self.volume_ends.get(&target).copied().unwrap_or(NEVER)
     }
 
     pub fn name(&self, target: Target) -> String {
@@ -250,23 +261,6 @@ impl<'a> Index<'a> {
     }
 }
 
-fn flushes_by_attachment(sessions: &BTreeMap<Id, Session>) -> HashMap<Id, Vec<Span>> {
-    let mut all: HashMap<Id, Vec<Span>> = HashMap::new();
-    for session in sessions.values() {
-        let flushes = session.requests.iter().filter(|r| r.op.kind == Kind::Flush && r.succeeded());
-        all.entry(session.attachment).or_default().extend(flushes.map(|flush| flush.span));
-    }
-    for flushes in all.values_mut() {
-        flushes.sort_by_key(|flush| flush.start);
-        let mut earliest = NEVER;
-        for flush in flushes.iter_mut().rev() {
-            earliest = earliest.min(flush.end);
-            flush.end = earliest;
-        }
-    }
-    all
-}
-
 fn deduce(session: &mut Session, attaches: &[&Attach], term: Option<&Term>) {
     // Any number of nodes may serve a snapshot at once.
     let own = session.attach;
@@ -278,15 +272,14 @@ fn deduce(session: &mut Session, attaches: &[&Attach], term: Option<&Term>) {
         later.iter().filter(|attach| attach.admission == Admission::Granted)
     };
     if let Some(term) = term {
-        let newer = granted_after(own.span.end)
-            .find(|attach| attach.part == own.part && attach.session != own.session);
-        session.superseded = term.ended.min(newer.map_or(NEVER, |attach| attach.span.end));
-        (session.relieved, session.concluded) = (term.ended, session.superseded);
+        let newer =
+            granted_after(own.span.end).find(|attach| attach.key == own.key && attach.session != own.session);
+        session.superseded = term.export_ended().min(newer.map_or(NEVER, |attach| attach.span.end));
+        session.concluded = session.superseded;
         return;
     }
-    let elsewhere = granted_after(own.span.end).find(|attach| attach.node != own.node);
-    session.superseded = elsewhere.map_or(NEVER, |attach| attach.span.end);
-    session.relieved = session.superseded;
+    let successor = granted_after(own.span.end).find(|attach| attach.key != own.key);
+    session.superseded = successor.map_or(NEVER, |attach| attach.span.end);
     let hung_up = session.detach.filter(|detach| detach.ending == Ending::ByServer);
     let reopened = hung_up.and_then(|detach| granted_after(detach.at).next());
     session.concluded = session.superseded.min(reopened.map_or(NEVER, |attach| attach.span.end));

@@ -12,10 +12,8 @@ const EXAMPLES_PER_RULE: usize = 5;
 /// docs/promises.md says which promise each of these holds to account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Rule {
-    /// A saved write was lost.
+    /// An answered write was lost.
     Saved,
-    /// A read missed an acknowledged write that can't have been lost.
-    Fresh,
     /// An answer changed after a read had settled it.
     Settled,
     /// A write that was answered with an error landed afterwards.
@@ -29,10 +27,8 @@ pub enum Rule {
     /// A snapshot shows no single point between its issue and its acknowledgment.
     SnapshotPoint,
     SnapshotChanged,
-    /// A request worked on a connection that had lost the disk, or an export that had ended was opened.
+    /// A read or write worked on a connection that had lost the disk, or a dead URL, an ended export or a name was opened.
     Fenced,
-    /// A request worked after its guest had been told that cached writes may be lost.
-    HiddenLoss,
     /// A disk was taken from a healthy gateway that had a client.
     Exclusive,
     /// Something that a reservation forbids was allowed.
@@ -65,12 +61,10 @@ pub struct Counts {
     pub requests: u64,
     pub nbd_requests: u64,
     pub vhost_requests: u64,
-    /// Times that a vhost-user session carried on after its node had hung up.
+    /// Times that a vhost-user session carried on after its node had died.
     pub reconnections: u64,
-    /// Requests that were in flight when their node hung up, and then succeeded.
+    /// Requests that were in flight when their node died, and then succeeded.
     pub resumed_requests: u64,
-    /// Reconnections after which requests failed, since cached writes may have been lost.
-    pub losses_reported: u64,
     /// The most requests that were in flight on one session.
     pub deepest_queue: u64,
     pub reads: u64,
@@ -80,6 +74,8 @@ pub struct Counts {
     pub unanswered: u64,
     /// Requests sent on connections that had already lost their disk.
     pub fenced_probes: u64,
+    /// Attempts to open a URL or an export that had ended.
+    pub dead_names_tried: u64,
     pub written_mib: u64,
     pub read_mib: u64,
     pub sessions: u64,

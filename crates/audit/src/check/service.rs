@@ -4,8 +4,8 @@ use super::index::{Index, Session};
 use super::report::{Report, Rule, seconds};
 use super::reservations;
 use crate::history::{
-    Admission, Attach, Command, Ending, Event, Fault, FaultKind, Front, IncidentKind, Micros, Reply, Request,
-    RingStop, SECOND, Span, Target,
+    Admission, Attach, Command, Ending, Event, Fault, FaultKind, Front, IncidentKind, Kind, Micros, NEVER,
+    Reply, Request, RingStop, SECOND, Span, Target,
 };
 
 /// Allowed on top of each promised time, since the recorder shares its machine with the nodes.
@@ -23,6 +23,9 @@ pub fn check(index: &Index, report: &mut Report) {
     }
     for event in index.events {
         match event {
+            Event::Attach(attach) if attach.span.start > index.key_ended(attach) => {
+                check_dead_name(index, attach, report);
+            }
             Event::Attach(attach) if reservations::concern(index, attach) => {
                 reservations::check_attach(index, attach, report);
             }
@@ -36,7 +39,7 @@ pub fn check(index: &Index, report: &mut Report) {
                     IncidentKind::NeverHealthy | IncidentKind::NeverServed | IncidentKind::CheckFailed => {
                         Rule::Recovery
                     }
-                    IncidentKind::Lingered => Rule::Fenced,
+                    IncidentKind::Lingered | IncidentKind::BareName => Rule::Fenced,
                     IncidentKind::BadProtocol => Rule::Protocol,
                     IncidentKind::SecretLogged => Rule::Secret,
                 };
@@ -52,25 +55,19 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
     let name = index.name(session.attach.target);
     let fenced = first_chance_of_fencing(index, session);
     let read_only = matches!(session.attach.target, Target::Snapshot(_));
-    let doubted = first_chance_of_loss(index, session);
     let early = |request: &Request| request.span.length() < EARLIEST_ERROR;
-    let errors = session.requests.iter().filter(|r| matches!(r.reply, Reply::Error(_)) && early(r));
-    let errors = errors.filter(|error| error.span.end >= doubted && !was_out_of_service(session, error));
-    let waits = session.attach.part.is_some_and(|part| index.parts[&part].part.waits);
-    let told = errors.map(|error| error.span.end).min();
-    report.counts.losses_reported += u64::from(told.is_some());
+    let waits = session.attach.part().is_some_and(|part| index.parts[&part].part.waits);
     for &request in &session.requests {
         let describe = || format!("{name}: {}", index.describe(request));
         match request.reply {
+            // It has nothing to save, so it asks nobody whether its gateway has been replaced.
+            Reply::Done(_) if request.op.kind == Kind::Flush => {}
             Reply::Done(_) if request.span.start > session.superseded => report.breach(Rule::Fenced, || {
                 format!("{}, though it had lost the disk by {}", describe(), seconds(session.superseded))
             }),
-            Reply::Done(_) if told.is_some_and(|told| request.span.start > told) => {
-                report.breach(Rule::HiddenLoss, describe);
-            }
             Reply::Error(_) if read_only && request.op.changes_data() => {}
             Reply::Error(_)
-                if request.span.end < fenced.min(doubted)
+                if request.span.end < fenced
                     && (waits
                         || early(request) && !was_out_of_service(session, request)
                         || index.calm(request.span)) =>
@@ -81,7 +78,7 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
         }
         if waits {
             let last_stretch = Span { start: request.span.end.saturating_sub(LONGEST_STALL), ..request.span };
-            if request.span.length() > LONGEST_STALL && index.calm(last_stretch) {
+            if stall(index, session, request) > LONGEST_STALL && index.calm(last_stretch) {
                 report.breach(Rule::Stall, describe);
             }
             continue;
@@ -96,14 +93,14 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
         }
     }
     let last_word = session.detach.filter(|detach| detach.ending == Ending::ByServer).map(|detach| detach.at);
-    let hang_ups = session.interruptions.iter().map(|gap| gap.start).chain(last_word);
-    for at in hang_ups.filter(|at| *at < fenced) {
+    if let Some(at) = last_word.filter(|at| *at < fenced) {
         let node = &session.attach.node;
         let lifetime = Span { start: session.attach.span.start, end: at };
         let survivable = |fault: &Fault| {
             !fault.nodes.contains(node) || matches!(fault.kind, FaultKind::Isolate | FaultKind::Pause)
         };
-        if index.calm_but_for(lifetime, survivable) {
+        // A relay outlives its node, whatever becomes of that.
+        if session.attach.front == Front::Vhost || index.calm_but_for(lifetime, survivable) {
             let (id, at) = (session.attach.session, seconds(at));
             report.breach(Rule::EarlyError, || format!("{name}: {node} hung up on session {id} at {at}"));
         }
@@ -128,41 +125,23 @@ fn was_serving(session: &Session, span: Span) -> bool {
     ends.clone().max().zip(ends.min()).is_some_and(|(last, first)| last - first > SLACK)
 }
 
-/// When a `writeback` session's node first died, other than cleanly, with writes unflushed.
-fn first_chance_of_loss(index: &Index, session: &Session) -> Micros {
-    let Target::Volume(volume) = session.attach.target else { return Micros::MAX };
-    if let Some(part) = session.attach.part {
-        return reservations::first_chance_of_loss(index, part, index.volumes[&volume]);
-    }
-    let stopped = |at: Micros| {
-        index.faults.iter().any(|(fault, _)| {
-            fault.kind == FaultKind::Stop
-                && fault.nodes.contains(&session.attach.node)
-                && fault.span.overlaps(Span { start: at, end: at })
-        })
-    };
-    let mut deaths = session.interruptions.iter().map(|gap| gap.start);
-    let lossy = |at: &Micros| index.volumes[&volume].writeback && !stopped(*at) && session.unflushed_at(*at);
-    deaths.find(lossy).unwrap_or(Micros::MAX)
-}
-
 /// The earliest time at which something else may have taken the session's disk.
 fn first_chance_of_fencing(index: &Index, session: &Session) -> Micros {
     let own = session.attach;
     if matches!(own.target, Target::Snapshot(_)) {
         return Micros::MAX;
     }
-    if let Some(part) = own.part {
-        return index.parts[&part].may_end;
+    if let Some(part) = own.part() {
+        return index.parts[&part].export_may_end();
     }
     let rivals = index.attaches(own.target).iter().filter(|rival| {
-        rival.node != own.node
+        rival.key != own.key
             && match rival.admission {
                 Admission::Granted => rival.span.end > own.span.start,
                 Admission::Unknown => rival.span.end + LINGERING_ATTACH > own.span.start,
                 // A slow refusal may be an attach that timed out and took effect all the same.
                 Admission::Refused(_) => rival.span.end > own.span.start && rival.span.length() > SLACK,
-                Admission::Unreachable => false,
+                Admission::NoUrl(_) | Admission::Unreachable => false,
             }
     });
     let commands = index.commands.iter().filter(|c| c.despite == Some(own.session) && !c.refused());
@@ -198,9 +177,49 @@ fn time_present(index: &Index, session: &Session, span: Span) -> Micros {
     let pauses = index.faults.iter().map(|(fault, _)| fault);
     let own =
         pauses.filter(|fault| fault.kind == FaultKind::Pause && fault.nodes.contains(&session.attach.node));
-    let absences = own.map(|pause| pause.span).chain(session.interruptions.iter().copied());
+    let absences = own.map(|pause| pause.span).chain(waits_for_a_restart(index, session));
     let away = absences.map(|gap| gap.end.min(span.end).saturating_sub(gap.start.max(span.start)));
     span.length().saturating_sub(away.sum())
+}
+
+/// A relay keeps its requests while its node has no process. A node that has lost its files may never serve it again.
+fn waits_for_a_restart(index: &Index, session: &Session) -> Vec<Span> {
+    let Attach { node, front, span, .. } = session.attach;
+    if *front != Front::Vhost {
+        return Vec::new();
+    }
+    let is_a_loss = |down: Span| {
+        let mut faults = index.faults.iter().map(|(fault, _)| fault);
+        faults.any(|fault| {
+            matches!(fault.kind, FaultKind::Empty | FaultKind::Older)
+                && fault.nodes.contains(node)
+                && fault.span.overlaps(down)
+        })
+    };
+    let downtimes = index.downtimes(node).filter(|down| down.end > span.end);
+    downtimes.map(|down| if is_a_loss(down) { Span { end: NEVER, ..down } } else { down }).collect()
+}
+
+fn check_dead_name(index: &Index, attach: &Attach, report: &mut Report) {
+    if attach.admission == Admission::Granted {
+        report.breach(Rule::Fenced, || {
+            let (name, ended) = (index.name(attach.target), seconds(index.key_ended(attach)));
+            let Attach { key, node, span, .. } = attach;
+            format!(
+                "{name}: {node} served {key:?} at {}, though it had ended by {ended}",
+                seconds(span.start)
+            )
+        });
+    }
+}
+
+/// Whether nothing can have ended a URL since its first use.
+fn is_still_good(index: &Index, first: &Attach, until: Micros) -> bool {
+    let since = Span { start: first.span.start, end: until };
+    let is_a_rival = |other: &&Attach| other.key != first.key && other.span.overlaps(since);
+    index.calm(since)
+        && index.volume_end(first.target) > until
+        && !index.attaches(first.target).iter().any(is_a_rival)
 }
 
 fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
@@ -210,23 +229,30 @@ fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
         format!("{name}: attach through {node}, {start}..{end}, was {admission:?}, though {why}")
     };
     let exclusive = matches!(target, Target::Volume(_));
-    let bare = index.sessions_on(*target).filter(|session| exclusive && session.attach.part.is_none());
-    let earlier = bare.filter(|session| session.attach.session < attach.session);
-    let owner = earlier.last().filter(|owner| owner.attach.node != *node);
+    let by_url = index.sessions_on(*target).filter(|session| exclusive && session.attach.part().is_none());
+    let earlier = by_url.filter(|session| session.attach.session < attach.session);
+    let owner = earlier.last().filter(|owner| owner.attach.key != attach.key);
     let calm = index.calm(Span { start: span.start.saturating_sub(SLACK), end: span.end });
     let granted = *admission == Admission::Granted;
 
     if granted && owner.is_some_and(|owner| index.secure(owner, span.end)) {
-        report.breach(Rule::Exclusive, || describe("another gateway was alive and had a client"));
+        report.breach(Rule::Exclusive, || describe("a gateway was alive and had another client"));
     }
-    // A node takes a moment to notice that its client has gone, but the source of a migration has no excuse.
-    let grace = |owner: &Session| if owner.migrated() { 0 } else { SLACK };
-    let vacant = owner.is_none_or(|owner| owner.open_until().saturating_add(grace(owner)) <= span.start);
-    if calm && vacant && matches!(admission, Admission::Refused(_) | Admission::Unknown) {
-        report.breach(Rule::Takeover, || describe("no other gateway had a client"));
+    let is_kept_out = matches!(admission, Admission::Refused(_) | Admission::NoUrl(_) | Admission::Unknown);
+    if let Some(first) = index.first_use(attach) {
+        if is_kept_out && is_still_good(index, first.attach, span.end) {
+            report.breach(Rule::Takeover, || describe("nobody else had had the disk since that URL did"));
+        }
+        return;
+    }
+    // A node takes a moment to notice that its client has gone.
+    let vacant = owner.is_none_or(|owner| owner.open_until().saturating_add(SLACK) <= span.start);
+    if calm && vacant && is_kept_out {
+        report.breach(Rule::Takeover, || describe("it had no other client"));
     }
 
-    let Some(owner) = owner.filter(|_| *admission != Admission::Unreachable) else { return };
+    let is_a_move = |owner: &&Session| owner.attach.node != *node && *admission != Admission::Unreachable;
+    let Some(owner) = owner.filter(is_a_move) else { return };
     for (fault, _) in &index.faults {
         let silenced = matches!(fault.kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Isolate)
             && fault.nodes == [owner.attach.node.as_str()];
@@ -256,17 +282,11 @@ fn check_command(index: &Index, command: &Command, report: &mut Report) {
         "it took effect"
     } else if command.done() && blocker.is_some_and(|session| index.secure(session, command.span.end)) {
         "a client was on the disk"
-    } else if !command.feared_nodes().is_empty() {
-        if reservations::may_fear_old_vms(index, command) {
-            return;
-        }
-        "no VM that it names can have been cut off there"
     } else if calm
         && blocker.is_none()
         && reserved.is_none()
         && !command.done()
         && command.took_effect != Some(true)
-        && !reservations::needs_force(index, command)
     {
         "nothing stood in its way"
     } else {

@@ -81,7 +81,7 @@ fn count(index: &Index, counts: &mut Counts) {
             Front::Vhost => counts.vhost_requests += requests,
             Front::Transfer => continue,
         }
-        if session.attach.part.is_some() {
+        if session.attach.part().is_some() {
             let waited_long = |r: &&&Request| r.succeeded() && r.span.length() > 26 * SECOND;
             counts.reserved_requests += requests;
             counts.long_waits += session.requests.iter().filter(waited_long).count() as u64;
@@ -100,7 +100,7 @@ fn count(index: &Index, counts: &mut Counts) {
             counts.wakings += u64::from(span.start.saturating_sub(busy_until) >= 6 * SECOND);
             busy_until = busy_until.max(span.end);
         }
-        for gap in &session.interruptions {
+        for gap in index.downtimes(&session.attach.node).filter(|gap| gap.start > session.attach.span.end) {
             let resumed = || session.requests.iter().filter(|r| r.succeeded() && r.span.end > gap.end);
             counts.reconnections += u64::from(resumed().next().is_some());
             counts.resumed_requests += resumed().filter(|r| r.span.start < gap.start).count() as u64;
@@ -135,6 +135,7 @@ fn count(index: &Index, counts: &mut Counts) {
         match event {
             Event::Attach(attach) => {
                 counts.refused_attaches += u64::from(matches!(attach.admission, Admission::Refused(_)));
+                counts.dead_names_tried += u64::from(attach.span.start > index.key_ended(attach));
             }
             Event::Volume(volume) => counts.clones_and_rollbacks += u64::from(volume.base.is_some()),
             Event::Snapshot(_) => counts.snapshots += 1,

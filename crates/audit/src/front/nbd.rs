@@ -47,6 +47,10 @@ pub fn connect(address: &str, export: &str, dialect: Dialect) -> Result<TcpStrea
     }
 }
 
+pub fn greets(address: &str) -> bool {
+    greet(address, Dialect { structured: false, export_name: false }).is_ok()
+}
+
 fn greet(address: &str, dialect: Dialect) -> io::Result<TcpStream> {
     let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
     let mut stream = TcpStream::connect_timeout(&address, GREETING_TIMEOUT)?;

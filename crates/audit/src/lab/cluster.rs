@@ -7,6 +7,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::fs::OFlags;
@@ -16,7 +17,9 @@ use super::drive::Drive;
 use super::network::{self, address};
 use super::trial::Trial;
 use crate::error::{Error, Result, at};
+use crate::history::{Event, Micros, SECOND};
 use crate::kelpie::Endpoint;
+use crate::record::Recorder;
 
 /// Nodes in the cluster at rest: five keepers, and two to take the place of two that are lost.
 pub const MEMBERS: usize = 7;
@@ -33,6 +36,7 @@ pub struct Cluster<'a> {
     processes: Vec<Option<Child>>,
     /// Older releases lack some flags, and are run to show that a scenario can fail.
     help: String,
+    recorder: Arc<Recorder>,
 }
 
 pub fn name(node: usize) -> String {
@@ -45,7 +49,7 @@ fn run_dir(node: usize) -> PathBuf {
 }
 
 impl<'a> Cluster<'a> {
-    pub fn found(trial: &'a Trial) -> Result<Cluster<'a>> {
+    pub fn found(trial: &'a Trial, recorder: Arc<Recorder>) -> Result<Cluster<'a>> {
         network::build(MACHINES).map_err(|error| Error::NoNamespaces(error.into()))?;
         let binary = &trial.options.kelpie;
         let secret = Command::new(binary).arg("secret").output().map_err(at(binary))?;
@@ -57,7 +61,8 @@ impl<'a> Cluster<'a> {
         let processes = (0..MACHINES).map(|_| None).collect();
         let help = Command::new(binary).args(["node", "--help"]).output().map_err(at(binary))?;
         let help = String::from_utf8_lossy(&help.stdout).into_owned();
-        let mut cluster = Cluster { trial, drives: drives.collect::<Result<_>>()?, processes, help };
+        let mut cluster =
+            Cluster { trial, drives: drives.collect::<Result<_>>()?, processes, help, recorder };
         if trial.scenario.needs_devices() {
             cluster.drives.iter_mut().try_for_each(Drive::mount_devices)?;
         }
@@ -114,14 +119,25 @@ impl<'a> Cluster<'a> {
 
     fn spawn(&mut self, node: usize, extra: &[&str]) -> Result<()> {
         self.processes[node] = Some(self.launch(node, &name(node), &self.drives[node], extra)?);
+        let journal = &self.recorder.journal;
+        journal.log(Event::Start(name(node), journal.now()));
         Ok(())
+    }
+
+    /// The node has just been seen to be dead. It may have stopped serving as early as `since`.
+    fn note_death(&self, node: usize, since: Micros) {
+        let journal = &self.recorder.journal;
+        journal.log(Event::Death(name(node), journal.since(since)));
     }
 
     fn launch(&self, node: usize, name: &str, drive: &Drive, extra: &[&str]) -> Result<Child> {
         let (options, path) = (&self.trial.options, self.log_path(node));
         let log = File::options().create(true).append(true).open(&path).map_err(at(&path))?;
-        let Endpoint { api, nbd, vhost_dir, .. } = self.trial.endpoint(node);
-        let vhost = vhost_dir.iter().flat_map(|folder| [OsStr::new("--vhost-dir"), folder.as_os_str()]);
+        let Endpoint { api, nbd, socket_dir, .. } = self.trial.endpoint(node);
+        if let Some(folder) = &socket_dir {
+            fs::create_dir_all(folder).map_err(at(folder))?;
+        }
+        let vhost = socket_dir.iter().flat_map(|folder| [OsStr::new("--socket-dir"), folder.as_os_str()]);
         let peer = |node| format!("{}:7400", address(node));
         let peers: Vec<_> = (0..MACHINES).map(peer).collect();
         let child = network::inside(node, &options.kelpie)
@@ -160,19 +176,23 @@ impl<'a> Cluster<'a> {
 
     /// All at the same instant, as nearly as can be.
     pub fn kill(&mut self, nodes: &[usize]) {
+        let since = self.recorder.journal.now();
         self.signal(nodes, Signal::KILL);
-        for mut child in nodes.iter().filter_map(|node| self.processes[*node].take()) {
+        for &node in nodes {
+            let Some(mut child) = self.processes[node].take() else { continue };
             child.wait().expect("a child can be waited for");
+            self.note_death(node, since);
         }
     }
 
     /// SIGTERM. Says what went wrong if the node didn't stop cleanly.
     pub fn stop(&mut self, node: usize) -> Option<String> {
         self.processes[node].as_ref()?;
+        let since = self.recorder.journal.now();
         self.signal(&[node], Signal::TERM);
         let asked = Instant::now();
         while asked.elapsed() < STOP_TIMEOUT {
-            match self.exited(node) {
+            match self.exited_since(node, since) {
                 Some(status) => {
                     return (!status.success()).then(|| format!("answered SIGTERM with {status}"));
                 }
@@ -185,8 +205,14 @@ impl<'a> Cluster<'a> {
 
     /// Reports, once, that a node has exited by itself.
     pub fn exited(&mut self, node: usize) -> Option<ExitStatus> {
+        // It may have died a while ago, if we were busy.
+        self.exited_since(node, self.recorder.journal.now().saturating_sub(10 * SECOND))
+    }
+
+    fn exited_since(&mut self, node: usize, since: Micros) -> Option<ExitStatus> {
         let status = self.processes[node].as_mut()?.try_wait().expect("a child can be waited for")?;
         self.processes[node] = None;
+        self.note_death(node, since);
         Some(status)
     }
 

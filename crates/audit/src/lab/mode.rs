@@ -6,15 +6,15 @@ use serde::{Deserialize, Serialize};
 use super::batch::Options;
 use crate::record::UNLIMITED_RATE;
 
-const CACHING_DISKS: usize = 2;
+const VM_DISKS: usize = 2;
 
-/// In all but the first, guests use both front ends.
+/// In all but the first, VMs use vhost-user, beside tools that use NBD.
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Mode {
     /// NBD alone
     Plain,
-    /// NBD and vhost-user, and nothing else special
+    /// Twice as many VMs on vhost-user, and nothing else special
     Vhost,
     /// Writes of 16 KiB and more go straight to their holders
     Staged,
@@ -85,9 +85,11 @@ impl Mode {
             Mode::Bulk => (load.large_share, load.depth, load.rate) = (33, 16, 400),
             Mode::Snapshots => (load.snapshots, load.disk_mib) = (12, 12),
         }
-        // So that every fault meets cached writes. They come on top, since bare names need their share too.
-        if load.reserved + load.caching == 0 {
-            (load.disks, load.caching) = (load.disks + CACHING_DISKS, CACHING_DISKS);
+        // So that every fault meets VMs. They come on top, since URLs need their share too. Only a VM can use
+        // vhost-user, so all of these do.
+        if load.reserved == 0 {
+            let count = if self == Mode::Vhost { 2 * VM_DISKS } else { VM_DISKS };
+            (load.disks, load.reserved, load.vhost_share) = (load.disks + VM_DISKS, count, 100);
         }
     }
 

@@ -62,8 +62,8 @@ impl Trial {
     pub fn endpoint(&self, node: usize) -> Endpoint {
         let (name, ip) = (cluster::name(node), network::address(node));
         // The trial has a /run of its own, and a socket's path must be short.
-        let vhost_dir = (self.mode != Mode::Plain).then(|| format!("/run/vhost-{name}").into());
-        Endpoint { name, api: format!("{ip}:7401"), nbd: format!("{ip}:7402"), vhost_dir }
+        let socket_dir = (self.mode != Mode::Plain).then(|| format!("/run/vhost-{name}").into());
+        Endpoint { name, api: format!("{ip}:7401"), nbd: format!("{ip}:7402"), socket_dir }
     }
 
     pub fn run(&self) -> Result<Report> {
@@ -79,13 +79,13 @@ impl Trial {
         for name in self.scenario.evidence().iter().chain(self.mode.evidence()) {
             journal.log(Event::Needed((*name).into()));
         }
-        let cluster = Cluster::found(self)?;
         let kelpie = Kelpie {
             binary: self.options.kelpie.clone(),
             secret_file: self.secret_file(),
             members: (0..hosts).map(|node| self.endpoint(node)).collect::<Vec<_>>().into(),
         };
         let recorder = Recorder::new(journal, kelpie, self.options.load.clone());
+        let cluster = Cluster::found(self, recorder.clone())?;
         if !recorder.await_health(|| ()) {
             return Err(Error::NeverServed);
         }

@@ -100,10 +100,9 @@ impl Recorder {
         let (verdict, output) = loop {
             let output = self.attempt(&mut command, rng);
             let refusals = command.exits.iter().filter(|exit| **exit == Some(1)).count();
-            let needs_force = command.is_told_to_force() || !command.feared_nodes().is_empty();
             if command.done() {
                 break (Verdict::Done(command.span), output);
-            } else if refusals >= REFUSALS || needs_force || self.out_of_time() {
+            } else if refusals >= REFUSALS || self.out_of_time() {
                 break (if command.refused() { Verdict::Refused } else { Verdict::Unknown }, output);
             }
             sleep_ms(400);

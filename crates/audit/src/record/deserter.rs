@@ -9,12 +9,12 @@ use std::os::unix::net::UnixStream;
 
 use fastrand::Rng;
 
-use super::{Recorder, sleep_ms};
+use super::urls::Url;
+use super::{Recorder, link, sleep_ms};
 use crate::front::nbd;
 use crate::history::{
-    Admission, Attach, Detach, Ending, Event, Front, Id, Micros, Op, Reply, Request, Span, Target, Volume,
+    Admission, Attach, Detach, Ending, Event, Front, Id, Key, Micros, Op, Reply, Request, Span,
 };
-use crate::kelpie::Endpoint;
 
 pub struct Deserter<'a> {
     recorder: &'a Recorder,
@@ -30,18 +30,17 @@ pub struct Deserter<'a> {
 }
 
 impl<'a> Deserter<'a> {
-    pub fn open(recorder: &'a Recorder, node: &Endpoint, volume: &Volume, rng: &mut Rng) -> Option<Self> {
+    pub fn open(recorder: &'a Recorder, url: &Url, rng: &mut Rng) -> Option<Self> {
         let journal = &recorder.journal;
         let tell_tale = UnixStream::pair().expect("there are descriptors to spare");
         let (session, start) = (journal.new_id(), journal.now());
-        let dialect = nbd::Dialect { structured: rng.bool(), export_name: false };
-        let stream = nbd::connect(&node.nbd, &volume.name, dialect);
+        let stream = link::connect(&url.node, &url.export, rng);
         journal.log(Event::Attach(Attach {
             session,
-            target: Target::Volume(volume.id),
-            node: node.name.clone(),
+            target: url.target,
+            node: url.node.name.clone(),
             front: Front::Nbd,
-            part: None,
+            key: Key::Url(url.id),
             span: journal.since(start),
             admission: stream.as_ref().map_or_else(Admission::clone, |_| Admission::Granted),
         }));

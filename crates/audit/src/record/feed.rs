@@ -4,7 +4,7 @@ use std::sync::Mutex;
 
 use super::link::PROBES;
 use super::load::Appetite;
-use super::session::{Contact, Session};
+use super::session::Session;
 use super::workload::Workload;
 use super::{Recorder, sleep_ms};
 use crate::history::{Micros, Op, SECOND};
@@ -66,16 +66,14 @@ pub fn feed(
 /// Tries a superseded session for long enough that its node may wake up, or be given the disk again.
 fn probe(recorder: &Recorder, session: &Session, workload: &Mutex<Workload>) {
     for _ in 0..PROBES {
-        if session.closed() || session.contact() != Contact::Unbroken || recorder.stopping() {
+        if session.closed() || recorder.stopping() {
             break;
         }
         let op = workload.lock().unwrap().probe();
         session.submit(op);
         sleep_ms(100);
     }
-    while session.contact() == Contact::Unbroken
-        && session.waiting().is_some_and(|waited| waited < GIVE_UP_AFTER)
-    {
+    while session.waiting().is_some_and(|waited| waited < GIVE_UP_AFTER) {
         sleep_ms(100);
     }
     session.close();

@@ -8,10 +8,10 @@ use fastrand::Rng;
 
 use super::deserter::Deserter;
 use super::lane::Lane;
-use super::session::Session;
+use super::session::{Session, Width};
+use super::urls::Url;
 use super::{Recorder, Whereabouts, sleep_ms};
 use crate::history::{DESERTION_GRACE, Event, Kind, Op, SECOND, Target, Volume};
-use crate::kelpie::Endpoint;
 use crate::sector::{BLOCK, MIB};
 
 /// The sizes of a queue's requests, in sectors, and the most of each.
@@ -22,7 +22,7 @@ const RIVAL_REQUESTS: usize = 200;
 
 struct Flood<'a> {
     recorder: &'a Arc<Recorder>,
-    node: Endpoint,
+    url: Url,
     volume: Volume,
 }
 
@@ -30,14 +30,15 @@ pub fn run(lane: &Lane, mut rng: Rng) {
     let (recorder, rng) = (&lane.recorder, &mut rng);
     while !recorder.stopping() {
         let Some(volume) = lane.volume(rng) else { continue };
-        let (node, _) = recorder.pick_gateway(rng, None);
+        let node = recorder.pick_gateway(rng, None);
         let whereabouts = Whereabouts { disk: volume.name.clone(), gateway: node.name.clone() };
         recorder.guests.lock().unwrap().insert(lane.index, whereabouts);
-        let flood = Flood { recorder, node, volume };
-        let Some(first) = flood.connect(rng) else {
+        let target = Target::Volume(volume.id);
+        let Some((first, url)) = Session::open(recorder, node, target, &volume.name, Width::One, rng) else {
             sleep_ms(100);
             continue;
         };
+        let flood = Flood { recorder, url, volume };
         let last = if rng.u32(0..4) > 0 { flood.desert(first, rng) } else { Some(flood.crowd(first, rng)) };
         if let Some(session) = last {
             // Time for whatever is left to land.
@@ -50,7 +51,7 @@ pub fn run(lane: &Lane, mut rng: Rng) {
 impl Flood<'_> {
     /// Returns the connection that took the deserter's place.
     fn desert(&self, first: Arc<Session>, rng: &mut Rng) -> Option<Arc<Session>> {
-        let Some(deserter) = Deserter::open(self.recorder, &self.node, &self.volume, rng) else {
+        let Some(deserter) = Deserter::open(self.recorder, &self.url, rng) else {
             return Some(first);
         };
         let (stalled, reconnects) = (self.await_stall(&first, rng), rng.u32(0..3) == 0);
@@ -142,8 +143,7 @@ impl Flood<'_> {
     }
 
     fn connect(&self, rng: &mut Rng) -> Option<Arc<Session>> {
-        let target = Target::Volume(self.volume.id);
-        Session::open_single(self.recorder, self.node.clone(), target, None, &self.volume.name, rng)
+        Session::reopen(self.recorder, &self.url, rng)
     }
 
     fn tally(&self, what: &str) {

@@ -1,6 +1,7 @@
 //! A lane's guest: keeps its disk busy, moves it from node to node, and fights for it when a gateway
-//! goes quiet. Connections that lose the disk are kept, and must never work again.
+//! goes quiet. Connections and URLs that lose the disk are kept, and must never work again.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, Scope};
 
@@ -8,13 +9,17 @@ use fastrand::Rng;
 
 use super::feed::{GIVE_UP_AFTER, Pace, feed};
 use super::lane::Lane;
-use super::session::{Contact, Session};
+use super::session::{Session, Width};
+use super::urls::Url;
 use super::workload::Workload;
 use super::{Moment, Recorder, Whereabouts, sleep_ms};
+use crate::front::nbd;
 use crate::history::{Micros, SECOND, Target, Volume};
 
-/// How long a guest waits for its node to be restarted. Some never are.
-const RECONNECT_FOR: Micros = 15 * SECOND;
+/// How many of its URLs a guest remembers, to try them again.
+const URLS_KEPT: usize = 4;
+/// How long a guest may wait for its node to be restarted, to try its URL there.
+const RESTART_WAIT: Micros = 2 * SECOND;
 
 /// A session, and the pace of the thread that feeds it.
 struct Visit {
@@ -30,13 +35,16 @@ struct Guest<'scope, 'env> {
     rng: Rng,
     /// Whether its last session ended with its node.
     orphaned: bool,
+    /// The latest is last.
+    urls: VecDeque<Url>,
 }
 
 pub fn run(lane: &Lane, mut rng: Rng) {
     let recorder = &lane.recorder;
     let workload = Mutex::new(Workload::new(rng.fork(), recorder.first_sectors(), recorder.load.large_share));
     thread::scope(|scope| {
-        let mut guest = Guest { scope, lane, recorder, workload: &workload, rng, orphaned: false };
+        let mut guest =
+            Guest { scope, lane, recorder, workload: &workload, rng, orphaned: false, urls: VecDeque::new() };
         while !recorder.stopping() {
             let Some(volume) = lane.volume(&mut guest.rng) else { continue };
             let mut visit = guest.attach(&volume, None);
@@ -51,6 +59,7 @@ pub fn run(lane: &Lane, mut rng: Rng) {
             if guest.rng.u32(0..4) == 0 && !recorder.stopping() {
                 lane.reshape(&mut guest.rng);
             }
+            guest.try_old_names(&volume);
         }
     });
 }
@@ -58,15 +67,21 @@ pub fn run(lane: &Lane, mut rng: Rng) {
 impl Guest<'_, '_> {
     fn attach(&mut self, volume: &Volume, rival: Option<&Session>) -> Option<Visit> {
         let (recorder, workload) = (self.recorder, self.workload);
-        let gateway = recorder.pick_gateway(&mut self.rng, rival.map(|session| &*session.node));
-        if self.orphaned
-            || rival.is_some_and(|session| session.failed() || session.waiting() > Some(SECOND / 2))
-        {
-            recorder.cues.give(Moment::Takeover, &gateway.0.name);
+        let is_stuck = rival.is_some_and(|session| session.failed() || session.waiting() > Some(SECOND / 2));
+        // A second URL at the rival's own node is as much an intruder as one elsewhere.
+        let avoided = rival.filter(|_| is_stuck || self.rng.u32(0..4) > 0);
+        let gateway = recorder.pick_gateway(&mut self.rng, avoided.map(|session| &*session.node));
+        if self.orphaned || is_stuck {
+            recorder.cues.give(Moment::Takeover, &gateway.name);
         }
         let sectors = self.lane.sectors();
-        let session =
-            Session::open(recorder, gateway, Target::Volume(volume.id), &volume.name, &mut self.rng)?;
+        let target = Target::Volume(volume.id);
+        let (session, url) =
+            Session::open(recorder, gateway, target, &volume.name, Width::UpToThree, &mut self.rng)?;
+        if self.urls.len() == URLS_KEPT {
+            self.urls.pop_front();
+        }
+        self.urls.push_back(url);
         workload.lock().unwrap().confine(sectors);
         self.orphaned = false;
         let whereabouts = Whereabouts { disk: volume.name.clone(), gateway: session.node.clone() };
@@ -111,7 +126,7 @@ impl Guest<'_, '_> {
         None
     }
 
-    /// Watches over a visit until it ends. Returns the next one if it ended in a takeover or a migration.
+    /// Watches over a visit until it ends. Returns the next one if it ended in a takeover.
     fn stay(&mut self, volume: &Volume, visit: Visit) -> Option<Visit> {
         let (journal, session) = (&self.recorder.journal, &visit.session);
         let longest = self.recorder.load.stay * SECOND;
@@ -123,10 +138,6 @@ impl Guest<'_, '_> {
             if self.rng.u32(0..5) < 2 { GIVE_UP_AFTER } else { self.rng.u64(SECOND / 2..2 * SECOND) };
         while !session.closed() {
             sleep_ms(50);
-            if session.contact() != Contact::Unbroken {
-                self.sit_out_restart(session);
-                continue;
-            }
             let (now, waiting) = (journal.now(), session.waiting());
             if waiting > Some(patience) || session.failed() || now > intrude_at {
                 intrude_at = Micros::MAX;
@@ -145,10 +156,6 @@ impl Guest<'_, '_> {
                 }
                 session.close();
             } else if pace == Pace::Busy && (now > leave_at || self.recorder.stopping()) {
-                if session.can_migrate() && !self.recorder.stopping() && self.rng.u32(0..3) == 0 {
-                    *visit.pace.lock().unwrap() = Pace::Idle;
-                    return session.migrate(|| self.attach(volume, Some(session)));
-                }
                 match self.rng.u32(0..5) {
                     0 if waiting < Some(SECOND / 2) => session.close(),
                     1 | 2 => *visit.pace.lock().unwrap() = Pace::Flushing,
@@ -160,21 +167,26 @@ impl Guest<'_, '_> {
         None
     }
 
-    /// Usually reconnects, as QEMU would. The disk isn't sought elsewhere meanwhile: docs/guests.md
-    /// says that the old QEMU must be gone first, since one that reconnects is a new client.
-    fn sit_out_restart(&mut self, session: &Arc<Session>) {
-        let willing = self.rng.u32(0..4) > 0;
-        while !session.closed() {
-            let hopeless = match session.contact() {
-                Contact::Unbroken => return,
-                Contact::Lost(since) => !willing || self.recorder.journal.now() > since + RECONNECT_FOR,
-                Contact::Regaining(_) => session.waiting() > Some(GIVE_UP_AFTER),
-            };
-            if hopeless || session.failed() {
-                return session.close();
+    /// Between visits the disk has no client, so a dead URL has no other reason to be refused.
+    fn try_old_names(&mut self, volume: &Volume) {
+        let (recorder, rng) = (self.recorder, &mut self.rng);
+        let Some(latest) = self.urls.back() else { return };
+        if self.orphaned {
+            // Others go straight on, so that a takeover still meets a gateway that has just died.
+            if rng.u32(0..3) == 0 {
+                let until = recorder.journal.now() + RESTART_WAIT;
+                while !nbd::greets(&latest.node.nbd) && recorder.journal.now() < until {
+                    sleep_ms(50);
+                }
+                latest.try_again(recorder, rng);
             }
-            session.reconnect();
-            sleep_ms(200);
+            return;
+        }
+        match rng.u32(0..8) {
+            0 => recorder.try_bare_name(&latest.node, &volume.name),
+            1..3 => latest.try_again(recorder, rng),
+            3..6 => self.urls[rng.usize(..self.urls.len())].try_again(recorder, rng),
+            _ => {}
         }
     }
 }

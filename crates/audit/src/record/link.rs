@@ -2,12 +2,13 @@
 
 use std::io::{self, Write};
 use std::net::{Shutdown, TcpStream};
+use std::path::Path;
 
 use fastrand::Rng;
 
 use super::Recorder;
 use crate::front::{nbd, vhost};
-use crate::history::{Admission, Front, Id, Op};
+use crate::history::{Admission, Id, Op};
 use crate::kelpie::Endpoint;
 use crate::sector::Pattern;
 
@@ -20,24 +21,21 @@ pub enum Link {
 }
 
 impl Link {
-    pub fn open(
-        recorder: &Recorder,
-        node: &Endpoint,
-        front: Front,
-        export: &str,
-        rng: &mut Rng,
-    ) -> Result<Link, Admission> {
-        match front {
-            Front::Nbd => connect_all(node, export, rng).map(Link::Nbd),
-            Front::Transfer => unreachable!("guests don't use it"),
-            Front::Vhost => {
-                let folder = node.vhost_dir.as_ref().expect("the node was chosen for having one");
-                Link::plug(recorder, vhost::Socket::InFolder(folder, export), rng)
-            }
+    /// Up to three connections.
+    pub fn open(node: &Endpoint, export: &str, rng: &mut Rng) -> Result<Link, Admission> {
+        let mut connections = vec![connect(node, export, rng)?];
+        for _ in 0..rng.usize(0..3) {
+            let dialect = nbd::Dialect { structured: rng.bool(), export_name: rng.bool() };
+            connections.push(nbd::connect(&node.nbd, export, dialect).map_err(|_| Admission::Unknown)?);
         }
+        Ok(Link::Nbd(connections))
     }
 
-    pub fn plug(recorder: &Recorder, socket: vhost::Socket, rng: &mut Rng) -> Result<Link, Admission> {
+    pub fn open_single(node: &Endpoint, export: &str, rng: &mut Rng) -> Result<Link, Admission> {
+        Ok(Link::Nbd(vec![connect(node, export, rng)?]))
+    }
+
+    pub fn plug(recorder: &Recorder, socket: &Path, rng: &mut Rng) -> Result<Link, Admission> {
         let depth = recorder.load.greatest_depth() + PROBES + 1;
         vhost::Device::attach(socket, depth, recorder.pattern, rng).map(Link::Vhost)
     }
@@ -68,13 +66,7 @@ impl Link {
     }
 }
 
-fn connect_all(node: &Endpoint, export: &str, rng: &mut Rng) -> Result<Vec<TcpStream>, Admission> {
-    // The first connection uses NBD_OPT_GO, so that a refusal can be told from a crash.
-    let first = nbd::Dialect { structured: rng.bool(), export_name: false };
-    let mut connections = vec![nbd::connect(&node.nbd, export, first)?];
-    for _ in 0..rng.usize(0..3) {
-        let dialect = nbd::Dialect { structured: rng.bool(), export_name: rng.bool() };
-        connections.push(nbd::connect(&node.nbd, export, dialect).map_err(|_| Admission::Unknown)?);
-    }
-    Ok(connections)
+/// With NBD_OPT_GO, so that a refusal can be told from a crash.
+pub fn connect(node: &Endpoint, export: &str, rng: &mut Rng) -> Result<TcpStream, Admission> {
+    nbd::connect(&node.nbd, export, nbd::Dialect { structured: rng.bool(), export_name: false })
 }

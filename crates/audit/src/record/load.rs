@@ -5,7 +5,7 @@ pub const UNLIMITED_RATE: u64 = 1_000_000_000;
 
 #[derive(Clone, clap::Args, serde::Serialize, serde::Deserialize)]
 pub struct Load {
-    /// Disks under load at once; every other one is writeback.
+    /// Disks under load at once.
     #[arg(long, default_value_t = 4)]
     pub disks: usize,
     /// Further disks, whose guests keep falling idle for 6 to 12 seconds.
@@ -35,12 +35,9 @@ pub struct Load {
     /// How many of the disks have NBD clients that send all they can, and often close without waiting.
     #[arg(long, default_value_t = 0)]
     pub deserters: usize,
-    /// How many of the disks are reserved for VMs, which reconnect, migrate and are replaced.
+    /// How many of the last of the disks are reserved for VMs, which reconnect, migrate and are replaced.
     #[arg(long, default_value_t = 0)]
     pub reserved: usize,
-    /// How many of the last of the disks are reserved too, and all writeback. Only a reservation's writes are cached.
-    #[arg(long, default_value_t = 0)]
-    pub caching: usize,
     /// Crowd the guests onto this many nodes.
     #[arg(long, value_parser = clap::value_parser!(u32).range(2..))]
     pub gateways: Option<u32>,
@@ -56,7 +53,7 @@ pub struct Load {
     /// Also resize, flatten, import and export disks, and try to write to snapshots.
     #[arg(long)]
     pub chores: bool,
-    /// The percentage of sessions that use vhost-user, if any node has a folder for its sockets.
+    /// The percentage of VMs that use vhost-user, if any node has a folder for its sockets.
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(0..=100))]
     pub vhost_share: u32,
     /// Seconds that the cluster gets to become healthy after a fault.

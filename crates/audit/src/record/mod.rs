@@ -16,6 +16,7 @@ mod load;
 mod scheduler;
 mod session;
 mod transfer;
+mod urls;
 mod vm;
 mod workload;
 
@@ -27,7 +28,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::history::{Event, Front, Id, IncidentKind, Journal, NEVER, SECOND};
+use crate::history::{Event, Id, IncidentKind, Journal, NEVER, SECOND};
 use crate::kelpie::{Endpoint, Kelpie, Outcome};
 use crate::sector::{MIB, Pattern};
 use cue::Cues;
@@ -195,15 +196,17 @@ impl Recorder {
         self.journal.log(Event::Tally(name.into(), 1));
     }
 
-    fn pick_gateway(&self, rng: &mut Rng, avoid: Option<&str>) -> (Endpoint, Front) {
+    fn pick_gateway(&self, rng: &mut Rng, avoid: Option<&str>) -> Endpoint {
+        self.pick_gateway_for(rng, avoid, false)
+    }
+
+    /// Only some nodes may be able to serve vhost-user, so for that one of those is preferred.
+    fn pick_gateway_for(&self, rng: &mut Rng, avoid: Option<&str>, wants_vhost: bool) -> Endpoint {
         let mut nodes = self.kelpie.members();
         nodes.truncate(self.load.gateways.map_or(usize::MAX, |count| count as usize));
         rng.shuffle(&mut nodes);
-        let allowed = || nodes.iter().filter(|node| Some(&*node.name) != avoid);
-        match allowed().find(|node| node.vhost_dir.is_some()) {
-            Some(node) if rng.u32(0..100) < self.load.vhost_share => (node.clone(), Front::Vhost),
-            _ => (allowed().next().unwrap_or(&nodes[0]).clone(), Front::Nbd),
-        }
+        nodes.sort_by_key(|node| (Some(&*node.name) == avoid, wants_vhost && node.socket_dir.is_none()));
+        nodes.swap_remove(0)
     }
 
     /// The size that every disk starts with.

@@ -11,11 +11,11 @@ use serde_json::Value as Json;
 
 use super::command::Verdict;
 use super::lane::Lane;
-use super::session::Session;
+use super::session::{Session, Width};
 use super::vm::{Role, Vm};
 use super::workload::Workload;
 use super::{Moment, Recorder, Whereabouts, sleep_ms};
-use crate::history::{Command, Event, Front, Id, Micros, NEVER, Part, PartEnd, SECOND, Span, Target, Volume};
+use crate::history::{Command, Event, Id, Key, Micros, NEVER, Part, PartEnd, SECOND, Span, Target, Volume};
 use crate::kelpie::Endpoint;
 
 /// How long a replaced VM keeps trying: long enough for its node, or its successor's, to be restarted.
@@ -51,6 +51,12 @@ pub fn run(lane: &Lane, mut rng: Rng) {
     });
 }
 
+/// Without an export the VM is refused, which the checker reports.
+fn export_in(output: &str) -> String {
+    let printed: Json = serde_json::from_str(output).unwrap_or_default();
+    printed["export"].as_str().unwrap_or_default().to_owned()
+}
+
 impl Scheduler<'_, '_> {
     /// Runs one VM after another on the disk, and leaves it with no reservation.
     fn serve(&mut self, volume: &Volume) {
@@ -66,11 +72,12 @@ impl Scheduler<'_, '_> {
     }
 
     fn reserve(&mut self, volume: &Volume, force: bool) -> Option<Arc<Vm>> {
-        let (node, front) = self.recorder.pick_gateway(&mut self.rng, None);
-        let (id, socket, flag) = self.new_part(&node, front == Front::Vhost);
-        let (reservation, waits) = (self.recorder.journal.new_id(), self.lane.index % 4 < 2);
+        let wants_vhost = self.rng.u32(0..100) < self.recorder.load.vhost_share;
+        let node = self.recorder.pick_gateway_for(&mut self.rng, None, wants_vhost);
+        let (id, socket, flag) = self.new_part(&node, wants_vhost);
+        let waits = self.lane.index.is_multiple_of(2);
         let line = format!(
-            "disk attach {} --node {} --owner vm{reservation} --outage {}{}{flag}",
+            "disk attach {} --node {} --owner vm{id} --outage {}{}{flag}",
             volume.name,
             node.name,
             if waits { "wait" } else { "fail" },
@@ -79,18 +86,15 @@ impl Scheduler<'_, '_> {
         let (verdict, Command { span, .. }, output) = self.command(&line, &node);
         self.note_end(&verdict, span, |_| true);
         let Verdict::Done(_) = verdict else { return None };
-        // Without an export the VM is refused, which the checker reports.
-        let printed: Json = serde_json::from_str(&output).unwrap_or_default();
-        let export = printed["export"].as_str().unwrap_or_default().to_owned();
-        let part = Part { id, reservation, volume: volume.id, node: node.name.clone(), waits, span };
-        Some(self.start(Vm::new(part, node, export, socket, Role::Running)))
+        let part = Part { id, source: None, volume: volume.id, node: node.name.clone(), waits, span };
+        Some(self.start(Vm::new(part, node, export_in(&output), socket, Role::Running)))
     }
 
     /// Its id, its socket if it can have one, and the flag that asks for that.
     fn new_part(&self, node: &Endpoint, over_vhost: bool) -> (Id, Option<PathBuf>, String) {
         let id = self.recorder.journal.new_id();
         let socket =
-            node.vhost_dir.as_ref().filter(|_| over_vhost).map(|folder| folder.join(format!("part{id}")));
+            node.socket_dir.as_ref().filter(|_| over_vhost).map(|folder| folder.join(format!("part{id}")));
         let flag = socket.as_ref().map(|path| format!(" --vhost {}", path.display()));
         (id, socket, flag.unwrap_or_default())
     }
@@ -131,27 +135,20 @@ impl Scheduler<'_, '_> {
 
     /// Finishes a live migration, or abandons it at some step. Returns the VM that is left with the only part.
     fn migrate(&mut self, volume: &Volume, source: Arc<Vm>) -> Option<Arc<Vm>> {
-        let node = self.recorder.pick_gateway(&mut self.rng, Some(&source.node.name)).0;
-        let (id, socket, flag) = self.new_part(&node, source.socket.is_some());
-        // The export is about to be good at that node again, so no earlier source may be left there.
-        let is_there = |vm: &&Arc<Vm>| vm.export == source.export && vm.node.name == node.name;
-        self.started.iter().filter(is_there).for_each(|vm| self.switch_off(vm));
+        let wants_vhost = source.socket.is_some();
+        let node = self.recorder.pick_gateway_for(&mut self.rng, Some(&source.node.name), wants_vhost);
+        let (id, socket, flag) = self.new_part(&node, wants_vhost);
+        // Earlier sources at that node are still on, and must not pass for the new VM.
         let line = format!("disk migrate {} --to {}{flag}", volume.name, node.name);
-        let (verdict, Command { span, .. }, _) = match self.command(&line, &node) {
-            // Only the checker knows of the faults, so it judges whether this refusal had a cause.
-            (Verdict::Refused, plain, _) if !plain.feared_nodes().is_empty() => {
-                self.recorder.tally("migrations that needed force");
-                self.command(&format!("{line} --force"), &node)
-            }
-            outcome => outcome,
-        };
+        let (verdict, Command { span, .. }, output) = self.command(&line, &node);
         match verdict {
             Verdict::Done(_) => {}
             Verdict::Refused => return Some(source),
             Verdict::Unknown => return None,
         }
-        let part = Part { id, node: node.name.clone(), span, ..source.part.clone() };
-        let target = self.start(Vm::new(part, node, source.export.clone(), socket, Role::Incoming));
+        let part =
+            Part { id, source: Some(source.part.id), node: node.name.clone(), span, ..source.part.clone() };
+        let target = self.start(Vm::new(part, node, export_in(&output), socket, Role::Incoming));
 
         let steps = self.rng.u32(0..8);
         if steps > 0 {
@@ -169,6 +166,17 @@ impl Scheduler<'_, '_> {
         *survivor.role.lock().unwrap() = Role::Running;
         self.step(&survivor, &leaver);
         self.recorder.tally(if finishes { "migrations finished" } else { "migrations abandoned" });
+        if finishes && survivor.has_written.load(Relaxed) && self.rng.bool() {
+            self.recorder.tally("sources resumed after their destinations had written");
+            *leaver.role.lock().unwrap() = Role::Running;
+            self.step(&survivor, &leaver);
+            if self.rng.u32(0..4) == 0 {
+                // Calling it off now must not bring the source back.
+                self.detach(volume, &survivor);
+                self.step(&leaver, &leaver);
+                return None;
+            }
+        }
         self.detach(volume, &leaver).then_some(survivor)
     }
 
@@ -202,19 +210,20 @@ impl Scheduler<'_, '_> {
     /// Tries something that `vm`'s reservation forbids.
     fn intrude(&mut self, volume: &Volume, vm: &Vm) {
         let (recorder, rng) = (self.recorder, &mut self.rng);
-        let node = recorder.pick_gateway(rng, Some(&vm.node.name)).0;
-        let line = match rng.u32(0..7) {
+        let node = recorder.pick_gateway(rng, Some(&vm.node.name));
+        let line = match rng.u32(0..8) {
             0 | 1 => self.lane.destructive_line(volume, rng),
             2 => format!("disk export {} /dev/null", volume.name),
             3 => format!("disk attach {} --node {} --owner stranger", volume.name, node.name),
+            4 => return recorder.try_bare_name(&vm.node, &volume.name),
             choice => {
-                let (node, part, export) = match choice {
-                    4 => (node, Some(vm.part.id), &vm.export),
-                    5 => (node, None, &volume.name),
-                    _ => (vm.node.clone(), None, &volume.name),
+                let target = Target::Volume(volume.id);
+                let session = if choice == 5 {
+                    Session::open_export(recorder, &node, target, Key::Part(vm.part.id), &vm.export, rng)
+                } else {
+                    let node = if choice == 6 { node } else { vm.node.clone() };
+                    Session::open(recorder, node, target, &volume.name, Width::One, rng).map(|it| it.0)
                 };
-                let session =
-                    Session::open_single(recorder, node, Target::Volume(volume.id), part, export, rng);
                 return session.iter().for_each(|session| session.close());
             }
         };

@@ -9,11 +9,12 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::link::Link;
+use super::urls::Url;
 use super::{Recorder, sleep_ms};
-use crate::front::{Answer, nbd, vhost};
+use crate::front::{Answer, nbd};
 use crate::history::{
-    Admission, Attach, Detach, Ending, Event, Front, Id, IncidentKind, Interruption, Micros, Op, Reply,
-    Request, SECOND, Span, Target,
+    Admission, Attach, Detach, Ending, Event, Front, Id, IncidentKind, Key, Micros, Op, Reply, Request,
+    SECOND, Span, Target,
 };
 use crate::kelpie::Endpoint;
 
@@ -21,7 +22,6 @@ pub struct Session {
     pub id: Id,
     pub node: String,
     recorder: Arc<Recorder>,
-    target: Target,
     link: Link,
     state: Mutex<State>,
     changed: Condvar,
@@ -32,91 +32,95 @@ struct State {
     /// Ids only grow, so the first is the oldest.
     in_flight: BTreeMap<Id, (Op, Micros)>,
     failed: bool,
+    has_written: bool,
     ending: Option<Ending>,
-    contact: Contact,
-    /// When it last reconnected. Waits count from then.
-    reconnected: Micros,
 }
 
-/// An NBD session ends when its node hangs up. Over vhost-user it can carry on.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum Contact {
-    #[default]
-    Unbroken,
-    /// The node hung up then.
-    Lost(Micros),
-    /// The node hung up then, and is back. Until a request succeeds, it may still be trying for the disk.
-    Regaining(Micros),
+/// How many connections a session has.
+#[derive(Clone, Copy)]
+pub enum Width {
+    One,
+    UpToThree,
 }
 
 impl Session {
+    /// Through a new URL of the disk or snapshot `name`. The time that it takes to get one counts.
     pub fn open(
-        recorder: &Arc<Recorder>,
-        (node, front): (Endpoint, Front),
-        target: Target,
-        export: &str,
-        rng: &mut Rng,
-    ) -> Option<Arc<Session>> {
-        Session::begin(recorder, (node, front), target, None, |node| {
-            Link::open(recorder, node, front, export, rng)
-        })
-    }
-
-    /// With just one connection, over NBD. `part` is whose export it is, unless that is the bare name.
-    pub fn open_single(
         recorder: &Arc<Recorder>,
         node: Endpoint,
         target: Target,
-        part: Option<Id>,
+        name: &str,
+        width: Width,
+        rng: &mut Rng,
+    ) -> Option<(Arc<Session>, Url)> {
+        let (id, mut export) = (recorder.journal.new_id(), String::new());
+        let session = Session::begin(recorder, id, (&node, Front::Nbd), target, Key::Url(id), || {
+            export = recorder.ask_for_url(&node, name)?;
+            match width {
+                Width::One => Link::open_single(&node, &export, rng),
+                Width::UpToThree => Link::open(&node, &export, rng),
+            }
+        })?;
+        Some((session, Url { id, target, node, export }))
+    }
+
+    /// With one more connection to a URL that has been used.
+    pub fn reopen(recorder: &Arc<Recorder>, url: &Url, rng: &mut Rng) -> Option<Arc<Session>> {
+        Session::open_export(recorder, &url.node, url.target, Key::Url(url.id), &url.export, rng)
+    }
+
+    /// With just one connection, over NBD.
+    pub fn open_export(
+        recorder: &Arc<Recorder>,
+        node: &Endpoint,
+        target: Target,
+        key: Key,
         export: &str,
         rng: &mut Rng,
     ) -> Option<Arc<Session>> {
-        let dialect = nbd::Dialect { structured: rng.bool(), export_name: false };
-        Session::begin(recorder, (node, Front::Nbd), target, part, |node| {
-            Ok(Link::Nbd(vec![nbd::connect(&node.nbd, export, dialect)?]))
-        })
+        let id = recorder.journal.new_id();
+        Session::begin(recorder, id, (node, Front::Nbd), target, key, || Link::open_single(node, export, rng))
     }
 
     /// Over vhost-user, at the socket of a reservation's `part`.
     pub fn open_socket(
         recorder: &Arc<Recorder>,
-        node: Endpoint,
+        node: &Endpoint,
         target: Target,
         part: Id,
         path: &Path,
         rng: &mut Rng,
     ) -> Option<Arc<Session>> {
-        Session::begin(recorder, (node, Front::Vhost), target, Some(part), |_| {
-            Link::plug(recorder, vhost::Socket::Reserved(path), rng)
-        })
+        let (id, key) = (recorder.journal.new_id(), Key::Part(part));
+        Session::begin(recorder, id, (node, Front::Vhost), target, key, || Link::plug(recorder, path, rng))
     }
 
     fn begin(
         recorder: &Arc<Recorder>,
-        (node, front): (Endpoint, Front),
+        id: Id,
+        (node, front): (&Endpoint, Front),
         target: Target,
-        part: Option<Id>,
-        connect: impl FnOnce(&Endpoint) -> Result<Link, Admission>,
+        key: Key,
+        connect: impl FnOnce() -> Result<Link, Admission>,
     ) -> Option<Arc<Session>> {
-        let journal = &recorder.journal;
-        let (id, start) = (journal.new_id(), journal.now());
-        let link = connect(&node);
+        let (journal, node) = (&recorder.journal, node.name.clone());
+        let start = journal.now();
+        let link = connect();
         let admission = link.as_ref().map_or_else(Admission::clone, |_| Admission::Granted);
         let span = journal.since(start);
         journal.log(Event::Attach(Attach {
             session: id,
             target,
-            node: node.name.clone(),
+            node: node.clone(),
             front,
-            part,
+            key,
             span,
             admission,
         }));
         let session = Arc::new(Session {
             id,
-            node: node.name,
+            node,
             recorder: recorder.clone(),
-            target,
             link: link.ok()?,
             state: Mutex::default(),
             changed: Condvar::new(),
@@ -152,23 +156,6 @@ impl Session {
         Some(connections[0].local_addr().ok()?.port())
     }
 
-    pub fn contact(&self) -> Contact {
-        self.state().contact
-    }
-
-    /// Tries once, if contact is lost.
-    pub fn reconnect(self: &Arc<Self>) {
-        let (Contact::Lost(since), Link::Vhost(device)) = (self.contact(), &self.link) else { return };
-        if device.reconnect().is_ok() {
-            let mut state = self.state();
-            state.reconnected = self.log_interruption(since);
-            state.contact = Contact::Regaining(since);
-            drop(state);
-            self.start_listening();
-            self.submit(Op::read(0, 1));
-        }
-    }
-
     /// Whether the session is open with fewer than `depth` requests in flight, waiting a moment for that.
     pub fn has_room(&self, depth: usize) -> bool {
         let busy = |state: &mut State| state.in_flight.len() >= depth;
@@ -181,12 +168,17 @@ impl Session {
     pub fn waiting(&self) -> Option<Micros> {
         let state = self.state();
         let (_, (_, start)) = state.in_flight.first_key_value()?;
-        Some(self.recorder.journal.now() - state.reconnected.max(*start))
+        Some(self.recorder.journal.now() - start)
     }
 
     /// Whether any request has been answered with an error.
     pub fn failed(&self) -> bool {
         self.state().failed
+    }
+
+    /// Whether any write has succeeded.
+    pub fn has_written(&self) -> bool {
+        self.state().has_written
     }
 
     pub fn closed(&self) -> bool {
@@ -208,15 +200,12 @@ impl Session {
         let wait_for = |depth| loop {
             if self.has_room(depth) {
                 return !self.failed();
-            } else if self.closed()
-                || self.contact() != Contact::Unbroken
-                || self.waiting() > Some(15 * SECOND)
-            {
+            } else if self.closed() || self.waiting() > Some(15 * SECOND) {
                 return false;
             }
         };
         let asked = (0..sectors).step_by(STEP as usize).all(|first| {
-            self.submit(Op::read(first, STEP));
+            self.submit(Op::read(first, STEP.min(sectors - first)));
             wait_for(16)
         });
         let complete = asked && wait_for(1);
@@ -233,8 +222,8 @@ impl Session {
         matches!(self.link, Link::Vhost(_))
     }
 
-    /// Ends the session as the source of a live migration, and stays connected while `arrive` runs.
-    pub fn migrate<T>(&self, arrive: impl FnOnce() -> T) -> T {
+    /// Ends the session as the source of a live migration.
+    pub fn migrate(&self) {
         let journal = &self.recorder.journal;
         let stop = match &self.link {
             Link::Vhost(device) => device.stop_for_migration(journal, self.id),
@@ -247,59 +236,24 @@ impl Session {
         }
         // Time for the last answers to be recorded. A guest that has seen an error isn't migrated.
         sleep_ms(50);
-        if stop.is_err() || self.failed() || self.contact() != Contact::Unbroken {
-            self.close();
-            return arrive();
-        }
-        // The source has promised what a flush would.
-        let (id, span, reply) = (journal.new_id(), journal.since(journal.now()), Reply::Done(Vec::new()));
-        journal.log(Event::Request(Request { id, session: self.id, op: Op::FLUSH, span, reply }));
-        self.end(Ending::Migrated);
-        let arrived = arrive();
-        self.link.hang_up(false);
-        arrived
+        self.end(if stop.is_err() || self.failed() { Ending::ByClient } else { Ending::Migrated });
     }
 
-    fn end(&self, mut ending: Ending) {
+    fn end(&self, ending: Ending) {
         let mut state = self.state();
         if state.ending.is_some() {
             return;
         }
         let journal = &self.recorder.journal;
-        match state.contact {
-            Contact::Unbroken => {}
-            Contact::Lost(since) => {
-                ending = Ending::ByServer;
-                self.log_interruption(since);
-            }
-            Contact::Regaining(since) => journal.log(Event::Attach(Attach {
-                session: journal.new_id(),
-                target: self.target,
-                node: self.node.clone(),
-                front: Front::Vhost,
-                part: None,
-                span: journal.since(since),
-                admission: Admission::Unknown,
-            })),
-        }
         state.ending = Some(ending);
         let at = journal.now();
         journal.log(Event::Detach(Detach { session: self.id, at, ending }));
-        if ending != Ending::Migrated {
-            self.link.hang_up(state.in_flight.is_empty());
-        }
+        self.link.hang_up(state.in_flight.is_empty());
         for (id, (op, start)) in std::mem::take(&mut state.in_flight) {
             let (span, reply) = (Span { start, end: at }, Reply::Unanswered);
             journal.log(Event::Request(Request { id, session: self.id, op, span, reply }));
         }
         self.changed.notify_all();
-    }
-
-    /// Returns when it ended.
-    fn log_interruption(&self, start: Micros) -> Micros {
-        let span = self.recorder.journal.since(start);
-        self.recorder.journal.log(Event::Interruption(Interruption { session: self.id, span }));
-        span.end
     }
 
     fn start_listening(self: &Arc<Self>) {
@@ -337,9 +291,7 @@ impl Session {
             let mut state = self.state();
             let Some((_, start)) = state.in_flight.remove(&id) else { return };
             state.failed |= answer.error != 0;
-            if answer.error == 0 {
-                state.contact = Contact::Unbroken;
-            }
+            state.has_written |= answer.error == 0 && op.changes_data();
             journal.log(Event::Request(Request {
                 id,
                 session: self.id,
@@ -351,9 +303,6 @@ impl Session {
         };
         if error.kind() == io::ErrorKind::InvalidData && !self.closed() {
             journal.incident(IncidentKind::BadProtocol, format!("{} sent {error}", self.node));
-        } else if matches!(self.link, Link::Vhost(_)) {
-            self.state().contact = Contact::Lost(journal.now());
-            return;
         }
         self.end(Ending::ByServer);
     }

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use super::Recorder;
 use super::command::{Evidence, Verdict};
 use crate::history::{
-    Admission, Attach, Detach, Ending, Event, Front, Id, Kind, Op, Reply, Request, Snapshot, Target,
+    Admission, Attach, Detach, Ending, Event, Front, Id, Key, Kind, Op, Reply, Request, Snapshot, Target,
 };
 use crate::sector::{SECTOR, Value};
 
@@ -18,7 +18,7 @@ pub struct Image(Vec<(Id, Op)>);
 
 impl Recorder {
     /// Makes a disk from an image with holes in it. The caller must then record it, with `imported`.
-    pub(super) fn import(&self, name: &str, cache: &str, rng: &mut Rng) -> Option<Image> {
+    pub(super) fn import(&self, name: &str, rng: &mut Rng) -> Option<Image> {
         let sectors = self.first_sectors();
         let mut bytes = vec![0; sectors as usize * SECTOR];
         let (mut writes, mut first) = (Vec::new(), 0);
@@ -36,7 +36,7 @@ impl Recorder {
         }
         let path = self.scratch_file();
         fs::write(&path, bytes).expect("there is room beside the history");
-        let line = format!("disk import {} {name} --cache {cache}", path.display());
+        let line = format!("disk import {} {name}", path.display());
         let verdict = self.command(&line, Evidence::disk(name, true), rng);
         fs::remove_file(&path).expect("we have just made it");
         matches!(verdict, Verdict::Done(_)).then_some(Image(writes))
@@ -66,7 +66,8 @@ impl Recorder {
         let journal = &self.journal;
         let (session, span) = (journal.new_id(), journal.since(journal.now()));
         let (node, front, admission) = ("a file".into(), Front::Transfer, Admission::Granted);
-        journal.log(Event::Attach(Attach { session, target, node, front, part: None, span, admission }));
+        let key = Key::Url(session);
+        journal.log(Event::Attach(Attach { session, target, node, front, key, span, admission }));
         for (id, op, runs) in requests {
             let span = journal.since(journal.now());
             journal.log(Event::Request(Request { id, session, op, span, reply: Reply::Done(runs) }));

@@ -10,10 +10,10 @@ use fastrand::Rng;
 
 use super::feed::{GIVE_UP_AFTER, Pace, feed};
 use super::lane::Lane;
-use super::session::{Contact, Session};
+use super::session::Session;
 use super::sleep_ms;
 use super::workload::Workload;
-use crate::history::{Kind, Micros, NEVER, Op, Part, SECOND, Target};
+use crate::history::{Key, Kind, Micros, NEVER, Op, Part, SECOND, Target};
 use crate::kelpie::Endpoint;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -38,6 +38,8 @@ pub struct Vm {
     pub until: AtomicU64,
     /// Whether any request has been answered with an error.
     pub failed: AtomicBool,
+    /// Whether any write has succeeded.
+    pub has_written: AtomicBool,
     /// When it last had a connection on which nothing had waited long.
     pub last_served: AtomicU64,
     /// Whether it is off, with its connection closed.
@@ -47,7 +49,8 @@ pub struct Vm {
 impl Vm {
     pub fn new(part: Part, node: Endpoint, export: String, socket: Option<PathBuf>, role: Role) -> Vm {
         let (role, until, last_served) = (role.into(), NEVER.into(), part.span.end.into());
-        Vm { part, node, export, socket, role, until, failed: false.into(), last_served, off: false.into() }
+        let (failed, has_written, off) = Default::default();
+        Vm { part, node, export, socket, role, until, failed, has_written, last_served, off }
     }
 
     pub fn role(&self) -> Role {
@@ -58,9 +61,9 @@ impl Vm {
         let recorder = &lane.recorder;
         let (target, part) = (Target::Volume(self.part.volume), self.part.id);
         while self.is_on(lane) {
-            let node = self.node.clone();
+            let node = &self.node;
             let session = match &self.socket {
-                None => Session::open_single(recorder, node, target, Some(part), &self.export, &mut rng),
+                None => Session::open_export(recorder, node, target, Key::Part(part), &self.export, &mut rng),
                 Some(path) if matches!(self.role(), Role::Running | Role::Draining) => {
                     Session::open_socket(recorder, node, target, part, path, &mut rng)
                 }
@@ -114,8 +117,7 @@ impl Vm {
         let mut flush_sent = false;
         while !session.closed() {
             let (now, waiting) = (journal.now(), session.waiting());
-            session.reconnect();
-            let is_served = waiting < Some(SECOND / 2) && session.contact() == Contact::Unbroken;
+            let is_served = waiting < Some(SECOND / 2);
             if is_served {
                 self.last_served.store(now, Relaxed);
             }
@@ -137,7 +139,7 @@ impl Vm {
                 }
                 (Role::Draining, Pace::Busy | Pace::Idle) if session.can_migrate() => {
                     *pace.lock().unwrap() = Pace::Idle;
-                    session.migrate(|| ());
+                    session.migrate();
                     if session.migrated() {
                         self.note_drained();
                     }
@@ -160,6 +162,7 @@ impl Vm {
                 _ => {}
             }
             self.failed.fetch_or(session.failed(), Relaxed);
+            self.has_written.fetch_or(session.has_written(), Relaxed);
             sleep_ms(10);
         }
         session.close();

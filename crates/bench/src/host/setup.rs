@@ -17,14 +17,13 @@ const SNAPSHOTS_PER_OVERWRITE: u32 = 2;
 /// Where the host's disks are to be.
 #[derive(Clone, Debug)]
 pub struct Site {
-    /// With `{}` for a disk's name. It isn't needed if `manage` prints each new disk's URI and nothing else.
+    /// With `{}` for a disk's name. It isn't needed if `manage` prints each new disk's URI and nothing else,
+    /// or takes `disk url NAME`.
     pub uri: Option<String>,
     /// Begins every name.
     pub name: String,
     /// A shell command that takes Kelpie's words for creating, snapshotting and cloning a disk.
     pub manage: Option<String>,
-    /// Given to `manage` as `--cache`.
-    pub cache: Option<String>,
     /// How many times its size is written over each disk, at random, before the load.
     pub age: u32,
 }
@@ -129,15 +128,19 @@ impl Site {
     }
 
     fn create(&self, name: &str, bytes: u64) -> Result<Uri, Error> {
-        let cache = self.cache.as_ref().map_or(String::new(), |mode| format!(" --cache {mode}"));
-        self.make(name, &format!("disk create {name} --size {bytes}{cache}"))
+        self.make(name, &format!("disk create {name} --size {bytes}"))
     }
 
     /// Has the disk made, if there is anybody to tell, and returns where it is served.
     fn make(&self, name: &str, words: &str) -> Result<Uri, Error> {
         let Some(pattern) = &self.uri else {
             let unknown = |_| Error::Plan("give the disks' URI, or a command that prints each new disk's");
-            return self.tell(words)?.trim().parse().map_err(unknown);
+            if let Ok(uri) = self.tell(words)?.trim().parse() {
+                return Ok(uri);
+            }
+            // One URL serves for the fill and the load, since nobody else has the disk between them.
+            let uri: Uri = self.tell(&format!("disk url {name}"))?.trim().parse().map_err(unknown)?;
+            return Ok(Uri { label: Some(name.into()), ..uri });
         };
         let uri = pattern.replace("{}", name).parse().ok().filter(|_| pattern.contains("{}"));
         let uri =

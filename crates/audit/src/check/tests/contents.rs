@@ -3,18 +3,15 @@
 use super::*;
 use crate::sector::Value::Zero;
 
-const WRITETHROUGH: bool = false;
-const WRITEBACK: bool = true;
-
-fn attached(writeback: bool) -> (Story, Id) {
-    let mut story = Story::new(writeback);
+fn attached() -> (Story, Id) {
+    let mut story = Story::new();
     let session = story.attach("n0", 0);
     (story, session)
 }
 
 #[test]
 fn a_saved_write_is_never_replaced_by_older_data_or_zeros() {
-    let (mut story, first) = attached(WRITETHROUGH);
+    let (mut story, first) = attached();
     let old = story.write(first, 1, 2);
     let new = story.write(first, 3, 4);
     let second = story.attach("n1", 5);
@@ -25,7 +22,7 @@ fn a_saved_write_is_never_replaced_by_older_data_or_zeros() {
 
 #[test]
 fn overlapping_writes_land_in_either_order_but_only_one() {
-    let (mut story, session) = attached(WRITETHROUGH);
+    let (mut story, session) = attached();
     let (a, b) = (story.write(session, 1, 4), story.write(session, 2, 3));
     story.clone().read(session, 5, 6, a).passes();
     story.read(session, 5, 6, b).passes();
@@ -34,66 +31,40 @@ fn overlapping_writes_land_in_either_order_but_only_one() {
 
 #[test]
 fn a_write_that_has_been_seen_is_not_unseen_even_while_in_flight() {
-    let (mut story, session) = attached(WRITETHROUGH);
+    let (mut story, session) = attached();
     let value = story.write(session, 1, 10);
     story.read(session, 2, 3, Zero).read(session, 4, 5, value).passes();
     story.read(session, 6, 7, Zero).breaks(Rule::Settled);
 }
 
 #[test]
-fn cached_writes_are_visible_in_their_session_and_may_die_with_it() {
-    let (mut story, first) = attached(WRITEBACK);
-    let value = story.write(first, 1, 2);
-    story.clone().read(first, 3, 4, Zero).breaks(Rule::Fresh);
-    story.read(first, 3, 4, value);
-    let second = story.attach("n1", 5);
-    story.clone().read(second, 6, 7, value).passes();
-    story.clone().read(second, 6, 7, value).read(second, 8, 9, Zero).breaks(Rule::Settled);
-    story.read(second, 6, 7, Zero).passes();
-    let third = story.attach("n0", 8);
-    story.read(third, 9, 10, value).breaks(Rule::Settled);
-}
-
-#[test]
-fn a_flush_saves_only_what_was_acknowledged_before_it() {
-    let (mut story, first) = attached(WRITEBACK);
-    let covered = story.write(first, 1, 2);
-    story.write(first, 3, 5);
-    story.flush(first, 4, 6);
-    let second = story.attach("n1", 7);
-    story.clone().read(second, 8, 9, covered).passes();
-    story.read(second, 8, 9, Zero).breaks(Rule::Saved);
-}
-
-#[test]
-fn fua_saves_a_write() {
-    let (mut story, first) = attached(WRITEBACK);
-    story.request(first, Op { fua: true, ..op(Kind::Write, 0, 8) }, span(1, 2), done());
-    let second = story.attach("n1", 3);
-    story.read(second, 4, 5, Zero).breaks(Rule::Saved);
-}
-
-#[test]
-fn cached_writes_survive_a_calm_move_and_a_clean_stop() {
-    let (mut story, first) = attached(WRITEBACK);
-    story.write(first, 1, 2);
-    story.detach(first, 3, Ending::ByClient);
-    let second = story.attach("n1", 6);
-    story.read(second, 7, 8, Zero).know_faults().breaks(Rule::Saved);
-    story.clone().fault(FaultKind::Stop, "n0", span(4, 9)).breaks(Rule::Saved);
-    story.fault(FaultKind::Kill, "n0", span(4, 9)).passes();
+fn an_answered_write_is_saved_with_no_flush_whatever_becomes_of_its_gateway() {
+    for kind in [FaultKind::Kill, FaultKind::Stop, FaultKind::Isolate] {
+        let (mut story, first) = attached();
+        let value = story.write(first, 1, 2);
+        story.know_faults().fault(kind, "n0", span(2, 9));
+        story.clone().read(first, 3, 4, Zero).breaks(Rule::Saved);
+        let second = story.attach("n1", 5);
+        story.clone().read(second, 6, 7, value).passes();
+        story.read(second, 6, 7, Zero).breaks(Rule::Saved);
+    }
 }
 
 #[test]
 fn an_unanswered_write_is_settled_by_the_first_read_after_its_gateway_is_gone() {
-    let (mut story, first) = attached(WRITETHROUGH);
+    let (mut story, first) = attached();
     let value = story.request(first, op(Kind::Write, 0, 8), span(1, 2), Reply::Unanswered);
-    for (ending, node, settled) in
-        [(Ending::ByServer, "n0", true), (Ending::ByClient, "n1", true), (Ending::ByClient, "n0", false)]
-    {
+    // The next client has another URL, or else the same.
+    for (ending, node, settled) in [
+        (Ending::ByServer, "n0", true),
+        (Ending::ByClient, "n1", true),
+        (Ending::ByClient, "n0", true),
+        (Ending::ByClient, "n0", false),
+    ] {
         let mut story = story.clone();
         story.detach(first, 2, ending);
-        let second = story.attach(node, 3);
+        let second =
+            if settled { story.attach(node, 3) } else { story.try_again(first, node, 3, Admission::Granted) };
         story.clone().read(second, 4, 5, value).passes();
         story.read(second, 4, 5, Zero).passes();
         story.read(second, 6, 7, value);
@@ -103,7 +74,7 @@ fn an_unanswered_write_is_settled_by_the_first_read_after_its_gateway_is_gone() 
 
 #[test]
 fn a_failed_write_may_land_but_not_on_a_later_one() {
-    let (mut story, session) = attached(WRITETHROUGH);
+    let (mut story, session) = attached();
     let failed = story.request(session, op(Kind::Write, 0, 8), span(1, 27), Reply::Error(5));
     story.clone().read(session, 30, 31, failed).passes();
     story.clone().read(session, 30, 31, Zero).passes();
@@ -113,7 +84,7 @@ fn a_failed_write_may_land_but_not_on_a_later_one() {
 
 #[test]
 fn zeros_need_a_trim_that_could_be_the_latest_write() {
-    let (mut story, session) = attached(WRITETHROUGH);
+    let (mut story, session) = attached();
     let value = story.write(session, 1, 2);
     story.request(session, op(Kind::Trim, 0, 16), span(3, 4), done());
     story.clone().read(session, 5, 6, value).breaks(Rule::Saved);
@@ -124,7 +95,7 @@ fn zeros_need_a_trim_that_could_be_the_latest_write() {
 
 #[test]
 fn a_block_is_never_torn() {
-    let (mut story, session) = attached(WRITETHROUGH);
+    let (mut story, session) = attached();
     let whole = story.request(session, op(Kind::Write, 0, 16), span(1, 9), done());
     let rival = story.write(session, 1, 9);
     let part = story.request(session, op(Kind::Write, 4, 4), span(1, 9), done());
@@ -141,7 +112,7 @@ fn a_block_is_never_torn() {
 
 #[test]
 fn a_partial_write_does_not_undo_its_neighbour() {
-    let (mut story, session) = attached(WRITETHROUGH);
+    let (mut story, session) = attached();
     story.request(session, op(Kind::Write, 0, 1), span(1, 2), done());
     let right = story.request(session, op(Kind::Write, 1, 7), span(1, 2), done());
     story.request(session, Op::read(0, 8), span(3, 4), Reply::Done(vec![(1, Zero), (7, right)]));
@@ -150,9 +121,9 @@ fn a_partial_write_does_not_undo_its_neighbour() {
 
 #[test]
 fn bytes_from_elsewhere_or_from_the_future_are_foreign() {
-    let (mut story, first) = attached(WRITETHROUGH);
+    let (mut story, first) = attached();
     let theirs = story.write(first, 1, 2);
-    story.begin_volume(WRITETHROUGH, None);
+    story.begin_volume(None);
     let second = story.attach("n0", 3);
     let future = story.write(second, 8, 9);
     for value in [theirs, future, Value::Garbage, Value::Misplaced(1)] {
@@ -162,7 +133,7 @@ fn bytes_from_elsewhere_or_from_the_future_are_foreign() {
 
 #[test]
 fn a_snapshot_is_one_point_within_its_command() {
-    let (mut story, session) = attached(WRITETHROUGH);
+    let (mut story, session) = attached();
     let before = story.write(session, 1, 2);
     let first = story.write(session, 4, 5);
     let second = story.request(session, op(Kind::Write, 8, 8), span(6, 7), done());
@@ -182,17 +153,16 @@ fn a_snapshot_is_one_point_within_its_command() {
 }
 
 #[test]
-fn a_snapshot_has_the_cached_writes_of_a_gateway_that_outlives_it() {
-    let (mut story, session) = attached(WRITEBACK);
-    let value = story.write(session, 1, 2);
+fn a_snapshot_has_every_write_that_was_answered_before_it() {
+    let (mut story, session) = attached();
+    story.write(session, 1, 2);
     story.snapshot(span(3, 4), [Zero, Zero]);
-    story.passes();
-    story.read(session, 5, 6, value).breaks(Rule::SnapshotPoint);
+    story.breaks(Rule::SnapshotPoint);
 }
 
 #[test]
 fn a_snapshot_never_changes() {
-    let (mut story, session) = attached(WRITETHROUGH);
+    let (mut story, session) = attached();
     let value = story.write(session, 1, 9);
     let snapshot = story.snapshot(span(2, 3), [Zero, Zero]);
     story.read_snapshot(snapshot, 10 * SECOND, vec![(8, value), (8, Zero)]);
@@ -201,11 +171,11 @@ fn a_snapshot_never_changes() {
 
 #[test]
 fn a_clone_or_rollback_starts_as_its_snapshot() {
-    let (mut story, first) = attached(WRITETHROUGH);
+    let (mut story, first) = attached();
     let kept = story.write(first, 1, 2);
     let snapshot = story.snapshot(span(3, 4), [kept, Zero]);
     let later = story.write(first, 5, 6);
-    story.begin_volume(WRITETHROUGH, Some(snapshot));
+    story.begin_volume(Some(snapshot));
     let second = story.attach("n1", 7);
     story.clone().read(second, 8, 9, later).breaks(Rule::Foreign);
     story.clone().read(second, 8, 9, Zero).breaks(Rule::Foreign);
@@ -215,22 +185,8 @@ fn a_clone_or_rollback_starts_as_its_snapshot() {
 }
 
 #[test]
-fn cached_writes_outlive_their_client_and_the_loss_of_other_nodes() {
-    for next in ["n0", "n1"] {
-        let mut story = Story::new(true);
-        let first = story.attach("n0", 0);
-        story.write(first, 1, 2);
-        story.detach(first, 3, Ending::ByClient);
-        let second = story.attach(next, 4);
-        story.read(second, 5, 6, Zero).passes();
-        story.know_faults().fault(FaultKind::Kill, "n2", span(0, 9)).breaks(Rule::Saved);
-        story.fault(FaultKind::Kill, "n0", span(3, 4)).passes();
-    }
-}
-
-#[test]
 fn what_a_disk_gains_by_growing_is_zeros_until_it_is_written() {
-    let mut story = Story::new(false);
+    let mut story = Story::new();
     let parent = story.attach("n0", 0);
     let snapshot = story.snapshot(span(1, 2), [Zero, Zero]);
     let beyond = |kind| op(kind, SECTORS, 8);
@@ -242,7 +198,7 @@ fn what_a_disk_gains_by_growing_is_zeros_until_it_is_written() {
     };
     seeing(&story, parent, value).passes();
     seeing(&story, parent, Zero).breaks(Rule::Saved);
-    story.begin_volume(false, Some(snapshot));
+    story.begin_volume(Some(snapshot));
     let clone = story.attach("n0", 5);
     seeing(&story, clone, Zero).passes();
     seeing(&story, clone, value).breaks(Rule::Foreign);
@@ -250,7 +206,7 @@ fn what_a_disk_gains_by_growing_is_zeros_until_it_is_written() {
 
 #[test]
 fn a_snapshot_takes_no_write() {
-    let mut story = Story::new(false);
+    let mut story = Story::new();
     let snapshot = story.snapshot(span(1, 2), [Zero, Zero]);
     let session = story.try_attach(Target::Snapshot(snapshot), "n0", span(3, 3), Admission::Granted);
     story.request(session, op(Kind::Trim, 0, 8), span(4, 4), Reply::Error(1));

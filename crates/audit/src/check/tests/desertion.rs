@@ -4,8 +4,9 @@ use super::*;
 
 /// A write is left on one of two connections to a node, which ends at 3 s. Returns the other, and the write.
 fn left_behind(kind: Kind, ending: Ending) -> (Story, Id, Value) {
-    let mut story = Story::new(false);
-    let (deserter, heir) = (story.attach("a", 0), story.attach("a", 0));
+    let mut story = Story::new();
+    let deserter = story.attach("a", 0);
+    let heir = story.try_again(deserter, "a", 0, Admission::Granted);
     let left = story.request(deserter, op(kind, 0, 8), span(2, 3), Reply::Unanswered);
     story.detach(deserter, 3, ending);
     (story, heir, left)

@@ -7,6 +7,7 @@ mod model;
 mod reservations;
 mod restarts;
 mod service;
+mod urls;
 
 use super::report::Rule;
 use crate::history::*;
@@ -27,9 +28,9 @@ fn span(start: u64, end: u64) -> Span {
 }
 
 impl Story {
-    fn new(writeback: bool) -> Story {
+    fn new() -> Story {
         let mut story = Story { events: Vec::new(), next_id: 0, volume: 0 };
-        story.begin_volume(writeback, None);
+        story.begin_volume(None);
         story
     }
 
@@ -38,16 +39,10 @@ impl Story {
         self.next_id
     }
 
-    fn begin_volume(&mut self, writeback: bool, base: Option<Id>) {
+    fn begin_volume(&mut self, base: Option<Id>) {
         let id = self.id();
         self.volume = id;
-        self.events.push(Event::Volume(Volume {
-            id,
-            name: format!("d{id}"),
-            sectors: SECTORS,
-            writeback,
-            base,
-        }));
+        self.events.push(Event::Volume(Volume { id, name: format!("d{id}"), sectors: SECTORS, base }));
     }
 
     fn try_attach(&mut self, target: Target, node: &str, span: Span, admission: Admission) -> Id {
@@ -57,7 +52,7 @@ impl Story {
             target,
             node: node.into(),
             front: Front::Nbd,
-            part: None,
+            key: Key::Url(session),
             span,
             admission,
         }));
@@ -66,6 +61,25 @@ impl Story {
 
     fn attach(&mut self, node: &str, at: u64) -> Id {
         self.try_attach(Target::Volume(self.volume), node, span(at, at), Admission::Granted)
+    }
+
+    /// Tries the URL that `first` asked for again.
+    fn try_again(&mut self, first: Id, node: &str, at: u64, admission: Admission) -> Id {
+        let session = self.try_attach(Target::Volume(self.volume), node, span(at, at), admission);
+        self.last_attach().key = Key::Url(first);
+        session
+    }
+
+    fn last_attach(&mut self) -> &mut Attach {
+        let Some(Event::Attach(attach)) = self.events.last_mut() else { unreachable!() };
+        attach
+    }
+
+    /// The node's process ends at the start of `down`, and the next begins at its end.
+    fn restart(&mut self, kind: FaultKind, node: &str, down: Span) -> &mut Story {
+        self.events.push(Event::Death(node.into(), Span { end: down.start, ..down }));
+        self.events.push(Event::Start(node.into(), down.end));
+        self.fault(kind, node, down)
     }
 
     fn detach(&mut self, session: Id, at: u64, ending: Ending) {

@@ -1,6 +1,6 @@
 //! A toy store that uses all the freedom the promises give it, and can be given one flaw.
 //!
-//! Its changes take effect block by block at random moments, its cache is saved at random, and its
+//! Its changes take effect block by block at random moments, and its
 //! gateways die with requests in flight. The checker must pass every honest history, and catch each flaw.
 
 use fastrand::Rng;
@@ -12,8 +12,8 @@ type Disk = [Value; SECTORS as usize];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
-    FlushSavesNothing,
-    ReadsSkipTheCache,
+    OnlyAFlushSaves,
+    ReadsLag,
     LostWritesReturn,
     TearsBlocks,
     SnapshotsAreCopiedSlowly,
@@ -29,11 +29,12 @@ struct Model {
     story: Story,
     rng: Rng,
     flaw: Option<Flaw>,
-    writeback: bool,
     now: Micros,
     session: Id,
     visible: Disk,
     saved: Disk,
+    /// As it was a while ago.
+    earlier: Disk,
     lost: Option<Disk>,
     flights: Vec<Flight>,
     /// When it was issued, and the sectors copied so far.
@@ -42,19 +43,18 @@ struct Model {
 
 impl Model {
     fn history(seed: u64, flaw: Option<Flaw>) -> Story {
-        let writeback = seed.is_multiple_of(2);
-        let mut story = Story::new(writeback);
+        let mut story = Story::new();
         let session = story.attach("n0", 0);
         let empty = [Value::Zero; SECTORS as usize];
         let mut model = Model {
             story,
             rng: Rng::with_seed(seed),
             flaw,
-            writeback,
             now: 0,
             session,
             visible: empty,
             saved: empty,
+            earlier: empty,
             lost: None,
             flights: Vec::new(),
             snapshot: None,
@@ -66,7 +66,7 @@ impl Model {
                 0..35 if model.flights.len() < depth => model.issue(),
                 0..90 => model.advance(),
                 90..96 => model.advance_snapshot(),
-                96 => model.saved = model.visible,
+                96 => model.earlier = model.visible,
                 97 if flaw == Some(Flaw::LostWritesReturn) => {
                     model.visible = model.lost.take().unwrap_or(model.visible);
                 }
@@ -97,7 +97,7 @@ impl Model {
         let Flight { request, cursor } = &mut self.flights[chosen];
         let (op, end) = (request.op, request.op.first + request.op.count);
         if *cursor == end {
-            if op.kind == Kind::Flush && self.flaw != Some(Flaw::FlushSavesNothing) {
+            if op.kind == Kind::Flush {
                 self.saved = self.visible;
             }
             request.span.end = self.now;
@@ -108,14 +108,13 @@ impl Model {
         let range = std::mem::replace(cursor, stop) as usize..stop as usize;
         match (op.kind, &mut request.reply) {
             (Kind::Read, Reply::Done(runs)) => {
-                let disk =
-                    if self.flaw == Some(Flaw::ReadsSkipTheCache) { &self.saved } else { &self.visible };
+                let disk = if self.flaw == Some(Flaw::ReadsLag) { &self.earlier } else { &self.visible };
                 runs.extend(disk[range].iter().map(|value| (1, *value)));
             }
             (Kind::Write, _) => self.visible[range].fill(Value::Data(request.id)),
             _ => self.visible[range].fill(Value::Zero),
         }
-        if op.fua || !self.writeback {
+        if op.fua || self.flaw != Some(Flaw::OnlyAFlushSaves) {
             self.saved = self.visible;
         }
     }
@@ -140,7 +139,12 @@ impl Model {
     }
 
     fn crash(&mut self) {
+        // A write that was never answered may be lost, and one with this flaw comes back later.
+        let mut lost = self.visible;
         for Flight { mut request, .. } in self.flights.drain(..) {
+            if request.op.kind == Kind::Write {
+                lost[request.op.first as usize..][..request.op.count as usize].fill(Value::Data(request.id));
+            }
             (request.span.end, request.reply) = (self.now, Reply::Unanswered);
             self.story.events.push(Event::Request(request));
         }
@@ -149,7 +153,7 @@ impl Model {
             at: self.now,
             ending: Ending::ByServer,
         }));
-        self.lost = Some(std::mem::replace(&mut self.visible, self.saved));
+        (self.lost, self.visible) = (Some(lost), self.saved);
         self.now += 1;
         let (target, node) = (Target::Volume(self.story.volume), ["n0", "n1"][self.rng.usize(..2)]);
         let span = Span { start: self.now, end: self.now };
@@ -168,13 +172,12 @@ fn an_honest_store_is_never_accused() {
 #[test]
 fn each_flaw_is_caught_by_its_own_rule() {
     for (flaw, rule) in [
-        (Flaw::FlushSavesNothing, Rule::Saved),
-        (Flaw::ReadsSkipTheCache, Rule::Fresh),
+        (Flaw::OnlyAFlushSaves, Rule::Saved),
+        (Flaw::ReadsLag, Rule::Saved),
         (Flaw::LostWritesReturn, Rule::Settled),
         (Flaw::TearsBlocks, Rule::Atomic),
         (Flaw::SnapshotsAreCopiedSlowly, Rule::SnapshotPoint),
     ] {
-        // Odd seeds are writethrough, where the flaws in caching can't show.
         let caught =
             (0..40).filter(|seed| Model::history(*seed, Some(flaw)).broken().contains(&rule)).count();
         assert!(caught >= 10, "{flaw:?} was caught in only {caught} histories");

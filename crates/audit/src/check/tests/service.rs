@@ -5,7 +5,7 @@ use crate::check::check;
 use crate::sector::Value::Zero;
 
 fn attached() -> (Story, Id) {
-    let mut story = Story::new(false);
+    let mut story = Story::new();
     let session = story.attach("n0", 0);
     (story, session)
 }
@@ -53,16 +53,6 @@ fn a_gateway_among_few_hosts_is_sound_only_while_three_are() {
         story.know_faults().fault(FaultKind::Kill, "n2", span(1, 9)).events.push(Event::FewHosts(hosts));
         let story = attempt(&story, span(5, 5), Admission::Granted);
         if allowed { story.passes() } else { story.breaks(Rule::Exclusive) }
-    }
-}
-
-#[test]
-fn the_source_of_a_migration_has_let_go_already() {
-    for (ending, allowed) in [(Ending::ByClient, true), (Ending::Migrated, false)] {
-        let (mut story, session) = attached();
-        story.know_faults().detach(session, 4, ending);
-        let story = attempt(&story, span(5, 5), refused());
-        if allowed { story.passes() } else { story.breaks(Rule::Takeover) }
     }
 }
 

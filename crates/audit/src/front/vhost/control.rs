@@ -35,9 +35,6 @@ pub enum Message {
     SetVringEnable = 18,
     SetBackendReqFd = 21,
     GetConfig = 24,
-    GetInflightFd = 31,
-    SetInflightFd = 32,
-    GetStatus = 40,
 }
 
 pub struct Control(pub UnixStream);

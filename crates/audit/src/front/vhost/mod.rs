@@ -1,17 +1,16 @@
-//! A vhost-user-blk device as QEMU and its guest see it, which outlives the node that serves it.
+//! A vhost-user-blk device as QEMU and its guest see it, served by a relay that outlives its node.
 
 mod control;
 mod queue;
 
-use std::fs::{self, File};
 use std::io;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::Duration;
 
 use fastrand::Rng;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
@@ -30,9 +29,8 @@ const EVENT_INDEX: u64 = 1 << 29;
 /// Virtio 1.0, and vhost-user's protocol features.
 const TRANSPORT_FEATURES: u64 = 1 << 32 | 1 << 30;
 const LOG_ALL: u64 = 1 << 26;
-/// Several queues, a shared log of dirty pages, notices, the configuration space, the record of what is in flight,
-/// and the device's status.
-const PROTOCOL_FEATURES: u64 = 1 | 1 << 1 | 1 << 5 | 1 << 9 | 1 << 12 | 1 << 16;
+/// Several queues, a shared log of dirty pages, notices, and the configuration space.
+const PROTOCOL_FEATURES: u64 = 1 | 1 << 1 | 1 << 5 | 1 << 9;
 /// A bit for each page of guest memory.
 const DIRTY_LOG_BYTES: u64 = 2 << 20;
 
@@ -43,21 +41,9 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(40);
 /// No request of a history has this id.
 const FIRST_USE: Id = 0;
 
-pub enum Socket<'a> {
-    /// The node that watches this folder is asked for a socket for this export.
-    InFolder(&'a Path, &'a str),
-    /// The node made it for a reservation.
-    Reserved(&'a Path),
-}
-
 pub struct Device {
-    socket: PathBuf,
-    /// Whether we asked for the socket, and so must remove it.
-    is_ours: bool,
-    control: Mutex<Arc<Control>>,
+    control: Control,
     features: u64,
-    /// The memory that QEMU keeps for the node from one life to the next, and its description.
-    inflight: (Vec<u64>, OwnedFd),
     queues: Vec<Mutex<Queue>>,
     call: OwnedFd,
     pattern: Pattern,
@@ -65,16 +51,9 @@ pub struct Device {
 
 impl Device {
     /// Uses the disk once, since only that tells whether we have it. `depth` is the most requests that will be in flight.
-    pub fn attach(
-        socket: Socket,
-        depth: usize,
-        pattern: Pattern,
-        rng: &mut Rng,
-    ) -> Result<Device, Admission> {
+    pub fn attach(socket: &Path, depth: usize, pattern: Pattern, rng: &mut Rng) -> Result<Device, Admission> {
         let device = Device::plug(socket, depth, pattern, rng).map_err(|_| Admission::Unreachable)?;
-        let first_use = device.start(&device.control()).and_then(|()| {
-            // QEMU runs its guest only once this is answered.
-            device.control().ask_number(Message::GetStatus)?;
+        let first_use = device.start().and_then(|()| {
             device.submit(FIRST_USE, Op::read(0, 1))?;
             device.next(Some(ATTACH_TIMEOUT))
         });
@@ -87,12 +66,8 @@ impl Device {
         Err(refusal)
     }
 
-    fn plug(socket: Socket, depth: usize, pattern: Pattern, rng: &mut Rng) -> io::Result<Device> {
-        let (socket, is_ours) = match socket {
-            Socket::InFolder(folder, export) => (ask_for_socket(folder, export), true),
-            Socket::Reserved(path) => (path.to_owned(), false),
-        };
-        let (control, offered) = greet(&socket)?;
+    fn plug(socket: &Path, depth: usize, pattern: Pattern, rng: &mut Rng) -> io::Result<Device> {
+        let (control, offered) = greet(socket)?;
         let dialect = Dialect {
             indirect: offered & INDIRECT_DESCRIPTORS != 0 && rng.bool(),
             event_index: offered & EVENT_INDEX != 0 && rng.bool(),
@@ -109,33 +84,20 @@ impl Device {
         control.tell(Message::SetBackendReqFd, &[], &[theirs.as_fd()])?;
         // From offset 0, 12 bytes, with no flags.
         control.ask(Message::GetConfig, &[pair(0, 12), 0, 0])?;
-        let (description, file) =
-            control.ask(Message::GetInflightFd, &[0, 0, count | u64::from(ENTRIES) << 16])?;
         let queues = (0..count).map(|index| Queue::new((index + 1) << 32, dialect).map(Mutex::new));
         Ok(Device {
-            socket,
-            is_ours,
-            control: Arc::new(control).into(),
+            control,
             features,
-            inflight: (description, file.ok_or_else(|| invalid("no memory for what is in flight"))?),
             queues: queues.collect::<io::Result<_>>()?,
             call: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
             pattern,
         })
     }
 
-    /// After a hang-up. The requests in flight stay in the queues, for the node to find.
-    pub fn reconnect(&self) -> io::Result<()> {
-        let (control, _) = greet(&self.socket)?;
-        self.start(&control)?;
-        *self.control.lock().unwrap() = Arc::new(control);
-        Ok(())
-    }
-
-    fn start(&self, control: &Control) -> io::Result<()> {
+    fn start(&self) -> io::Result<()> {
+        let control = &self.control;
         let queues: Vec<_> = self.queues.iter().map(|queue| queue.lock().unwrap()).collect();
         control.tell(Message::SetFeatures, &[self.features], &[])?;
-        control.tell(Message::SetInflightFd, &self.inflight.0, &[self.inflight.1.as_fd()])?;
         // Addresses in "QEMU" are only ever looked up in this table, so they may as well be the guest's.
         let regions = queues.iter().flat_map(|queue| [queue.base, REGION_BYTES, queue.base, 0]);
         let table: Vec<_> = std::iter::once(queues.len() as u64).chain(regions).collect();
@@ -144,8 +106,7 @@ impl Device {
         for (index, queue) in (0..).zip(&queues) {
             let rings = [index.into(), queue.base, queue.base + USED, queue.base + AVAILABLE, 0];
             control.tell(Message::SetVringNum, &[pair(index, ENTRIES.into())], &[])?;
-            // QEMU can't ask a dead node how far it had read, so it says how far it had answered.
-            control.tell(Message::SetVringBase, &[pair(index, queue.used_index().into())], &[])?;
+            control.tell(Message::SetVringBase, &[pair(index, 0)], &[])?;
             control.tell(Message::SetVringAddr, &rings, &[])?;
             control.tell(Message::SetVringCall, &[index.into()], &[self.call.as_fd()])?;
             control.tell(Message::SetVringKick, &[index.into()], &[queue.kick.as_fd()])?;
@@ -158,7 +119,7 @@ impl Device {
     /// The source's part in a live migration: the rings stop while dirty pages are being logged.
     /// Records how long each took, and the requests left in it.
     pub fn stop_for_migration(&self, journal: &Journal, session: Id) -> io::Result<()> {
-        let control = self.control();
+        let control = &self.control;
         let log = queue::sealed_memory("dirty pages", DIRTY_LOG_BYTES)?;
         control.tell(Message::SetLogBase, &[DIRTY_LOG_BYTES, 0], &[log.as_fd()])?;
         control.reply(Message::SetLogBase)?;
@@ -187,7 +148,7 @@ impl Device {
         if taken { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
     }
 
-    /// Waits for an answer. Those that the node gave before it hung up come before the error for that.
+    /// Waits for an answer. Those that were given before a hang-up come before the error for that.
     pub fn next(&self, timeout: Option<Duration>) -> io::Result<Answer> {
         let timeout = timeout.map(|timeout| Timespec::try_from(timeout).expect("it is short"));
         let mut hung_up = false;
@@ -200,7 +161,7 @@ impl Device {
             if hung_up {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            let control = self.control();
+            let control = &self.control;
             let mut files =
                 [PollFd::new(&self.call, PollFlags::IN), PollFd::new(&control.0, PollFlags::RDHUP)];
             match poll(&mut files, timeout.as_ref()) {
@@ -214,27 +175,9 @@ impl Device {
     }
 
     pub fn unplug(&self) {
-        // Errors mean that they have gone already.
-        if self.is_ours {
-            let _ = fs::remove_file(&self.socket);
-        }
-        let _ = self.control().0.shutdown(Shutdown::Both);
+        // An error means that the other end has gone already.
+        let _ = self.control.0.shutdown(Shutdown::Both);
     }
-
-    fn control(&self) -> Arc<Control> {
-        self.control.lock().unwrap().clone()
-    }
-}
-
-fn ask_for_socket(folder: &Path, export: &str) -> PathBuf {
-    let socket = folder.join(format!("{export}.sock"));
-    // It fails if the socket is there already, which is as good.
-    let _ = File::create_new(&socket);
-    let asked = Instant::now();
-    while socket.is_file() && asked.elapsed() < GREETING_TIMEOUT {
-        std::thread::sleep(Duration::from_millis(2));
-    }
-    socket
 }
 
 /// Also returns the features that the device offers.

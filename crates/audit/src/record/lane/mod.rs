@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use fastrand::Rng;
 
 use super::command::{Evidence, Verdict};
-use super::session::Session;
+use super::session::{Session, Width};
 use super::{Recorder, sleep_ms};
 use crate::history::{Event, Id, Snapshot, Target, Volume};
 
@@ -69,12 +69,7 @@ impl Lane {
     /// Whether its guests are VMs with reservations.
     pub fn is_reserved(&self) -> bool {
         let load = &self.recorder.load;
-        (load.deserters..load.deserters + load.reserved).contains(&self.index) || self.always_caches()
-    }
-
-    fn always_caches(&self) -> bool {
-        let load = &self.recorder.load;
-        (load.disks.saturating_sub(load.caching)..load.disks).contains(&self.index)
+        (load.disks.saturating_sub(load.reserved)..load.disks).contains(&self.index)
     }
 
     /// The volume to work on, which is created if there is none.
@@ -162,10 +157,11 @@ impl Lane {
         let snapshot = rng.choice(&estate.snapshots).filter(|_| rng.bool()).cloned();
         let line = snapshot.as_ref().map_or_else(|| delete_line(&volume), rollback_line);
         let evidence = Evidence::disk(&volume.name, false).filter(|_| snapshot.is_none());
-        match (self.recorder.command_despite(&line, evidence, session, rng), snapshot) {
+        let verdict = self.recorder.command_despite(&line, evidence, session, rng);
+        match (self.note_end(&volume, verdict), snapshot) {
             (Verdict::Refused, _) => {}
             (Verdict::Done(_), Some(snapshot)) => {
-                self.begin_volume(volume.name, volume.writeback, Some(&snapshot));
+                self.begin_volume(volume.name, Some(&snapshot));
             }
             _ => self.forget_current(&mut estate),
         }
@@ -188,26 +184,16 @@ impl Lane {
         }
     }
 
-    fn cache_mode(&self) -> (bool, &'static str) {
-        if self.index % 2 == 1 || self.always_caches() {
-            (true, "writeback")
-        } else {
-            (false, "writethrough")
-        }
-    }
-
     fn create(&self, name: String, rng: &mut Rng) {
-        let (writeback, cache) = self.cache_mode();
-        let line = format!("disk create {name} --size {}M --cache {cache}", self.recorder.load.disk_mib);
+        let line = format!("disk create {name} --size {}M", self.recorder.load.disk_mib);
         if let Verdict::Done(_) = self.recorder.command(&line, Evidence::disk(&name, true), rng) {
-            self.begin_volume(name, writeback, None);
+            self.begin_volume(name, None);
         }
     }
 
     fn import(&self, name: String, rng: &mut Rng) {
-        let (writeback, cache) = self.cache_mode();
-        if let Some(image) = self.recorder.import(&name, cache, rng) {
-            self.recorder.imported(self.begin_volume(name, writeback, None), image);
+        if let Some(image) = self.recorder.import(&name, rng) {
+            self.recorder.imported(self.begin_volume(name, None), image);
         }
     }
 
@@ -218,10 +204,7 @@ impl Lane {
         let Verdict::Done(_) = recorder.command(&line, Evidence::disk(&name, true), rng) else {
             return false;
         };
-        // The interface doesn't say which mode a clone gets. Unless told, assume the one that promises less.
-        let shown = recorder.kelpie.query(&recorder.kelpie.pick(rng, None), &format!("disk show {name}"));
-        let writeback = shown.is_none_or(|disk| disk["cache"] != "writethrough");
-        self.begin_volume(name, writeback, Some(snapshot));
+        self.begin_volume(name, Some(snapshot));
         estate.shares = true;
         true
     }
@@ -252,8 +235,8 @@ impl Lane {
     }
 
     fn roll_back(&self, volume: &Volume, snapshot: &Snapshot, rng: &mut Rng) {
-        match self.recorder.command(&rollback_line(snapshot), None, rng) {
-            Verdict::Done(_) => _ = self.begin_volume(volume.name.clone(), volume.writeback, Some(snapshot)),
+        match self.note_end(volume, self.recorder.command(&rollback_line(snapshot), None, rng)) {
+            Verdict::Done(_) => _ = self.begin_volume(volume.name.clone(), Some(snapshot)),
             Verdict::Refused => {}
             Verdict::Unknown => *self.current.lock().unwrap() = None,
         }
@@ -289,7 +272,16 @@ impl Lane {
     }
 
     fn delete_disk(&self, volume: &Volume, rng: &mut Rng) -> Verdict {
-        self.recorder.command(&delete_line(volume), Evidence::disk(&volume.name, false), rng)
+        let evidence = Evidence::disk(&volume.name, false);
+        self.note_end(volume, self.recorder.command(&delete_line(volume), evidence, rng))
+    }
+
+    /// Records the outcome of a rollback or a delete, and passes it on.
+    fn note_end(&self, volume: &Volume, verdict: Verdict) -> Verdict {
+        if let Verdict::Done(span) = verdict {
+            self.recorder.journal.log(Event::VolumeEnd(volume.id, span.end));
+        }
+        verdict
     }
 
     /// Reads all of a target, through one node after another. Returns the session that managed it.
@@ -304,15 +296,14 @@ impl Lane {
     }
 
     fn open(&self, export: Export, avoid: Option<&str>, rng: &mut Rng) -> Option<Arc<Session>> {
-        Session::open(&self.recorder, self.recorder.pick_gateway(rng, avoid), export.target, export.name, rng)
+        let node = self.recorder.pick_gateway(rng, avoid);
+        Some(Session::open(&self.recorder, node, export.target, export.name, Width::UpToThree, rng)?.0)
     }
 
-    fn begin_volume(&self, name: String, writeback: bool, base: Option<&Snapshot>) -> Id {
+    fn begin_volume(&self, name: String, base: Option<&Snapshot>) -> Id {
         let id = self.recorder.journal.new_id();
         let sectors = base.map_or(self.recorder.first_sectors(), |snapshot| snapshot.sectors);
-        // Under a bare name every answered write must be saved, whatever the disk's mode.
-        let writeback = writeback && self.is_reserved();
-        let volume = Volume { id, name, sectors, writeback, base: base.map(|snapshot| snapshot.id) };
+        let volume = Volume { id, name, sectors, base: base.map(|snapshot| snapshot.id) };
         self.recorder.journal.log(Event::Volume(volume.clone()));
         *self.current.lock().unwrap() = Some(volume);
         id
