@@ -23,6 +23,8 @@ pub enum Fault {
     Busy,
     #[error("the node did not understand the request ({why}); are both ends the same version?")]
     Malformed { why: String },
+    #[error("the request has an unknown {kind}, {name:?}; {advice}")]
+    UnknownInput { kind: String, name: String, advice: String },
     #[error("the node did not accept the secret; check --secret-file or KELPIE_SECRET_FILE")]
     Unauthorized,
 }
@@ -54,7 +56,8 @@ impl IntoResponse for Fault {
             Self::Refused(
                 Refusal::BadName { .. } | Refusal::BadSize { .. } | Refusal::BadOwner | Refusal::WrongTicket,
             )
-            | Self::Malformed { .. } => StatusCode::BAD_REQUEST,
+            | Self::Malformed { .. }
+            | Self::UnknownInput { .. } => StatusCode::BAD_REQUEST,
             Self::Refused(_) => StatusCode::CONFLICT,
             Self::Unavailable | Self::Joining | Self::Busy => StatusCode::SERVICE_UNAVAILABLE,
             Self::Unknown => StatusCode::GATEWAY_TIMEOUT,

@@ -6,6 +6,7 @@ mod link;
 mod metrics;
 mod routes;
 mod session;
+mod strict;
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,7 +19,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use kelpie_front::{Control, Exports};
+use kelpie_front::Control;
 use kelpie_turns::share_of_descriptors;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
@@ -45,7 +46,7 @@ struct Trusted(Arc<AtomicBool>);
 
 impl Server {
     /// Starts answering at once for the node called `name`, as joining until [`Calls::serve`] runs.
-    pub fn start<N: Control + Exports>(
+    pub fn start<N: Control>(
         listener: std::net::TcpListener,
         key: Key,
         name: &str,

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use axum::extract::{Path, Query, State};
+use axum::extract::{Path, State};
 use axum::http::header::CACHE_CONTROL;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use kelpie_front::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, DiskUrl, DriveCommand,
-    Exports, Grant, Health, Location, NodeDrives, NodeMetrics, SnapshotInfo, Stakes, Status, Ticket,
+    Grant, Health, Location, NodeDrives, NodeMetrics, SnapshotInfo, Stakes, Status, Ticket,
     check_export_name, check_name,
 };
 use serde::Deserialize;
@@ -19,6 +19,7 @@ use utoipa::{IntoParams, OpenApi};
 
 use super::guard::{self, Guard};
 use super::link::Link;
+use super::strict::{self, Body, Operations, Query};
 use super::{dashboard, metrics, session};
 use crate::bodies::{Execute, Reserve};
 use crate::fault::Failure;
@@ -48,13 +49,15 @@ pub fn openapi() -> String {
     description.to_pretty_json().expect("the description has only string keys")
 }
 
-pub(super) fn router<N: Control + Exports>(link: Arc<Link<N>>, key: Key) -> Router {
+pub(super) fn router<N: Control>(link: Arc<Link<N>>, key: Key) -> Router {
     let guard = Arc::new(Guard::new(key));
     // Anybody may ask for it, and building it each time would let a stranger take up the API's one thread.
     let description = ([("content-type", "application/json")], Bytes::from(openapi()));
+    let strict = middleware::from_fn_with_state(Arc::new(Operations::of(&Description::openapi())), strict::check);
     let open = Router::new()
         .route("/v1/nonce", get(nonce))
         .route("/metrics", get(metrics::scrape::<N>))
+        .route_layer(strict.clone())
         .route("/openapi.json", get(move || std::future::ready(description.clone())))
         .merge(dashboard::router());
     Router::new()
@@ -76,6 +79,7 @@ pub(super) fn router<N: Control + Exports>(link: Arc<Link<N>>, key: Key) -> Rout
         .route("/v1/disks/{name}/reservation", post(reserve::<N>))
         .route("/v1/disks/{name}/check", post(check_disk::<N>))
         .route("/v1/exports/{export}/transfer", post(session::open::<N>))
+        .route_layer(strict)
         .layer(middleware::from_fn_with_state(guard.clone(), guard::check))
         .merge(open)
         .layer(Extension(guard))
@@ -157,7 +161,7 @@ async fn status<N: Control>(State(link): Node<N>) -> Answer<Status> {
 async fn administer<N: Control>(
     State(link): Node<N>,
     Query(seen): Query<EpochSeen>,
-    Json(command): Json<ClusterCommand>,
+    Body(command): Body<ClusterCommand>,
 ) -> Answer<()> {
     tracing::info!(?command, "cluster command");
     Ok(Json(link.tell(move |node| async move { node.administer(command, seen.epoch).await }).await??))
@@ -166,7 +170,7 @@ async fn administer<N: Control>(
 /// Which disks would lose data, or their VM, if the named nodes were given up. It changes nothing.
 #[utoipa::path(post, path = "/v1/cluster/stakes", request_body = Vec<String>,
     responses((status = 200, body = Stakes), (status = "default", body = Failure)))]
-async fn stakes<N: Control>(State(link): Node<N>, Json(nodes): Json<Vec<String>>) -> Answer<Stakes> {
+async fn stakes<N: Control>(State(link): Node<N>, Body(nodes): Body<Vec<String>>) -> Answer<Stakes> {
     Ok(Json(link.await_long(move |node| async move { node.stakes(&nodes).await }).await??))
 }
 
@@ -181,7 +185,7 @@ async fn loss_preview<N: Control>(State(link): Node<N>) -> Json<Option<LossPrevi
     responses((status = 200, description = "Noted")))]
 async fn note_loss_preview<N: Control>(
     State(link): Node<N>,
-    Json(mut preview): Json<LossPreview>,
+    Body(mut preview): Body<LossPreview>,
 ) -> Json<()> {
     let mut noted = link.loss_preview.lock().expect("a panic aborts");
     // Operators can't be told apart, so what one is shown must not widen what another is about to confirm.
@@ -214,7 +218,7 @@ async fn drives<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> A
 async fn change_drive<N: Control>(
     State(link): Node<N>,
     Path(name): Path<String>,
-    Json(command): Json<DriveCommand>,
+    Body(command): Body<DriveCommand>,
 ) -> Answer<()> {
     check_name(&name)?;
     tracing::info!(node = name, ?command, "drive command");
@@ -283,7 +287,7 @@ async fn ticket<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> A
 async fn execute<N: Control>(
     State(link): Node<N>,
     Path(name): Path<String>,
-    Json(Execute { command, ticket }): Json<Execute>,
+    Body(Execute { command, ticket }): Body<Execute>,
 ) -> Answer<()> {
     check_name(&name)?;
     tracing::info!(disk = name, ?command, "disk command");
@@ -297,7 +301,7 @@ async fn execute<N: Control>(
 async fn reserve<N: Control>(
     State(link): Node<N>,
     Path(name): Path<String>,
-    Json(Reserve { command, ticket }): Json<Reserve>,
+    Body(Reserve { command, ticket }): Body<Reserve>,
 ) -> Answer<Option<Grant>> {
     check_name(&name)?;
     let (disk, asked) = (name.clone(), command.clone());

@@ -14,7 +14,7 @@ use axum::response::IntoResponse;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use hyper_util::rt::TokioIo;
-use kelpie_front::{Exports, IoError, Volume};
+use kelpie_front::{Control, IoError, Volume};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -40,10 +40,10 @@ const EXTENTS_MAX: usize = 16 << 10;
 
 type Job = (Request, oneshot::Sender<Outcome>);
 
-/// Opens `NAME` or `NAME@SNAP` as a client would, and upgrades the connection to carry its contents.
+/// Opens `NAME` or `NAME@SNAP` as a new URL would, and upgrades the connection to carry its contents.
 #[utoipa::path(post, path = "/v1/exports/{export}/transfer", params(("export" = String, Path)),
     responses((status = 101, description = "Frames follow"), (status = "default", body = Failure)))]
-pub(super) async fn open<N: Exports>(
+pub(super) async fn open<N: Control>(
     State(link): Node<N>,
     Path(export): Path<String>,
     Extension(guard): Extension<Arc<Guard>>,
@@ -59,7 +59,7 @@ pub(super) async fn open<N: Exports>(
     let (open, closed) = oneshot::channel::<()>();
     let opened = link.start(|node, opened: oneshot::Sender<_>| async move {
         let _open = open;
-        match node.open(&export).await {
+        match node.open_by_name(&export).await {
             Ok(volume) => {
                 let _ = opened.send(Ok(()));
                 run(volume, incoming, throttling).await;
@@ -207,7 +207,7 @@ async fn perform(volume: &impl Volume, request: Request) -> Result<Reply, IoErro
 
 #[cfg(test)]
 mod tests {
-    use kelpie_front::PATIENCE;
+    use kelpie_front::{Exports, PATIENCE};
     use kelpie_ramdisk::{RamDisk, RamDisks};
     use tokio::io::DuplexStream;
     use tokio::time::Instant;
