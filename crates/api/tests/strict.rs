@@ -11,8 +11,9 @@ const SECRET: &[u8] = b"secret";
 
 fn send(address: &str, head: &str, body: &str) -> (u16, String) {
     let (mut stream, mut reply) = (TcpStream::connect(address).unwrap(), String::new());
+    stream.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
     write!(stream, "{head}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
-    stream.read_to_string(&mut reply).unwrap();
+    stream.read_to_string(&mut reply).expect(head);
     (reply[9..12].parse().unwrap(), reply.split_once("\r\n\r\n").unwrap().1.into())
 }
 
@@ -23,7 +24,8 @@ fn call(address: &str, method: &str, target: &str, body: &str) -> (u16, String) 
     let digest = hex::encode(digest::digest(&digest::SHA256, body.as_bytes()));
     let lines = ["request", method, target, &nonce, &salt, &digest].join("\n");
     let signature = hex::encode(mac(mac(SECRET, "kelpie api v1").as_ref(), &lines));
-    let head = format!("{method} {target} HTTP/1.1\r\nAuthorization: Kelpie {nonce}.{salt}.{digest}.{signature}");
+    let head =
+        format!("{method} {target} HTTP/1.1\r\nAuthorization: Kelpie {nonce}.{salt}.{digest}.{signature}");
     send(address, &head, body)
 }
 
@@ -104,7 +106,8 @@ fn every_call_refuses_and_names_an_unknown_parameter_or_field_at_any_depth() {
         }
     }
     assert!(refused > 100, "only {refused} requests were tried");
-    assert_eq!((node.state().executed, node.state().administered.len()), (0, 0));
+    assert_eq!(node.state().executed, 0);
+    assert_eq!(node.state().administered, []);
     for (target, body) in accepted {
         let (status, reply) = call(&address, "POST", &target, &body.to_string());
         assert_ne!(status, 400, "{target} {body}: {reply}");
@@ -120,7 +123,8 @@ fn a_misspelt_limit_is_named_and_a_field_that_has_gone_says_what_to_do() {
         ("reservation", json!({"migrate": {"to": "n1", "force": true}}), "an export of its own"),
     ];
     for (path, command, words) in cases {
-        let ticket: Value = serde_json::from_str(&call(&address, "POST", "/v1/disks/a/ticket", "").1).unwrap();
+        let ticket: Value =
+            serde_json::from_str(&call(&address, "POST", "/v1/disks/a/ticket", "").1).unwrap();
         let body = json!({"command": command, "ticket": ticket}).to_string();
         let (status, reply) = call(&address, "POST", &format!("/v1/disks/a/{path}"), &body);
         assert!(status == 400 && reply.contains(words), "{body}: {reply}");

@@ -50,6 +50,8 @@ pub enum Rule {
     IgnoreStagingHorizon,
     /// A write whose attachment ended under it is made again, though the log has it.
     RepeatLandedWrite,
+    /// A URL gets in again after another has had its disk.
+    ReviveUrls,
     /// Recovery runs flat out, on the same lane as guests.
     UnpacedRecovery,
     /// Heartbeats queue behind data.

@@ -233,6 +233,11 @@ pub enum Refusal {
          node has restarted, or the URL was idle for an hour; `kelpie disk url` gives a new one"
     )]
     UrlEnded,
+    #[error(
+        "disks are not served by name; a tool gets a URL from `kelpie disk url NAME[@SNAP]`, and a VM an export from \
+         `kelpie disk attach`"
+    )]
+    BareName,
     #[error("node {node} was started without --nbd, so it has no URL to give; choose another with --node")]
     NoNbdAddress { node: String },
     #[error(

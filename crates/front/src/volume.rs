@@ -134,11 +134,10 @@ pub struct Relay {
     pub writer: u64,
 }
 
-/// The disks that a node serves, by export name: `NAME`, `NAME@SNAP`, or a reserved export.
+/// The disks that a node serves, by export name: a URL's or a reservation's. Any other name is refused, and none is listed.
 pub trait Exports: 'static {
     type Volume: Volume;
 
-    async fn names(&self) -> Result<Vec<String>, Error>;
     /// Looks without attaching.
     async fn describe(&self, export: &str) -> Result<VolumeInfo, Error>;
     /// A reserved export has one volume at a node. Until that is dropped, another is refused as in use.

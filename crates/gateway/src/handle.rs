@@ -35,7 +35,7 @@ pub struct Handle {
 }
 
 enum Export {
-    /// A disk by its bare name, or a snapshot.
+    /// A disk or a snapshot, by a URL.
     Named(Direct),
     Reserved(Connection),
 }
@@ -59,31 +59,6 @@ macro_rules! with_use {
 }
 
 impl Gateway {
-    /// Makes this node the gateway of a disk that isn't reserved. `name` is only for reports.
-    pub async fn attach(
-        self: &Rc<Self>,
-        disk: DiskId,
-        name: &str,
-        deadline: Instant,
-    ) -> Result<Handle, Error> {
-        let attached = self.rt().deadline(deadline, self.disk(disk).attach(name, None)).await;
-        let client = attached.unwrap_or(Err(Error::Unavailable));
-        let client = client.inspect_err(|error| self.log_refusal(disk, name, error))?;
-        Ok(self.handle(disk, name, Export::Named(Direct::live(self.clone(), client, OutagePolicy::Fail))))
-    }
-
-    /// `export` is the snapshot's full name, for reports.
-    pub async fn open_snapshot(
-        self: &Rc<Self>,
-        disk: DiskId,
-        export: &str,
-        name: &str,
-        deadline: Instant,
-    ) -> Result<Handle, Error> {
-        let snapshot = self.readable_snapshot(disk, name, deadline).await?;
-        Ok(self.handle(disk, export, Export::Named(Direct::snapshot(self.clone(), snapshot))))
-    }
-
     pub async fn open_url(self: &Rc<Self>, url: Rc<Url>, deadline: Instant) -> Result<Handle, Error> {
         let volume = match &url.target {
             Target::Disk { .. } => {
@@ -181,7 +156,7 @@ impl Gateway {
 }
 
 impl Handle {
-    /// Only a bare name's attachment can have several clients.
+    /// Only a URL's attachment can have several clients.
     fn shared_client(&self) -> Option<&Client> {
         let Export::Named(direct) = &self.export else { return None };
         direct.client().ok()

@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use kelpie_env::Instant;
+use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{Error, Refusal, VolumeInfo};
 use kelpie_inode::Meta;
 use kelpie_types::{DiskId, Position};
@@ -43,7 +44,8 @@ impl Url {
     pub(crate) fn check(&self, meta: &Meta) -> Result<VolumeInfo, Refusal> {
         let info = match &self.target {
             Target::Disk { rolled_back } => {
-                let is_replaced = self.is_used.get() && meta.last_url != Some(self.id);
+                let is_replaced =
+                    self.is_used.get() && meta.last_url != Some(self.id) && !broken(Rule::ReviveUrls);
                 let is_good = !meta.deleted && meta.rolled_back == *rolled_back && !is_replaced;
                 is_good.then_some(VolumeInfo { size: meta.size, read_only: false })
             }

@@ -16,10 +16,6 @@ struct Null {
 impl Exports for Null {
     type Volume = Self;
 
-    async fn names(&self) -> Result<Vec<String>, Error> {
-        Ok(vec!["null".into()])
-    }
-
     async fn describe(&self, _: &str) -> Result<VolumeInfo, Error> {
         Ok(self.info())
     }

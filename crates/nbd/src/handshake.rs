@@ -7,12 +7,11 @@ use bytes::{Buf, BufMut};
 use kelpie_front::{
     BLOCK_SIZE, Error, Exports, REQUEST_SIZE_MAX, Refusal, SECTOR_SIZE, Volume, VolumeInfo, is_reserved,
 };
-use kelpie_nbd_wire::handshake::option::EXPORT_NAME;
+use kelpie_nbd_wire::handshake::option::{EXPORT_NAME, SET_META_CONTEXT};
 use kelpie_nbd_wire::handshake::{
     FIXED_NEWSTYLE, GREETING, INFO_BLOCK_SIZE, INFO_EXPORT, NO_ZEROES, OPTION_MAGIC, REPLY_MAGIC, Reply,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use crate::Hangup;
@@ -67,8 +66,8 @@ pub struct SoleExport<'a> {
 /// Which exports a client may reach.
 #[derive(Clone, Copy)]
 pub enum Scope<'a> {
-    All,
-    Reserved,
+    /// Any whose secret name it knows.
+    Any,
     Sole(&'a SoleExport<'a>),
 }
 
@@ -76,8 +75,6 @@ pub struct Handshake<'a, E> {
     pub patience: Patience,
     exports: &'a E,
     scope: Scope<'a>,
-    /// A fleet's list runs to megabytes, so only a few clients are sent one at a time.
-    listings: &'a Semaphore,
     lookups: &'a Lookups,
     socket: Socket,
     no_zeroes: bool,
@@ -93,7 +90,6 @@ impl<'a, E: Exports> Handshake<'a, E> {
     pub fn new(
         exports: &'a E,
         scope: Scope<'a>,
-        listings: &'a Semaphore,
         lookups: &'a Lookups,
         socket: Socket,
         patience: Duration,
@@ -104,7 +100,6 @@ impl<'a, E: Exports> Handshake<'a, E> {
             patience,
             exports,
             scope,
-            listings,
             lookups,
             socket,
             no_zeroes: false,
@@ -132,17 +127,12 @@ impl<'a, E: Exports> Handshake<'a, E> {
         loop {
             let data = self.receive(stream).await?;
             let option = ClientOption::parse(self.code, &data);
-            let (listings, socket) = (self.listings, self.socket);
-            let answering = async {
-                let turn = if option == ClientOption::List { listings.acquire().await.ok() } else { None };
-                (turn, self.answer(option, encryption).await)
-            };
-            let (_turn, outcome) = tokio::select! {
+            let socket = self.socket;
+            let outcome = tokio::select! {
                 biased;
-                answered = answering => answered,
+                outcome = self.answer(option, encryption) => outcome?,
                 () = abandonment(socket) => return Err(Hangup::Left),
             };
-            let outcome = outcome?;
             self.send(stream).await?;
             if let Some(outcome) = outcome {
                 return Ok(outcome);
@@ -184,6 +174,10 @@ impl<'a, E: Exports> Handshake<'a, E> {
         option: ClientOption<'_>,
         encryption: Encryption,
     ) -> Result<Option<Outcome<E::Volume>>, Hangup> {
+        if self.code == SET_META_CONTEXT {
+            // It replaces the selection even if it fails.
+            self.allocation = None;
+        }
         match option {
             ClientOption::Abort => {
                 self.reply(Reply::Ack, &[]);
@@ -209,7 +203,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
             }
             ClientOption::Malformed => self.reply(Reply::Invalid, b"the option is malformed"),
             ClientOption::Unsupported => self.reply(Reply::Unsupported, &[]),
-            ClientOption::List => self.list().await,
+            ClientOption::List => self.list(),
             ClientOption::StructuredReply => {
                 self.structured = true;
                 self.reply(Reply::Ack, &[]);
@@ -247,12 +241,11 @@ impl<'a, E: Exports> Handshake<'a, E> {
         'a: 'n,
     {
         match self.scope {
-            Scope::All => Ok(name),
-            Scope::Reserved if is_reserved(name) => Ok(name),
+            Scope::Any => Ok(name),
             Scope::Sole(sole) if name == sole.export => Ok(sole.export),
             Scope::Sole(sole) if sole.needs_secret => Err(Refusal::ExportEnded.into()),
             Scope::Sole(sole) if ["", sole.disk].contains(&name) => Ok(sole.export),
-            Scope::Reserved | Scope::Sole(_) => Err(Refusal::NoSuchDisk.into()),
+            Scope::Sole(_) => Err(Refusal::NoSuchDisk.into()),
         }
     }
 
@@ -260,7 +253,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
     async fn look_up<T>(&self, lookup: impl AsyncFnOnce() -> Result<T, Error>) -> Result<T, Error> {
         match self.scope {
             Scope::Sole(_) => Box::pin(lookup()).await,
-            Scope::All | Scope::Reserved => self.lookups.run(lookup).await,
+            Scope::Any => self.lookups.run(lookup).await,
         }
     }
 
@@ -275,24 +268,12 @@ impl<'a, E: Exports> Handshake<'a, E> {
         Ok((volume.info(), Outcome::Open { volume, export: export.to_owned(), agreement }))
     }
 
-    async fn list(&mut self) {
-        let names = match self.scope {
-            Scope::All => self.exports.names().await,
-            Scope::Reserved => Ok(Vec::new()),
-            Scope::Sole(sole) => Ok(vec![sole.disk.to_owned()]),
-        };
-        match names {
-            Ok(names) => {
-                for name in names {
-                    self.reply(
-                        Reply::Server,
-                        &[&(name.len() as u32).to_be_bytes(), name.as_bytes()].concat(),
-                    );
-                }
-                self.reply(Reply::Ack, &[]);
-            }
-            Err(error) => self.refuse(&error),
+    /// Every export's name is a secret, so only a VM's own socket has anything to list.
+    fn list(&mut self) {
+        if let Scope::Sole(SoleExport { disk, .. }) = self.scope {
+            self.reply(Reply::Server, &[&(disk.len() as u32).to_be_bytes(), disk.as_bytes()].concat());
         }
+        self.reply(Reply::Ack, &[]);
     }
 
     fn meta_context(&mut self, export: &str, allocation: bool, set: bool) {
@@ -337,7 +318,8 @@ impl<'a, E: Exports> Handshake<'a, E> {
                 | Refusal::NoSuchSnapshot
                 | Refusal::BadName { .. }
                 | Refusal::ExportEnded
-                | Refusal::UrlEnded,
+                | Refusal::UrlEnded
+                | Refusal::BareName,
             ) => Reply::UnknownExport,
             _ => Reply::Policy,
         };

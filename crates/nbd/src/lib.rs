@@ -32,7 +32,7 @@ mod url;
 mod window;
 mod witness;
 
-pub use listener::{Audience, BindError, Endpoint, EndpointError, Listener};
+pub use listener::{BindError, Endpoint, EndpointError, Listener};
 pub use server::{Departure, Options, Server};
 pub use spool::SpoolDirectory;
 pub use tls::{PskError, Tls};

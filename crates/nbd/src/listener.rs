@@ -50,22 +50,12 @@ pub enum BindError {
     Io(Endpoint, io::Error),
 }
 
-/// Whom a listener is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Audience {
-    /// They may list the disks, and open any by its name.
-    Tools,
-    /// They are told of nothing, and may open only a reserved export, by its secret name.
-    Vms,
-}
-
 /// A listening socket. Binding needs no runtime, so a node can fail early.
 #[derive(Debug)]
 pub struct Listener {
     /// Set until it is dropped.
     socket: Option<Socket>,
     endpoint: Endpoint,
-    pub(crate) audience: Audience,
 }
 
 impl Listener {
@@ -79,12 +69,6 @@ impl Listener {
             io::ErrorKind::AddrInUse => BindError::InUse(endpoint.clone()),
             _ => BindError::Io(endpoint.clone(), error),
         })
-    }
-
-    /// A listener is for [`Audience::Tools`] until this says otherwise.
-    pub fn for_audience(mut self, audience: Audience) -> Self {
-        self.audience = audience;
-        self
     }
 
     /// With the real port, if 0 was asked for.
@@ -124,7 +108,7 @@ impl Listener {
     fn listen(socket: Socket, endpoint: Endpoint) -> io::Result<Self> {
         socket.listen(BACKLOG)?;
         socket.set_nonblocking(true)?;
-        Ok(Self { socket: Some(socket), endpoint, audience: Audience::Tools })
+        Ok(Self { socket: Some(socket), endpoint })
     }
 }
 

@@ -11,7 +11,7 @@ use kelpie_front::{Exports, Volume, is_reserved, loggable};
 use kelpie_turns::{Account, Budget, GuardedListener, GuardedStream, Polling, share_of_descriptors};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
@@ -26,13 +26,12 @@ use crate::silence::until_silent;
 use crate::socket::Socket;
 use crate::spool::{Spool, SpoolDirectory};
 use crate::transmission::{Dismissal, transmit};
-use crate::{Audience, Endpoint, Hangup, Listener, Tls};
+use crate::{Endpoint, Hangup, Listener, Tls};
 
 /// A little longer than any request takes.
 const STOP_TIME_MAX: Duration = Duration::from_secs(30);
 const FAREWELL_TIME_MAX: Duration = Duration::from_millis(500);
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
-const LISTINGS_MAX: usize = 8;
 
 #[derive(Clone)]
 pub struct Options {
@@ -84,7 +83,6 @@ pub struct Server<E> {
     spool_budget: Rc<Budget>,
     read_spools: ReadSpools,
     spare: Spare,
-    listings: Semaphore,
     lookups: Lookups,
     /// Connections by age. Dropping a sender dismisses its connection.
     negotiating: RefCell<BTreeMap<u64, oneshot::Sender<()>>>,
@@ -120,7 +118,6 @@ impl<E: Exports> Server<E> {
             spool_budget,
             options,
             spare: Spare::default(),
-            listings: Semaphore::new(LISTINGS_MAX),
             lookups: Lookups::new(),
             negotiating: RefCell::default(),
             transmitting: RefCell::default(),
@@ -146,7 +143,7 @@ impl<E: Exports> Server<E> {
 
     /// Serves one client on any stream, as if it had come through a Unix socket.
     pub async fn serve_stream(&self, stream: impl AsyncRead + AsyncWrite + Unpin) {
-        report("stream", self.converse(stream, Socket::Opaque, Scope::All).await);
+        report("stream", self.converse(stream, Socket::Opaque, Scope::Any).await);
     }
 
     /// Serves one client of a VM's own socket, which leads to this reserved export and to nothing else.
@@ -200,45 +197,37 @@ impl<E: Exports> Server<E> {
 
     async fn accept_from(self: &Rc<Self>, listener: &Listener) -> io::Result<()> {
         let socket = listener.socket().try_clone()?;
-        let (scope, exposed) = match listener.audience {
-            Audience::Tools => (Scope::All, "anyone who can reach it can read and write every disk"),
-            Audience::Vms => {
-                (Scope::Reserved, "anyone on the path can learn a VM's export, and see its data")
-            }
-        };
         match listener.endpoint() {
             Endpoint::Tcp(address) => {
                 if self.options.tls.is_none() && !address.ip().to_canonical().is_loopback() {
-                    warn!(%address, "NBD has no TLS: {exposed}; see --nbd-tls-psk");
+                    warn!(%address, "NBD has no TLS: anyone on the path can learn an export's name, and see its data; see --nbd-tls-psk");
                 }
                 let socket = TcpListener::from_std(socket.into())?;
                 loop {
                     let accepted = socket.accept().await.map(|(stream, client)| (stream, client.to_string()));
-                    self.welcome(accepted, Socket::Tcp, scope).await;
+                    self.welcome(accepted, Socket::Tcp).await;
                 }
             }
             endpoint @ Endpoint::Unix(_) => {
                 let socket = GuardedListener::new(socket.into())?;
                 loop {
                     let accepted = socket.accept().await.map(|stream| (stream, endpoint.to_string()));
-                    self.welcome(accepted, Socket::Unix, scope).await;
+                    self.welcome(accepted, Socket::Unix).await;
                 }
             }
         }
     }
 
-    async fn welcome<S>(
-        self: &Rc<Self>,
-        accepted: io::Result<(S, String)>,
-        kind: fn(RawFd) -> Socket,
-        scope: Scope<'static>,
-    ) where
+    async fn welcome<S>(self: &Rc<Self>, accepted: io::Result<(S, String)>, kind: fn(RawFd) -> Socket)
+    where
         S: AsyncRead + AsyncWrite + AsRawFd + Unpin + 'static,
     {
         match accepted {
             Ok((stream, client)) => {
                 let (server, socket) = (self.clone(), kind(stream.as_raw_fd()));
-                spawn_local(async move { report(&client, server.converse(stream, socket, scope).await) });
+                spawn_local(
+                    async move { report(&client, server.converse(stream, socket, Scope::Any).await) },
+                );
             }
             Err(error) => {
                 // Most likely the process is out of file descriptors, so free one.
@@ -271,14 +260,8 @@ impl<E: Exports> Server<E> {
         scope: Scope<'_>,
     ) -> Result<(), Hangup> {
         let (seat, mut dismissal) = self.admit().ok_or(Hangup::NoRoom)?;
-        let mut handshake = Handshake::new(
-            &*self.exports,
-            scope,
-            &self.listings,
-            &self.lookups,
-            socket,
-            self.options.handshake_time_max,
-        );
+        let mut handshake =
+            Handshake::new(&*self.exports, scope, &self.lookups, socket, self.options.handshake_time_max);
         let encryption = match (&self.options.tls, socket) {
             (None, _) => Encryption::Unavailable,
             (Some(_), Socket::Tcp(_)) => Encryption::Required,

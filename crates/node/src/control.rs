@@ -15,11 +15,6 @@ use crate::Node;
 use crate::cluster::ids_to_give_up;
 use crate::status::Scope;
 
-/// Splits `NAME` or `NAME@SNAP`.
-fn parse_export(export: &str) -> (&str, Option<&str>) {
-    export.split_once('@').map_or((export, None), |(disk, snapshot)| (disk, Some(snapshot)))
-}
-
 /// A misspelt one is refused like any other, and isn't repeated in the refusal.
 fn parse_reserved(export: &str) -> Result<ReservedExport, Refusal> {
     ReservedExport::parse(export).ok_or(Refusal::ExportEnded)
@@ -237,10 +232,6 @@ impl Node {
 impl Exports for Node {
     type Volume = Handle;
 
-    async fn names(&self) -> Result<Vec<String>, Error> {
-        Ok(self.disks().await?.into_iter().map(|disk| disk.name).collect())
-    }
-
     async fn describe(&self, export: &str) -> Result<VolumeInfo, Error> {
         if is_url(export) {
             return self.describe_url(export).await;
@@ -248,11 +239,7 @@ impl Exports for Node {
         if is_reserved(export) {
             return self.gateway.describe_reserved(parse_reserved(export)?, self.deadline()).await;
         }
-        let ((name, snapshot), deadline) = (parse_export(export), self.deadline());
-        let summary = self.find(name, deadline).await?;
-        let Some(snapshot) = snapshot else { return Ok(VolumeInfo { size: summary.size, read_only: false }) };
-        let meta = self.gateway.describe(DiskId(summary.id), Settle::No, deadline).await?.meta;
-        Ok(VolumeInfo { size: meta.snapshot(snapshot).ok_or(Refusal::NoSuchSnapshot)?.size, read_only: true })
+        Err(Refusal::BareName.into())
     }
 
     async fn open(&self, export: &str) -> Result<Handle, Error> {
@@ -262,12 +249,7 @@ impl Exports for Node {
         if is_reserved(export) {
             return self.open_reserved(parse_reserved(export)?, None).await;
         }
-        let ((name, snapshot), deadline) = (parse_export(export), self.deadline());
-        let disk = DiskId(self.find(name, deadline).await?.id);
-        match snapshot {
-            Some(snapshot) => self.gateway.open_snapshot(disk, export, snapshot, deadline).await,
-            None => self.gateway.attach(disk, name, deadline).await,
-        }
+        Err(Refusal::BareName.into())
     }
 
     async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<Handle, Error> {

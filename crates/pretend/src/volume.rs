@@ -8,10 +8,6 @@ use crate::{Disk, Pretend};
 impl Exports for Pretend {
     type Volume = Handle;
 
-    async fn names(&self) -> Result<Vec<String>, Error> {
-        Ok(self.state().disks.keys().cloned().collect())
-    }
-
     async fn describe(&self, export: &str) -> Result<VolumeInfo, Error> {
         self.with(export, |disk| VolumeInfo { size: disk.summary.size, read_only: false })
     }

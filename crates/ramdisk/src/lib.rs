@@ -52,10 +52,6 @@ impl RamDisks {
 impl Exports for RamDisks {
     type Volume = RamVolume;
 
-    async fn names(&self) -> Result<Vec<String>, Error> {
-        Ok(self.disks.borrow().keys().cloned().collect())
-    }
-
     async fn describe(&self, export: &str) -> Result<VolumeInfo, Error> {
         let disk = self.find(export)?;
         if *disk.refusal.borrow() == Some(Error::Unavailable) {

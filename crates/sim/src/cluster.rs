@@ -12,6 +12,7 @@ use kelpie_fake::{Drive, Machine, Process, Random, World};
 use kelpie_front::{ClusterCommand, Control, DiskCommand, DriveAction, DriveCommand, Error, Health, Status};
 use kelpie_node::{Config, DrivesConfig, Node, StagingPolicy, StartError};
 
+use crate::guest::OpenUrls;
 use crate::logging;
 
 /// How many addresses a node is given to join by.
@@ -69,6 +70,7 @@ pub struct Member {
     pub machine: Machine,
     process: RefCell<Option<Process>>,
     node: RefCell<Option<Rc<Node>>>,
+    urls: Rc<OpenUrls>,
 }
 
 /// One run of a node that has joined.
@@ -77,6 +79,7 @@ pub struct Server {
     pub index: usize,
     pub process: Process,
     node: Rc<Node>,
+    pub(crate) urls: Rc<OpenUrls>,
 }
 
 pub struct Cluster {
@@ -204,11 +207,11 @@ impl Cluster {
     /// The same, under a name that another machine may have had.
     pub fn add_named(&self, name: String, host: usize) -> usize {
         let index = self.size();
-        let (process, node) = Default::default();
+        let (process, node, urls) = Default::default();
         let machine = self.world.machine(format!("n{index}:1").as_str());
         self.layout.drive_paths().iter().for_each(|path| drop(machine.mount_new(path)));
         self.layout.drive_sizes.get(index).inspect(|&&size| machine.drive().set_capacity(size));
-        self.members.borrow_mut().push(Rc::new(Member { name, host, machine, process, node }));
+        self.members.borrow_mut().push(Rc::new(Member { name, host, machine, process, node, urls }));
         index
     }
 
@@ -247,8 +250,8 @@ impl Cluster {
     /// The same, with another `--name` too.
     pub fn restart_as(&self, index: usize, name: String, host: usize) {
         let machine = self.machine(index);
-        let (process, node) = Default::default();
-        self.members.borrow_mut()[index] = Rc::new(Member { name, host, machine, process, node });
+        let (process, node, urls) = Default::default();
+        self.members.borrow_mut()[index] = Rc::new(Member { name, host, machine, process, node, urls });
         self.start(index);
     }
 
@@ -360,7 +363,7 @@ impl Cluster {
     pub fn try_server(&self, index: usize) -> Option<Server> {
         let member = self.member(index);
         let node = member.node.borrow().clone()?;
-        Some(Server { index, process: member.machine.process()?, node })
+        Some(Server { index, process: member.machine.process()?, node, urls: member.urls.clone() })
     }
 
     /// # Panics

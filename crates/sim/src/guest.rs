@@ -1,8 +1,10 @@
 //! A plain client for scripted tests, which do their own checking.
 
-use std::rc::Rc;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
 
-use kelpie_front::{Error, Exports, Extent, IoError, Relay, Volume};
+use kelpie_front::{Control, Error, Exports, Extent, IoError, Refusal, Relay, Volume, is_reserved, is_url};
 use kelpie_node::Handle;
 
 use crate::Server;
@@ -14,10 +16,50 @@ pub struct Guest {
     handle: Rc<Handle>,
 }
 
+/// The last URL that scripts have opened at one node for each name, and its connections.
+#[derive(Default)]
+pub(crate) struct OpenUrls(RefCell<BTreeMap<String, (String, Connections)>>);
+
+type Connections = Vec<Weak<Handle>>;
+
 impl Server {
+    /// The export of a new URL at this node.
+    ///
     /// # Panics
     /// If the node dies meanwhile.
-    pub async fn open(&self, export: &str) -> Result<Guest, Error> {
+    pub async fn url(&self, name: &str) -> Result<String, Error> {
+        let name = name.to_owned();
+        let given = self.call(async move |node| node.url(&name, None).await).await;
+        Ok(given.expect("the node outlives the question")?.export)
+    }
+
+    /// Opens an export, or else `NAME` or `NAME@SNAP` as a tool does: by the URL that it has open here, or by a new one.
+    ///
+    /// # Panics
+    /// If the node dies meanwhile.
+    pub async fn open(&self, name: &str) -> Result<Guest, Error> {
+        if is_reserved(name) || is_url(name) {
+            return self.open_export(name).await;
+        }
+        let mut last = self.urls.0.borrow().get(name).cloned();
+        last.take_if(|(_, connections)| connections.iter().all(|it| it.strong_count() == 0));
+        loop {
+            let (export, mut connections) = match last.take() {
+                Some(last) => last,
+                None => (self.url(name).await?, Vec::new()),
+            };
+            match self.open_export(&export).await {
+                Err(Error::Refused(Refusal::UrlEnded)) => {}
+                opened => {
+                    connections.push(Rc::downgrade(&opened.as_ref().map_err(Error::clone)?.handle));
+                    self.urls.0.borrow_mut().insert(name.into(), (export, connections));
+                    return opened;
+                }
+            }
+        }
+    }
+
+    async fn open_export(&self, export: &str) -> Result<Guest, Error> {
         let export = export.to_owned();
         let opened = self.call(async move |node| node.open(&export).await).await;
         Ok(Guest { server: self.clone(), handle: Rc::new(opened.expect("the node outlives the opening")?) })

@@ -53,7 +53,8 @@ pub(super) fn router<N: Control>(link: Arc<Link<N>>, key: Key) -> Router {
     let guard = Arc::new(Guard::new(key));
     // Anybody may ask for it, and building it each time would let a stranger take up the API's one thread.
     let description = ([("content-type", "application/json")], Bytes::from(openapi()));
-    let strict = middleware::from_fn_with_state(Arc::new(Operations::of(&Description::openapi())), strict::check);
+    let strict =
+        middleware::from_fn_with_state(Arc::new(Operations::of(&Description::openapi())), strict::check);
     let open = Router::new()
         .route("/v1/nonce", get(nonce))
         .route("/metrics", get(metrics::scrape::<N>))

@@ -35,7 +35,8 @@ impl Operations {
         let mut operations = BTreeMap::new();
         for (path, item) in &description.paths.paths {
             for (method, operation) in [(Method::GET, &item.get), (Method::POST, &item.post)] {
-                operations.extend(operation.iter().map(|it| ((path.clone(), method.to_string()), Inputs::of(it))));
+                operations
+                    .extend(operation.iter().map(|it| ((path.clone(), method.to_string()), Inputs::of(it))));
             }
         }
         Self(operations)
@@ -44,7 +45,8 @@ impl Operations {
 
 impl Inputs {
     fn of(operation: &Operation) -> Self {
-        let in_query = operation.parameters.iter().flatten().filter(|it| it.parameter_in == ParameterIn::Query);
+        let in_query =
+            operation.parameters.iter().flatten().filter(|it| it.parameter_in == ParameterIn::Query);
         Self {
             parameters: in_query.map(|parameter| parameter.name.clone()).collect(),
             has_body: operation.request_body.is_some(),
@@ -122,7 +124,9 @@ fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Fault> {
 fn advice_on(path: &str) -> &'static str {
     match path {
         "command.cache" => "leave it out: there are no cache modes, since every answered write is saved",
-        "command.force" => "leave it out: `migrate` needs none, since it gives each node an export of its own",
+        "command.force" => {
+            "leave it out: `migrate` needs none, since it gives each node an export of its own"
+        }
         _ => "/openapi.json lists the fields",
     }
 }

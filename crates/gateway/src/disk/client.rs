@@ -93,8 +93,7 @@ impl Disk {
         url: Option<&Url>,
     ) -> Result<Client, Setback> {
         let _arrival = Arrival::begin(self);
-        let url_id = url.map_or(0, |url| url.id);
-        let changes_url = || pass.is_none() && session.head.borrow().last_url.unwrap_or(0) != url_id;
+        let changes_url = || url.is_some_and(|url| session.head.borrow().last_url != Some(url.id));
         if changes_url() {
             self.is_vacated().await;
         }
@@ -143,9 +142,9 @@ impl Disk {
         if changes_writer() {
             session.append_command(Op::UseWriter { writer });
         }
-        if changes_url() {
+        if let Some(url) = url.filter(|_| changes_url()) {
             // After the attachment's record, so that no URL is ended while its own attachment can be resumed.
-            session.append_command(Op::UseUrl { id: url_id });
+            session.append_command(Op::UseUrl { id: url.id });
         }
         let attached = session.head.borrow().attached.map(|attached| (attached.id, attached.part));
         assert_eq!(

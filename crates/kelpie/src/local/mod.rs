@@ -134,15 +134,15 @@ fn welcome(manifest: &Manifest, ended: &BTreeSet<usize>, dir: &Path, up: &Up) ->
     format!(
         "Kelpie is serving from {nodes} nodes, with data and logs in {dir}. Try:\n\n{setup}  \
          kelpie disk create demo --size 10G\n  \
-         qemu-io -f raw nbd://{one}/demo -c 'write -P 42 0 1M'\n  \
-         qemu-io -f raw nbd://{other}/demo -c 'read -P 42 0 1M'\n  \
+         qemu-io -f raw \"$(kelpie disk url demo --node {one})\" -c 'write -P 42 0 1M'\n  \
+         qemu-io -f raw \"$(kelpie disk url demo --node {other})\" -c 'read -P 42 0 1M'\n  \
          kelpie status\n\n\
          The dashboard is at http://{api}/ and wants what `kelpie dashboard-key` prints.\n\
          {stop} stops the cluster and keeps its data.",
         nodes = running.len(),
         dir = dir.display(),
-        one = first.nbd,
-        other = last.nbd,
+        one = first.name,
+        other = last.name,
         api = first.api,
     )
 }

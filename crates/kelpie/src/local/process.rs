@@ -14,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::manifest::{Manifest, flag};
 use crate::error::{Error, Result};
 
-/// For each stage of stopping. It is longer than a node takes to give up on saving.
+/// For each stage of stopping. It is longer than a node takes to answer its last requests.
 const STOP_LIMIT: Duration = Duration::from_secs(45);
 const POLL: Duration = Duration::from_millis(20);
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
@@ -77,37 +77,29 @@ impl Process {
     }
 }
 
-/// Saving a write takes other nodes, so all of them save (SIGUSR1) before any of them leaves.
+/// Answering a request takes other nodes, so all of them dismiss their clients (SIGUSR1) before any of them leaves.
 pub async fn stop(manifest: &Manifest, processes: &[Process]) -> Result {
     let signal_all = |signal| processes.iter().for_each(|process| process.signal(signal));
     signal_all(Signal::CONT);
     signal_all(Signal::USR1);
-    // A node closes its API when it has saved, and leaves it open if it can't.
+    // A node closes its API when it has done that.
     let is_open = |api| {
         !TcpStream::connect_timeout(&api, CONNECT_LIMIT)
             .is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
     };
-    let saving = |process: &Process| {
+    let is_serving = |process: &Process| {
         process.is_alive() && manifest.nodes[process.index].api.parse().is_ok_and(is_open)
     };
-    let unsaved = outlast(processes, saving).await;
-    // These would wait for ever, for keepers that are about to stop.
-    unsaved.iter().for_each(|process| process.signal(Signal::KILL));
+    outlast(processes, is_serving).await;
     signal_all(Signal::TERM);
     let stuck = outlast(processes, Process::is_alive).await;
     signal_all(Signal::KILL);
     let fate = if outlast(&stuck, Process::is_alive).await.is_empty() { "were killed" } else { "still run" };
-
-    let troubles = [
-        (unsaved, "did not finish saving, so unflushed writes to their `writeback` disks may be lost".into()),
-        (stuck, format!("did not stop when asked, and {fate}")),
-    ];
-    let describe = |(nodes, what): &(Vec<Process>, String)| {
-        let names: Vec<_> = nodes.iter().map(|process| manifest.nodes[process.index].name.as_str()).collect();
-        (!names.is_empty()).then(|| format!("these nodes {what}: {}", names.join(", ")))
-    };
-    let troubles: Vec<_> = troubles.iter().filter_map(describe).collect();
-    if troubles.is_empty() { Ok(()) } else { Err(Error::Unfinished(troubles.join("; "))) }
+    if stuck.is_empty() {
+        return Ok(());
+    }
+    let names: Vec<_> = stuck.iter().map(|process| manifest.nodes[process.index].name.as_str()).collect();
+    Err(Error::Unfinished(format!("these nodes did not stop when asked, and {fate}: {}", names.join(", "))))
 }
 
 /// Waits until none is `busy`, or returns those that still are at the time limit.

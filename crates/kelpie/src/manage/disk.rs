@@ -10,20 +10,13 @@ use kelpie_front::{
 };
 use kelpie_types::COPIES;
 
+use super::removed::Cache;
 use super::snapshot::SnapshotName;
 use super::transfer::{Reading, export, import};
 use super::{limit, reserve, tree};
 use crate::error::{Error, Result};
 use crate::output::{Output, bytes_bar, headed, table};
 use crate::units::{Size, date};
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum Cache {
-    /// A write is answered once it is saved
-    Writethrough,
-    /// After `disk attach`, a write is answered from memory, and saved by the next flush at the latest
-    Writeback,
-}
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -33,7 +26,7 @@ pub enum Command {
         /// A multiple of 512 bytes, such as 10G
         #[arg(long)]
         size: Size,
-        #[arg(long, default_value = "writethrough")]
+        #[command(flatten)]
         cache: Cache,
     },
     /// List every disk
@@ -57,7 +50,7 @@ pub enum Command {
     },
     /// Reserve a disk for one VM, and print the secret export name under which the VM opens it
     Attach(reserve::Attach),
-    /// Let a reserved disk be opened at a second node too, for a live migration
+    /// Give a second node a part in a reservation, for a live migration, and print that node's export
     Migrate(reserve::Migrate),
     /// End one node's part in a reservation, and the reservation with its last part
     Detach(reserve::Detach),
@@ -83,9 +76,8 @@ pub enum Command {
         #[arg(value_name = "NAME@SNAP")]
         from: SnapshotName,
         new: String,
-        /// [default: the parent's]
-        #[arg(long)]
-        cache: Option<Cache>,
+        #[command(flatten)]
+        cache: Cache,
     },
     /// Give a clone its own copy of all that it shares
     Flatten { name: String },
@@ -100,7 +92,7 @@ pub enum Command {
         name: String,
         #[arg(long, default_value = "auto")]
         format: Reading,
-        #[arg(long, default_value = "writethrough")]
+        #[command(flatten)]
         cache: Cache,
     },
     /// Copy a disk or snapshot to a sparse raw image, a device, or - for stdout

@@ -7,6 +7,7 @@ mod disk;
 mod drive;
 mod limit;
 mod member;
+mod removed;
 mod reserve;
 mod snapshot;
 mod stakes;

@@ -60,8 +60,8 @@ pub struct Migrate {
     to: String,
     #[command(flatten)]
     socket: Socket,
-    #[arg(long, hide = true)]
-    force: bool,
+    #[command(flatten)]
+    force: super::removed::MigrateForce,
 }
 
 #[derive(clap::Args)]
@@ -89,12 +89,6 @@ impl Attach {
 
 impl Migrate {
     pub async fn run(self, client: &Client, output: Output) -> Result {
-        if self.force {
-            return Err(Error::Usage(
-                "`migrate` needs no --force: each node now gets an export of its own, which `migrate` prints"
-                    .into(),
-            ));
-        }
         let command = ReservationCommand::Migrate { to: self.to, socket: self.socket.chosen() };
         show_grant(&self.name, client.reserve(&self.name, command).await?, output)
     }

@@ -6,7 +6,6 @@ use std::net::TcpListener;
 use std::rc::Rc;
 
 use kelpie_env::Rt;
-use kelpie_nbd::Audience;
 use kelpie_os::{DataFolder, HeartbeatSocket, PeerListener, Secret};
 
 use super::settings::Settings;
@@ -45,12 +44,8 @@ impl Claims {
         let heartbeats = HeartbeatSocket::bind(settings.listen, &secret).map_err(Error::failed)?;
         let api = TcpListener::bind(settings.api).doing(format_args!("listen on {}", settings.api))?;
 
-        let bind = |endpoint, audience| {
-            Ok(kelpie_nbd::Listener::bind(endpoint).map_err(Error::failed)?.for_audience(audience))
-        };
-        let for_tools = settings.nbd.iter().map(|endpoint| bind(endpoint, Audience::Tools));
-        let for_vms = settings.vm_nbd.iter().map(|endpoint| bind(endpoint, Audience::Vms));
-        let nbd = for_tools.chain(for_vms).collect::<Result<_>>()?;
+        let bind = |endpoint| kelpie_nbd::Listener::bind(endpoint).map_err(Error::failed);
+        let nbd = settings.nbd.iter().chain(&settings.vm_nbd).map(bind).collect::<Result<_>>()?;
         let vhost = settings.vhost_dir.as_deref().map(kelpie_vhost::Folder::open);
         let front_ends = FrontEnds {
             nbd,

@@ -30,10 +30,6 @@ impl Joining {
 impl Exports for Joining {
     type Volume = Handle;
 
-    async fn names(&self) -> Result<Vec<String>, Error> {
-        self.joined().await?.names().await
-    }
-
     async fn describe(&self, export: &str) -> Result<VolumeInfo, Error> {
         self.joined().await?.describe(export).await
     }

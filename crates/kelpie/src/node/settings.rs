@@ -56,14 +56,11 @@ pub struct Flags {
     /// Where other nodes reach this one [default: --listen, or the IP that leads to --join]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<Parsed<HostPort>>,
-    /// Where to serve every disk and snapshot by its name, to tools; may be repeated
+    /// Where to serve URLs and reservations over NBD; may be repeated
     #[arg(long, value_name = "IP:PORT|unix:PATH")]
     nbd: Vec<Parsed<Endpoint>>,
-    // Lets a VM use its reservation from another host; that is no matter of speed, and nothing was measured.
-    // Off because a VM on this host needs only a socket of its own, and no open port. Turn it on when VMs
-    // connect over TCP. See `journal/bugs/40-port-for-vms.md`.
-    /// Where to serve VMs: it lists nothing, and opens only what `disk attach` has reserved; may be repeated
-    #[arg(long, value_name = "IP:PORT|unix:PATH")]
+    /// The same as --nbd, under its former name
+    #[arg(long, hide = true)]
     vm_nbd: Vec<Parsed<Endpoint>>,
     // Gains secrecy for NBD, and keeps out clients without a key; what it costs in speed wasn't measured. Off
     // because every client needs a key too. Turn it on where NBD crosses a network that others can reach. See

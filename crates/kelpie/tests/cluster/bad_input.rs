@@ -19,7 +19,8 @@ fn bad_nbd_requests_are_refused() {
         assert!(complaint.contains(why), "{complaint}");
     }
 
-    let (mut client, junk) = (cluster.connect(0, "vm"), pattern(2 * BLOCK));
+    let export = cluster.export(0, "vm");
+    let (mut client, junk) = (cluster.connect(0, &export), pattern(2 * BLOCK));
     assert_eq!(client.read(MIB - BLOCK, 2 * BLOCK), Err(EINVAL));
     assert_eq!(client.write(MIB - BLOCK, &junk), Err(ENOSPC));
     assert_eq!(client.call(Command::Write, usize::MAX - SECTOR + 1, junk.len(), &junk), Err(ENOSPC));
@@ -30,12 +31,12 @@ fn bad_nbd_requests_are_refused() {
     assert_eq!(client.call(Command::Unknown, 0, BLOCK, &[]), Err(EINVAL));
     assert_same(&client.read_all(), &image, "the disk, on the same connection");
 
-    let mut oversized = cluster.connect(0, "vm");
+    let mut oversized = cluster.connect(0, &export);
     assert!(oversized.call(Command::Write, 0, 1 << 31, &[]).is_err());
-    let mut garbled = cluster.connect(0, "vm");
+    let mut garbled = cluster.connect(0, &export);
     garbled.stream.write_all(&junk[..28]).unwrap();
     assert_eq!(garbled.receive(), Err(Failure::HungUp));
-    let mut cut_short = cluster.connect(0, "vm");
+    let mut cut_short = cluster.connect(0, &export);
     cut_short.send(Command::Write, 0, junk.len(), &junk[..SECTOR]).unwrap();
     cut_short.stream.shutdown(Shutdown::Write).unwrap();
     assert_eq!(cut_short.receive(), Err(Failure::HungUp));
@@ -84,7 +85,9 @@ fn bad_commands_say_why_and_change_nothing() {
         ("disk create new --size 99999999999T", 2, "--size"),
         ("disk create new --size plenty", 2, "--size"),
         ("disk create new", 2, "--size"),
-        ("disk create new --size 1M --cache never", 2, "writeback"),
+        ("disk create new --size 1M --cache writeback", 2, "every answered write is now saved"),
+        ("disk clone vm@then new --cache writethrough", 2, "--cache has gone"),
+        ("disk migrate vm --to n1 --force", 2, "the export that `disk migrate` prints"),
         ("disk resize vm --size 512K", 1, "only grow"),
         ("disk locate vm --offset 1M", 1, "past the end"),
         ("disk show nothing", 1, "no such disk"),

@@ -86,7 +86,7 @@ fn deleting_one_of_a_thousand_snapshots_of_many_changing_objects_harms_no_node()
     const OBJECTS: usize = 128;
     // With three nodes, each holds every object. One disk's slots stay within one page of its inode.
     let cluster = Cluster::plan(3, &[("cache-size", "256M")]).launch();
-    cluster.run(&format!("disk create vm --size {} --cache writeback", OBJECTS * OBJECT));
+    cluster.run(&format!("disk create vm --size {}", OBJECTS * OBJECT));
     let (mut client, data) = (cluster.connect_reserved(0, "vm"), pattern(BLOCK));
     let mut write_everywhere = |block: usize| {
         for object in 0..OBJECTS {
@@ -197,7 +197,7 @@ fn a_node_that_hundreds_ask_to_fetch_keeps_its_idle_client_and_answers_control_c
 fn trims_that_each_spare_a_block_of_their_slot_stay_within_the_memory_bound() {
     const SLOTS: usize = 128;
     let mut cluster = Cluster::plan(3, &[("cache-size", "4M")]).launch();
-    cluster.run("disk create vm --size 1G --cache writeback");
+    cluster.run("disk create vm --size 1G");
     let (mut client, data) = (cluster.connect_reserved(1, "vm"), pattern(OBJECT));
     (0..SLOTS).for_each(|slot| client.write(slot * OBJECT, &data).unwrap());
     drop(client);

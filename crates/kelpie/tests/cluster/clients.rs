@@ -37,11 +37,13 @@ fn nbdcopy_and_nbdinfo_work_over_tcp_and_unix_sockets() {
     let mut cluster = Cluster::plan(6, &[]);
     cluster.set_flag(5, "nbd", format!("unix:{socket}"));
     let cluster = cluster.launch();
-    cluster.run("disk create vm --size 16M --cache writeback");
+    cluster.run("disk create vm --size 16M");
 
     let contents = [pattern(5 * MIB), vec![0; 10 * MIB], pattern(MIB)].concat();
     fs::write(cluster.path("in"), &contents).unwrap();
-    cluster.shell(&format!("nbdcopy --flush --connections=4 in 'nbd+unix:///vm?socket={socket}'"));
+    let url = cluster.run("disk url vm --node n5")["url"].clone();
+    assert!(url.as_str().unwrap().ends_with(&format!("?socket={socket}")), "{url}");
+    cluster.shell(&format!("nbdcopy --flush --connections=4 in {url}"));
     cluster.shell(&format!("nbdcopy {} out", cluster.url(1, "vm")));
     assert_same(&fs::read(cluster.path("out")).unwrap(), &contents, "the copy");
 
@@ -49,24 +51,24 @@ fn nbdcopy_and_nbdinfo_work_over_tcp_and_unix_sockets() {
     let extents: Vec<_> = map.as_array().unwrap().iter().map(|e| json!([e["length"], e["type"]])).collect();
     assert_eq!(json!(extents), json!([[5 * MIB, 0], [10 * MIB, 3], [MIB, 0]]));
 
-    let list = cluster.shell(&format!("nbdinfo --list --json {}", cluster.url(3, ""))).json();
+    let list = cluster.shell(&format!("nbdinfo --json {}", cluster.url(3, "vm"))).json();
     let export = &list["exports"][0];
-    assert_eq!((&export["export-name"], &export["export-size"]), (&json!("vm"), &json!(16 * MIB)));
+    assert_eq!(export["export-size"], 16 * MIB);
     for ability in ["flush", "fua", "multi_conn", "trim", "zero"] {
         assert_eq!(export[format!("can_{ability}")], true, "{ability}");
     }
 }
 
 #[test]
-fn fio_verifies_its_writes_in_both_cache_modes() {
+fn fio_verifies_its_writes_by_a_url_and_by_a_reservation() {
     let cluster = Cluster::start(6);
-    for cache in ["writethrough", "writeback"] {
-        cluster.run(&format!("disk create {cache} --size 24M --cache {cache}"));
+    for disk in ["unreserved", "reserved"] {
+        cluster.run(&format!("disk create {disk} --size 24M"));
         let job = "fio --name=job --ioengine=nbd --rw=randwrite --bsrange=512-64k --size=24M --iodepth=32 \
                    --verify=crc32c --verify_fatal=1 --output-format=terse";
-        let url = |node| match cache {
-            "writeback" => cluster.url(node, &cluster.attach(cache, node, "--force")),
-            _ => cluster.url(node, cache),
+        let url = |node| match disk {
+            "reserved" => cluster.url(node, &cluster.attach(disk, node, "--force")),
+            _ => cluster.url(node, disk),
         };
         cluster.shell(&format!("{job} --end_fsync=1 --uri={}", url(0)));
         cluster.shell(&format!("{job} --verify_only --uri={}", url(1)));

@@ -7,10 +7,10 @@ use crate::harness::*;
 
 /// Queues 64 misaligned writes on an empty disk. Each crosses from one object into the next, and overlaps
 /// another. Whatever their order, every sector must end up as one of the writes to it left it.
-fn overlapping_writes(cluster: &Cluster, cache: &str) -> Result<(), String> {
+fn overlapping_writes(cluster: &Cluster, disk: &str) -> Result<(), String> {
     const WRITES: usize = 64;
     let size = (WRITES / 2 + 1) * OBJECT;
-    cluster.run(&format!("disk create {cache} --size {size} --cache {cache}"));
+    cluster.run(&format!("disk create {disk} --size {size}"));
     let mut random = fastrand::Rng::with_seed(64);
     let mut odd_sectors = || (2 * random.usize(..64) + 1) * SECTOR;
     let writes: Vec<_> = (0..WRITES)
@@ -20,9 +20,9 @@ fn overlapping_writes(cluster: &Cluster, cache: &str) -> Result<(), String> {
         })
         .collect();
 
-    let connect = |node| match cache {
-        "writeback" => cluster.connect_reserved(node, cache),
-        _ => cluster.connect(node, cache),
+    let connect = |node| match disk {
+        "reserved" => cluster.connect_reserved(node, disk),
+        _ => cluster.connect(node, disk),
     };
     let mut client = connect(0);
     writes.iter().for_each(|(offset, data)| client.send(Command::Write, *offset, data.len(), data).unwrap());
@@ -48,8 +48,8 @@ fn overlapping_writes(cluster: &Cluster, cache: &str) -> Result<(), String> {
 #[test]
 fn queued_overlapping_writes_lose_no_slot_and_no_block() {
     let cluster = Cluster::start(6);
-    overlapping_writes(&cluster, "writethrough").unwrap();
-    overlapping_writes(&cluster, "writeback").unwrap();
+    overlapping_writes(&cluster, "unreserved").unwrap();
+    overlapping_writes(&cluster, "reserved").unwrap();
     cluster.run("check");
 }
 
@@ -57,7 +57,7 @@ fn queued_overlapping_writes_lose_no_slot_and_no_block() {
 fn a_stale_range_write_of_the_inode_is_caught() {
     let mut cluster = Cluster::plan(6, &[]);
     cluster.environment.push(("KELPIE_SABOTAGE", "StaleInodeRange"));
-    let complaint = overlapping_writes(&cluster.launch(), "writethrough").unwrap_err();
+    let complaint = overlapping_writes(&cluster.launch(), "unreserved").unwrap_err();
     assert!(complaint.contains("first zeros"), "{complaint}");
 }
 
@@ -125,7 +125,7 @@ pub fn peak_memory(cluster: &Cluster, node: usize) -> usize {
 fn writing_ten_times_the_cache_keeps_memory_and_log_bounded() {
     const CACHE: usize = 32 * MIB;
     let cluster = Cluster::plan(5, &[("cache-size", "32M")]).launch();
-    cluster.run(&format!("disk create vm --size {} --cache writeback", 3 * CACHE));
+    cluster.run(&format!("disk create vm --size {}", 3 * CACHE));
     let at_rest: Vec<_> = cluster.all().into_iter().map(|node| peak_memory(&cluster, node)).collect();
     let log_files = |node| -> usize {
         let sizes = cluster.files(node, "wal-").into_iter().filter_map(|file| file.metadata().ok());

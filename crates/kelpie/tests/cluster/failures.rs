@@ -6,7 +6,7 @@ use crate::harness::*;
 fn every_flushed_write_survives_repeated_sigkill_of_every_node() {
     let mut cluster = Cluster::start(6);
     let mut through = cluster.fill("through", 8 * MIB);
-    cluster.run("disk create back --size 8M --cache writeback");
+    cluster.run("disk create back --size 8M");
     let mut back = Image::zeros(8 * MIB);
     for round in 0..3 {
         let mut clients = [cluster.connect(round, "through"), cluster.connect_reserved(round + 1, "back")];
@@ -30,7 +30,7 @@ fn every_flushed_write_survives_repeated_sigkill_of_every_node() {
 fn lose_two_and_the_gateway(choose: fn(&Cluster) -> Vec<usize>, checkpointed: bool) {
     let mut cluster = Cluster::start_impatient(7);
     let busy = cluster.fill("busy", 16 * MIB);
-    cluster.run("disk create vm --size 16M --cache writeback");
+    cluster.run("disk create vm --size 16M");
     let doomed = choose(&cluster)[..2].to_vec();
     let gateway = cluster.other_than(&doomed);
     let bystander = cluster.other_than(&[doomed[0], doomed[1], gateway]);

@@ -6,9 +6,10 @@ use crate::harness::*;
 #[test]
 fn a_second_attach_is_refused_until_the_first_client_leaves() {
     let cluster = Cluster::start(6);
-    cluster.run("disk create vm --size 8M --cache writeback");
+    cluster.run("disk create vm --size 8M");
     cluster.run("snapshot create vm@empty");
-    let (mut first, mut image) = (cluster.connect(0, "vm"), Image::zeros(8 * MIB));
+    let export = cluster.export(0, "vm");
+    let (mut first, mut image) = (cluster.connect(0, &export), Image::zeros(8 * MIB));
     image.scribble(&mut first, OBJECT - BLOCK, MIB);
 
     let complaint = cluster.try_connect(1, "vm").err().expect("two gateways have the disk");
@@ -16,7 +17,8 @@ fn a_second_attach_is_refused_until_the_first_client_leaves() {
     assert_eq!(cluster.via(2, "disk show vm")["attached_to"], "n0");
     cluster.try_via(2, "disk delete vm --with-snapshots").exits(1).says("client on node n0");
     cluster.try_via(2, "snapshot rollback vm@empty").exits(1).says("client on node n0");
-    cluster.assert_holds(0, "vm", &image);
+    assert!(cluster.try_connect(0, "vm").err().expect("two URLs have the disk").contains("n0"));
+    cluster.assert_holds(0, &export, &image);
     image.scribble(&mut first, 0, BLOCK);
     drop(first);
 
@@ -33,8 +35,9 @@ fn a_second_attach_is_refused_until_the_first_client_leaves() {
 #[test]
 fn a_flush_on_one_connection_saves_the_writes_of_another() {
     let mut cluster = Cluster::start(6);
-    cluster.run("disk create vm --size 8M --cache writeback");
-    let (mut writer, mut flusher) = (cluster.connect(0, "vm"), cluster.connect(0, "vm"));
+    cluster.run("disk create vm --size 8M");
+    let export = cluster.export(0, "vm");
+    let (mut writer, mut flusher) = (cluster.connect(0, &export), cluster.connect(0, &export));
     let mut image = Image::zeros(8 * MIB);
     image.scribble(&mut writer, 3 * MIB, 2 * MIB);
     flusher.flush().unwrap();
@@ -45,7 +48,7 @@ fn a_flush_on_one_connection_saves_the_writes_of_another() {
 #[test]
 fn sigterm_saves_writes_that_were_never_flushed() {
     let mut cluster = Cluster::start(6);
-    cluster.run("disk create vm --size 8M --cache writeback");
+    cluster.run("disk create vm --size 8M");
     let (mut client, mut image) = (cluster.connect_reserved(0, "vm"), Image::zeros(8 * MIB));
     image.scribble(&mut client, 3 * MIB, 2 * MIB);
     cluster.stop(0);
@@ -56,16 +59,16 @@ fn sigterm_saves_writes_that_were_never_flushed() {
 #[test]
 fn a_paused_gateway_that_was_replaced_can_do_nothing_when_it_wakes() {
     let mut cluster = Cluster::start(7);
-    for cache in ["writethrough", "writeback"] {
-        cluster.run(&format!("disk create {cache} --size 8M --cache {cache}"));
-        let mut image = Image::zeros(8 * MIB);
-        let mut old = [(); 3].map(|()| cluster.connect(0, cache));
+    for disk in ["first", "second"] {
+        cluster.run(&format!("disk create {disk} --size 8M"));
+        let (export, mut image) = (cluster.export(0, disk), Image::zeros(8 * MIB));
+        let mut old = [(); 3].map(|()| cluster.connect(0, &export));
         image.scribble(&mut old[0], 0, 8 * BLOCK);
         old[0].flush().unwrap();
         old[0].read(0, BLOCK).unwrap();
 
         cluster.freeze(&[0]);
-        let mut new = cluster.connect(1, cache);
+        let mut new = cluster.connect(1, disk);
         image.scribble(&mut new, 0, 4 * BLOCK);
         let load = Load::start(new, image);
         // These wait in its sockets, so they are the first thing that it sees.
@@ -73,17 +76,20 @@ fn a_paused_gateway_that_was_replaced_can_do_nothing_when_it_wakes() {
         old[1].send(Command::Write, 0, 8 * BLOCK, &pattern(8 * BLOCK)).unwrap();
         old[2].send(Command::Flush, 0, 0, &[]).unwrap();
         cluster.thaw(&[0]);
+        let [read, write, _flush] = old.each_mut().map(|client| client.receive());
+        // A flush has nothing to save, so it may be answered until the gateway knows that it has been replaced.
+        assert!(read.is_err() && write.is_err(), "a request succeeded on the old gateway");
         for client in &mut old {
-            assert!(client.receive().is_err(), "a request succeeded on the old gateway");
             assert!(client.read(0, BLOCK).is_err() && client.flush().is_err());
         }
 
         let image = load.finish();
         // Not even when the disk comes back to that node.
-        let current = cluster.connect(0, cache);
+        let current = cluster.connect(0, disk);
         assert!(old[1].write(0, &pattern(BLOCK)).is_err());
         drop((old, current));
-        cluster.assert_heals(&[(cache, &image)]);
+        assert!(cluster.try_connect(0, &export).is_err(), "the replaced URL was opened again");
+        cluster.assert_heals(&[(disk, &image)]);
     }
 }
 
@@ -92,16 +98,16 @@ fn a_gateway_whose_clock_stopped_while_it_was_replaced_serves_no_stale_read() {
     let mut cluster = Cluster::plan(6, &[]);
     cluster.use_stoppable_clocks();
     let mut cluster = cluster.launch();
-    for cache in ["writethrough", "writeback"] {
-        cluster.run(&format!("disk create {cache} --size 8M --cache {cache}"));
-        let mut image = Image::zeros(8 * MIB);
-        let [mut reader, mut flusher] = [(); 2].map(|()| cluster.connect(0, cache));
+    for disk in ["first", "second"] {
+        cluster.run(&format!("disk create {disk} --size 8M"));
+        let (export, mut image) = (cluster.export(0, disk), Image::zeros(8 * MIB));
+        let [mut reader, mut flusher] = [(); 2].map(|()| cluster.connect(0, &export));
         image.scribble(&mut reader, 0, BLOCK);
         reader.flush().unwrap();
         reader.read(0, BLOCK).unwrap();
 
         let mut new = cluster.with_clock_stopped(0, |cluster| {
-            let mut new = cluster.connect(1, cache);
+            let mut new = cluster.connect(1, disk);
             image.scribble(&mut new, 0, BLOCK);
             new.flush().unwrap();
             // These wait in its sockets, so they are the first thing that it sees.
@@ -110,17 +116,19 @@ fn a_gateway_whose_clock_stopped_while_it_was_replaced_serves_no_stale_read() {
             new
         });
         assert!(reader.receive().is_err(), "the old gateway served a stale read");
-        assert!(flusher.receive().is_err(), "the old gateway answered a flush");
+        // It has nothing to save, so it may be answered until the gateway knows that it has been replaced.
+        let _ = flusher.receive();
+        assert!(flusher.flush().is_err(), "a gateway that knows itself replaced answered a flush");
         assert_same(&new.read(0, BLOCK).unwrap(), &image[..BLOCK], "the new gateway's block");
     }
 }
 
 #[test]
-fn a_gateway_whose_clock_stopped_while_it_was_replaced_answers_no_cached_write() {
+fn a_gateway_whose_clock_stopped_while_it_was_replaced_answers_no_write() {
     let mut cluster = Cluster::plan(6, &[]);
     cluster.use_stoppable_clocks();
     let mut cluster = cluster.launch();
-    cluster.run("disk create vm --size 8M --cache writeback");
+    cluster.run("disk create vm --size 8M");
     let (mut old, mut image) = (cluster.connect_reserved(5, "vm"), Image::zeros(8 * MIB));
     (0..2).for_each(|_| image.scribble(&mut old, 0, BLOCK));
 

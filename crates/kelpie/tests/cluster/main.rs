@@ -34,4 +34,5 @@ mod slips;
 mod slow_requests;
 mod snapshots;
 mod sockets;
+mod urls;
 mod voters;

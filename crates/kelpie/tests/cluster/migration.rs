@@ -58,7 +58,7 @@ fn both_nodes_serve_the_export_until_one_is_detached() {
 #[test]
 fn writes_through_both_nodes_at_once_are_all_kept() {
     let cluster = Cluster::start(6);
-    cluster.run("disk create vm --size 8M --cache writeback");
+    cluster.run("disk create vm --size 8M");
     let export = cluster.attach("vm", SOURCE, "");
     cluster.run("disk migrate vm --to n1");
     let halves = [SOURCE, DESTINATION].map(|node| {
@@ -118,9 +118,9 @@ impl Migration<'_> {
     }
 }
 
-fn migrate_through_restarts(cache: &str, is_clean: bool, is_called_off: bool) {
+fn migrate_through_restarts(is_clean: bool, is_called_off: bool) {
     let mut cluster = Cluster::start(6);
-    cluster.run(&format!("disk create vm --size 8M --cache {cache}"));
+    cluster.run("disk create vm --size 8M");
     let (export, image) = (cluster.attach("vm", SOURCE, ""), Image::zeros(SIZE));
     let mut vm = Migration { cluster: &mut cluster, export, image, clients: [None, None], running: SOURCE };
     vm.connect(SOURCE);
@@ -142,18 +142,18 @@ fn migrate_through_restarts(cache: &str, is_clean: bool, is_called_off: bool) {
 
 #[test]
 fn a_migration_survives_a_crash_of_each_node_at_every_step() {
-    migrate_through_restarts("writethrough", false, false);
+    migrate_through_restarts(false, false);
 }
 
 #[test]
 fn a_writeback_migration_survives_a_restart_of_each_node_at_every_step_and_is_called_off_at_the_last() {
-    migrate_through_restarts("writeback", true, true);
+    migrate_through_restarts(true, true);
 }
 
 #[test]
 fn either_node_carries_on_while_the_other_is_paused() {
     let mut cluster = Cluster::start(7);
-    cluster.run("disk create vm --size 8M --cache writeback");
+    cluster.run("disk create vm --size 8M");
     let (export, mut image) = (cluster.attach("vm", SOURCE, ""), Image::zeros(SIZE));
     cluster.run("disk migrate vm --to n1");
     let mut clients = [SOURCE, DESTINATION].map(|node| cluster.connect(node, &export));

@@ -72,12 +72,13 @@ fn a_disk_grows_while_it_is_in_use() {
     let cluster = Cluster::start(5);
     let small = cluster.fill("vm", 5 * MIB + SECTOR);
     cluster.run("snapshot create vm@small");
-    let load = Load::start(cluster.connect(1, "vm"), small.clone());
+    let export = cluster.export(1, "vm");
+    let load = Load::start(cluster.connect(1, &export), small.clone());
     cluster.via(2, "disk resize vm --size 16M");
     assert_eq!(cluster.run("disk list")[0]["size"], 16 * MIB);
 
     // NBD can't announce a new size, so it takes a new connection to see it.
-    let (mut second, tail) = (cluster.connect(1, "vm"), pattern(MIB));
+    let (mut second, tail) = (cluster.connect(1, &export), pattern(MIB));
     second.write(15 * MIB, &tail).unwrap();
     drop(second);
     let mut image = load.finish();

@@ -76,7 +76,9 @@ fn however_deep_the_queues_every_request_fails_between_25_and_30_seconds() {
     loads.extend([(12, MIB); 40]);
     let disks = ["a", "b", "c", "shared"];
     disks.iter().for_each(|disk| _ = cluster.run(&format!("disk create {disk} --size 128M")));
-    let mut clients: Vec<_> = (0..loads.len()).map(|at| cluster.connect(GATEWAY, disks[at.min(3)])).collect();
+    let exports = disks.map(|disk| cluster.export(GATEWAY, disk));
+    let mut clients: Vec<_> =
+        (0..loads.len()).map(|at| cluster.connect(GATEWAY, &exports[at.min(3)])).collect();
 
     cluster.freeze(&[1, 2, 3, 4]);
     let began = Instant::now();

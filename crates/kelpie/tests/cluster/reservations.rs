@@ -21,15 +21,16 @@ pub fn assert_ended(cluster: &Cluster, nodes: &[usize], export: &str) {
 
 #[track_caller]
 pub fn assert_only_errors(client: &mut Client) {
-    assert_eq!(client.flush(), Err(EIO));
     assert_eq!(client.read(0, BLOCK), Err(EIO));
     assert_eq!(client.write(0, &pattern(BLOCK)), Err(EIO));
+    // Last, since a flush asks nobody, and fails only at a node that knows.
+    assert_eq!(client.flush(), Err(EIO));
 }
 
 #[track_caller]
 fn assert_shut_to_others(cluster: &Cluster) {
     for node in cluster.awake() {
-        assert!(cluster.try_connect(node, "vm").is_err(), "n{node} opened the bare name");
+        assert!(cluster.try_connect(node, "vm").is_err(), "n{node} opened a URL");
     }
     let refused = [
         "disk export vm copy.raw",
@@ -103,7 +104,7 @@ fn the_commands_do_what_they_say_and_never_show_the_token() {
     assert_eq!(listed[0]["reserved_at"], serde_json::json!(["n0"]));
     let exports =
         cluster.shell(&format!("qemu-nbd --list -b {}", cluster.flag(0, "nbd").replace(':', " -p ")));
-    assert!(exports.stdout.contains("'vm'"), "{exports:?}");
+    assert!(exports.stdout.contains("exports available: 0"), "{exports:?}");
 
     cluster.run("snapshot create vm@now");
     cluster.run("disk clone vm@now copy");
@@ -193,146 +194,82 @@ fn a_replaced_vm_cannot_reach_a_new_disk_of_the_same_name() {
     assert_ended(&cluster, &[0, 1], &old);
 }
 
-/// A write to the first block of `vm` that `node` has answered, and that its frozen keepers haven't got.
-struct CachedWrite {
+/// `node` has answered a write to the second block of `vm`. It hasn't answered one to the first, which its frozen
+/// keepers haven't got.
+struct PendingWrite {
     cluster: Cluster,
     node: usize,
     keepers: Vec<usize>,
     export: String,
     client: Client,
-    data: Vec<u8>,
+    answered: Vec<u8>,
 }
 
-fn cache_a_write(cluster: Cluster) -> CachedWrite {
-    cache_a_write_after(cluster, |_, _| {})
-}
-
-fn cache_a_write_after(mut cluster: Cluster, prepare_node: impl FnOnce(&mut Cluster, usize)) -> CachedWrite {
-    // No test could freeze the keepers between their confirming a write and their getting it.
+fn leave_a_write_pending(size: usize, prepare_node: impl FnOnce(&mut Cluster, usize)) -> PendingWrite {
+    let mut cluster = Cluster::plan(size, &[]);
+    // So that nothing but saving the write can be what it waits for.
     cluster.environment.push(("KELPIE_SABOTAGE", "SkipConfirmation"));
     let mut cluster = cluster.launch();
-    cluster.run("disk create vm --size 8M --cache writeback");
+    cluster.run("disk create vm --size 8M");
     let keepers = cluster.await_five_keepers("vm");
     let node = cluster.other_than(&keepers);
     prepare_node(&mut cluster, node);
+    cluster.environment.clear();
     let export = cluster.attach("vm", node, "--owner uuid");
-    let mut client = cluster.connect(node, &export);
-    // The last write is answered from memory, and reaches only sockets that are about to die.
-    let data = eventually("a write to be answered from memory", || {
-        (0..2).for_each(|_| client.write(BLOCK, &pattern(BLOCK)).unwrap());
-        cluster.freeze(&keepers);
-        let data = pattern(BLOCK);
-        client.send(Command::Write, 0, BLOCK, &data).unwrap();
-        let is_answered = client.has_reply_within(Duration::from_secs(2));
-        if !is_answered {
-            cluster.thaw(&keepers);
-        }
-        client.receive().unwrap();
-        if is_answered {
-            return Ok(data);
-        }
-        // A guest that went on writing would have the log moved to this node, which would then save the write.
-        client.flush().unwrap();
-        cluster.kill(&[node]);
-        cluster.revive(&[node]);
-        client = cluster.connect(node, &export);
-        Err("the gateway waited for its keepers")
-    });
-    CachedWrite { cluster, node, keepers, export, client, data }
+    let (mut client, answered) = (cluster.connect(node, &export), pattern(BLOCK));
+    (0..2).for_each(|_| client.write(BLOCK, &answered).unwrap());
+    cluster.freeze(&keepers);
+    client.send(Command::Write, 0, BLOCK, &pattern(BLOCK)).unwrap();
+    assert!(!client.has_reply_within(Duration::from_secs(2)), "a write was answered before it was saved");
+    PendingWrite { cluster, node, keepers, export, client, answered }
+}
+
+#[track_caller]
+fn assert_serves_answered_write(client: &mut Client, answered: &[u8]) {
+    assert_same(&client.read(BLOCK, BLOCK).unwrap(), answered, "the write that was answered");
+    client.write(0, &pattern(BLOCK)).and_then(|()| client.flush()).unwrap();
 }
 
 #[test]
-fn sigterm_waits_for_keepers_that_are_gone_and_has_systemd_wait_too() {
-    let (mut cluster, folder) = (Cluster::plan(6, &[]), tempfile::tempdir().unwrap());
-    let path = folder.path().join("notify");
-    let systemd = std::os::unix::net::UnixDatagram::bind(&path).unwrap();
-    cluster.environment.push(("NOTIFY_SOCKET", path.display().to_string().leak()));
-    let (messages, heard) = std::sync::mpsc::channel();
-    std::thread::spawn(move || {
-        let mut message = [0; 64];
-        while let Ok(length) = systemd.recv(&mut message)
-            && messages.send(message[..length].to_vec()).is_ok()
-        {}
-    });
-    let CachedWrite { mut cluster, node, keepers, export, client, data } = cache_a_write(cluster);
+fn sigterm_needs_no_keeper_and_loses_no_answered_write() {
+    let PendingWrite { mut cluster, node, keepers, export, mut client, answered } =
+        leave_a_write_pending(6, |_, _| {});
     cluster.kill(&keepers);
-    drop(client);
+    cluster.stop(node);
+    assert!(client.receive().is_err(), "a write that no keeper has was answered");
 
-    cluster.ask_to_stop(node);
-    eventually("the node to say what it waits for", || {
-        let log = cluster.log(node);
-        assert!(!log.contains("could not be saved"), "a SIGTERM lost an answered write");
-        log.contains("cannot stop until").then_some(()).ok_or("it has said nothing")
-    });
-    assert!(heard.try_iter().any(|message| message.starts_with(b"EXTEND_TIMEOUT_USEC=")));
-
-    cluster.environment.clear();
-    keepers.iter().for_each(|&keeper| cluster.spawn(keeper));
-    assert_eq!(cluster.await_exit(node).code(), Some(0));
+    cluster.revive(&keepers);
     cluster.revive(&[node]);
-    let mut client = cluster.connect(node, &export);
-    assert_same(&client.read(0, BLOCK).unwrap(), &data, "the write that was cached");
-    client.flush().unwrap();
+    assert_serves_answered_write(&mut cluster.connect(node, &export), &answered);
 }
 
-#[test]
-fn a_node_whose_front_end_fails_saves_cached_writes_before_it_exits() {
-    let mut cluster = Cluster::plan(6, &[]);
-    for node in cluster.all() {
-        cluster.set_flag(node, "vhost-dir", cluster.path(&format!("vhost{node}")).display());
-    }
-    // The read that tells a node of a change in its vhost folder.
-    cluster.failing_call =
-        Some(FailingCall { call: libc::SYS_read, argument: 2, value: 4096, error: libc::EIO });
-    let CachedWrite { mut cluster, node, keepers, export, client, data } = cache_a_write(cluster);
-    cluster.kill(&keepers);
-    drop(client);
-
-    std::fs::write(cluster.path(&format!("vhost{node}/anything")), "").unwrap();
-    eventually("the node to say what it waits for", || {
-        let log = cluster.log(node);
-        assert!(!log.contains("can't serve disks"), "the node has exited without saving an answered write");
-        log.contains("cannot stop until").then_some(()).ok_or("it has said nothing")
-    });
-    cluster.environment.clear();
-    cluster.failing_call = None;
-    keepers.iter().for_each(|&keeper| cluster.spawn(keeper));
-    assert_eq!(cluster.await_exit(node).code(), Some(1));
-    assert!(cluster.log(node).contains("can't serve disks"));
-    cluster.revive(&[node]);
-    let mut client = cluster.connect(node, &export);
-    assert_same(&client.read(0, BLOCK).unwrap(), &data, "the write that was cached");
-    client.flush().unwrap();
-}
-
-/// A node waits to save a cached write, and is frozen while an operator does `give_up` to it.
-fn stops_and_reports_its_loss(give_up: impl FnOnce(&mut Cluster, usize)) {
-    let CachedWrite { mut cluster, node, keepers, .. } = cache_a_write(Cluster::plan(6, &[]));
+/// A node is stopping with a write under way, and is frozen while an operator does `give_up` to it.
+fn stops_and_loses_nothing(give_up: impl FnOnce(&mut Cluster, usize)) {
+    let PendingWrite { mut cluster, node, keepers, mut client, answered, .. } =
+        leave_a_write_pending(6, |_, _| {});
     cluster.kill(&keepers);
     cluster.ask_to_stop(node);
-    eventually("the node to wait", || {
-        cluster.log(node).contains("cannot stop until").then_some(()).ok_or(node)
-    });
+    until("the node to be stopping", || cluster.log(node), |log| log.contains("stopping"));
     cluster.freeze(&[node]);
-    cluster.environment.clear();
     cluster.revive(&keepers);
     cluster.await_state(node, "down");
     give_up(&mut cluster, node);
     cluster.thaw(&[node]);
-    assert_eq!(cluster.await_exit(node).code(), Some(1));
-    assert!(cluster.log(node).contains("could not be saved, because an operator gave up this node"));
+    assert_eq!(cluster.await_exit(node).code(), Some(0));
+    assert!(client.receive().is_err(), "a node that was given up answered a write");
+    assert_serves_answered_write(&mut cluster.connect_reserved(keepers[0], "vm"), &answered);
 }
 
 #[test]
-fn a_node_that_waits_to_save_cached_writes_stops_once_it_is_detached_by_force() {
-    stops_and_reports_its_loss(|cluster, node| {
+fn a_node_that_is_detached_by_force_while_it_stops_loses_no_answered_write() {
+    stops_and_loses_nothing(|cluster, node| {
         cluster.run(&format!("disk detach vm --node n{node} --force"));
     });
 }
 
 #[test]
-fn a_node_that_waits_to_save_cached_writes_stops_once_another_has_its_name() {
-    stops_and_reports_its_loss(|cluster, node| {
+fn a_node_that_loses_its_name_to_another_while_it_stops_loses_no_answered_write() {
+    stops_and_loses_nothing(|cluster, node| {
         cluster.run(&format!("member remove n{node} --yes"));
         let successor = cluster.plan_node();
         cluster.set_flag(successor, "name", format!("n{node}"));
@@ -341,9 +278,9 @@ fn a_node_that_waits_to_save_cached_writes_stops_once_another_has_its_name() {
     });
 }
 
-/// Its keepers are frozen, so that it can't save the write before it hears of its removal, nor after.
+/// Its keepers are frozen, so that it can't save the pending write before it hears of its removal, nor after.
 #[test]
-fn a_removed_node_tries_to_save_cached_writes_before_it_rejoins() {
+fn a_removed_node_that_rejoins_serves_its_vm_every_answered_write() {
     let with_rejoin = |cluster: &mut Cluster, node| {
         // One that holds nothing would stop for good.
         cluster.fill("other", 64 * MIB);
@@ -351,11 +288,10 @@ fn a_removed_node_tries_to_save_cached_writes_before_it_rejoins() {
         cluster.stop(node);
         cluster.revive(&[node]);
     };
-    let CachedWrite { mut cluster, node, keepers, export, client: _client, .. } =
-        cache_a_write_after(Cluster::plan(7, &[]), with_rejoin);
+    let PendingWrite { mut cluster, node, keepers, export, mut client, answered } =
+        leave_a_write_pending(7, with_rejoin);
     cluster.freeze(&[node]);
     cluster.kill(&keepers);
-    cluster.environment.clear();
     cluster.revive(&keepers);
     cluster.await_state(node, "down");
     let (witness, count) =
@@ -365,63 +301,51 @@ fn a_removed_node_tries_to_save_cached_writes_before_it_rejoins() {
     cluster.freeze(&keepers);
     cluster.thaw(&[node]);
 
-    let log = until("it to start again", || cluster.log(node), |log| log.contains("rejoins as a new one"));
-    assert!(log.contains("could not be saved"), "it gave up a cached write without a try or a word");
+    until("it to start again", || cluster.log(node), |log| log.contains("rejoins as a new one"));
+    assert!(client.receive().is_err(), "a write that no keeper has was answered");
     cluster.thaw(&keepers);
     cluster.await_status("it to rejoin", |status| count(status) == 7);
-    assert_only_errors(&mut eventually("its export", || cluster.try_connect(node, &export)));
+    let mut client = eventually("its export", || cluster.try_connect(node, &export));
+    assert_serves_answered_write(&mut client, &answered);
 }
 
 #[test]
-fn no_flush_succeeds_over_a_cached_write_that_was_lost() {
-    let CachedWrite { mut cluster, node, export, client: _client, data, .. } =
-        cache_a_write(Cluster::plan(6, &[]));
+fn a_crash_of_every_node_amid_unflushed_writes_is_only_a_pause_for_the_vm() {
+    let PendingWrite { mut cluster, node, export, mut client, answered, .. } =
+        leave_a_write_pending(6, |_, _| {});
     cluster.kill(&cluster.all());
-    cluster.environment.clear();
+    assert_eq!(client.receive(), Err(Failure::HungUp));
     cluster.revive(&cluster.all());
 
     for _ in 0..2 {
-        assert_only_errors(&mut cluster.connect(node, &export));
+        assert_serves_answered_write(&mut cluster.connect(node, &export), &answered);
         assert_eq!(cluster.attach("vm", node, "--owner uuid"), export);
     }
-    assert_eq!(cluster.run("disk show vm")["reservation"]["writes_lost"], true);
-    let fresh = cluster.attach("vm", node, "--owner uuid --force");
-    assert_ne!(cluster.connect(node, &fresh).read(0, BLOCK).unwrap(), data, "the write was to be lost");
 }
 
 #[test]
-fn a_snapshot_waits_for_a_nodes_cached_writes_until_it_says_that_they_are_lost() {
+fn a_snapshot_has_every_answered_write_of_a_node_that_is_frozen_or_dead() {
     let mut cluster = Cluster::start(6);
-    cluster.run("disk create vm --size 8M --cache writeback");
+    cluster.run("disk create vm --size 8M");
     let (export, mut image) = (cluster.attach("vm", 1, ""), Image::zeros(SIZE));
     let mut client = cluster.connect(1, &export);
     image.scribble(&mut client, 0, MIB);
     client.flush().unwrap();
-    // These change nothing, so the snapshot is the same whichever of them it has. The second is answered
-    // after the log has noted that some may be unsaved, and the node is frozen before a quiet second undoes that.
-    eventually("the node to be frozen with cached writes", || {
-        (0..2).for_each(|_| client.write(0, &image[..BLOCK]).unwrap());
-        cluster.freeze(&[1]);
-        if cluster.try_run("snapshot create vm@s").stderr.contains("n1 is out of touch") {
-            return Ok(());
-        }
-        cluster.thaw(&[1]);
-        cluster.run("snapshot delete vm@s");
-        Err("the snapshot was taken")
-    });
+    (0..2).for_each(|_| image.scribble(&mut client, 0, BLOCK));
+    cluster.freeze(&[1]);
+    cluster.run("snapshot create vm@frozen");
     cluster.kill(&[1]);
-    // Its host now refuses connections, just as a firewall might for a node that is running.
-    assert!(cluster.try_run("snapshot create vm@s").stderr.contains("n1 is out of touch"));
+    cluster.run("snapshot create vm@dead");
     cluster.revive(&[1]);
-    cluster.run("snapshot create vm@s");
-    cluster.assert_holds(0, "vm@s", &image);
-    assert_only_errors(&mut cluster.connect(1, &export));
+    for name in ["vm@frozen", "vm@dead", &export] {
+        cluster.assert_holds(1, name, &image);
+    }
 }
 
 #[test]
-fn a_writeback_vm_only_pauses_when_it_reconnects_or_its_node_restarts_cleanly() {
+fn a_vm_only_pauses_when_it_reconnects_or_its_node_restarts() {
     let mut cluster = Cluster::start(6);
-    cluster.run("disk create vm --size 8M --cache writeback");
+    cluster.run("disk create vm --size 8M");
     let (export, mut image) = (cluster.attach("vm", 0, ""), Image::zeros(SIZE));
     for is_restarted in [false, true, false, true] {
         let mut client = cluster.connect(0, &export);
@@ -438,10 +362,9 @@ fn a_writeback_vm_only_pauses_when_it_reconnects_or_its_node_restarts_cleanly() 
         assert_same(&client.read_all(), &image, "the disk after a pause");
     }
 
-    // So does a crash, once the guest has flushed.
+    // So does a crash, with nothing flushed.
     let mut client = cluster.connect(0, &export);
     image.scribble(&mut client, MIB, 4 * MIB);
-    client.flush().unwrap();
     cluster.kill(&[0]);
     cluster.revive(&[0]);
     cluster.assert_holds(0, &export, &image);
@@ -532,33 +455,4 @@ fn a_paused_node_serves_its_vm_no_more_once_a_namesake_has() {
         }
         assert_same(&new.read_all(), &image, "vm");
     }
-}
-
-#[test]
-fn the_port_for_vms_lists_nothing_and_opens_only_reserved_exports() {
-    let mut cluster = Cluster::plan(3, &[]);
-    // The harness hands out ports from 12,000 up.
-    cluster.set_flag(0, "vm-nbd", format!("{}:11000", cluster.flag(0, "nbd").split_once(':').unwrap().0));
-    let cluster = cluster.launch();
-    for disk in ["mine", "theirs", "spare"] {
-        cluster.run(&format!("disk create {disk} --size 4M"));
-    }
-    cluster.run("snapshot create theirs@nightly");
-    cluster.attach("theirs", 1, "");
-    let (port, export) = (cluster.flag(0, "vm-nbd"), cluster.attach("mine", 0, ""));
-    let listed = |port| cluster.shell(&format!("nbdinfo --list nbd://{port}")).stdout.contains("export=");
-    assert!(!listed(port), "it lists other customers' disks");
-
-    let guess = format!("{}-{:032x}", export.split_once('-').unwrap().0, 1);
-    for name in ["", "mine", "theirs", "theirs@nightly", "spare", "_spare", "_@nightly", &guess] {
-        assert!(Client::connect(port, name).is_err(), "it opens {name}");
-    }
-    let refusal = |name| Client::connect(port, name).err();
-    assert_eq!(refusal("theirs"), refusal("nobodys"), "it tells which names are taken");
-
-    let data = pattern(BLOCK);
-    Client::connect(port, &export).unwrap().write(0, &data).unwrap();
-    assert_eq!(cluster.connect(0, &export).read(0, BLOCK).unwrap(), data);
-    cluster.connect(0, "theirs@nightly").read(0, BLOCK).unwrap();
-    assert!(listed(cluster.flag(0, "nbd")));
 }

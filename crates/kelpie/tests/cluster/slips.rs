@@ -121,7 +121,7 @@ fn a_drained_node_with_a_vm_names_its_disk_and_is_removed_only_with_yes() {
 
 fn remove_a_drained_node_with_a_vm(is_reserved: bool) {
     let mut cluster = Cluster::start(6);
-    cluster.run("disk create vm --size 1M --cache writeback");
+    cluster.run("disk create vm --size 1M");
     let mut client = if is_reserved { cluster.connect_reserved(5, "vm") } else { cluster.connect(5, "vm") };
     let mut image = Image::zeros(MIB);
     let drained = cluster.run("member drain n5");
@@ -132,7 +132,6 @@ fn remove_a_drained_node_with_a_vm(is_reserved: bool) {
     assert_eq!((disks(&stakes["in_use"]), disks(&stakes["last_copies"])), (vec![json!("vm")], vec![]));
     (0..2).for_each(|_| image.scribble(&mut client, 0, MIB));
 
-    // The writes were never flushed, but a node that stops in good order saves them.
     cluster.run("member remove n5 --yes");
     assert_eq!(cluster.await_exit(5).code(), Some(0));
     if is_reserved {

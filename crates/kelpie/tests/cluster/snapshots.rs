@@ -37,7 +37,7 @@ fn prefix_length(mut export: Client) -> usize {
 fn snapshots_through_other_nodes_are_exact_prefixes_of_unflushed_writes() {
     const SNAPSHOTS_PER_NODE: usize = 5;
     let mut cluster = Cluster::start(6);
-    cluster.run(&format!("disk create vm --size {} --cache writeback", SLOTS * OBJECT));
+    cluster.run(&format!("disk create vm --size {}", SLOTS * OBJECT));
     let (answered, stop) = (AtomicUsize::new(0), AtomicBool::new(false));
     let mut client = cluster.connect_reserved(0, "vm");
 
@@ -90,7 +90,7 @@ fn snapshots_through_other_nodes_are_exact_prefixes_of_unflushed_writes() {
 /// One holder has missed writes. A snapshot, copy-on-write and that holder's recovery then all run while
 /// the gateway has newer data that is dirty. Reads go through the stale holder, which prefers its own copy.
 fn stale_holder_and_dirty_gateway(mut cluster: Cluster) -> Result<(), String> {
-    cluster.run("disk create vm --size 4M --cache writeback");
+    cluster.run("disk create vm --size 4M");
     let holders = cluster.holders("vm", 0);
     let (stale, gateway) = (holders[0], cluster.other_than(&holders));
     let (mut client, mut image) = (cluster.connect_reserved(gateway, "vm"), Image::zeros(OBJECT));

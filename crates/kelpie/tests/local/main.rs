@@ -131,7 +131,7 @@ fn data_survives_down_and_up() {
     cluster.run(0, &format!("{} --detach", cluster.up()));
     let image: Vec<u8> = (0..9 << 20).map(|index: u32| (index % 251) as u8).collect();
     fs::write(cluster.home.path().join("in"), &image).unwrap();
-    cluster.run(0, "disk import in a --cache writeback");
+    cluster.run(0, "disk import in a");
     cluster.run(0, "down");
     assert!(cluster.run(1, "disk list").contains("kelpie up"));
     cluster.run(0, "up --detach");

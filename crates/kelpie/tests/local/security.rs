@@ -45,6 +45,13 @@ impl Cluster {
         fs::read(self.path(&format!("{disk}.out"))).unwrap()
     }
 
+    /// All that a client need say to the first node, to open a disk by a new URL.
+    fn handshake_for(&self, disk: &str) -> Vec<u8> {
+        let given: Value =
+            serde_json::from_str(&self.run(0, &format!("disk url {disk} --node n0 --json"))).unwrap();
+        nbd_handshake(given["export"].as_str().unwrap())
+    }
+
     /// Connects to the first node, and sends as much of `bytes` as it takes at once.
     pub fn offer(&self, port: u16, bytes: &[u8]) -> TcpStream {
         let mut stream = TcpStream::connect(("127.0.0.1", self.base_port + port)).unwrap();
@@ -195,9 +202,10 @@ fn floods_on_every_port_take_bounded_memory_and_starve_no_other_disk() {
     let cluster = Cluster::started("--cache-size 32M");
     cluster.import("loud", &vec![1; 32 * MIB]);
     let before = cluster.peak_memory();
+    let loud = cluster.handshake_for("loud");
     // Between them these ask for 2 TiB, and announce 6 GiB more.
-    let unread = [nbd_handshake("loud"), nbd_request(Command::Read, 0, 32 * MIB).repeat(320)].concat();
-    let unfinished = [nbd_handshake("loud"), nbd_request(Command::Write, 0, 32 * MIB), vec![2; MIB]].concat();
+    let unread = [loud.clone(), nbd_request(Command::Read, 0, 32 * MIB).repeat(320)].concat();
+    let unfinished = [loud, nbd_request(Command::Write, 0, 32 * MIB), vec![2; MIB]].concat();
     let header = [&b"GET /metrics HTTP/1.1\r\nx: "[..], &[b'x'; 15_000]].concat();
     let scrapes = b"GET /metrics HTTP/1.1\r\n\r\n".repeat(100);
     let hello = [&[22, 3, 1, 0x40, 0, 1, 0, 0xff, 0][..], &[0; 16_000]].concat();
@@ -223,8 +231,8 @@ fn floods_on_every_port_take_bounded_memory_and_starve_no_other_disk() {
             cluster.manifest()["secret_file"].as_str().unwrap()
         ),
     );
-    let mut guest =
-        cluster.offer(NBD, &[nbd_handshake("quiet"), nbd_request(Command::Read, 0, quiet.len())].concat());
+    let mut guest = cluster
+        .offer(NBD, &[cluster.handshake_for("quiet"), nbd_request(Command::Read, 0, quiet.len())].concat());
     let mut received = vec![0; NBD_WELCOME_SIZE + SimpleReply::SIZE + quiet.len()];
     guest.read_exact(&mut received).unwrap();
     assert!(received.ends_with(&quiet));
@@ -245,7 +253,7 @@ fn a_new_disk_shows_nothing_of_a_deleted_one_with_the_same_name() {
     cluster.run(0, "disk create a --size 16M");
 
     // Parts of blocks, so that the rest of each must be filled in, on pages that have been used before.
-    let (mut expected, mut guest) = (vec![0; SIZE], cluster.offer(NBD, &nbd_handshake("a")));
+    let (mut expected, mut guest) = (vec![0; SIZE], cluster.offer(NBD, &cluster.handshake_for("a")));
     guest.read_exact(&mut [0; NBD_WELCOME_SIZE]).unwrap();
     for offset in (512..SIZE).step_by(MIB / 4) {
         expected[offset..][..512].fill(0x55);

@@ -1,4 +1,4 @@
-//! What `kelpie down` says of how its nodes stopped, and of the writes that were in their caches.
+//! What `kelpie down` says of how its nodes stopped, and that it loses no answered write.
 
 use std::fs;
 use std::io::{Read, Write};
@@ -15,13 +15,10 @@ use crate::{Cluster, NODES, signal};
 
 const BLOCK: [u8; 4096] = [7; 4096];
 
-/// With a VM on the first node, whose `writeback` disk has had one write and no flush.
+/// With a VM on the first node, whose disk has had one write and no flush.
 fn start_with_a_client() -> (Cluster, TcpStream) {
-    add_client(Cluster::started(""))
-}
-
-fn add_client(cluster: Cluster) -> (Cluster, TcpStream) {
-    cluster.run(0, "disk create a --size 1M --cache writeback");
+    let cluster = Cluster::started("");
+    cluster.run(0, "disk create a --size 1M");
     let grant: Value = serde_json::from_str(&cluster.run(0, "disk attach a --node n0 --json")).unwrap();
     let mut client = cluster.offer(NBD, &nbd_handshake(grant["export"].as_str().unwrap()));
     client.read_exact(&mut [0; NBD_WELCOME_SIZE]).unwrap();
@@ -48,7 +45,7 @@ fn down_succeeds_with_a_client_attached_and_a_node_dead() {
 }
 
 #[test]
-fn down_succeeds_with_most_nodes_dead_if_nothing_is_unsaved() {
+fn down_succeeds_with_most_nodes_dead() {
     let (cluster, mut client) = start_with_a_client();
     client.write_all(&nbd_request(Command::Flush, 0, 0)).unwrap();
     client.read_exact(&mut [0; SimpleReply::SIZE]).unwrap();
@@ -57,27 +54,18 @@ fn down_succeeds_with_most_nodes_dead_if_nothing_is_unsaved() {
 }
 
 #[test]
-fn down_names_a_node_that_could_not_save() {
-    // No test could kill the keepers between their confirming a write and their getting it.
-    let start = || {
-        let cluster = Cluster::new();
-        let mut up = cluster.command(&format!("{} --detach", cluster.up()));
-        assert!(up.env("KELPIE_SABOTAGE", "SkipConfirmation").output().unwrap().status.success());
-        add_client(cluster)
-    };
-    // A write is cached only within a second of the last. A slow machine may miss that.
-    let (cluster, _client) = std::iter::repeat_with(start)
-        .take(3)
-        .find_map(|(cluster, mut client)| {
-            let others: Vec<_> = (1..NODES).map(|index| cluster.pid(index.into())).collect();
-            others.into_iter().for_each(|pid| signal(pid, Signal::KILL));
-            write(&mut client).then_some((cluster, client))
-        })
-        .expect("no write was answered");
-    let said = cluster.run(3, "down");
-    assert!(said.trim_end().ends_with("may be lost: n0"), "{said}");
-    assert!(!cluster.is_listening(0));
+fn down_loses_no_answered_write_though_every_other_node_has_died_under_a_client() {
+    let (cluster, mut client) = start_with_a_client();
+    let others: Vec<_> = (1..NODES).map(|index| cluster.pid(index.into())).collect();
+    others.into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    client.write_all(&[&nbd_request(Command::Write, BLOCK.len(), BLOCK.len())[..], &BLOCK].concat()).unwrap();
     cluster.run(0, "down");
+    let mut reply = [0; SimpleReply::SIZE];
+    assert!(client.read_exact(&mut reply).is_err() || reply[4..8] != [0; 4], "an unsaved write was answered");
+    assert!(!cluster.is_listening(0));
+    cluster.run(0, "up --detach");
+    cluster.run(0, "disk detach a --node n0");
+    assert!(cluster.export("a").starts_with(&BLOCK));
 }
 
 #[test]

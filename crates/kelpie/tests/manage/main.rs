@@ -117,7 +117,7 @@ fn a_secret_may_be_saved_with_a_byte_order_mark() {
 fn common_options_go_anywhere_on_the_line() {
     let rig = Rig::new();
     assert_eq!(rig.json("--json disk list"), json!([]));
-    assert_eq!(rig.json("disk --json create a --size 4K --cache writeback")["done"], true);
+    assert_eq!(rig.json("disk --json create a --size 4K")["done"], true);
     let shown = rig.json(&format!("--api {} disk show --secret-file secret a --json", rig.address));
     assert_eq!((&shown["size"], &shown["attached_to"]), (&json!(4096), &Value::Null));
     assert_eq!(rig.json("status --json")["health"], "ok");

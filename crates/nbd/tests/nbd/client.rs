@@ -22,7 +22,7 @@ pub const ACK: u32 = 1;
 
 pub struct Client {
     pub stream: DuplexStream,
-    structured: bool,
+    pub structured: bool,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]

@@ -67,6 +67,24 @@ fn bad_options_get_the_right_errors() {
 }
 
 #[test]
+fn a_selection_of_contexts_that_fails_leaves_none_selected() {
+    run(Options::default(), async |rig| {
+        let selection = [string("disk"), vec![0, 0, 0, 1], string("base:allocation")].concat();
+        for (second, errno) in [(None, 0), (Some(&selection[..selection.len() - 1]), EINVAL)] {
+            let mut client = rig.greeted().await;
+            assert_eq!(client.option(8, &[]).await.0, ACK);
+            client.structured = true;
+            assert_eq!(client.option(10, &selection).await.0, ACK);
+            if let Some(malformed) = second {
+                assert_eq!(client.option(10, malformed).await.0, ERROR | 3);
+            }
+            assert_eq!(client.option(7, &go("disk")).await.0, ACK);
+            assert_eq!(client.ask(STATUS, 0, 0, 4096).await.errno, errno);
+        }
+    });
+}
+
+#[test]
 fn abort_is_acknowledged() {
     run(Options::default(), async |rig| {
         let mut client = rig.greeted().await;

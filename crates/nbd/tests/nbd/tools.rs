@@ -30,9 +30,12 @@ async fn qemu_libnbd_and_fio_work() {
         let tcp = format!("nbd://{}", rig.listen("127.0.0.1:0"));
         rig.listen(&format!("unix:{}/sock", folder.display()));
 
-        let list: Value =
-            shell(folder, &format!("nbdinfo --list --json {tcp}")).await.unwrap().parse().unwrap();
-        let (disk, snapshot) = (&list["exports"][0], &list["exports"][1]);
+        let info = async |arguments| -> Value {
+            shell(folder, &format!("nbdinfo --json {arguments}")).await.unwrap().parse().unwrap()
+        };
+        assert_eq!(info(format!("--list {tcp}")).await["exports"], json!([]));
+        let (disk, snapshot) = (info(format!("{tcp}/disk")).await, info(format!("{tcp}/disk@snap")).await);
+        let (disk, snapshot) = (&disk["exports"][0], &snapshot["exports"][0]);
         for can in ["cache", "df", "fast_zero", "flush", "fua", "multi_conn", "trim", "zero"] {
             assert_eq!(disk[format!("can_{can}")], true, "{can}");
         }

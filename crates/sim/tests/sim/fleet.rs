@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_front::{ClusterCommand, Exports, Health, Status, Volume};
+use kelpie_front::{ClusterCommand, Control, Health, Status, Volume};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -44,7 +44,7 @@ async fn keep_writing(cluster: &Cluster, index: usize) -> Rc<Cell<u64>> {
     let (server, saved) = (cluster.server(index), Rc::new(Cell::new(0)));
     let (rt, last) = (server.process.rt(), saved.clone());
     let start = async move |node: Rc<kelpie_node::Node>| {
-        let disk = node.open(&disk_of(index)).await.unwrap();
+        let disk = node.open_by_name(&disk_of(index)).await.unwrap();
         rt.clone().spawn(async move {
             rt.sleep(LAST_START * index as u32 / NODES as u32).await;
             for number in 1.. {

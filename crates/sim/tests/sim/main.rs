@@ -61,3 +61,4 @@ mod storm;
 mod torn_write_back;
 mod unmounted;
 mod unread_copies;
+mod urls;

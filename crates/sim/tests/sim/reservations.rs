@@ -197,7 +197,8 @@ fn a_snapshots_id_is_the_same_at_every_node_and_differs_from_its_namesakes() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         let id_at = async |node, export: &'static str| {
             let server = cluster.server(node);
-            let id = server.call(async move |node| node.open(export).await.unwrap().snapshot_id()).await;
+            let id =
+                server.call(async move |node| node.open_by_name(export).await.unwrap().snapshot_id()).await;
             id.unwrap().expect("it is a snapshot")
         };
         for disk in ["a", "b"] {
@@ -974,7 +975,7 @@ fn a_crash_is_only_a_pause_for_a_vm_that_flushed_on_two_queues_at_once() {
             let (name, machine) = (export.clone(), cluster.machine(0));
             let rt = cluster.rt().clone();
             let work = async move |node: Rc<kelpie_node::Node>| {
-                let disk = node.open(&name).await.unwrap();
+                let disk = node.open_by_name(&name).await.unwrap();
                 for number in 2..=4 {
                     disk.write(0, block(number).into(), false).await.unwrap();
                 }

@@ -57,6 +57,14 @@ seeds_catch! {
     ignore_staging_horizon: IgnoreStagingHorizon => NEEDLESS,
 }
 
+#[test]
+fn revive_urls() {
+    script_catches(Rule::ReviveUrls, WRONG, crate::urls::a_url_ends_for_ever_once_another_has_had_the_disk);
+    script_catches(Rule::ReviveUrls, WRONG, || {
+        crate::urls::take_turns_under_faults(0..4, &mut Default::default())
+    });
+}
+
 /// An ordinary power cut keeps each unsynced write by chance, so a few are survived. The other kind never is.
 #[track_caller]
 fn blackouts_catch(rule: Rule, after_checkpoint: bool) {

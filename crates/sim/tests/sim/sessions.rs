@@ -24,7 +24,8 @@ fn a_front_end_learns_of_each_client_that_it_does_not_order_itself() {
         execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
         let server = cluster.server(0);
         let counts = server.call(async |node| {
-            let open = async || node.open("vm").await.unwrap();
+            let export = node.url("vm", None).await.unwrap().export;
+            let open = async || node.open(&export).await.unwrap();
             let (first, sibling, stranger) = (open().await, open().await, open().await);
             let mut counts = vec![first.other_clients(), sibling.other_clients()];
             for client in [&sibling, &stranger, &stranger] {
@@ -43,7 +44,8 @@ fn a_front_end_can_hold_back_a_client_that_it_does_not_order_itself() {
         execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
         let (server, rt) = (cluster.server(0), cluster.server(0).process.rt());
         let steps = server.call(async move |node| {
-            let open = async || node.open("vm").await.unwrap();
+            let export = node.url("vm", None).await.unwrap().export;
+            let open = async || node.open(&export).await.unwrap();
             let can_read = async |client: &Handle| rt.timeout(secs(1), client.read(0, BLOCK)).await.is_ok();
             for leaves in [false, true] {
                 let (holder, stranger) = (open().await, open().await);
@@ -182,7 +184,7 @@ fn replaced_client_reconnects(is_reserved: bool) {
         execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let export_at = async |node| match is_reserved {
             true => reserve_at(&cluster, "disk", node).await,
-            false => "disk".into(),
+            false => cluster.server(node).url("disk").await.unwrap(),
         };
         let old_export = export_at(0).await;
         let _old = cluster.server(0).open(&old_export).await.unwrap();
@@ -196,6 +198,7 @@ fn replaced_client_reconnects(is_reserved: bool) {
         if let Ok(old) = cluster.server(0).open(&old_export).await {
             let _ = old.write(0, block(1)).await;
         }
+        let new_export = if is_reserved { new_export } else { export_at(1).await };
         let new = cluster.server(1).open(&new_export).await.unwrap();
         assert_eq!(read_number(&new, 0).await, 2, "a replaced client overwrote its successor's data");
     });
@@ -206,10 +209,8 @@ fn a_replaced_client_of_a_reservation_never_writes_again() {
     replaced_client_reconnects(true);
 }
 
-// Known issue: bug 30.
 #[test]
-#[should_panic(expected = "a replaced client overwrote its successor's data")]
-fn a_replaced_client_of_a_bare_name_never_writes_again() {
+fn a_replaced_client_of_a_url_never_writes_again() {
     replaced_client_reconnects(false);
 }
 

@@ -48,7 +48,10 @@ fn a_url_works_only_at_its_node_and_asking_for_one_moves_nothing() {
         let given = given.unwrap().unwrap();
         assert_eq!(given.url, format!("nbd://n2/{}", given.export));
         assert_ne!(url(&cluster, 2, "disk").await, given.export);
-        assert_eq!(describe(&cluster, 2, &given.export).await, Ok(VolumeInfo { size: SIZE, read_only: false }));
+        assert_eq!(
+            describe(&cluster, 2, &given.export).await,
+            Ok(VolumeInfo { size: SIZE, read_only: false })
+        );
         write_block(&guest, 0, 1).await;
 
         drop(guest);
@@ -170,7 +173,9 @@ fn a_rollback_a_delete_or_a_restart_ends_every_url_of_the_disk() {
             snapshot(&cluster, "disk", "then").await;
             let exports = [used_url(&cluster).await, url(&cluster, 0, "disk").await];
             match ending {
-                "rollback" => execute(&cluster, "disk", DiskCommand::Rollback { snapshot: "then".into() }).await,
+                "rollback" => {
+                    execute(&cluster, "disk", DiskCommand::Rollback { snapshot: "then".into() }).await
+                }
                 "delete" => {
                     execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: true }).await;
                     execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
@@ -253,7 +258,7 @@ struct Tool {
 }
 
 #[derive(Default)]
-struct Tally {
+pub struct Tally {
     reopened: u64,
     refused_as_dead: u64,
 }
@@ -289,7 +294,7 @@ async fn connect(tools: &mut [Tool], nth: usize, tally: &mut Tally) {
     let tool = &mut tools[nth];
     let has_had_disk = match opened {
         Some(Ok(handle)) => {
-            assert!(!tool.is_dead, "wrong answer: a replaced URL was opened");
+            assert!(!tool.is_dead, "wrong answer: URL {nth} was opened after it was replaced");
             tally.reopened += u64::from(tool.is_used);
             (tool.is_used, tool.may_be_dead) = (true, false);
             tool.connections.push(Rc::new(handle));
@@ -321,7 +326,14 @@ fn tools_take_turns(seed: u64, tally: &mut Tally) {
                     let server = cluster.any_server().await;
                     if let Some(Ok(given)) = server.call(async |node| node.url("disk", None).await).await {
                         let (is_used, is_dead, may_be_dead, connections) = Default::default();
-                        tools.push(Tool { server, export: given.export, connections, is_used, is_dead, may_be_dead });
+                        tools.push(Tool {
+                            server,
+                            export: given.export,
+                            connections,
+                            is_used,
+                            is_dead,
+                            may_be_dead,
+                        });
                     }
                     continue;
                 }
@@ -331,7 +343,10 @@ fn tools_take_turns(seed: u64, tally: &mut Tally) {
                     (Some(handle), 1) => {
                         let write = async move |_| handle.write(0, block(1).into(), false).await;
                         let is_written = tools[nth].server.call(write).await == Some(Ok(()));
-                        assert!(!(is_written && tools[nth].is_dead), "wrong answer: a replaced URL wrote");
+                        assert!(
+                            !(is_written && tools[nth].is_dead),
+                            "wrong answer: replaced URL {nth} wrote"
+                        );
                     }
                     _ => connect(&mut tools, nth, tally).await,
                 }
@@ -341,10 +356,14 @@ fn tools_take_turns(seed: u64, tally: &mut Tally) {
     });
 }
 
+pub fn take_turns_under_faults(seeds: std::ops::Range<u64>, tally: &mut Tally) {
+    seeds.for_each(|seed| tools_take_turns(seed, tally));
+}
+
 #[test]
-pub fn under_random_faults_a_replaced_url_never_comes_back_and_no_other_ends() {
+fn under_random_faults_a_replaced_url_never_comes_back_and_no_other_ends() {
     let mut tally = Tally::default();
-    (0..40).for_each(|seed| tools_take_turns(seed, &mut tally));
+    take_turns_under_faults(0..40, &mut tally);
     println!("{} reopenings, and {} refusals of dead URLs", tally.reopened, tally.refused_as_dead);
     assert!(tally.reopened >= 40 && tally.refused_as_dead >= 40, "the schedules test too little");
 }

@@ -206,12 +206,31 @@ impl Cluster {
         until("(objects, copies) to be one to three", count, |&(objects, copies)| copies == 3 * objects);
     }
 
-    pub fn url(&self, node: usize, export: &str) -> String {
-        format!("nbd://{}/{export}", self.flag(node, "nbd"))
+    /// An export's name as it is, or else that of a new URL at the node for `NAME` or `NAME@SNAP`.
+    fn try_export(&self, node: usize, name: &str) -> Result<String, String> {
+        if kelpie_front::is_reserved(name) || kelpie_front::is_url(name) {
+            return Ok(name.into());
+        }
+        match self.try_via(node, &format!("disk url '{name}'")) {
+            given if given.code == Some(0) => Ok(given.json()["export"].as_str().unwrap().into()),
+            failure => Err(failure.stderr),
+        }
     }
 
-    pub fn try_connect(&self, node: usize, export: &str) -> Result<Client, String> {
-        Client::connect(self.flag(node, "nbd"), export)
+    /// Connections that are to share a disk need one of these between them.
+    #[track_caller]
+    pub fn export(&self, node: usize, name: &str) -> String {
+        self.try_export(node, name).unwrap()
+    }
+
+    #[track_caller]
+    pub fn url(&self, node: usize, name: &str) -> String {
+        format!("nbd://{}/{}", self.flag(node, "nbd"), self.export(node, name))
+    }
+
+    /// By the export, or by a new URL if this is a disk's or a snapshot's name.
+    pub fn try_connect(&self, node: usize, name: &str) -> Result<Client, String> {
+        Client::connect(self.flag(node, "nbd"), &self.try_export(node, name)?)
     }
 
     #[track_caller]
@@ -228,13 +247,13 @@ impl Cluster {
         self.run(&format!("disk attach {disk} --node n{node} {flags}"))["export"].as_str().unwrap().into()
     }
 
-    /// Connects as a new VM, by a reservation that ends any earlier one. No other client's writes are cached.
+    /// Connects as a new VM, by a reservation that ends any earlier one.
     #[track_caller]
     pub fn connect_reserved(&self, node: usize, disk: &str) -> Client {
         self.connect(node, &self.attach(disk, node, "--force"))
     }
 
-    /// Ends the reservation at a node, so that the bare name opens again.
+    /// Ends the reservation at a node, so that URLs open again.
     #[track_caller]
     pub fn release(&self, disk: &str, node: usize) {
         self.run(&format!("disk detach {disk} --node n{node} --force"));

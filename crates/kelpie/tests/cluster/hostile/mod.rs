@@ -61,7 +61,7 @@ fn start() -> (Cluster, TempDir) {
 
 fn reserve(cluster: &Cluster, top: &Path, disk: &str, size: usize, flag: &str) -> PathBuf {
     let path = top.join(disk);
-    cluster.run(&format!("disk create {disk} --size {size} --cache writeback"));
+    cluster.run(&format!("disk create {disk} --size {size}"));
     cluster.attach(disk, 0, &format!("--{flag} {}", path.display()));
     path
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_env::Bounds;
 use kelpie_fake::{Drive, Random};
-use kelpie_front::{DiskCommand, Error, Exports, Refusal, Volume};
+use kelpie_front::{Control, DiskCommand, Error, Refusal, Volume};
 use kelpie_node::Node;
 
 use super::{Fault, Nemesis};
@@ -168,7 +168,7 @@ async fn write_until_refused(cluster: &Cluster, name: &str, filling: Filling) ->
     let (server, rt, saved) = (cluster.any_server().await, cluster.rt(), Rc::new(Cell::new(0)));
     let (name, count) = (name.to_owned(), saved.clone());
     let writes = server.call(async move |node: Rc<Node>| {
-        let disk = node.open(&name).await.ok()?;
+        let disk = node.open_by_name(&name).await.ok()?;
         while count.get() < WRITTEN_MAX / filling.write_size {
             let piece = filling.piece(count.get()).into();
             disk.write(filling.offset(count.get()), piece, false).await.ok()?;
@@ -194,7 +194,7 @@ async fn read_back(cluster: &Cluster, name: &str, filling: Filling, saved: u64) 
 }
 
 async fn try_read_back(node: Rc<Node>, name: String, filling: Filling, saved: u64) -> Option<()> {
-    let disk = match node.open(&name).await {
+    let disk = match node.open_by_name(&name).await {
         Err(Error::Refused(refusal)) if !matches!(refusal, Refusal::InUse { .. }) => {
             panic!("wrong answer: opening {name} gave {refusal:?}")
         }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use kelpie_env::Task;
-use kelpie_front::{Error, Exports, Refusal, Volume};
+use kelpie_front::{Control, Error, Exports, Refusal, Volume};
 use kelpie_node::Handle;
 
 use super::Tenant;
@@ -115,9 +115,9 @@ impl Tenant {
     async fn connect(&self, server: &Server) -> Result<Vec<Rc<Handle>>, Option<Error>> {
         let (name, connections) = (self.name.clone(), 1 + self.stage.random().below(2));
         let opening = server.call(async move |node| {
-            let mut handles = Vec::new();
+            let (export, mut handles) = (node.url(&name, None).await?.export, Vec::new());
             for _ in 0..connections {
-                handles.push(Rc::new(node.open(&name).await?));
+                handles.push(Rc::new(node.open(&export).await?));
             }
             Ok(handles)
         });

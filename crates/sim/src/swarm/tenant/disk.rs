@@ -151,7 +151,8 @@ impl Tenant {
     pub(super) async fn describe(&mut self) {
         let found = self.commands.query(async |node: Rc<Node>, name| {
             let snapshots = node.snapshots(&name).await?.into_iter().map(|it| (it.name, it.size)).collect();
-            Ok((node.disk(&name).await?.size, node.describe(&name).await?.size, snapshots))
+            let export = node.url(&name, None).await?.export;
+            Ok((node.disk(&name).await?.size, node.describe(&export).await?.size, snapshots))
         });
         let (found, disk) = (found.await, self.disk());
         let snapshots: Vec<_> = disk.snapshots.iter().map(|it| (it.name.clone(), it.size)).collect();

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_front::{DiskCommand, Error, Exports, IoError, Refusal, Volume};
+use kelpie_front::{Control, DiskCommand, Error, IoError, Refusal, Volume};
 use kelpie_node::Node;
 
 use super::Tenant;
@@ -71,7 +71,7 @@ pub async fn read_snapshot(stage: &Rc<Stage>, snapshot: &Rc<Snapshot>) -> bool {
     let reading = async move |node: Rc<Node>| {
         let name = format!("{}@{}", snapshot.disk, snapshot.name);
         let is_doomed = || assert!(snapshot.doomed.get(), "wrong answer: {name} is said to be gone");
-        let opened = node.open(&name).await;
+        let opened = node.open_by_name(&name).await;
         let handle =
             opened.inspect_err(|error| _ = matches!(error, Error::Refused(_)).then(is_doomed)).ok()?;
         assert_eq!(handle.info().size, snapshot.size, "wrong answer: the size of {name}");

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use kelpie_fake::{Drive, DriveImage};
-use kelpie_front::{Exports, Volume};
+use kelpie_front::{Control, Volume};
 use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
@@ -33,7 +33,7 @@ fn piece(number: u64) -> Vec<u8> {
 /// Opens the disk, and saves one more write. Says whether it did.
 async fn take_over(cluster: &Cluster, node: usize, number: u64) -> bool {
     let write = async move |node: Rc<Node>| {
-        let disk = node.open("disk").await.ok()?;
+        let disk = node.open_by_name("disk").await.ok()?;
         disk.write((number - 1) * PIECE, piece(number).into(), true).await.ok()
     };
     let Some(server) = cluster.try_server(node) else { return false };

@@ -1,0 +1,247 @@
+//! `kelpie disk url`, with the tools that reconnect by themselves.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::Shutdown;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+
+use crate::harness::nbd::Client;
+use crate::harness::*;
+
+/// A `qemu-io` that stays open between commands. It is ended with SIGKILL.
+struct Qemu {
+    process: Child,
+    output: BufReader<ChildStdout>,
+}
+
+impl Qemu {
+    fn open(arguments: &[&str]) -> Self {
+        let mut command = Command::new("qemu-io");
+        let mut process =
+            command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        Self { output: BufReader::new(process.stdout.take().unwrap()), process }
+    }
+
+    /// Whether a `read` or `write` was served. A read of other data than its pattern panics.
+    #[track_caller]
+    fn is_served(&mut self, command: &str) -> bool {
+        writeln!(self.process.stdin.as_mut().unwrap(), "{command}").unwrap();
+        loop {
+            let mut line = String::new();
+            assert_ne!(self.output.read_line(&mut line).unwrap(), 0, "qemu-io has ended");
+            assert!(!line.contains("Pattern verification failed"), "`{command}` read other data");
+            if line.contains("failed") || line.contains("ops/sec") {
+                return !line.contains("failed");
+            }
+        }
+    }
+
+    /// It reconnects at each request, though the first after a break may fail without a try.
+    #[track_caller]
+    fn assert_never_served(&mut self, command: &str) {
+        for _ in 0..5 {
+            assert!(!self.is_served(command), "`{command}` was served");
+            thread::sleep(std::time::Duration::from_millis(300));
+        }
+    }
+}
+
+impl Drop for Qemu {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+/// Stands for the network between a client and a node's Unix socket. Gives the node's end of each connection, to break.
+fn forward(from: &Path, to: &Path) -> mpsc::Receiver<UnixStream> {
+    let (listener, to, (made, connections)) =
+        (UnixListener::bind(from).unwrap(), to.to_owned(), mpsc::channel());
+    thread::spawn(move || {
+        for client in listener.incoming().map(Result::unwrap) {
+            let Ok(node) = UnixStream::connect(&to) else { continue };
+            for (from, to) in [(&client, &node), (&node, &client)] {
+                let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+                thread::spawn(move || {
+                    let _ = std::io::copy(&mut from, &mut to);
+                    to.shutdown(Shutdown::Both)
+                });
+            }
+            let _ = made.send(node);
+        }
+    });
+    connections
+}
+
+#[test]
+fn the_command_prints_a_new_url_for_the_node_that_is_named_and_no_log_shows_it() {
+    let mut cluster = Cluster::plan(3, &[]);
+    cluster.environment.push(("KELPIE_LOG", "debug"));
+    let mut cluster = cluster.launch();
+    let image = cluster.fill("vm", MIB);
+    cluster.run("snapshot create vm@then");
+    let api = cluster.flag(1, "api");
+    let printed = cluster.shell(&format!("$KELPIE --api {api} --secret-file secret disk url vm")).stdout;
+    assert!(printed.starts_with(&format!("nbd://{}/", cluster.flag(1, "nbd"))), "{printed}");
+    cluster.shell(&format!("qemu-io -f raw {} -c 'read 0 1M'", printed.trim_end()));
+
+    let given = cluster.via(1, "disk url vm@then --node n2");
+    let export = given["export"].as_str().unwrap();
+    assert_eq!(given["url"], format!("nbd://{}/{export}", cluster.flag(2, "nbd")));
+    assert!(cluster.try_connect(1, export).err().unwrap().contains("another node's"));
+    cluster.assert_holds(2, export, &image);
+    assert_ne!(cluster.export(2, "vm@then"), export);
+    for node in cluster.all() {
+        let shown = cluster.log(node) + &cluster.metrics(node);
+        assert!(!shown.contains(&export[1..]) && !shown.contains(&printed.trim_end()[printed.len() - 20..]));
+    }
+
+    cluster.kill(&[2]);
+    for (line, why) in [
+        ("nothing", "no such disk"),
+        ("vm@never", "no such snapshot"),
+        ("../vm", "valid name"),
+        ("vm --node nobody", "no such node"),
+        ("vm --node n2", "kelpie status"),
+    ] {
+        cluster.try_run(&format!("disk url {line}")).exits(1).says(why);
+    }
+}
+
+#[test]
+fn a_bare_name_is_refused_with_the_new_usage_at_every_port_and_none_is_listed() {
+    let mut cluster = Cluster::plan(3, &[]);
+    cluster.set_flag(0, "vm-nbd", fresh_address());
+    let cluster = cluster.launch();
+    for disk in ["mine", "theirs", "spare"] {
+        cluster.run(&format!("disk create {disk} --size 4M"));
+    }
+    cluster.run("snapshot create theirs@nightly");
+    cluster.attach("theirs", 1, "");
+    let exports = [cluster.attach("mine", 0, ""), cluster.export(0, "spare")];
+    let guesses = exports.clone().map(|export| format!("{}{:032x}", &export[..export.len() - 32], 1));
+    for port in ["nbd", "vm-nbd"].map(|flag| cluster.flag(0, flag)) {
+        let listing = cluster.shell(&format!("nbdinfo --list nbd://{port}")).stdout;
+        assert!(!listing.contains("export="), "{listing}");
+        for name in ["", "mine", "theirs", "theirs@nightly", "spare"] {
+            let outcome = cluster.try_shell(&format!("qemu-io -r -f raw nbd://{port}/{name} -c 'read 0 4k'"));
+            outcome.exits(1).says("kelpie disk url");
+        }
+        for name in ["_spare", "_@nightly", "~spare", &guesses[0], &guesses[1]] {
+            assert!(Client::connect(port, name).is_err(), "it opens {name}");
+        }
+        let refusal = |name| Client::connect(port, name).err();
+        assert_eq!(refusal("theirs"), refusal("nobodys"), "it tells which names are taken");
+        for export in &exports {
+            let data = pattern(BLOCK);
+            Client::connect(port, export).unwrap().write(0, &data).unwrap();
+            assert_eq!(cluster.connect(0, export).read(0, BLOCK).unwrap(), data);
+        }
+    }
+}
+
+/// n0 serves NBD at a Unix socket, which clients reach through a link that can be broken.
+struct Breakable {
+    cluster: Cluster,
+    folder: tempfile::TempDir,
+    connections: mpsc::Receiver<UnixStream>,
+}
+
+impl Breakable {
+    fn start() -> Self {
+        let (mut cluster, folder) = (Cluster::plan(5, &[]), tempfile::tempdir().unwrap());
+        let path = folder.path().join("node");
+        cluster.set_flag(0, "nbd", format!("unix:{}", path.display()));
+        let connections = forward(&folder.path().join("link"), &path);
+        let cluster = cluster.launch();
+        cluster.run("disk create vm --size 4M");
+        Self { cluster, folder, connections }
+    }
+
+    fn url(&self, name: &str) -> String {
+        let export = self.cluster.export(0, name);
+        format!("nbd+unix:///{export}?socket={}", self.folder.path().join("link").display())
+    }
+
+    fn break_link(&self) {
+        self.connections.try_iter().for_each(|stream| _ = stream.shutdown(Shutdown::Both));
+    }
+
+    /// Through another node.
+    fn write(&self, byte: u8) {
+        eventually("the disk to be free", || self.cluster.try_connect(1, "vm"))
+            .write(0, &[byte; BLOCK])
+            .unwrap();
+    }
+}
+
+#[test]
+fn a_reader_that_reconnects_never_gets_a_later_snapshot_of_the_same_name() {
+    for is_restarted in [true, false] {
+        let mut rig = Breakable::start();
+        rig.write(0x11);
+        rig.cluster.run("snapshot create vm@s");
+        let mut qemu = Qemu::open(&["-r", "-f", "raw", &rig.url("vm@s")]);
+        assert!(qemu.is_served("read -P 0x11 0 4k"));
+        rig.break_link();
+        until("it to reconnect to its own snapshot", || qemu.is_served("read -P 0x11 0 4k"), |&is| is);
+
+        rig.cluster.run("snapshot delete vm@s");
+        rig.write(0x22);
+        rig.cluster.run("snapshot create vm@s");
+        if is_restarted {
+            rig.cluster.stop(0);
+            rig.cluster.revive(&[0]);
+        }
+        rig.break_link();
+        qemu.assert_never_served("read -P 0x11 0 4k");
+        assert!(rig.connections.try_recv().is_ok(), "it never tried to reconnect");
+    }
+}
+
+#[test]
+fn a_writer_that_reconnects_is_served_until_another_has_had_the_disk_and_never_again() {
+    let rig = Breakable::start();
+    let mut qemu = Qemu::open(&["-f", "raw", &rig.url("vm")]);
+    assert!(qemu.is_served("write -P 1 0 4k"));
+    rig.break_link();
+    until("it to reconnect", || qemu.is_served("write -P 2 0 4k"), |&is| is);
+
+    // It makes no request meanwhile, so it has no connection.
+    rig.break_link();
+    rig.write(3);
+    qemu.assert_never_served("write -P 4 0 4k");
+    qemu.assert_never_served("read 0 4k");
+    assert!(rig.connections.try_recv().is_ok(), "it never tried to reconnect");
+    assert_eq!(rig.cluster.connect(1, "vm").read(0, BLOCK).unwrap(), [3; BLOCK]);
+
+    rig.cluster.run("disk delete vm");
+    rig.cluster.run("disk create vm --size 4M");
+    qemu.assert_never_served("write -P 4 0 4k");
+}
+
+#[test]
+fn a_tool_that_is_killed_amid_writes_leaves_the_disk_to_the_next_and_none_of_its_writes_lands_later() {
+    let cluster = Cluster::start(5);
+    cluster.run("disk create vm --size 32M");
+    for next_node in [0, 1] {
+        let mut qemu = Qemu::open(&["-f", "raw", &cluster.url(0, "vm")]);
+        assert!(qemu.is_served("write -P 1 0 4k"));
+        let before = cluster.metric(0, "guest_written_bytes_total");
+        for nth in 0..256 {
+            writeln!(qemu.process.stdin.as_mut().unwrap(), "aio_write -q -P 2 {}M 1M", nth % 32).unwrap();
+            thread::sleep(std::time::Duration::from_millis(1));
+        }
+        until("its writes to begin", || cluster.metric(0, "guest_written_bytes_total"), |&now| now > before);
+        drop(qemu);
+
+        let mut next = eventually("the disk to be free", || cluster.try_connect(next_node, "vm"));
+        let mut image = Image::zeros(32 * MIB);
+        image.scribble(&mut next, 0, 32 * MIB);
+        drop(next);
+        cluster.await_checkpoints();
+        cluster.assert_holds(2, "vm", &image);
+    }
+}
