@@ -48,6 +48,10 @@ pub enum Rule {
     StageOnOneCopy,
     /// A checkpoint declares every staged object dead, though pointers to some are still to come.
     IgnoreStagingHorizon,
+    /// A log that may have lost its end goes on writing to the objects that it had.
+    StayInOldBranch,
+    /// An audit frees objects of a branch that its checkpoint doesn't know, without asking the disk's writer.
+    FreeUnknownBranches,
     /// A write whose attachment ended under it is made again, though the log has it.
     RepeatLandedWrite,
     /// A URL gets in again after another has had its disk.

@@ -1,13 +1,15 @@
 //! Proving that copies are garbage, on any node, without disturbing the disk's writer.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kelpie_catalog::Fate;
+use kelpie_env::sabotage::{Rule, broken};
 use kelpie_holder::{Garbage, LeftBehind};
 use kelpie_inode::{Census, Checkpoint, LostWrite, Proof, Suspect};
-use kelpie_types::{DiskId, ObjectId, codec};
+use kelpie_types::{Branch, DiskId, ObjectId, codec};
 
-use crate::Gateway;
+use crate::{Gateway, Settle};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -42,34 +44,48 @@ async fn judge_lost_write(census: &Census<'_, Gateway>, write: &LostWrite) -> Ga
 }
 
 impl Gateway {
+    /// Whether the disk's writer confirms that no branch has followed this one. A branch is on record before it has
+    /// any object, so any other that has been seen by now has ended, or was undone.
+    async fn is_still_in(&self, disk: DiskId, branch: Branch) -> bool {
+        let description = self.describe_log(disk, Settle::No, self.rt().now() + PATIENCE / 2);
+        broken(Rule::FreeUnknownBranches) || description.await.is_ok_and(|it| it.meta.branch() == branch)
+    }
+
     /// What can be proved of these objects of one disk, if a proof can be had just now. With many
     /// snapshots it is only of the first few, so it also says how many it has judged.
     ///
-    /// Any committed checkpoint will do, however old: what it doesn't name, no later one can.
+    /// Any committed checkpoint will do, however old: what it doesn't name of the branches that it knows, no later
+    /// one can.
     pub async fn judge(&self, disk: DiskId, objects: &[ObjectId]) -> Option<Judgement> {
         let deadline = self.rt().now() + PATIENCE;
         let by_checkpoint = async {
             let mark = self.logs.read_mark(disk.into()).await.ok()?;
             let mut meta = codec::decode::<Checkpoint>(&mark.state).ok()?.load(self).await.ok()?;
-            let take = |write: &mut LostWrite| {
-                Some(LeftBehind {
-                    old: write.promoted.take()?,
-                    object: write.object,
-                    position: write.position,
-                })
-            };
-            let listed: Vec<_> = meta.lost_writes.iter_mut().filter_map(take).collect();
+            let lost_writes = meta.lost_writes.clone();
+            meta.lost_writes.iter_mut().for_each(|write| write.promoted = None);
+            // Judged as if they had ended, which is made sure of if anything hangs on it.
+            let unknown: BTreeSet<_> =
+                objects.iter().map(|it| it.branch).filter(|&it| !meta.branches.knows(it)).collect();
+            meta.branches.past.extend(&unknown);
             let census = Census { meta: &meta, as_of: mark.through(), pages: self };
             let suspects: Vec<_> = objects.iter().copied().map(Suspect::whole).collect();
-            let (proofs, judged) = census.judge(&suspects, self.rt().bounds().pins).await.ok()?;
+            let (mut proofs, judged) = census.judge(&suspects, self.rt().bounds().pins).await.ok()?;
+            // An object that has a pin is named, so its branch is an earlier one.
+            let may_be_later =
+                |proof: &Proof| proof.pins.is_empty() && unknown.contains(&proof.object.branch);
+            if proofs.iter().any(may_be_later) && !self.is_still_in(disk, meta.branch()).await {
+                proofs.retain(|proof| !may_be_later(proof));
+            }
             let mut all: Vec<_> = proofs.into_iter().map(garbage).collect();
             for write in meta.lost_writes.iter().filter(|write| objects[..judged].contains(&write.staged)) {
                 all.push(judge_lost_write(&census, write).await);
             }
             let mut left_behind = Vec::new();
-            for write in listed.into_iter().filter(|write| objects[..judged].contains(&write.old.object)) {
-                if !is_dead(&census, write.object).await {
-                    left_behind.push(write);
+            for write @ &LostWrite { object, position, .. } in &lost_writes {
+                let olds: Vec<_> =
+                    objects[..judged].iter().filter_map(|&it| write.promoted_into(it)).collect();
+                if !olds.is_empty() && !is_dead(&census, object).await {
+                    left_behind.extend(olds.into_iter().map(|old| LeftBehind { old, object, position }));
                 }
             }
             Some(Judgement { garbage: all, left_behind, judged })

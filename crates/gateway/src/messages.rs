@@ -86,10 +86,8 @@ pub struct Description {
     /// The slots that have been written or trimmed since that checkpoint or a later rollback, in order. They are
     /// listed only if a checkpoint was asked for.
     pub dirty_slots: Vec<RangeInclusive<Slot>>,
-    /// The last try at a checkpoint found no room.
+    /// The last try at a checkpoint found no room, so later snapshots are to be read through the writer.
     pub is_out_of_space: bool,
-    /// Because of that, later snapshots are to be read through the writer.
-    pub serves_tail_snapshots: bool,
     pub attached_to: Option<NodeId>,
 }
 

@@ -108,7 +108,7 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<OpenSnapshot, Error> {
         let (description, snapshot) =
-            self.await_snapshot(disk, name, deadline, |it| it.serves_tail_snapshots).await?;
+            self.await_snapshot(disk, name, deadline, |it| it.is_out_of_space).await?;
         let is_stored = snapshot.position <= description.settled;
         Ok(OpenSnapshot::new(disk, snapshot, is_stored))
     }

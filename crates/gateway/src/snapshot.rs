@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_front::{IoError, Refusal};
 use kelpie_inode::{Inode, Snapshot};
-use kelpie_types::{BLOCK_SIZE, DiskId, Position};
+use kelpie_types::{BLOCK_SIZE, DiskId, ObjectId, Position};
 
 use crate::disk::tail_snapshot::{ReadSnapshot, SnapshotReply, Wanted};
 use crate::image::{Gathered, Mapped};
@@ -24,22 +24,35 @@ const READ_PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) struct OpenSnapshot {
     disk: DiskId,
     snapshot: Snapshot,
-    is_stored: Cell<bool>,
+    /// Its root, once it is in objects. Until then a branch may give it another.
+    stored: Cell<Option<Option<ObjectId>>>,
     deleted: Cell<bool>,
 }
 
 impl OpenSnapshot {
     pub fn new(disk: DiskId, snapshot: Snapshot, is_stored: bool) -> Self {
-        Self { disk, snapshot, is_stored: Cell::new(is_stored), deleted: Cell::new(false) }
+        Self {
+            disk,
+            stored: Cell::new(is_stored.then_some(snapshot.root)),
+            snapshot,
+            deleted: Cell::new(false),
+        }
     }
 
-    /// The factor spreads disks' ids so far apart that no log's positions reach from one to the next.
+    /// The factor spreads disks' ids so far apart that no log's positions reach from one to the next. The time tells
+    /// it from a snapshot that a branch has undone.
     pub fn id(&self) -> u64 {
-        self.disk.0.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(self.snapshot.position.0)
+        (self.disk.0 ^ self.snapshot.created.rotate_left(32))
+            .wrapping_mul(0x9e37_79b9_7f4a_7c15)
+            .wrapping_add(self.snapshot.position.0)
     }
 
     pub fn position(&self) -> Position {
         self.snapshot.position
+    }
+
+    fn inode(&self) -> Option<Inode> {
+        self.stored.get().map(Inode::stored)
     }
 
     pub fn size(&self) -> u64 {
@@ -49,7 +62,7 @@ impl OpenSnapshot {
     pub async fn read(&self, gateway: &Gateway, blocks: Range<u64>) -> Result<Vec<Bytes>, IoError> {
         let attempt = async || {
             let (mut parts, mut rest) = (Vec::new(), blocks.clone());
-            while !self.is_stored.get() && !rest.is_empty() {
+            while self.stored.get().is_none() && !rest.is_empty() {
                 if let SnapshotReply::Bytes(more) =
                     Box::pin(self.ask_writer(gateway, &rest, Wanted::Bytes)).await?
                 {
@@ -57,8 +70,10 @@ impl OpenSnapshot {
                     parts.extend(more);
                 }
             }
-            let mut gathered = Gathered::new(rest);
-            gateway.gather(&Inode::stored(self.snapshot.root), &mut gathered).await.ok()?;
+            let (is_all_read, mut gathered) = (rest.is_empty(), Gathered::new(rest));
+            if !is_all_read {
+                gateway.gather(&self.inode()?, &mut gathered).await.ok()?;
+            }
             parts.extend(gathered.finish());
             Some(parts)
         };
@@ -70,13 +85,13 @@ impl OpenSnapshot {
             if blocks.is_empty() {
                 return Some(Mapped { stretches: Vec::new(), end: blocks.end });
             }
-            if !self.is_stored.get()
+            if self.stored.get().is_none()
                 && let SnapshotReply::Extents(mapped) =
                     self.ask_writer(gateway, &blocks, Wanted::Extents).await?
             {
                 return Some(mapped);
             }
-            gateway.mapped(&Inode::stored(self.snapshot.root), blocks.clone()).await.ok()
+            gateway.mapped(&self.inode()?, blocks.clone()).await.ok()
         };
         self.persist(gateway, attempt).await
     }
@@ -89,11 +104,12 @@ impl OpenSnapshot {
         wanted: Wanted,
     ) -> Option<SnapshotReply> {
         let blocks = blocks.start..blocks.end.min(blocks.start + wanted.blocks_max());
-        let request = ReadSnapshot { disk: self.disk, position: self.snapshot.position, blocks, wanted };
+        let Snapshot { position, created, .. } = self.snapshot;
+        let request = ReadSnapshot { disk: self.disk, position, created, blocks, wanted };
         let deadline = gateway.rt().now() + READ_PATIENCE;
         let reply = gateway.logs.call_owner(self.disk.into(), &request, deadline).await.ok()?;
         match (&reply, wanted) {
-            (SnapshotReply::Stored, _) => self.is_stored.set(true),
+            (SnapshotReply::Stored(root), _) => self.stored.set(Some(*root)),
             (SnapshotReply::Bytes(parts), Wanted::Bytes)
                 if parts.len() == request.blocks.count() && parts.iter().all(|it| it.len() == BLOCK_SIZE) => {
             }
@@ -121,7 +137,14 @@ impl OpenSnapshot {
 
     async fn is_deleted(&self, gateway: &Gateway) -> bool {
         match gateway.describe(self.disk, Settle::No, gateway.rt().now() + WRITER_PATIENCE).await {
-            Ok(now) => !now.meta.snapshots.iter().any(|other| other.position == self.snapshot.position),
+            Ok(now) => {
+                let found = now.meta.snapshot_taken(self.snapshot.position, self.snapshot.created);
+                // A salvage has lost the checkpoint that stored it.
+                if found.map(|it| it.root) != self.stored.get() {
+                    self.stored.set(None);
+                }
+                found.is_none()
+            }
             Err(error) => error == Refusal::NoSuchDisk.into(),
         }
     }

@@ -55,6 +55,9 @@ impl Versions {
 }
 
 /// What one committed checkpoint of a disk needs.
+///
+/// An object of a branch that it doesn't [know](crate::Branches::knows) must be one that the disk once named. Any other
+/// may be of a later branch, whose positions mean nothing here.
 pub struct Census<'a, P> {
     pub meta: &'a Meta,
     pub as_of: Position,
@@ -100,29 +103,43 @@ impl<P: Pages> Census<'_, P> {
         let (mut proofs, mut needs) = (Vec::new(), BTreeMap::new());
         // An ancestor's objects are for that disk to judge.
         let is_own = |object: &ObjectId| object.disk == self.meta.disk;
-        let promoted = self.meta.lost_writes.iter().filter_map(|write| write.promoted.as_ref());
         let is_held = |object| {
-            self.meta.salvaged.as_ref().is_some_and(|salvaged| salvaged.keeps(object))
-                || promoted.clone().any(|old| old.object == object)
+            self.meta.branches.keeps(object)
+                || self.meta.lost_writes.iter().any(|write| write.promoted_into(object).is_some())
         };
         for object in suspects.iter().map(|it| it.object).filter(|&it| is_own(&it) && !is_held(it)) {
             let is_dead = if object.is_staged() {
-                object.birth < self.meta.staging_horizon
+                let is_below_horizon =
+                    object.branch == self.meta.branch() && object.birth < self.meta.staging_horizon;
+                (is_below_horizon || self.is_closed(object))
                     && !self.meta.lost_writes.iter().any(|it| it.staged == object)
             } else if object.birth > span.until {
-                false
+                object.birth > self.as_of && self.is_closed(object)
             } else if object.slot.is_inode() {
                 object.birth > span.after && !self.needs_node(object, witnesses).await?
             } else {
                 needs.insert(object, Versions::default());
                 false
             };
-            proofs.extend(is_dead.then_some(Proof { object, span, pins: Vec::new() }));
+            proofs.extend(is_dead.then_some(self.proof(object, span, Vec::new())));
             budget.spend(1).await;
         }
         self.add_needs(&mut needs, witnesses, budget).await?;
-        proofs.extend(needs.into_iter().map(|(object, it)| Proof { object, span, pins: it.into_pins() }));
+        proofs.extend(needs.into_iter().map(|(object, it)| self.proof(object, span, it.into_pins())));
         Ok(proofs)
+    }
+
+    /// Whether no later checkpoint can name more of the object than this one does, because its branch has ended.
+    fn is_closed(&self, object: ObjectId) -> bool {
+        self.meta.branches.past.contains(&object.branch)
+    }
+
+    /// What a closed object has beyond this checkpoint is from records that were lost, or have been stored anew.
+    fn proof(&self, object: ObjectId, mut span: Span, pins: Vec<Pin>) -> Proof {
+        if self.is_closed(object) && (span.until == self.as_of || object.birth > self.as_of) {
+            span.until = Position(u64::MAX);
+        }
+        Proof { object, span, pins }
     }
 
     /// Notes what the witnesses need of some objects of one page. Only those in which it changed are read.
@@ -166,7 +183,7 @@ impl<P: Pages> Census<'_, P> {
             return Ok(self.meta.snapshot_lists.iter().any(|list| list.id(self.meta.disk) == node));
         }
         // A later fold may store the patches as they are now, and its pages will then have this birth.
-        let may_be_coming = self.meta.root.is_some_and(|root| root.birth == node.birth);
+        let may_be_coming = self.meta.root.is_some_and(|root| root.origin() == node.origin());
         if may_be_coming && !self.meta.is_inode_stored() {
             return Ok(true);
         }

@@ -11,7 +11,8 @@ use futures::{StreamExt, stream};
 use kelpie_types::{DiskId, ObjectId, Origin, Position, Slot, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::{Folded, Meta, Pages, Snapshot, Suspect, Unreadable, stored};
+use crate::invariants::LEAP_MAX;
+use crate::{Action, Folded, Meta, Op, Pages, Snapshot, Suspect, Unreadable, stored};
 
 const FIRST_LIST: Slot = Slot(0xe000_0000);
 const READS_AT_ONCE: usize = 32;
@@ -61,6 +62,22 @@ impl Checkpoint {
         meta.snapshots = Rc::new(all);
         Ok(meta)
     }
+
+    /// How far the log must leap from `through`, if this is format 9's checkpoint before a leap, and names positions
+    /// beyond it. It takes in the salvages that were recorded after it.
+    pub fn prepare_leap(
+        &mut self,
+        through: Position,
+        later: impl Iterator<Item = (Position, Op)>,
+    ) -> Option<u64> {
+        let meta = &mut self.0;
+        let distance = |meta: &Meta| meta.branches.leap.map(|it| it.distance).filter(|&it| it <= LEAP_MAX);
+        let first = distance(meta).filter(|_| meta.frozen > through)?;
+        for (position, op) in later.filter(|(_, op)| matches!(op.action(), Some(Action::Salvaged { .. }))) {
+            meta.apply(Position(position.0.saturating_add(first)), &op);
+        }
+        Some(distance(meta)?.max(first))
+    }
 }
 
 impl Meta {
@@ -86,19 +103,14 @@ struct Part {
 
 impl Folded {
     /// Brings the lists up to date for a checkpoint at `through`, with at most `per_list` snapshots in each.
-    /// With `None` it writes no object, and what has changed stays in the checkpoint.
-    pub fn store_snapshots(&mut self, base: &Meta, through: Position, per_list: Option<usize>) {
+    pub fn store_snapshots(&mut self, base: &Meta, through: Position, per_list: usize) {
         let (snapshots, disk) = (self.meta.snapshots.clone(), self.meta.disk);
-        let mut parts = parts_of(base, &snapshots, per_list.unwrap_or(0));
-        if let Some(per_list) = per_list {
-            let mut start = parts.last().map_or(0, |part| part.indices.end);
-            // The newest are the likeliest to change, and a disk with few snapshots needs no list at all.
-            while snapshots.len() - start >= 2 * per_list {
-                parts.push(Part { indices: start..start + per_list, stored: None });
-                start += per_list;
-            }
-        } else {
-            parts.truncate(parts.iter().take_while(|part| part.stored.is_some()).count());
+        let mut parts = parts_of(base, &snapshots, per_list);
+        let mut start = parts.last().map_or(0, |part| part.indices.end);
+        // The newest are the likeliest to change, and a disk with few snapshots needs no list at all.
+        while snapshots.len() - start >= 2 * per_list {
+            parts.push(Part { indices: start..start + per_list, stored: None });
+            start += per_list;
         }
         let origin = Origin { birth: through, branch: self.meta.branch() };
         let store = |Part { indices, stored }| {

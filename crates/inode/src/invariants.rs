@@ -12,8 +12,8 @@ use crate::{Action, Meta, Op, ReservationChange, Step, Verdict};
 const RESERVATION_CHANGE_SIZE_MAX: usize = 2 << 10;
 /// Enough for a name and a few words.
 const INTENT_SIZE_MAX: usize = 256;
-/// Further than any salvage leaps, and far from overflowing a position.
-const LEAP_MAX: u64 = 1 << 48;
+/// Further than any salvage of format 9 leapt, and far from overflowing a position.
+pub(crate) const LEAP_MAX: u64 = 1 << 48;
 
 impl Action {
     /// Whether its own fields are in range, whatever the disk's state.
@@ -56,26 +56,18 @@ impl Meta {
         }
     }
 
-    /// The highest position that the state at `position` can name. The checkpoint before a leap reaches past that.
-    pub(crate) fn reach(&self, position: Position) -> Position {
-        let leap_to_come = self.salvaged.as_ref().filter(|it| position < it.first_new_position());
-        Position(position.0.saturating_add(leap_to_come.map_or(0, |it| it.leap)))
-    }
-
     /// Whether this can be the state after the records up to `position`.
     pub fn is_possible_at(&self, position: Position) -> bool {
         let snapshots_are_in_order =
             self.snapshots.is_sorted_by(|older, newer| older.position < newer.position);
         let own_roots = self.roots().filter(|root| root.disk == self.disk).map(|root| root.birth);
         let mut positions = own_roots.chain(self.snapshots.last().map(|newest| newest.position));
-        let none_is_from_the_future = positions.all(|past| past <= self.reach(position))
-            && self.salvaged.as_ref().is_none_or(|it| it.position <= position);
+        let none_is_from_the_future = positions.all(|past| past <= position);
         let hidden_ones_are_held = self.snapshots.iter().all(|it| !it.hidden || !it.holds.is_empty());
         let deletion_hid_them = !self.deleted || self.visible_snapshots().next().is_none();
         let roots_are_roots = self.roots().all(|root| root.slot == Slot::ROOT);
         snapshots_are_in_order
             && none_is_from_the_future
-            && self.salvaged.as_ref().is_none_or(|it| it.leap <= LEAP_MAX)
             && hidden_ones_are_held
             && deletion_hid_them
             && roots_are_roots

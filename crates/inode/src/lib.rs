@@ -7,6 +7,7 @@
 #![allow(async_fn_in_trait, reason = "the futures never leave their thread")]
 
 mod ancestry;
+mod branches;
 mod census;
 mod checkpoint;
 mod directory;
@@ -15,21 +16,22 @@ mod inode;
 mod invariants;
 mod layer;
 mod limits;
+mod merging;
 mod meta;
 mod op;
 mod page;
 mod reservation;
 mod retired;
-mod salvaged;
 pub mod stored;
 
 use std::rc::Rc;
 
 pub use ancestry::{Ancestry, Span};
+pub use branches::{Branches, Leap, LostHolds};
 pub use census::{Census, Proof, Suspect};
 pub use checkpoint::{Checkpoint, SnapshotList};
 pub use directory::{Child, Directory, Region};
-pub use fold::{Folded, fold, fold_past_leap};
+pub use fold::{Folded, fold};
 pub use inode::{Allocation, Inode};
 use kelpie_types::ObjectId;
 pub use layer::{Layer, Layers};
@@ -41,7 +43,6 @@ pub use reservation::{
     ReservationChange, Server, Socket,
 };
 pub use retired::{Retired, Walk};
-pub use salvaged::Salvaged;
 
 /// An inode page could not be read just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -5,11 +5,11 @@ use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::{DeviceChange, DeviceRecord, DeviceState, Limits, Refusal};
-use kelpie_types::{Branch, DiskId, Map, NodeId, Novelty, ObjectId, Position, Promoted, Recent, Slot};
+use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Promoted, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::reservation::format_9;
-use crate::{Action, Ancestry, Guests, Inode, Op, Reservation, Salvaged, SnapshotList};
+use crate::{Action, Ancestry, Branches, Guests, Inode, Leap, LostHolds, Op, Reservation, SnapshotList};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
@@ -33,8 +33,7 @@ pub struct Meta {
     pub rolled_back: Position,
     /// Nor do objects born before this, because some are lost in part or whole, and can never be complete.
     pub frozen: Position,
-    /// The last salvage of its log, if any.
-    pub salvaged: Option<Salvaged>,
+    pub branches: Branches,
     /// Oldest first, hidden ones included.
     pub snapshots: Rc<Vec<Snapshot>>,
     /// The objects that have the older ones. The writer sets them at each checkpoint.
@@ -97,14 +96,28 @@ pub struct Snapshot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostWrite {
     pub staged: ObjectId,
-    /// Only if a salvage has moved the write to a new object. A census gives no proof for the old one, since only
-    /// its holders can tell when these blocks are no longer needed.
+    /// Only if a branch has moved the write to a new object. A census gives no proof for the old ones, since only
+    /// their holders can tell when these blocks are no longer needed. Format 9 named the old object. Now it may be any
+    /// of several, and this names the staged one.
     pub promoted: Option<Promoted>,
     /// Where its blocks belong.
     pub object: ObjectId,
     pub position: Position,
     /// The epoch in which it was given up.
     pub epoch: u64,
+}
+
+impl LostWrite {
+    /// Where `object` has its blocks, if an earlier branch's write-back may have moved them there.
+    pub fn promoted_into(&self, object: ObjectId) -> Option<Promoted> {
+        let old = self.promoted.as_ref()?;
+        let is_earlier = object.branch != self.object.branch && object.birth <= old.position;
+        let may_have_it = match old.object.is_staged() {
+            true => object.slot == old.object.slot && is_earlier,
+            false => object == old.object,
+        };
+        may_have_it.then(|| Promoted { object, ..old.clone() })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,7 +154,7 @@ impl Meta {
             inherits: false,
             rolled_back: Position::ZERO,
             frozen: Position::ZERO,
-            salvaged: None,
+            branches: Branches::default(),
             snapshots: Rc::default(),
             snapshot_lists: Vec::new(),
             attached: None,
@@ -179,6 +192,11 @@ impl Meta {
         self.visible_snapshots().find(|snapshot| *snapshot.name == *name)
     }
 
+    /// Even a hidden one. The position alone might be that of a snapshot which a branch has undone.
+    pub fn snapshot_taken(&self, position: Position, created: u64) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|it| (it.position, it.created) == (position, created))
+    }
+
     /// The roots of all its inodes, the live one first and then the newest snapshot.
     pub fn roots(&self) -> impl Iterator<Item = ObjectId> {
         self.root.into_iter().chain(self.snapshots.iter().rev().filter_map(|snapshot| snapshot.root))
@@ -195,33 +213,25 @@ impl Meta {
         newest.map_or(Position::ZERO, |snapshot| snapshot.position)
     }
 
-    /// The branch that new objects are born in.
-    pub fn branch(&self) -> Branch {
-        Branch::ZERO
-    }
-
     pub(crate) fn object_born_at(&self, slot: Slot, birth: Position) -> ObjectId {
         ObjectId { disk: self.disk, slot, birth, branch: self.branch() }
     }
 
     /// Whether writes to the object's slot go into that object, and not into a new one.
     pub fn is_writable(&self, object: ObjectId) -> bool {
-        object.disk == self.disk && object.birth > self.rolled_back.max(self.frozen)
+        (object.disk, object.branch) == (self.disk, self.branch())
+            && object.birth > self.rolled_back.max(self.frozen)
     }
 
     pub fn needs_parent(&self) -> bool {
-        // A snapshot that a salvage has lost may have inherited, and so may its clones.
-        let may_have_lost_heirs = self.parent.is_some() && self.is_held_since_salvage();
+        // A snapshot whose record was lost may have inherited, and so may its clones.
+        let may_have_lost_heirs = self.parent.is_some() && self.branches.is_held();
         self.inherits || may_have_lost_heirs || self.snapshots.iter().any(|snapshot| snapshot.inherits)
     }
 
-    fn is_held_since_salvage(&self) -> bool {
-        self.salvaged.as_ref().is_some_and(Salvaged::is_held)
-    }
-
-    /// Whether a salvage may have lost holds that are yet to be recovered.
+    /// Whether lost records may have had holds that are yet to be recovered.
     pub fn may_lack_holds(&self) -> bool {
-        self.salvaged.as_ref().is_some_and(|salvaged| salvaged.may_lack_holds)
+        self.branches.lost_holds != LostHolds::None
     }
 
     /// The nodes that its reservation is served at.
@@ -231,7 +241,7 @@ impl Meta {
 
     /// Nothing is left of it that anybody needs.
     pub fn is_dead(&self) -> bool {
-        self.deleted && self.snapshots.is_empty() && !self.is_held_since_salvage()
+        self.deleted && self.snapshots.is_empty() && !self.branches.is_held()
     }
 
     /// The ticket of the command that deleted it, if that is remembered.
@@ -341,7 +351,8 @@ impl Meta {
                 let before = listing(self);
                 self.act(position, action);
                 let ended = self.remove_unneeded_snapshots();
-                if listing(self) != before {
+                // The catalog may have heard of changes that a branch has undone.
+                if listing(self) != before || matches!(**action, Action::Branch { .. }) {
                     self.unlisted = Some(position);
                     self.listing_changed = position;
                 }
@@ -357,11 +368,7 @@ impl Meta {
 
     fn act(&mut self, position: Position, action: &Action) {
         assert!(self.allows(action), "{action:?} at {position} of {} was appended unvetted", self.disk);
-        assert!(
-            self.floor() < self.reach(position),
-            "{position} of {} is applied after a later snapshot",
-            self.disk
-        );
+        assert!(self.floor() < position, "{position} of {} is applied after a later snapshot", self.disk);
         match action {
             Action::Resize { size } => self.size = *size,
             Action::SetLimits(limits) => self.limits = *limits,
@@ -405,10 +412,12 @@ impl Meta {
                 let held =
                     Rc::make_mut(&mut self.snapshots).iter_mut().find(|held| held.position == *snapshot);
                 held.expect("a hold is vetted before it is appended").holds.insert(*clone);
+                // It was only being made when the catalog was asked.
+                self.branches.holds.remove(clone);
             }
             Action::Release { clone } => {
                 let of_snapshots = Rc::make_mut(&mut self.snapshots).iter_mut().map(|it| &mut it.holds);
-                for holds in of_snapshots.chain(self.salvaged.as_mut().map(|it| &mut it.holds)) {
+                for holds in of_snapshots.chain([&mut self.branches.holds]) {
                     holds.remove(clone);
                 }
             }
@@ -418,24 +427,16 @@ impl Meta {
             }
             Action::Freeze => self.frozen = position,
             &Action::Salvaged { leap, only_follows_restore } => {
-                // A deleted disk gives no holds, so none can have been lost after that.
-                let may_lack_holds = !self.deleted || self.may_lack_holds();
-                let holds = self.salvaged.take().map(|earlier| earlier.holds).unwrap_or_default();
-                self.salvaged = Some(Salvaged { position, leap, may_lack_holds, holds });
+                self.branches.leap = Some(Leap { position, distance: leap });
                 self.frozen = position;
-                // A move of the folders looks the same, and mustn't cost any VM its disk.
-                if !only_follows_restore {
-                    // A lost record may have ended it, and its VM mustn't carry on over lost writes.
-                    // Others may have been the only sign of cached writes, of their guest, or of its reservation.
-                    self.has_unconfirmed_loss |= self.may_deceive_guest() || self.was_writeback;
-                    self.set_reservation(None);
-                    self.outdate_guests(position);
-                }
+                self.go_on_without_lost_records(position, !only_follows_restore);
             }
-            Action::RecoverHold { clone } => {
-                self.salvaged.iter_mut().for_each(|it| it.holds.extend([*clone]))
+            &Action::Branch { is_salvage, .. } => {
+                self.branches.leap = None;
+                self.go_on_without_lost_records(position, is_salvage);
             }
-            Action::HoldsRecovered => self.salvaged.iter_mut().for_each(|it| it.may_lack_holds = false),
+            Action::RecoverHold { clone } => self.branches.holds.extend([*clone]),
+            Action::HoldsRecovered => self.branches.lost_holds = LostHolds::None,
             Action::Reservation(change) => self.change_reservation(change, position),
             Action::ReservationV9(change) => self.change_reservation_v9(change, position),
             Action::Relay(record) => self.change_relay(record),
@@ -447,6 +448,18 @@ impl Meta {
             }
             Action::Refused { .. } | Action::Stopped | Action::StoreInode => {}
             Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
+        }
+    }
+
+    fn go_on_without_lost_records(&mut self, position: Position, is_salvage: bool) {
+        self.note_lost_records(is_salvage);
+        // A power cut makes a branch too, and mustn't cost any VM its disk.
+        if is_salvage {
+            // A lost record may have ended it, and its VM mustn't carry on over lost writes.
+            // Others may have been the only sign of cached writes, of their guest, or of its reservation.
+            self.has_unconfirmed_loss |= self.may_deceive_guest() || self.was_writeback;
+            self.set_reservation(None);
+            self.outdate_guests(position);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kelpie_front::{DeviceRecord, Limits};
-use kelpie_types::{BLOCK_SIZE, DiskId, Life, NodeId, ObjectId, Origin, Position, Slot};
+use kelpie_types::{BLOCK_SIZE, Branch, DiskId, Life, NodeId, ObjectId, Origin, Position, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::reservation::format_9::ChangeV9;
@@ -101,14 +101,14 @@ pub enum Action {
     },
     /// Later writes go to new objects.
     Freeze,
-    /// The log was salvaged, so objects may have blocks from records that are lost. It also freezes.
+    /// What folder format 9 had for a [`Self::Branch`].
     Salvaged {
-        /// How many positions the log is to skip.
+        /// How many positions the log was to skip.
         leap: u64,
         /// The cluster's folders were restored, or only moved, and no loss was accepted.
         only_follows_restore: bool,
     },
-    /// The catalog knows of this clone, whose hold the salvage has lost.
+    /// The catalog knows of this clone, whose hold was in a lost record.
     RecoverHold {
         clone: DiskId,
     },
@@ -122,6 +122,12 @@ pub enum Action {
     Device(DeviceRecord),
     Reservation(ReservationChange),
     Relay(RelayRecord),
+    /// The log may have lost its end. All that follows the last checkpoint before this goes into objects of `branch`.
+    Branch {
+        branch: Branch,
+        /// An operator has accepted a loss.
+        is_salvage: bool,
+    },
 }
 
 /// One record, decoded.
@@ -216,6 +222,7 @@ impl Action {
             | Self::Listed(_)
             | Self::Freeze
             | Self::Salvaged { .. }
+            | Self::Branch { .. }
             | Self::RecoverHold { .. }
             | Self::HoldsRecovered
             | Self::StoreInode

@@ -1,7 +1,7 @@
 //! A model's scenarios and rules, in the one shape that the tests and the `deep` example run.
 
 use crate::check::{Report, Search};
-use crate::{epochs, log, objects, pointers, reads, staging};
+use crate::{branches, epochs, log, objects, pointers, reads, staging};
 
 pub struct Suite<S: 'static, R: 'static> {
     /// Checked by the tests.
@@ -27,6 +27,16 @@ pub const LOG: Suite<log::scenarios::Scenario, log::Rule> = Suite {
     hunt: Search::DepthFirst,
     name: |scenario| scenario.name,
     explore: log::explore,
+};
+
+pub const BRANCHES: Suite<branches::scenarios::Scenario, branches::Rule> = Suite {
+    quick: branches::scenarios::QUICK,
+    deep: &[],
+    needed: branches::scenarios::NEEDED,
+    harmless: &[],
+    hunt: Search::BreadthFirst,
+    name: |scenario| scenario.name,
+    explore: branches::explore,
 };
 
 pub const OBJECTS: Suite<objects::scenarios::Scenario, objects::Rule> = Suite {

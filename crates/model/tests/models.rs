@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use kelpie_model::Search;
-use kelpie_model::suite::{EPOCHS, LOG, OBJECTS, POINTERS, READS, STAGING, Suite};
+use kelpie_model::suite::{BRANCHES, EPOCHS, LOG, OBJECTS, POINTERS, READS, STAGING, Suite};
 
 /// Every quick scenario is safe and reaches what it is for, and stays so without a harmless rule.
 fn holds<S: Copy, R: Copy + Debug>(suite: Suite<S, R>) {
@@ -34,6 +34,16 @@ fn the_log_is_safe() {
 #[test]
 fn the_log_needs_its_rules() {
     needs_its_rules(LOG);
+}
+
+#[test]
+fn branches_are_safe() {
+    holds(BRANCHES);
+}
+
+#[test]
+fn branches_need_their_rules() {
+    needs_its_rules(BRANCHES);
 }
 
 #[test]

@@ -123,7 +123,11 @@ impl Node {
         if !is_whole && faulty.is_empty() {
             return Err(Error::Unavailable);
         }
-        let outrun = if meta.salvaged.is_some() { self.outrun(disk, region).await? } else { Vec::new() };
+        let outrun = if meta.branches.may_have_gone_back() {
+            self.outrun(disk, region, true).await?
+        } else {
+            Vec::new()
+        };
         for object in &outrun {
             faulty.remove(object);
             report.lost += 1;

@@ -77,24 +77,38 @@ impl Node {
         }
     }
 
-    /// The objects of a salvaged disk in which records that were lost have replaced blocks that it names.
-    pub(crate) async fn outrun(&self, disk: DiskId, region: &Region) -> Result<Vec<ObjectId>, Error> {
+    /// The objects from before a branch in which records that were lost have replaced or freed blocks that the disk
+    /// names. Unless it `is_thorough`, only those that are seen to have later writes are looked into.
+    pub(crate) async fn outrun(
+        &self,
+        disk: DiskId,
+        region: &Region,
+        is_thorough: bool,
+    ) -> Result<Vec<ObjectId>, Error> {
         let mut found = None;
         // The disk is live, so they count only if its inodes still name the same blocks afterwards.
         loop {
-            let Inventory { mut meta, as_of, named, is_whole, .. } = self.inventory(disk, region).await?;
-            // Taken out, since a census says nothing of the objects that a salvage keeps.
-            let Some(salvaged) = meta.salvaged.take().filter(|_| is_whole) else { return Ok(Vec::new()) };
-            let is_suspect = |object: &ObjectId| {
-                object.birth <= salvaged.position
-                    && !object.slot.is_inode()
-                    && found.as_ref().is_none_or(|found: &BTreeMap<_, _>| found.contains_key(object))
-            };
-            let suspects: Vec<_> = named.into_keys().filter(is_suspect).map(Suspect::whole).collect();
+            let Inventory { mut meta, as_of, mut named, is_whole, is_behind, .. } =
+                self.inventory(disk, region).await?;
+            // Taken out, since a census says nothing of the objects that a branch keeps.
+            let branches = std::mem::take(&mut meta.branches);
+            // The last checkpoint also names blocks that the tail has rightly replaced.
+            if !is_whole || (is_behind && !branches.was_salvaged) {
+                return Ok(Vec::new());
+            }
+            named.retain(|&object, _| {
+                branches.predates_last(object)
+                    && (object.disk, object.slot.is_inode()) == (disk, false)
+                    && found.as_ref().is_none_or(|found: &BTreeMap<_, _>| found.contains_key(&object))
+            });
+            if !is_thorough {
+                named = self.gateway.objects().written_beyond(named).await;
+            }
+            let suspects: Vec<_> = named.into_keys().map(Suspect::whole).collect();
             let census = Census { meta: &meta, as_of, pages: &*self.gateway };
             let Ok((proofs, _)) = census.judge(&suspects, usize::MAX).await else { continue };
             let pins: BTreeMap<_, _> = proofs.into_iter().map(|proof| (proof.object, proof.pins)).collect();
-            if found.as_ref() == Some(&pins) {
+            if pins.is_empty() || found.as_ref() == Some(&pins) {
                 return Ok(pins.into_keys().collect());
             }
             let looks = stream::iter(pins).map(async |(object, pins)| {

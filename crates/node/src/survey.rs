@@ -196,7 +196,10 @@ impl Node {
             self.gateway.act(disk, 0, 0, Action::Freeze, self.deadline()).await?;
         }
         let has_copies = is_whole && (!is_behind || lacks_room) && missing.is_empty();
-        if !has_copies || (meta.salvaged.is_some() && !self.outrun(disk, region).await?.is_empty()) {
+        // Every power cut makes a branch, and is followed by a survey.
+        let is_thorough = meta.branches.was_salvaged || self.peers.view().losses.found;
+        let may_be_outrun = meta.branches.may_have_gone_back();
+        if !has_copies || (may_be_outrun && !self.outrun(disk, region, is_thorough).await?.is_empty()) {
             return Ok(Verdict::Harmed);
         }
         Ok(if is_behind { Verdict::Unfinished } else { Verdict::Sound })

@@ -67,16 +67,13 @@ impl Attachment {
         // What lies before the last ATTACH is an earlier attachment's, with serials of its own.
         let own = tail.iter().rev().take_while(|step| !matches!(step.op, Op::Attach { .. }));
         let lost: Vec<_> = own.filter(|step| step.op.serial() > attached.serial).collect();
-        if (!lost.is_empty() || old.withholds_writes()) && new.must_leap() {
-            return false;
-        }
         let is_uncommitted = |step: &&Step| step.position > old.writer.committed();
         let withholds = old.abandoned.get() || old.withholds_writes();
         // A committed write may have been answered, so the log must never be left without it.
         if withholds && !lost.iter().all(is_uncommitted) {
             return false;
         }
-        let was_salvaged = new.head.borrow().salvaged.is_some();
+        let was_salvaged = new.head.borrow().branches.was_salvaged;
         if !was_salvaged && !lost.iter().all(is_uncommitted) {
             // Three keepers that were rolled back and rebooted can't tell. That mustn't end this node too.
             tracing::error!(

@@ -49,9 +49,6 @@ impl Session {
 
     /// Waits until the disk may hold `bytes` more.
     pub async fn admit(&self, gateway: &Gateway, bytes: u64) -> Result<(), Deposed> {
-        if self.must_leap() {
-            return self.while_writer(std::future::pending()).await;
-        }
         if self.has_room() {
             return Ok(());
         }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken, garbled};
 use kelpie_env::{Instant, Rt, Signal, YieldBudget, yield_now};
 use kelpie_holder::{Space, Terms, Urgency};
-use kelpie_inode::{Action, Folded, Op, Step, Suspect, Unreadable, fold, fold_past_leap};
+use kelpie_inode::{Action, Folded, Op, Step, Suspect, Unreadable, fold};
 use kelpie_log::Deposed;
 use kelpie_types::{BLOCK_SIZE, Change, Content, Position};
 
@@ -101,27 +101,10 @@ impl Session {
             match self.checkpoint_time(gateway) {
                 None => prompted.await,
                 Some(time) if time > self.rt.now() => drop(self.rt.deadline(time, prompted).await),
-                // The next session begins with the checkpoint and the leap that this one couldn't make. No command
-                // may come between those two.
-                Some(_) if self.must_leap() => match self.can_fold(gateway).await {
-                    Ok(false) => self.rt.sleep(RETRY).await,
-                    Ok(true) if self.still_lacks_room(gateway).await => {}
-                    Ok(true) | Err(Deposed) => return,
-                },
                 Some(_) if self.checkpoint(gateway).await.is_err() => return,
                 Some(_) => {}
             }
         }
-    }
-
-    /// Tries again to store the committed tail, if that last found no room. It commits no checkpoint.
-    async fn still_lacks_room(&self, gateway: &Gateway) -> bool {
-        if !self.out_of_space.get() {
-            return false;
-        }
-        let through = self.writer.committed();
-        let steps = self.steps_to_fold(through).await;
-        self.store(gateway, &steps, through, Duration::ZERO, false).await.is_none()
     }
 
     fn checkpoint_time(&self, gateway: &Gateway) -> Option<Instant> {
@@ -142,7 +125,7 @@ impl Session {
         }
     }
 
-    pub(super) async fn checkpoint(&self, gateway: &Gateway) -> Result<(), Deposed> {
+    async fn checkpoint(&self, gateway: &Gateway) -> Result<(), Deposed> {
         let is_in_round = self.schedule.trickle.waits_for_round();
         self.schedule.trickle.note_checkpoint();
         self.store_inode_if_due(self.rt.now() >= self.schedule.last_append.get() + QUIET);
@@ -160,14 +143,15 @@ impl Session {
             return Ok(());
         };
         self.refresh_cache(gateway, &folded).await;
-        let Folded { mut meta, data, mut suspects, retired, inode, old_objects, .. } = folded;
+        let Folded { mut meta, data, mut suspects, retired, inode, crowded, .. } = folded;
         meta.staging_horizon = if broken(Rule::IgnoreStagingHorizon) {
             Position(u64::MAX)
         } else {
             self.staging_horizon(through)
         };
-        note_lost_writes(&mut meta, &gateway.peers.view(), &steps, &data, &old_objects).await;
-        let spent = self.stager.take_spent(meta.staging_horizon);
+        note_lost_writes(&mut meta, &gateway.peers.view(), &steps, &data).await;
+        self.merger.plan(&self.base.borrow().meta, &mut meta, &crowded);
+        let spent = self.stager.take_spent(&meta);
         suspects.extend(spent.iter().map(|spent| Suspect::whole(spent.object)));
         let (has_chores, state) = (meta.has_chores(), meta.to_checkpoint());
         let written = state.len() + inode.iter().map(|change| change.weight()).sum::<usize>();
@@ -250,7 +234,7 @@ impl Session {
     }
 
     /// `None` if the bytes of some staged write can't be had just now.
-    pub(super) async fn fold_and_load(
+    async fn fold_and_load(
         &self,
         gateway: &Gateway,
         base: &Base,
@@ -264,11 +248,8 @@ impl Session {
             }
         };
         self.stager.fill_in(&mut folded.data).await;
-        if !self.load_inherited(gateway, &mut folded.data).await {
+        if !self.load_inherited(gateway, &mut folded, steps).await {
             return Ok(None);
-        }
-        if self.must_leap() {
-            folded = Box::pin(fold_past_leap(&base.meta, base.through, steps, folded, gateway)).await?;
         }
         Ok(Some(folded))
     }
@@ -293,9 +274,7 @@ impl Session {
             drop(self.writer.confirm());
             self.rt.sleep(RETRY).await;
         };
-        // After a salvage, holders may have other objects that were born at these positions.
-        let per_list = (!self.must_leap()).then_some(self.rt.bounds().snapshots_per_object);
-        folded.store_snapshots(&base.meta, through, per_list);
+        folded.store_snapshots(&base.meta, through, self.rt.bounds().snapshots_per_object);
         gateway.cache.inodes.keep(&folded).await;
         // The drives' reserves are for checkpoints that give back more than they take.
         let frees = !folded.retired.is_empty()
@@ -321,7 +300,9 @@ impl Session {
             tracing::warn!(disk = %base.meta.disk, "write-back has stopped: too few hosts have room");
             gateway.budget.freed.notify();
         }
-        if frees && !self.must_leap() {
+        // A write over an earlier branch's block takes new room, and gives the old back.
+        let has_replaced = folded.suspects.iter().any(|it| it.object.branch != folded.meta.branch());
+        if frees || has_replaced {
             free_early(gateway, folded, steps, through).await;
         }
         self.rt.sleep(4 * RETRY).await;

@@ -30,10 +30,6 @@ pub(super) struct Told {
     pub buried: Cell<bool>,
 }
 
-fn branch_of(_: &Meta) -> kelpie_types::Branch {
-    kelpie_types::Branch::ZERO
-}
-
 fn listing_of(meta: &Meta) -> Listing {
     Listing {
         as_of: meta.listing_changed,
@@ -49,9 +45,9 @@ impl Gateway {
     pub async fn repeat_listing(&self, disk: DiskId, deadline: Instant) -> Result<(), Error> {
         let describe = async || self.describe_log(disk, Settle::No, deadline).await.map(|it| it.meta);
         let meta = describe().await?;
-        let is_current = async || describe().await.is_ok_and(|later| branch_of(&later) == branch_of(&meta));
+        let is_current = async || describe().await.is_ok_and(|later| later.branch() == meta.branch());
         self.catalog
-            .update(disk, branch_of(&meta), listing_of(&meta), is_current, deadline)
+            .update(disk, meta.branch(), listing_of(&meta), is_current, deadline)
             .await
             .map_err(|_| Error::Unavailable)
     }
@@ -79,7 +75,7 @@ impl Disk {
             let as_of = meta.listing_changed;
             let is_current = async || session.writer.confirm().await.is_ok();
             if catalog
-                .update(self.id, branch_of(&meta), listing_of(&meta), is_current, rt.now() + PATIENCE)
+                .update(self.id, meta.branch(), listing_of(&meta), is_current, rt.now() + PATIENCE)
                 .await
                 .is_err()
             {
@@ -126,7 +122,9 @@ impl Disk {
                 if is_unused() && session.writer.go_home() {
                     let _ = session.tidy().await;
                 }
-                let is_done = !session.head.borrow().has_chores() && session.sweeper.is_idle();
+                let is_done = !session.head.borrow().has_chores()
+                    && session.sweeper.is_idle()
+                    && session.merger.is_idle();
                 if is_unused() && is_done && session.writer.is_trimmed() {
                     return;
                 }

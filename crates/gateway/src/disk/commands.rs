@@ -95,22 +95,13 @@ impl Disk {
         let pending = session.last_in_tail();
         let dirty_slots = if settle == Settle::No { Vec::new() } else { session.dirty.borrow().slots() };
         let is_out_of_space = session.out_of_space.get();
-        let serves_tail_snapshots = is_out_of_space && session.serves_tail_snapshots();
         let attached_to = self.has_client().then(|| self.gateway.peers.me());
         session.commit_commands().await?;
         // Else the name would be listed, and taken, for a disk that is said not to exist.
         if meta.deleted {
             session.catalog_informed(meta.unlisted).await?;
         }
-        Ok(Description {
-            meta,
-            settled: base.through,
-            pending,
-            dirty_slots,
-            is_out_of_space,
-            serves_tail_snapshots,
-            attached_to,
-        })
+        Ok(Description { meta, settled: base.through, pending, dirty_slots, is_out_of_space, attached_to })
     }
 
     async fn act(

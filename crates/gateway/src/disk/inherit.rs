@@ -1,16 +1,16 @@
 //! Staged writes that an earlier writer made. The log has only their pointers, so the bytes must be fetched.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
 use futures::{StreamExt, stream};
 use kelpie_env::YieldBudget;
 use kelpie_epoch::View;
-use kelpie_inode::{LostWrite, Meta, Op, Step};
+use kelpie_inode::{Folded, LostWrite, Meta, Op, Snapshot, Step};
 use kelpie_log::Deposed;
-use kelpie_types::{Block, Change, Content, Map, ObjectId, Position, Promoted, Slot};
+use kelpie_types::{Block, Change, Content, Position, Promoted, Slot};
 
 use super::session::Session;
 use crate::Gateway;
@@ -22,8 +22,14 @@ impl Session {
     /// Fetches the bytes of the staged writes that this session inherited, and says whether it got them all.
     ///
     /// Reads may show them at once: the checkpoint may have to wait for room, or for another slot's holders.
-    pub(super) async fn load_inherited(&self, gateway: &Gateway, changes: &mut [Rc<Change>]) -> bool {
-        discard_replaced(changes).await;
+    pub(super) async fn load_inherited(
+        &self,
+        gateway: &Gateway,
+        folded: &mut Folded,
+        steps: &[Step],
+    ) -> bool {
+        let changes = &mut folded.data;
+        discard_replaced(changes, steps, &folded.meta.snapshots).await;
         let were_promoted = Cell::new(false);
         let lacking = changes.iter_mut().filter(|change| change.blocks.iter().any(is_reference));
         let loads = stream::iter(lacking).map(async |change| {
@@ -87,34 +93,23 @@ pub(super) fn supply(dirty: &mut DirtyMap, slot: Slot, blocks: &[Block]) {
 
 /// Lists the staged writes among `steps` that `changes` have damaged blocks for. Earlier ones are forgotten once a
 /// later epoch has no losses, since a survey has then found that no inode needs a damaged block.
-pub(super) async fn note_lost_writes(
-    meta: &mut Meta,
-    view: &View,
-    steps: &[Step],
-    changes: &[Rc<Change>],
-    old_objects: &Map<Position, ObjectId>,
-) {
+pub(super) async fn note_lost_writes(meta: &mut Meta, view: &View, steps: &[Step], changes: &[Rc<Change>]) {
     let is_all_sound = view.losses.is_empty() && !view.losses.dismissed;
     meta.lost_writes.retain(|write| view.number <= write.epoch || !is_all_sound);
-    let Some(last) = steps.last().filter(|_| view.losses_accepted > 0) else { return };
-    let (leap, mut budget) = (meta.salvaged.as_ref().map_or(0, |it| it.leap), YieldBudget::default());
-    for change in changes {
+    let mut budget = YieldBudget::default();
+    for change in changes.iter().filter(|_| view.losses_accepted > 0) {
         let damaged = change.blocks.iter().filter(|block| block.content == Content::Damaged);
         for position in damaged.clone().map(|block| block.position).collect::<BTreeSet<_>>() {
-            // A salvage stores its tail as if that had come after the leap.
-            let logged_at = if position > last.position { Position(position.0 - leap) } else { position };
-            if let Ok(nth) = steps.binary_search_by_key(&logged_at, |step| step.position)
+            if let Ok(nth) = steps.binary_search_by_key(&position, |step| step.position)
                 && let Op::Staged { block: first, origin, ref fingerprints, .. } = steps[nth].op
             {
                 let (object, staged) = (change.object, origin.beside(change.object));
                 let blocks = damaged.clone().filter(|block| block.position == position).map(|block| {
                     (block.index, fingerprints[(object.slot.block(block.index) - first) as usize])
                 });
-                let promoted = old_objects.get(&logged_at).map(|&object| Promoted {
-                    object,
-                    position: logged_at,
-                    blocks: blocks.collect(),
-                });
+                let has_moved = staged.branch != object.branch;
+                let promoted =
+                    has_moved.then(|| Promoted { object: staged, position, blocks: blocks.collect() });
                 meta.lost_writes.push(LostWrite { staged, promoted, object, position, epoch: view.number });
             }
         }
@@ -126,56 +121,71 @@ fn is_reference(block: &Block) -> bool {
     matches!(block.content, Content::Staged { .. })
 }
 
-/// Gives up the staged blocks that a later one among `changes` replaces. No inode needs them, and they may be
-/// nowhere: an earlier writer's write-back may have promoted one, and then been torn by a power cut while it
-/// overwrote that on every holder.
-async fn discard_replaced(changes: &mut [Rc<Change>]) {
+/// Gives up the staged blocks that one of `steps` replaces before any of the `snapshots`. No inode needs them, and
+/// they may be nowhere: an earlier writer's write-back may have promoted one, and then been torn by a power cut while
+/// it overwrote that on every holder.
+async fn discard_replaced(changes: &mut [Rc<Change>], steps: &[Step], snapshots: &[Snapshot]) {
     let mut budget = YieldBudget::default();
-    // For each block of an object with references, the lowest floor of the later writes to it.
-    let mut floors: Map<ObjectId, Map<u16, Position>> = Map::default();
-    for change in changes.iter() {
-        if change.blocks.iter().any(is_reference) {
-            floors.entry(change.object).or_default();
-        }
+    // By their positions, and then by the disk's blocks.
+    let mut coming: BTreeMap<Position, Vec<(u64, &mut Block)>> = BTreeMap::new();
+    for change in changes {
         budget.spend(1 + change.blocks.len() / 16).await;
-    }
-    for change in changes.iter_mut().rev() {
-        let Some(floors) = floors.get_mut(&change.object) else { continue };
-        for block in &mut Rc::make_mut(change).blocks {
-            let floor = floors.entry(block.index).or_insert(block.position);
-            if is_reference(block) && *floor < block.position {
-                block.content = Content::Discarded;
+        if change.blocks.iter().any(is_reference) {
+            let Change { object, blocks, .. } = Rc::make_mut(change);
+            for block in blocks.iter_mut().filter(|block| is_reference(block)) {
+                coming.entry(block.position).or_default().push((object.slot.block(block.index), block));
             }
-            *floor = block.floor.min(*floor);
         }
-        budget.spend(1 + change.blocks.len()).await;
+    }
+    let mut unshared: BTreeMap<u64, &mut Block> = BTreeMap::new();
+    for step in if coming.is_empty() { &[] } else { steps } {
+        if snapshots.binary_search_by_key(&step.position, |snapshot| snapshot.position).is_ok() {
+            unshared.clear();
+        }
+        for (_, block) in unshared.extract_if(step.blocks().unwrap_or_default(), |_, _| true) {
+            block.content = Content::Discarded;
+        }
+        let written = coming.remove(&step.position).unwrap_or_default();
+        budget.spend(1 + written.len()).await;
+        unshared.extend(written);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
     use futures::FutureExt;
-    use kelpie_types::{Branch, Coverage, Origin};
+    use kelpie_inode::Action;
+    use kelpie_types::{Coverage, DiskId, ObjectId, Origin};
 
     use super::*;
 
-    const STAGED: Content = Content::Staged {
-        origin: Origin { birth: Position::FIRST_STAGED, branch: Branch::ZERO },
-        checksum: 0,
-    };
+    fn step(position: u64, op: Op) -> Step {
+        Step { position: Position(position), op, body: Bytes::new() }
+    }
 
-    fn staged_write(indices: Range<u16>, position: u64, floor: u64) -> Rc<Change> {
-        let (position, floor) = (Position(position), Position(floor));
-        let blocks = indices.map(|index| Block { index, position, floor, content: STAGED }).collect();
-        Rc::new(Change { object: ObjectId::default(), coverage: Coverage::default(), blocks })
+    fn staged_write(count: u16, position: u64) -> (Step, Rc<Change>) {
+        let origin = Origin { birth: Position::FIRST_STAGED, ..Origin::default() };
+        let fingerprints = vec![0; count.into()].into();
+        let step = step(position, Op::Staged { serial: 0, block: 0, origin, fingerprints });
+        let content = Content::Staged { origin, checksum: 0 };
+        let block =
+            |index| Block { index, position: step.position, floor: Position::ZERO, content: content.clone() };
+        let blocks = (0..count).map(block).collect();
+        (step, Rc::new(Change { object: ObjectId::default(), coverage: Coverage::default(), blocks }))
     }
 
     #[test]
-    fn a_staged_block_is_loaded_unless_a_later_write_replaces_it() {
+    fn a_staged_block_is_loaded_unless_a_later_write_or_trim_replaces_it() {
+        let (mut steps, mut changes): (Vec<_>, Vec<_>) =
+            [staged_write(3, 10), staged_write(1, 20), staged_write(3, 30)].into_iter().unzip();
         // A snapshot at 25 keeps what the last write follows.
-        let mut changes = [staged_write(0..3, 10, 0), staged_write(0..1, 20, 0), staged_write(0..2, 30, 25)];
-        discard_replaced(&mut changes).now_or_never().unwrap();
-        let loaded = changes.map(|change| change.blocks.iter().map(is_reference).collect::<Vec<_>>());
-        assert_eq!(loaded, [vec![false, true, true], vec![true], vec![true, true]]);
+        steps.insert(2, step(25, Op::act(0, Action::Snapshot { name: "s".into(), created: 0 })));
+        steps.push(step(40, Op::Zero { serial: 0, block: 2, count: 1 << 30 }));
+        let mut meta = Meta::new(DiskId::FIRST, 0);
+        steps.iter().for_each(|step| drop(meta.apply(step.position, &step.op)));
+        discard_replaced(&mut changes, &steps, &meta.snapshots).now_or_never().unwrap();
+        let loaded = changes.iter().map(|change| change.blocks.iter().map(is_reference).collect::<Vec<_>>());
+        assert_eq!(Vec::from_iter(loaded), [vec![false, true, true], vec![true], vec![true, true, false]]);
     }
 }

@@ -17,19 +17,21 @@
 
 mod attachment;
 mod brake;
+mod branch;
 mod checkpoint;
 mod chores;
 mod client;
 mod coalescing;
 mod commands;
 mod flatten;
+mod format9;
 mod handover;
 mod inherit;
+mod merge;
 mod patches;
 mod read;
 mod reserved;
 mod rollback;
-mod salvage;
 mod session;
 mod shortage;
 mod staging;

@@ -25,10 +25,6 @@ impl Session {
     /// lone write shouldn't be left with the bill.
     pub(super) fn store_inode_if_due(&self, is_quiet: bool) {
         let base = self.base.borrow().clone();
-        // Its checkpoint reaches past a leap that is still to be made, so nothing that needs a read may come first.
-        if base.meta.frozen > base.through {
-            return;
-        }
         let inode = &base.meta.inode;
         let (mut patches, mut data) = (inode.patch_bytes(), 0);
         for step in self.tail.borrow().iter() {

@@ -15,6 +15,7 @@ use kelpie_types::{BLOCK_SIZE, Position, codec};
 use super::brake::Brake;
 use super::checkpoint::Schedule;
 use super::chores::Told;
+use super::merge::Merger;
 use super::rollback::Rollback;
 use super::shortage::Shortage;
 use super::staging::Stager;
@@ -83,6 +84,7 @@ pub(super) struct Session {
     pub brake: Brake,
     pub schedule: Schedule,
     pub sweeper: Sweeper,
+    pub merger: Merger,
     pub told: Told,
 }
 
@@ -99,7 +101,8 @@ impl Session {
             cache_round: Cell::new(0),
             began: now,
             last_use: Cell::new(now),
-            head: RefCell::new(base.meta.clone()),
+            head: RefCell::new(base.meta.ready_for(&steps)),
+            merger: Merger::new(&base.meta),
             base: RefCell::new(Rc::new(base)),
             tail: RefCell::default(),
             dirty: RefCell::default(),

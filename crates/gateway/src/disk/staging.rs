@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::{Instant, Pacer, Rt, YieldBudget};
 use kelpie_holder::{Staging, Stagings};
-use kelpie_inode::{Op, Step, slot_runs, stored};
+use kelpie_inode::{Meta, Op, Step, slot_runs, stored};
 use kelpie_types::{BLOCK_SIZE, Change, Content, DiskId, NodeId, ObjectId, Position, Slot, fingerprint};
 
 use super::Disk;
@@ -29,7 +29,7 @@ const BUSY_BURST: Duration = Duration::from_millis(250);
 /// A guest with this many writes under way is waiting for the drives, which staging spares. So each
 /// counts as this many.
 const DEEP_QUEUE: usize = 8;
-/// Each committed position has this many births to give. No other session can use that position's.
+/// Each committed position has this many births to give. No other session of the branch can use that position's.
 const BIRTHS_PER_POSITION: u64 = 1 << 16;
 
 /// Which writes are staged.
@@ -117,9 +117,11 @@ impl Stager {
         self.spent.borrow_mut().push(Spent { object, stand_ins: Vec::new() });
     }
 
-    /// The staged objects that die when a checkpoint with this horizon commits.
-    pub fn take_spent(&self, horizon: Position) -> Vec<Spent> {
-        self.spent.borrow_mut().extract_if(.., |spent| spent.object.birth < horizon).collect()
+    /// The staged objects that die when this checkpoint commits.
+    pub fn take_spent(&self, checkpoint: &Meta) -> Vec<Spent> {
+        let is_dead =
+            |it: ObjectId| it.branch != checkpoint.branch() || it.birth < checkpoint.staging_horizon;
+        self.spent.borrow_mut().extract_if(.., |spent| is_dead(spent.object)).collect()
     }
 
     /// Replaces the references to blocks that this session staged by the blocks.
@@ -176,9 +178,7 @@ impl Disk {
         if (bytes as u64) < bytes_min {
             return None;
         }
-        // Until a salvaged log has leapt, its births may be ones that the lost records used.
-        let session =
-            self.live_session().filter(|session| !session.must_leap() && !session.out_of_space.get())?;
+        let session = self.live_session().filter(|session| !session.out_of_space.get())?;
         let now = session.rt.now();
         // A mere burst stays on the log, which answers sooner.
         let is_deep =

@@ -10,7 +10,7 @@ use kelpie_env::sabotage::{Rule, broken};
 use kelpie_front::Refusal;
 use kelpie_inode::{Action, Checkpoint, Meta, Op, ReservationChange, Step, Unreadable};
 use kelpie_log::{Payload, Replay, Stopped, Unreplayable, Writer};
-use kelpie_types::{DiskId, Recent, codec};
+use kelpie_types::{DiskId, Position, Recent, codec};
 
 use super::Disk;
 use super::session::Base;
@@ -48,16 +48,17 @@ impl Contents {
         if broken(Rule::MisreadDiskLogs) || meta.disk != disk || !meta.is_possible_at(replay.through) {
             return Err(Unreplayable::ImpossibleCheckpoint);
         }
-        let (mut head, mut steps) = (meta.clone(), Vec::with_capacity(replay.records.len()));
-        for (position, payload) in replay.records {
-            let op =
-                codec::decode(&payload.head).map_err(|cause| Unreplayable::UnknownRecord(position, cause))?;
-            let step = Step { position, op, body: payload.body };
-            if !head.may_be_followed_by(&step) {
-                return Err(Unreplayable::ImpossibleRecord(position));
+        let decode = |(position, payload): (Position, Payload)| match codec::decode(&payload.head) {
+            Ok(op) => Ok(Step { position, op, body: payload.body }),
+            Err(cause) => Err(Unreplayable::UnknownRecord(position, cause)),
+        };
+        let steps = replay.records.into_iter().map(decode).collect::<Result<Vec<_>, _>>()?;
+        let mut head = meta.ready_for(&steps);
+        for step in &steps {
+            if !head.may_be_followed_by(step) {
+                return Err(Unreplayable::ImpossibleRecord(step.position));
             }
-            head.apply(position, &step.op);
-            steps.push(step);
+            head.apply(step.position, &step.op);
         }
         Unreplayable::check_size(&head, rt)?;
         Ok(Self { base: Base { meta, through: replay.through }, steps })

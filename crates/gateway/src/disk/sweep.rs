@@ -52,7 +52,9 @@ impl Session {
     pub async fn sweep(&self, gateway: &Gateway) {
         let sweeper = &self.sweeper;
         loop {
-            self.checkpointed.until(|| sweeper.has_backlog().then_some(())).await;
+            // Until the clones have been found, a census would spare all that a branch has given up.
+            let is_due = || sweeper.has_backlog() && !self.base.borrow().meta.may_lack_holds();
+            self.checkpointed.until(|| is_due().then_some(())).await;
             sweeper.sweeping.set(true);
             let sweep = Sweep { gateway, base: &self.base, spared: None };
             sweep.free(sweeper.suspects.take(), &sweeper.retired.take()).await;

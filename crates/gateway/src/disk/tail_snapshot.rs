@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kelpie_env::Lane;
 use kelpie_inode::{Inode, Meta, Step};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{BLOCK_SIZE, DiskId, LogId, NodeId, Position};
+use kelpie_types::{BLOCK_SIZE, DiskId, LogId, NodeId, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::inherit::{absent_blocks, supply};
@@ -24,6 +24,8 @@ use crate::order::overlap;
 pub(crate) struct ReadSnapshot {
     pub disk: DiskId,
     pub position: Position,
+    /// Another branch may have had a snapshot at that position.
+    pub created: u64,
     pub blocks: Range<u64>,
     pub wanted: Wanted,
 }
@@ -48,8 +50,8 @@ impl Wanted {
 pub(crate) enum SnapshotReply {
     Bytes(Vec<Bytes>),
     Extents(Mapped),
-    /// It is in objects by now.
-    Stored,
+    /// It is in objects by now, under this root.
+    Stored(Option<ObjectId>),
     /// It has been deleted, or can't be read just now.
     Failed,
 }
@@ -88,20 +90,14 @@ impl Gateway {
 }
 
 impl Session {
-    /// Not while a salvage has yet to leap: its records may never have been committed, and are about to move.
-    pub fn serves_tail_snapshots(&self) -> bool {
-        !self.must_leap()
-    }
-
     async fn read_snapshot(&self, gateway: &Gateway, request: &ReadSnapshot) -> Option<SnapshotReply> {
-        let &ReadSnapshot { disk, position, ref blocks, wanted } = request;
-        let size_in =
-            |meta: &Meta| meta.snapshots.iter().find(|it| it.position == position).map(|it| it.size);
-        if size_in(&self.base.borrow().meta).is_some() {
-            return Some(SnapshotReply::Stored);
+        let &ReadSnapshot { disk, position, created, ref blocks, wanted } = request;
+        let find = |meta: &Meta| meta.snapshot_taken(position, created).map(|it| (it.root, it.size));
+        if let Some((root, _)) = find(&self.base.borrow().meta) {
+            return Some(SnapshotReply::Stored(root));
         }
-        let end = size_in(&self.head.borrow())?.div_ceil(BLOCK_SIZE as u64);
-        if blocks.end > end || position > self.writer.committed() || !self.serves_tail_snapshots() {
+        let end = find(&self.head.borrow())?.1.div_ceil(BLOCK_SIZE as u64);
+        if blocks.end > end || position > self.writer.committed() {
             return None;
         }
         let (inode, steps) = self.image_at(position, blocks);

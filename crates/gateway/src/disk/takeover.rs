@@ -11,7 +11,7 @@ use kelpie_front::Refusal;
 use kelpie_log::TakeoverError;
 use kelpie_types::{DiskId, NodeId};
 
-use super::salvage::record_salvage;
+use super::branch::branch_if_due;
 use super::session::Session;
 use super::stopped::{Contents, refusal};
 use super::{Disk, RETRY, RETRY_MAX};
@@ -102,7 +102,7 @@ impl Disk {
         };
         let (writer, mut replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;
         self.attachment().inspect(|attachment| writer.set_name(&attachment.name));
-        record_salvage(&writer, &mut replay).await.map_err(|_| TakeoverError::Unavailable)?;
+        branch_if_due(&self.gateway, &writer, &mut replay).await.map_err(|_| TakeoverError::Unavailable)?;
         let session = match Contents::load(self.id, replay, &self.gateway).await {
             Some(Ok(contents)) => Session::new(&self.gateway, writer, contents).await,
             None => {
@@ -122,9 +122,6 @@ impl Disk {
                 return Err(TakeoverError::Stopped);
             }
         };
-        if session.must_leap() {
-            Box::pin(session.try_to_leap(&self.gateway)).await.map_err(|_| TakeoverError::Unavailable)?;
-        }
         Ok(session)
     }
 
@@ -133,6 +130,7 @@ impl Disk {
         let work = race(Box::pin(session.write_back(&self.gateway)), Box::pin(session.sweep(&self.gateway)));
         let ending = race(Box::pin(self.do_chores(&session)), self.until_idle(&session));
         let work = race(work, Box::pin(session.recover_holds(&self.gateway)));
+        let work = race(work, Box::pin(session.merge_layers(&self.gateway)));
         let shortage = join(self.await_room(&session), self.abandon_refused_records(&session));
         let work = race(work, Box::pin(shortage.map(drop)));
         race(session.writer.deposed(), race(ending, work)).await;

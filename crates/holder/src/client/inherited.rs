@@ -15,6 +15,17 @@ use crate::messages::{Inspect, LacksBlocks, ListSlot, RESEND_BLOCKS, Resend};
 /// The references to one staged object whose bytes are yet to be found, in index order.
 type Missing<'a> = Vec<&'a mut Block>;
 
+/// What a look through the objects of a slot has shown, besides bytes.
+#[derive(Default)]
+struct Search {
+    /// How many nodes have listed their copies.
+    answered: usize,
+    /// The blocks that some copy has another write in place of.
+    replaced: BlockMask,
+    /// The blocks that each copy said nothing of.
+    unread: BTreeMap<(NodeId, ObjectId), Vec<u16>>,
+}
+
 impl Objects {
     /// Replaces the references in a change by the bytes, for a writer that inherited only the pointers.
     /// Says no if some can't be had just now, and leaves those. Those that are gone for good become damaged.
@@ -34,6 +45,12 @@ impl Objects {
             let (staged, mut blocks) = (origin.beside(object), blocks.into_iter().peekable());
             while blocks.peek().is_some() {
                 let mut missing: Missing = blocks.by_ref().take(RESEND_BLOCKS).collect();
+                if staged.branch != object.branch {
+                    self.load_from_slot(staged, object, &mut missing, were_promoted).await;
+                    self.write_off_from_slot(staged, object, &mut missing).await;
+                    has_all &= missing.is_empty();
+                    continue;
+                }
                 if were_promoted.get() {
                     self.read_promoted_nearby(object, &mut missing).await;
                 }
@@ -56,20 +73,30 @@ impl Objects {
     /// bytes have the checksums of the `staged` object.
     pub async fn load_unplaced(&self, staged: ObjectId, blocks: &mut [Block], were_promoted: &Cell<bool>) {
         for blocks in blocks.chunks_mut(RESEND_BLOCKS) {
-            let mut missing: Missing = blocks.iter_mut().collect();
-            if were_promoted.get() {
-                let near = self.peers.view().first_up(staged.partition(), NEAR_NODES);
-                self.read_promoted_on(&near, staged, &mut missing).await;
-            }
-            if missing.is_empty() {
-                continue;
-            }
-            self.read_staged(staged, staged, &mut missing).await;
-            let not_staged = missing.len();
-            self.read_promoted_anywhere(staged, &mut missing).await;
-            were_promoted.set(missing.len() < not_staged);
-            self.read_remains(staged, staged, &mut missing).await;
+            self.load_from_slot(staged, staged, &mut blocks.iter_mut().collect(), were_promoted).await;
         }
+    }
+
+    /// Takes blocks for `object` from wherever in its slot they are. Each branch's writer may have moved them.
+    async fn load_from_slot(
+        &self,
+        staged: ObjectId,
+        object: ObjectId,
+        missing: &mut Missing<'_>,
+        were_promoted: &Cell<bool>,
+    ) {
+        if were_promoted.get() {
+            let near = self.peers.view().first_up(object.partition(), NEAR_NODES);
+            self.read_promoted_on(&near, object, missing).await;
+        }
+        if missing.is_empty() {
+            return;
+        }
+        self.read_staged(staged, object, missing).await;
+        let not_staged = missing.len();
+        self.read_promoted_anywhere(object, missing).await;
+        were_promoted.set(missing.len() < not_staged);
+        self.read_remains(staged, object, missing).await;
     }
 
     async fn read_staged(&self, staged: ObjectId, object: ObjectId, missing: &mut Missing<'_>) {
@@ -102,38 +129,84 @@ impl Objects {
     }
 
     /// Looks in every object of the slot that has had the write's position.
-    async fn read_promoted_anywhere(&self, staged: ObjectId, missing: &mut Missing<'_>) {
+    async fn read_promoted_anywhere(&self, object: ObjectId, missing: &mut Missing<'_>) {
         if missing.is_empty() {
             return;
         }
         let view = self.peers.view();
-        let near = view.first_up(staged.partition(), NEAR_NODES);
-        let answered = self.read_promoted_on(&near, staged, missing).await;
+        let near = view.first_up(object.partition(), NEAR_NODES);
+        let answered = self.read_promoted_on(&near, object, missing).await.answered;
         let far: Vec<_> = view.members.iter().map(|it| it.id).filter(|node| !near.contains(node)).collect();
         if !missing.is_empty()
             && let Some(_leave) = self.peers.broadcast(answered, near.len())
         {
-            self.read_promoted_on(&far, staged, missing).await;
+            self.read_promoted_on(&far, object, missing).await;
         }
     }
 
-    /// Says how many of the nodes have listed their copies.
-    async fn read_promoted_on(&self, nodes: &[NodeId], staged: ObjectId, missing: &mut Missing<'_>) -> usize {
+    async fn read_promoted_on(
+        &self,
+        nodes: &[NodeId],
+        object: ObjectId,
+        missing: &mut Missing<'_>,
+    ) -> Search {
         let list = async |&node| {
-            let request = ListSlot(staged.disk, staged.slot);
+            let request = ListSlot(object.disk, object.slot);
             Some((node, self.peers.call_while_alive(node, request, PATIENCE, SILENCE).await.ok()?))
         };
         let lists: Vec<_> = join_all(nodes.iter().map(list)).await.into_iter().flatten().collect();
+        let mut search = Search { answered: lists.len(), ..Search::default() };
         for (node, copies) in &lists {
             for copy in copies.iter().map(|copy| &copy.info).filter(|copy| !copy.object.is_staged()) {
-                if missing.iter().any(|block| copy.coverage.contains(block.position)) {
-                    let mut found = vec![None; missing.len()];
-                    self.ask_for_blocks(&[*node], copy.object, missing, &mut found).await;
-                    fill_with_data(missing, staged, found);
+                let has_had = |block: &Block| {
+                    copy.object.birth <= block.position && copy.coverage.contains(block.position)
+                };
+                if !missing.iter().any(|block| has_had(block)) {
+                    continue;
                 }
+                let mut found = vec![None; missing.len()];
+                self.ask_for_blocks(&[*node], copy.object, missing, &mut found).await;
+                for (block, content) in missing.iter().zip(&found) {
+                    match content {
+                        None => search.unread.entry((*node, copy.object)).or_default().push(block.index),
+                        Some(Content::Data(_)) => {}
+                        Some(_) => search.replaced.insert(block.index..block.index + 1),
+                    }
+                }
+                fill_with_data(missing, object, found);
             }
         }
-        lists.len()
+        search
+    }
+
+    /// Marks blocks as damaged if no member has them in any object of the slot, and no node that returns can:
+    /// either a lost record's write has replaced them, or an operator has accepted a loss.
+    async fn write_off_from_slot(&self, staged: ObjectId, object: ObjectId, missing: &mut Missing<'_>) {
+        let (view, mut replaced) = (self.peers.view(), BlockMask::default());
+        let members: Vec<_> = view.members.iter().map(|member| member.id).collect();
+        // Twice, as in `is_lacked_for_good`.
+        for _ in 0..2 {
+            let as_staged: Vec<_> = missing.iter().map(|block| (block.index, staged.birth)).collect();
+            if missing.is_empty() || !self.all_lack(&members, staged, &as_staged).await {
+                return;
+            }
+            let search = self.read_promoted_on(&members, object, missing).await;
+            if search.answered < members.len() {
+                return;
+            }
+            for ((node, copy), indices) in search.unread {
+                let unread = missing.iter().filter(|block| indices.contains(&block.index));
+                let unread: Vec<_> = unread.map(|block| (block.index, block.position)).collect();
+                if !unread.is_empty() && !self.all_lack(&[node], copy, &unread).await {
+                    return;
+                }
+            }
+            replaced = search.replaced;
+        }
+        if self.peers.view().number == view.number {
+            let is_gone = |block: &mut &mut Block| view.losses.accepted || replaced.contains(block.index);
+            missing.extract_if(.., is_gone).for_each(|block| block.content = Content::Damaged);
+        }
     }
 
     /// A copy that has lost one block serves no read of them all, but still has the others.

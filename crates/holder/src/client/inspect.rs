@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kelpie_epoch::State;
+use kelpie_store::CopyInfo;
 use kelpie_types::{BlockMask, COPIES, NodeId, ObjectId, Pin, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
@@ -29,7 +30,26 @@ impl Objects {
     /// Those of the objects that no home is seen to have an undamaged copy of, at the version given.
     /// No drive is read, and the `absent` nodes aren't asked.
     pub async fn missing(&self, mut objects: Versions, absent: &[NodeId]) -> Versions {
-        let view = self.peers.view();
+        let has_it = |copy: &CopyInfo, version| !copy.damaged && copy.coverage.version() >= version;
+        self.take_matching(&mut objects, absent, has_it).await;
+        objects
+    }
+
+    /// Those of the objects that some home is seen to have writes to after the version given. No drive is read.
+    pub async fn written_beyond(&self, mut objects: Versions) -> Versions {
+        let is_later =
+            |copy: &CopyInfo, version| copy.coverage.spans().last().is_some_and(|&(_, to)| to > version);
+        self.take_matching(&mut objects, &[], is_later).await
+    }
+
+    /// Takes out the objects of which some home's copy `matches`.
+    async fn take_matching(
+        &self,
+        objects: &mut Versions,
+        absent: &[NodeId],
+        matches: impl Fn(&CopyInfo, Position) -> bool,
+    ) -> Versions {
+        let (view, mut taken) = (self.peers.view(), Versions::new());
         for rank in 0..COPIES {
             let mut by_home: BTreeMap<NodeId, Vec<ObjectId>> = BTreeMap::new();
             for (count, &object) in objects.keys().enumerate() {
@@ -50,14 +70,14 @@ impl Objects {
             });
             let mut replies = calls.buffer_unordered(CALLS_AT_ONCE);
             while let Some(reply) = replies.next().await {
-                for copy in reply.unwrap_or_default().held().filter(|copy| !copy.damaged) {
-                    if objects.get(&copy.object).is_some_and(|&version| copy.coverage.version() >= version) {
-                        objects.remove(&copy.object);
+                for copy in reply.unwrap_or_default().held() {
+                    if objects.get(&copy.object).is_some_and(|&version| matches(&copy, version)) {
+                        taken.extend(objects.remove_entry(&copy.object));
                     }
                 }
             }
         }
-        objects
+        taken
     }
 
     /// Asks the homes about each block that the live disk or a snapshot needs, and the other nodes before it

@@ -59,6 +59,8 @@ pub struct Effects {
     pub growth: Allocation,
     /// The disk's objects that have lost blocks which no snapshot is known to have.
     pub shrunk: Vec<ObjectId>,
+    /// The slots that have layers to merge.
+    pub crowded: Vec<Slot>,
 }
 
 struct SlotDraft<'a> {
@@ -119,6 +121,7 @@ impl<'a> PageDraft<'a> {
                 assert_eq!(change.object.disk, meta.disk, "an ancestor's object is never written");
                 effects.data.push(Rc::new(change));
             }
+            effects.crowded.extend(meta.layers_to_merge(&draft.layers).first().map(|_| slot));
             edits.push((slot, layer::diff(slot, &stored, &draft.layers)));
         }
         budget.spend(1 + edits.len() / 4 + self.patch.weight() / 256).await;

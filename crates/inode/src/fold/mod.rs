@@ -4,7 +4,6 @@
 //! on where earlier folds stopped, and a successor that repeats a half-done one agrees with it.
 
 mod draft;
-mod leap;
 mod nodes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +13,6 @@ use std::rc::Rc;
 use draft::{Effects, PageDraft, Source, Write};
 use futures::{StreamExt, stream};
 use kelpie_types::{BLOCK_SIZE, Change, Map, ObjectId, Position, Slot};
-pub use leap::fold_past_leap;
 use nodes::Nodes;
 
 use crate::page::{blocks_of_page, page_of};
@@ -25,6 +23,8 @@ use crate::{
 /// How far a fold looks ahead for the pages that it will need.
 const RECORDS_PER_RUN: usize = 1024;
 const PAGE_READS_AT_ONCE: usize = 16;
+/// What any later ones have left is for the audits to find.
+const ABANDONED_FOLDS_MAX: usize = 4;
 
 /// What must be stored before `meta` may be committed as a checkpoint, and what to look at afterwards.
 pub struct Folded {
@@ -38,8 +38,8 @@ pub struct Folded {
     pub suspects: Vec<Suspect>,
     /// The inodes that were given up whole.
     pub retired: Vec<Retired>,
-    /// For each staged write that a salvage moves past the leap, by its record's position, the object that it was for.
-    pub old_objects: Map<Position, ObjectId>,
+    /// The slots that were written, and have [layers to merge](Meta::layers_to_merge).
+    pub crowded: Vec<Slot>,
 }
 
 /// Lets other tasks run about every 100 µs. Work is counted in steps of under a microsecond, such as a checksum.
@@ -64,17 +64,32 @@ struct Folder<'a, P> {
     data: Vec<Rc<Change>>,
     suspects: Vec<Suspect>,
     retired: Vec<Retired>,
+    crowded: Vec<Slot>,
     budget: YieldBudget,
 }
 
 pub async fn fold(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Folded, Unreadable> {
+    let mut folded = fold_once(base, steps, pages).await?;
+    // Writers before a branch may have stored part of these records, or torn it, and nobody will finish that.
+    let branches = steps.iter().enumerate().filter(|(_, step)| step.branch().is_some());
+    for (before, _) in branches.take(ABANDONED_FOLDS_MAX) {
+        let abandoned = Box::pin(fold_once(base, &steps[..before], pages)).await?;
+        let objects: BTreeSet<_> =
+            abandoned.data.iter().chain(&abandoned.inode).map(|it| it.object).collect();
+        folded.suspects.extend(objects.into_iter().map(Suspect::whole));
+    }
+    Ok(folded)
+}
+
+async fn fold_once(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Folded, Unreadable> {
     let mut folder = Folder {
-        meta: base.clone(),
+        meta: base.ready_for(steps),
         nodes: Nodes::new(pages),
         drafts: BTreeMap::new(),
         data: Vec::new(),
         suspects: Vec::new(),
         retired: Vec::new(),
+        crowded: Vec::new(),
         budget: YieldBudget::default(),
     };
     let mut last = Position::ZERO;
@@ -101,11 +116,17 @@ pub async fn fold(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Fol
     }
     folder.close().await;
     let Folder {
-        meta, nodes: Nodes { changes: inode, pages, directories, .. }, data, suspects, retired, ..
+        meta,
+        nodes: Nodes { changes: inode, pages, directories, .. },
+        data,
+        suspects,
+        retired,
+        crowded,
+        ..
     } = folder;
     let is_possible = steps.last().is_none_or(|last| meta.is_possible_at(last.position));
     assert!(is_possible, "the records of {} lead to an impossible state", meta.disk);
-    Ok(Folded { meta, data, inode, pages, directories, suspects, retired, old_objects: Map::default() })
+    Ok(Folded { meta, data, inode, pages, directories, suspects, retired, crowded })
 }
 
 impl<'a, P: Pages> Folder<'a, P> {
@@ -220,6 +241,7 @@ impl<'a, P: Pages> Folder<'a, P> {
         inode.growth.add(effects.growth.mapped, effects.growth.inherited);
         self.meta.inode = inode;
         self.data.append(&mut effects.data);
+        self.crowded.append(&mut effects.crowded);
         let span = Span { after: self.meta.ancestry.since, until: last_write };
         self.suspects.extend(effects.shrunk.into_iter().map(|object| Suspect { object, span }));
     }

@@ -45,7 +45,7 @@ impl Disk {
         let steps: Vec<_> = ops.into_iter().map(step).collect();
         self.store.read.take();
         let mut folded = run(fold(&self.meta, &steps, &self.store)).unwrap();
-        folded.store_snapshots(&self.meta, self.position, Some(Bounds::STANDARD.snapshots_per_object));
+        folded.store_snapshots(&self.meta, self.position, Bounds::STANDARD.snapshots_per_object);
         folded.data.iter().chain(&folded.inode).for_each(|change| self.store.merge(change));
         let proofs = self.store.sweep(&folded, self.position);
         self.meta = folded.meta;

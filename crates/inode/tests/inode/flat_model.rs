@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use kelpie_front::Refusal;
 use kelpie_inode::*;
-use kelpie_types::{BLOCK_SIZE, DiskId, Position, codec};
+use kelpie_types::{BLOCK_SIZE, Branch, DiskId, Position, codec};
 use proptest::prelude::*;
 
 use crate::store::{Image, Store, run};
@@ -15,10 +15,12 @@ enum Event {
     Write(Range<u64>),
     Trim(Range<u64>),
     Act(Action),
+    /// The tail is written back, and the power fails before its checkpoint. So does a write that the log then loses.
+    PowerCut(Option<u64>),
     Checkpoint,
 }
 
-fn events() -> impl Strategy<Value = Vec<Event>> {
+fn events(power_cuts: u32) -> impl Strategy<Value = Vec<Event>> {
     // A few blocks on either side of a slot's edge, of a page's and of a directory's.
     const EDGES: [u64; 3] = [1021, BLOCKS_PER_PAGE - 3, 128 * BLOCKS_PER_PAGE - 3];
     let block = || (prop::sample::select(&EDGES), 0..6u64).prop_map(|(at, on)| at + on);
@@ -31,6 +33,7 @@ fn events() -> impl Strategy<Value = Vec<Event>> {
         2 => name().prop_map(|name| Event::Act(Action::Rollback { name })),
         2 => Just(Event::Act(Action::StoreInode)),
         1 => Just(Event::Act(Action::Freeze)),
+        power_cuts => prop::option::of(block()).prop_map(Event::PowerCut),
         4 => Just(Event::Checkpoint),
     ];
     prop::collection::vec(event, 0..80)
@@ -43,11 +46,11 @@ fn play(
     mut live: Image,
     events: &[Event],
     with_audits: bool,
-    per_list: Option<usize>,
+    per_list: usize,
 ) -> (Meta, BTreeMap<Position, Image>) {
-    let (mut head, mut tail, mut position) = (base.clone(), Vec::new(), Position::ZERO);
+    let (mut head, mut tail, mut position) = (base.clone(), Vec::<Step>::new(), Position::ZERO);
     let mut frozen: BTreeMap<Position, Image> = BTreeMap::new();
-    let mut checkpoints = Vec::new();
+    let (mut checkpoints, mut needs_audit) = (Vec::new(), false);
     for event in events.iter().chain([&Event::Checkpoint]) {
         let (op, body) = match event.clone() {
             Event::Write(blocks) => {
@@ -73,15 +76,40 @@ fn play(
                 (Op::Act { ticket: 1, action: Box::new(action) }, Vec::new())
             }
             Event::Act(_) => continue,
+            Event::PowerCut(lost) => {
+                let mut steps = tail.clone();
+                // Beyond the disk's blocks, so that it replaces none that is needed.
+                let lost = lost.map(|block| Op::Write { serial: 0, block: block + 100 });
+                steps.extend(lost.map(|op| Step {
+                    position: position.next(),
+                    op,
+                    body: vec![9; BLOCK_SIZE].into(),
+                }));
+                let folded = run(fold(&base, &steps, store)).unwrap();
+                folded.data.iter().chain(&folded.inode).for_each(|change| store.merge(change));
+                needs_audit |= steps.len() > tail.len() || tail.iter().filter_map(Step::branch).count() >= 4;
+                for action in [
+                    Action::Branch { branch: Branch(!position.0), is_salvage: false },
+                    Action::HoldsRecovered,
+                ] {
+                    position = position.next();
+                    tail.push(Step { position, op: Op::act(0, action), body: Default::default() });
+                }
+                head = base.ready_for(&tail);
+                tail.iter().for_each(|step| drop(head.apply(step.position, &step.op)));
+                continue;
+            }
             Event::Checkpoint => {
                 let mut folded = run(fold(&base, &std::mem::take(&mut tail), store)).unwrap();
-                // As if it had been salvaged, now and then.
-                folded.store_snapshots(&base, position, per_list.filter(|_| position.0 % 5 != 0));
+                folded.store_snapshots(&base, position, per_list);
                 folded.data.iter().chain(&folded.inode).for_each(|change| store.merge(change));
                 // The new objects are there before the checkpoint that names them.
                 checkpoints.iter().filter(|_| with_audits).for_each(|(old, as_of)| store.audit(old, *as_of));
                 store.sweep(&folded, position);
                 base = folded.meta;
+                if std::mem::take(&mut needs_audit) {
+                    store.audit(&base, position);
+                }
                 checkpoints.push((base.clone(), position));
                 let (inode, snapshot_lists) = (base.inode.clone(), base.snapshot_lists.clone());
                 assert_eq!(base, Meta { inode, snapshot_lists, ..head.clone() });
@@ -109,22 +137,22 @@ fn blank() -> Meta {
 
 proptest! {
     #[test]
-    fn a_disk_and_its_clone_match_a_flat_model_and_keep_no_garbage(first in events(), second in events(), with_audits: bool, per_list in 1..3usize) {
+    fn a_disk_and_its_clone_match_a_flat_model_and_keep_no_garbage(first in events(1), second in events(1), with_audits: bool, per_list in 1..3usize) {
         let mut store = Store::default();
-        let (parent, frozen) = play(&mut store, blank(), Image::new(), &first, with_audits, Some(per_list));
+        let (parent, frozen) = play(&mut store, blank(), Image::new(), &first, with_audits, per_list);
         if let Some(snapshot) = parent.snapshots.first() {
             let image = &frozen[&snapshot.position];
             let clone = Meta::clone_of(DiskId(512), parent.disk, snapshot);
-            play(&mut store, clone, image.clone(), &second, with_audits, Some(per_list));
+            play(&mut store, clone, image.clone(), &second, with_audits, per_list);
             prop_assert!(store.image(&Inode::stored(snapshot.root), &parent) == *image);
         }
     }
 
     #[test]
-    fn where_folds_stop_changes_no_id_version_or_page(events in events()) {
+    fn where_folds_stop_changes_no_id_version_or_page(events in events(0)) {
         let outcome = |events: &[Event]| {
             let mut store = Store::default();
-            let (meta, _) = play(&mut store, blank(), Image::new(), events, false, None);
+            let (meta, _) = play(&mut store, blank(), Image::new(), events, false, usize::MAX / 2);
             let inode: Vec<_> = store.objects.into_iter().filter(|(id, _)| id.slot.is_inode()).collect();
             (meta, inode)
         };

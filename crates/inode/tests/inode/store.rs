@@ -99,7 +99,8 @@ impl Store {
 
     /// Frees what holders' audits would, by a checkpoint that may be an old one.
     pub fn audit(&mut self, meta: &Meta, as_of: Position) {
-        for object in self.objects.keys().copied().collect::<Vec<_>>() {
+        let known = self.objects.keys().filter(|object| meta.branches.knows(object.branch));
+        for object in known.copied().collect::<Vec<_>>() {
             let judged = run(Census { meta, as_of, pages: &*self }.judge(&[Suspect::whole(object)], 1));
             judged.iter().flat_map(|(proofs, _)| proofs).for_each(|proof| self.retain(proof));
         }

@@ -356,7 +356,7 @@ fn a_block_that_a_snapshot_kept_from_a_lost_write_reads_as_before_it() {
 
 /// A record survives, but not the inode that it must be folded into.
 #[test]
-fn a_salvaged_disk_that_cannot_be_written_back_takes_no_writes_and_can_be_deleted() {
+fn a_salvaged_disk_that_cannot_be_written_back_keeps_writes_in_its_log_and_can_be_deleted() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (doomed, _) = fill(&cluster, BESIDE_INODE).await;
         store_inode(&cluster).await;
@@ -368,7 +368,13 @@ fn a_salvaged_disk_that_cannot_be_written_back_takes_no_writes_and_can_be_delete
         expect_named_as_harmed(&cluster).await;
         let guest = open(&cluster, "disk").await;
         assert_eq!(read_number(&guest, SLOT).await, 2);
-        assert!(guest.read(0, BLOCK).await.is_err() && guest.write(0, block(4)).await.is_err());
+        assert!(guest.read(0, BLOCK).await.is_err());
+        write_block(&guest, 0, 4).await;
+        drop(guest);
+        cluster.nodes().filter(|node| !doomed.contains(node)).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(20)).await;
+        let guest = open(&cluster, "disk").await;
+        assert_eq!((read_number(&guest, 0).await, read_number(&guest, SLOT).await), (4, 2));
         drop(guest);
         execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
         cluster.until_empty(RECOVERY).await;

@@ -2,6 +2,7 @@
 
 mod balance;
 mod bounds;
+mod branches;
 mod checking;
 mod clocks;
 mod confirming;

@@ -8,7 +8,7 @@ use kelpie_sim::run_seed;
 
 use crate::failover::{Mishap, take_over_from};
 use crate::snapshots::{Look, first_failure, second_failure};
-use crate::{clocks, lineage, many_drives, power_cuts, recovery, staging};
+use crate::{branches, clocks, lineage, many_drives, power_cuts, recovery, staging};
 
 const WRONG: &str = "wrong answer";
 const UNREADABLE: &str = "unreadable";
@@ -95,6 +95,16 @@ fn ignore_version() {
     script_catches(Rule::IgnoreVersion, WRONG, || second_failure(Look::BeforeTheKill));
     script_catches(Rule::IgnoreVersion, WRONG, || second_failure(Look::AfterTheKill));
     a_seed_catches(Rule::IgnoreVersion, WRONG);
+}
+
+#[test]
+fn stay_in_old_branch() {
+    script_catches(Rule::StayInOldBranch, "the undone history is back", branches::later_snapshots_of_holders);
+}
+
+#[test]
+fn free_unknown_branches() {
+    script_catches(Rule::FreeUnknownBranches, UNREADABLE, branches::audit_before_a_branch_s_first_checkpoint);
 }
 
 #[test]

@@ -6,17 +6,17 @@ use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
 
-const HOSTS: usize = 8;
+pub const HOSTS: usize = 8;
 const SLOTS: u64 = 8;
-const OLD: u64 = 1;
-const UNDONE: u64 = 2;
-const NEW: u64 = 3;
+pub const OLD: u64 = 1;
+pub const UNDONE: u64 = 2;
+pub const NEW: u64 = 3;
 
-fn back_up(cluster: &Cluster) -> Vec<DriveImage> {
+pub fn back_up(cluster: &Cluster) -> Vec<DriveImage> {
     cluster.nodes().map(|node| cluster.machine(node).drive().copy()).collect()
 }
 
-async fn restore_all(cluster: &Cluster, backups: &[DriveImage]) {
+pub async fn restore_all(cluster: &Cluster, backups: &[DriveImage]) {
     cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
     for node in cluster.nodes() {
         cluster.machine(node).drive().restore_files(&backups[node]);
@@ -28,7 +28,7 @@ async fn restore_all(cluster: &Cluster, backups: &[DriveImage]) {
 }
 
 /// Often enough that its positions are beyond those of one that is saved once.
-async fn save_often(cluster: &Cluster, disk: &str, number: u64) {
+pub async fn save_often(cluster: &Cluster, disk: &str, number: u64) {
     let guest = create_or_open(cluster, disk).await;
     for _ in 0..5 {
         write_slots(&guest, SLOTS, number).await;
@@ -43,7 +43,7 @@ async fn create_or_open(cluster: &Cluster, disk: &str) -> Guest {
 }
 
 /// Then it writes elsewhere in those objects, until the log has passed every position that was undone.
-async fn save_anew(cluster: &Cluster, disk: &str) {
+pub async fn save_anew(cluster: &Cluster, disk: &str) {
     let guest = create_or_open(cluster, disk).await;
     write_slots(&guest, SLOTS, NEW).await;
     for index in 0..10 * SLOTS {
@@ -51,7 +51,7 @@ async fn save_anew(cluster: &Cluster, disk: &str) {
     }
 }
 
-async fn expect_new(cluster: &Cluster, disk: &str) {
+pub async fn expect_new(cluster: &Cluster, disk: &str) {
     let guest = cluster.server(1).open(disk).await.unwrap();
     for slot in 0..SLOTS {
         let number = read_number(&guest, slot * SLOT).await;
@@ -103,9 +103,7 @@ fn a_new_disk_reads_nothing_of_one_that_only_the_last_backup_has() {
     create_disks_after(restore_all);
 }
 
-// Known issue: bug 750.
 #[test]
-#[should_panic(expected = "the undone history is back")]
 fn a_new_disk_reads_nothing_of_one_that_only_the_last_snapshot_of_a_volume_has() {
     create_disks_after(async |cluster, backups| {
         cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
@@ -117,9 +115,7 @@ fn a_new_disk_reads_nothing_of_one_that_only_the_last_snapshot_of_a_volume_has()
     });
 }
 
-// Known issue: bug 751.
 #[test]
-#[should_panic(expected = "the trim is refused")]
 fn a_full_cluster_takes_a_trim_after_its_folders_have_been_moved() {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
         let guest = create(&cluster, "disk", 0).await;

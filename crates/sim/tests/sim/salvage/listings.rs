@@ -43,9 +43,7 @@ async fn lose_a_change(
     (listed(cluster, disk).await, shown)
 }
 
-// Known issue: bug 668.
 #[test]
-#[should_panic(expected = "the list keeps a lost reservation")]
 fn an_attach_that_a_disks_log_has_lost_is_not_listed() {
     Cluster::simulate(1, Layout::of(12), async |cluster| {
         let attach = async |disk: &str, node| drop(reserve_at(&cluster, disk, node).await);
@@ -55,9 +53,7 @@ fn an_attach_that_a_disks_log_has_lost_is_not_listed() {
     });
 }
 
-// Known issue: bug 668.
 #[test]
-#[should_panic(expected = "the list keeps a lost size")]
 fn a_resize_that_a_disks_log_has_lost_is_not_listed() {
     Cluster::simulate(1, Layout::of(12), async |cluster| {
         let resize =

@@ -1,0 +1,238 @@
+//! A log that may have gone back starts a branch. Nothing of another branch shows, and little of it stays.
+
+use std::time::Duration;
+
+use kelpie_fake::DriveImage;
+use kelpie_front::{CheckOptions, CheckReport, Control, DiskCommand};
+use kelpie_sim::{Cluster, Guest, Layout};
+
+use crate::rig::*;
+use crate::staggered::{HOSTS, NEW, OLD, UNDONE, back_up, expect_new, restore_all, save_anew, save_often};
+
+const STAGED_BLOCKS: usize = 32;
+const AUDITED: Duration = secs(90);
+
+fn cut_power(cluster: &Cluster) {
+    cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+    cluster.nodes().for_each(|node| cluster.start(node));
+}
+
+/// No node can tell this from a power cut.
+async fn restore_volumes(cluster: &Cluster, backups: &[DriveImage]) {
+    cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+    for node in cluster.nodes() {
+        cluster.machine(node).drive().restore(&backups[node]);
+        cluster.start(node);
+    }
+    cluster.sleep(secs(40)).await;
+}
+
+/// Later backups for all hosts but the `keepers`.
+fn back_up_others(cluster: &Cluster, keepers: &[usize], backups: &mut [DriveImage]) {
+    for node in cluster.nodes().filter(|node| !keepers.contains(node)) {
+        backups[node] = cluster.machine(node).drive().copy();
+    }
+}
+
+async fn leaks(cluster: &Cluster, repair: bool) -> CheckReport {
+    cluster.any_server().await.call(async move |node| node.check_leaks(repair).await).await.unwrap().unwrap()
+}
+
+async fn check(cluster: &Cluster) -> CheckReport {
+    let check = cluster.any_server().await;
+    check.call(async |node| node.check_disk("disk", CheckOptions::PLAIN).await).await.unwrap().unwrap()
+}
+
+/// Copies, and the bytes that they take.
+async fn stored(cluster: &Cluster) -> (u64, u64) {
+    let status = cluster.until_healthy(RECOVERY).await;
+    status.nodes.iter().fold((0, 0), |(copies, bytes), node| (copies + node.objects, bytes + node.used_bytes))
+}
+
+async fn expect_blocks(guest: &Guest, offset: u64, count: usize, number: u64) {
+    let bytes = guest.read(offset, count * BLOCK).await.expect("unreadable");
+    assert!(bytes == block(number).repeat(count), "wrong answer at {offset}");
+}
+
+pub fn later_snapshots_of_holders() {
+    Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
+        save_often(&cluster, "disk", OLD).await;
+        cluster.sleep(2 * QUIET).await;
+        let (mut backups, (keepers, _)) = (back_up(&cluster), locate(&cluster, "disk").await);
+        save_often(&cluster, "disk", UNDONE).await;
+        cluster.sleep(2 * QUIET).await;
+        back_up_others(&cluster, &keepers, &mut backups);
+        restore_volumes(&cluster, &backups).await;
+        save_anew(&cluster, "disk").await;
+        cluster.sleep(secs(30)).await;
+        expect_new(&cluster, "disk").await;
+    });
+}
+
+#[test]
+fn a_holder_with_a_later_snapshot_of_its_volume_than_the_keepers_overwrites_no_new_write() {
+    later_snapshots_of_holders();
+}
+
+#[test]
+fn check_and_status_name_a_disk_whose_blocks_a_later_snapshot_has_replaced() {
+    Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
+        save_often(&cluster, "disk", OLD).await;
+        cluster.sleep(2 * QUIET).await;
+        let (mut backups, (keepers, _)) = (back_up(&cluster), locate(&cluster, "disk").await);
+        // In many slots, so that one has none of its holders among the keepers.
+        write_slots(&open(&cluster, "disk").await, 256, OLD).await;
+        cluster.sleep(2 * QUIET).await;
+        keepers.iter().for_each(|&node| backups[node] = cluster.machine(node).drive().copy());
+        write_slots(&open(&cluster, "disk").await, 256, UNDONE).await;
+        cluster.sleep(2 * QUIET).await;
+        back_up_others(&cluster, &keepers, &mut backups);
+        restore_volumes(&cluster, &backups).await;
+        cluster.sleep(secs(60)).await;
+        let status = cluster.any_server().await.status().await.unwrap();
+        assert!(status.problems.iter().any(|it| it.contains("disk")), "{:?}", status.problems);
+        assert!(check(&cluster).await.lost > 0);
+        write_slots(&open(&cluster, "disk").await, 256, NEW).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 256, NEW).await;
+    });
+}
+
+/// They are born at positions that the idle disk never reaches, in branch zero and in one that it has never heard of.
+#[test]
+fn the_objects_of_undone_branches_are_freed() {
+    Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
+        write_block(&create(&cluster, "disk", 0).await, 0, OLD).await;
+        cluster.sleep(2 * QUIET).await;
+        let before = stored(&cluster).await;
+        let (mut backups, (keepers, _)) = (back_up(&cluster), locate(&cluster, "disk").await);
+        for first in [1, 65] {
+            let guest = open(&cluster, "disk").await;
+            for slot in first..first + 64 {
+                write_block(&guest, slot * SLOT, UNDONE).await;
+            }
+            snapshot(&cluster, "disk", &format!("s{first}")).await;
+            cluster.sleep(2 * QUIET).await;
+            back_up_others(&cluster, &keepers, &mut backups);
+            cut_power(&cluster);
+            cluster.until_healthy(RECOVERY).await;
+        }
+        restore_volumes(&cluster, &backups).await;
+        cluster.sleep(AUDITED).await;
+        assert_eq!(stored(&cluster).await.0, before.0, "undone objects are left");
+        let guest = open(&cluster, "disk").await;
+        assert_eq!((read_number(&guest, 0).await, read_number(&guest, 70 * SLOT).await), (OLD, 0));
+    });
+}
+
+/// Both histories have then been moved once, and used to skip as far.
+#[test]
+fn a_later_drive_overwrites_nothing_though_the_folders_were_moved_between_the_backups() {
+    Cluster::simulate(1, Layout { drives: 1, ..Layout::of(5) }, async |cluster| {
+        let drive = |node| cluster.machine(node).mounted("/drives/0").unwrap();
+        save_often(&cluster, "disk", OLD).await;
+        cluster.sleep(2 * QUIET).await;
+        let (folders, drives) =
+            (back_up(&cluster), Vec::from_iter(cluster.nodes().map(|it| drive(it).copy())));
+        restore_all(&cluster, &folders).await;
+        save_often(&cluster, "disk", UNDONE).await;
+        cluster.sleep(2 * QUIET).await;
+        let later = drive(0).copy();
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.nodes().for_each(|node| drive(node).restore_files(&drives[node]));
+        restore_all(&cluster, &folders).await;
+        save_anew(&cluster, "disk").await;
+        cluster.sleep(2 * QUIET).await;
+        cluster.machine(0).power_cut();
+        drive(0).restore_files(&later);
+        cluster.start(0);
+        cluster.sleep(secs(60)).await;
+        expect_new(&cluster, "disk").await;
+    });
+}
+
+/// Each cut comes a little later after the last start, so some fall before, in and after the branch's first write-back.
+#[test]
+fn a_second_power_cut_at_any_moment_loses_no_staged_write_or_snapshot() {
+    for (seed, step) in [(1, 3), (2, 17), (3, 90)] {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            drop(create(&cluster, "disk", 0).await);
+            for round in 1..=12 {
+                let guest = open(&cluster, "disk").await;
+                for slot in 0..4 {
+                    guest.write(slot * SLOT, block(round).repeat(STAGED_BLOCKS)).await.unwrap();
+                }
+                snapshot(&cluster, "disk", &format!("s{round}")).await;
+                guest.write(0, block(100 + round).repeat(STAGED_BLOCKS)).await.unwrap();
+                write_block(&guest, SLOT, 100 + round).await;
+                for delay in [round - 1, round] {
+                    cut_power(&cluster);
+                    drop(open(&cluster, "disk").await);
+                    cluster.sleep(Duration::from_millis(delay * step) / 8).await;
+                }
+                cut_power(&cluster);
+                let guest = open(&cluster, "disk").await;
+                expect_blocks(&guest, 0, STAGED_BLOCKS, 100 + round).await;
+                expect_blocks(&guest, SLOT, 1, 100 + round).await;
+                expect_blocks(&guest, SLOT + BLOCK as u64, STAGED_BLOCKS - 1, round).await;
+            }
+            cluster.until_healthy(RECOVERY).await;
+            for round in 1..=12 {
+                let guest = open(&cluster, &format!("disk@s{round}")).await;
+                for slot in 0..4 {
+                    expect_blocks(&guest, slot * SLOT, STAGED_BLOCKS, round).await;
+                }
+            }
+            expect_three_copies(&cluster, "disk").await;
+            cluster.sleep(AUDITED).await;
+            assert_eq!(leaks(&cluster, false).await.leaked, 0);
+        });
+    }
+}
+
+/// The last checkpoint is still the old branch's, and only the staged object has the write.
+pub fn audit_before_a_branch_s_first_checkpoint() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        write_block(&create(&cluster, "disk", 0).await, SLOT, OLD).await;
+        cluster.sleep(2 * QUIET).await;
+        cut_power(&cluster);
+        let guest = cluster.any_server().await.open("disk").await.unwrap();
+        guest.write(0, block(NEW).repeat(STAGED_BLOCKS)).await.unwrap();
+        leaks(&cluster, true).await;
+        cluster.sleep(secs(1) / 4).await;
+        cut_power(&cluster);
+        expect_blocks(&open(&cluster, "disk").await, 0, STAGED_BLOCKS, NEW).await;
+    });
+}
+
+#[test]
+fn an_audit_by_the_checkpoint_before_a_branch_frees_nothing_of_that_branch() {
+    audit_before_a_branch_s_first_checkpoint();
+}
+
+/// Its hold and its snapshot were in records that the restore has undone.
+#[test]
+fn a_clone_that_only_the_later_backups_have_keeps_its_parent_s_blocks() {
+    let outcomes = (0..6).map(|seed| {
+        Cluster::simulate(seed, Layout::of(12), async |cluster| {
+            write_block(&create(&cluster, "disk", 0).await, 0, OLD).await;
+            cluster.sleep(2 * QUIET).await;
+            let (mut backups, (keepers, _)) = (back_up(&cluster), locate(&cluster, "disk").await);
+            snapshot(&cluster, "disk", "s").await;
+            execute(&cluster, "clone", DiskCommand::Clone { parent: "disk".into(), snapshot: "s".into() })
+                .await;
+            cluster.sleep(2 * QUIET).await;
+            back_up_others(&cluster, &keepers, &mut backups);
+            restore_volumes(&cluster, &backups).await;
+            let read =
+                async || cluster.any_server().await.open("clone").await.ok()?.read(0, BLOCK).await.ok();
+            // The backups may hold too little of it.
+            let Some(before) = read().await else { return false };
+            write_block(&open(&cluster, "disk").await, 0, NEW).await;
+            cluster.sleep(AUDITED).await;
+            assert!(before == block(OLD) && read().await == Some(before), "the clone has lost its block");
+            true
+        })
+    });
+    assert!(outcomes.filter(|&was_readable| was_readable).count() >= 3);
+}
