@@ -129,7 +129,7 @@ impl Catalog {
     pub async fn recall_names(&self, disks: &[DiskId], deadline: Instant) -> BTreeMap<DiskId, String> {
         let shards: BTreeSet<_> = disks.iter().map(|&disk| shard_of_disk(disk)).collect();
         let names = shards.into_iter().map(async |log| {
-            let mark = self.peers.rt().deadline(deadline, self.logs.read_mark(log)).await.ok()?.ok()?;
+            let mark = self.peers.rt().deadline(deadline, self.logs.read_any_mark(log)).await.ok()?.ok()?;
             let shard = Shard::decode(&mark.state).ok()?;
             let named = disks.iter().filter_map(|&disk| Some((disk, shard.name_of(disk)?.to_owned())));
             Some(named.collect::<Vec<_>>())

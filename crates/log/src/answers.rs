@@ -1,5 +1,6 @@
 //! What keepers said to a poll, and how far they can be trusted: step 3 of a takeover in `docs/log.md`.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -7,6 +8,7 @@ use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::{View, may_be_superseded};
 use kelpie_types::{COPIES, LogId, NodeId};
 
+use crate::ancestry::{self, BranchId};
 use crate::messages::{Held, Holdings, Standing};
 use crate::roster::{Roster, Seat, quorum_size};
 
@@ -16,11 +18,20 @@ pub(crate) enum Trust {
     Trusted,
     /// The same tenure in another incarnation: it may have been rolled back, and wouldn't know.
     Unproven,
-    /// It has lost some or all of the log, or was removed or replaced.
+    /// The same tenure on another branch: it was rolled back, or has a folder of an undone history.
+    OffBranch,
+    /// It has lost some or all of the log, or was removed, or replaced by a folder that hasn't got it.
     Lost,
     /// It refused the fence, having promised a higher generation.
     Unwilling,
     Silent,
+}
+
+impl Trust {
+    /// Whether it is known not to have all that it acknowledged.
+    pub fn is_loss(self) -> bool {
+        matches!(self, Self::OffBranch | Self::Lost)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,18 +54,16 @@ pub(crate) struct Obstacle {
 
 impl Obstacle {
     /// What stands in the way of a weak takeover, if anything. `is_newest_heard` says that the roster is the
-    /// outcome of a poll, and not just one keeper's own. `further` are witnesses beyond the roster's.
+    /// outcome of a poll, and not just one keeper's own. `witnesses` must all be heard.
     pub fn find(
-        log: LogId,
         roster: &Roster,
         view: &View,
+        witnesses: Vec<NodeId>,
         is_silent: impl Fn(NodeId) -> bool,
         is_lost: impl Fn(Seat) -> bool,
         is_newest_heard: bool,
-        further: &[NodeId],
     ) -> Option<Self> {
-        let mut silent = roster.witnesses(log, view, &is_lost);
-        silent.extend(further.iter().filter(|&&node| view.member(node).is_some()));
+        let mut silent = witnesses;
         silent.retain(|&node| is_silent(node));
         silent.sort();
         silent.dedup();
@@ -71,30 +80,86 @@ pub(crate) struct Answers {
     /// The poll was a fence, which a willing keeper has accepted.
     is_fence: bool,
     pub by_node: BTreeMap<NodeId, Standing>,
-    /// The highest roster heard.
+    /// The one to go on from. What nodes hold of any other counts for nothing.
+    pub branch: BranchId,
+    /// The highest roster heard in that branch.
     pub roster: Option<Roster>,
 }
 
 impl Answers {
     pub fn new(log: LogId, view: Rc<View>, is_fence: bool) -> Self {
-        Self { log, view, is_fence, by_node: BTreeMap::new(), roster: None }
+        Self { log, view, is_fence, by_node: BTreeMap::new(), branch: BranchId::default(), roster: None }
+    }
+
+    /// Adds an answer, and gives the nodes that it leads to.
+    pub fn hear(&mut self, node: NodeId, standing: Standing) -> Vec<NodeId> {
+        let heard = standing.roster.clone();
+        self.by_node.insert(node, standing);
+        let Some(heard) = heard else { return Vec::new() };
+        let (branch, chosen) = self.choose(|_| true).expect("there is a roster");
+        let mut leads = chosen.nodes().into_vec();
+        // A rival's keepers may yet outnumber those of the branch that is ahead so far.
+        if !chosen.is_at_least(&heard) {
+            leads.extend(heard.nodes());
+        }
+        (self.branch, self.roster) = (branch, Some(chosen));
+        leads
+    }
+
+    /// The branch and the roster to go on from, by the answers that `counts` picks.
+    pub fn choose(&self, counts: impl Fn(&Standing) -> bool) -> Option<(BranchId, Roster)> {
+        let standings = self.by_node.values().filter(|standing| counts(standing));
+        let rosters: Vec<_> = standings.filter_map(|standing| standing.roster.as_ref()).collect();
+        let is_strong = |branch, index: usize| {
+            let roster: &Roster = rosters[index];
+            !roster.provisional && roster.has_quorum(|seat| self.trust_on(branch, seat) == Trust::Trusted)
+        };
+        let stamped: Vec<_> = rosters.iter().map(|roster| (&roster.ancestry, roster.stamp)).collect();
+        let (branch, index) = ancestry::choose(&stamped, is_strong)?;
+        let mut roster = rosters[index].clone();
+        roster.ancestry.begin(branch);
+        Some((branch, roster))
+    }
+
+    /// The answer of the folder that has, or had, the seat.
+    ///
+    /// A host that starts before its file system is mounted is replaced by an empty folder, and its real one then
+    /// comes back under a third id. Tenures are random, so whichever member has that one is the seat's keeper.
+    pub fn standing_of(&self, seat: Seat) -> Option<&Standing> {
+        if !seat.is_given_up(&self.view) {
+            return self.by_node.get(&seat.node);
+        }
+        let may_be_back = self.view.is_replaced(seat.node) && !seat.is_vacant();
+        let has_it = |it: Seat| it.tenure == seat.tenure && self.view.member(it.node).is_some();
+        may_be_back.then(|| self.by_node.values().find(|standing| standing.seat.is_some_and(has_it)))?
     }
 
     pub fn trust(&self, seat: Seat) -> Trust {
-        if seat.is_given_up(&self.view) {
-            return Trust::Lost;
-        }
-        let Some(standing) = self.by_node.get(&seat.node) else { return Trust::Silent };
+        self.trust_on(self.branch, seat)
+    }
+
+    fn trust_on(&self, branch: BranchId, seat: Seat) -> Trust {
+        let Some(standing) = self.standing_of(seat) else {
+            return if seat.is_given_up(&self.view) { Trust::Lost } else { Trust::Silent };
+        };
         let Some(actual) = standing.seat.filter(|actual| actual.tenure == seat.tenure) else {
             return Trust::Lost;
         };
         if self.is_fence && standing.holdings.is_none() {
             Trust::Unwilling
-        } else if actual.incarnation == seat.incarnation || broken(Rule::TrustRestartedKeeper) {
+        } else if !standing.is_on(branch) {
+            Trust::OffBranch
+        } else if actual == seat || broken(Rule::TrustRestartedKeeper) {
             Trust::Trusted
         } else {
             Trust::Unproven
         }
+    }
+
+    /// What the keepers that are on the branch have told a fence.
+    pub fn holdings(&self) -> impl Iterator<Item = (NodeId, &Holdings)> + Clone {
+        let on_branch = self.by_node.iter().filter(|(_, standing)| standing.is_on(self.branch));
+        on_branch.filter_map(|(&node, standing)| Some((node, standing.holdings.as_ref()?)))
     }
 
     pub fn is_strong(&self) -> bool {
@@ -133,7 +198,7 @@ impl Answers {
     /// Whether two of a small set may have been given up, and the rest rolled back to before that, however many the
     /// voters are. An epoch that lists the present incarnations is newer than the rollback, and would say so.
     fn is_set_in_doubt(&self, set: &[Seat]) -> bool {
-        let is_unlisted = |seat: &&Seat| self.by_node.get(&seat.node).is_some_and(|it| it.is_unlisted);
+        let is_unlisted = |&&seat: &&Seat| self.standing_of(seat).is_some_and(|it| it.is_unlisted);
         may_be_superseded(set.len(), set.iter().filter(is_unlisted).count())
     }
 
@@ -149,7 +214,7 @@ impl Answers {
     /// only a newer epoch or some other node can show that the roster is old.
     fn may_all_have_forgotten_a_move(&self, is_suspect: impl Fn(&Standing) -> bool) -> bool {
         let may_have_forgotten = |seat: Seat| match self.trust(seat) {
-            Trust::Unproven => is_suspect(&self.by_node[&seat.node]),
+            Trust::Unproven | Trust::OffBranch => self.standing_of(seat).is_some_and(&is_suspect),
             trust => trust == Trust::Lost,
         };
         self.roster.as_ref().is_some_and(|roster| !roster.survives(may_have_forgotten))
@@ -163,23 +228,41 @@ impl Answers {
     pub fn further_witnesses(&self) -> Vec<NodeId> {
         let voters = &self.view.voters;
         let voters_heard = voters.iter().filter(|voter| self.by_node.contains_key(voter)).count();
+        let everybody = || self.view.members.iter().map(|member| member.id).collect();
         if self.may_all_have_forgotten_a_move(|it| it.started_on_copy) {
-            self.view.members.iter().map(|member| member.id).collect()
-        } else if voters_heard < COPIES && self.may_all_have_forgotten_a_move(|it| it.is_unlisted) {
-            voters.clone()
-        } else {
-            Vec::new()
+            return everybody();
         }
+        let mut witnesses = self.keepers_of_three_highest_rosters().unwrap_or_else(everybody);
+        if voters_heard < COPIES && self.may_all_have_forgotten_a_move(|it| it.is_unlisted) {
+            witnesses.extend(voters);
+        }
+        witnesses
+    }
+
+    /// Two nodes may have folders of an undone history, whose roster seats keepers that the real one never told of its
+    /// branch. The third highest roster is a real folder's, and leads to those that know. Usually all three are one.
+    fn keepers_of_three_highest_rosters(&self) -> Option<Vec<NodeId>> {
+        let on_branch = self.by_node.values().filter(|standing| standing.is_on(self.branch));
+        let mut rosters: Vec<_> = on_branch.filter_map(|standing| standing.roster.as_ref()).collect();
+        rosters.sort_by_key(|roster| Reverse(roster.stamp));
+        // While a seat is silent, it may yet be the third.
+        let all_have_answered =
+            |roster: &Roster| roster.all_seats().all(|seat| self.trust(seat) != Trust::Silent);
+        let lacks_a_third = rosters.len() < COPIES && self.roster.as_ref().is_some_and(all_have_answered);
+        (!lacks_a_third).then(|| rosters.iter().take(COPIES).flat_map(|roster| roster.nodes()).collect())
     }
 
     /// Whether a weak takeover would go on without some keeper. That one may have destroyed the log, even if it
     /// has since been removed or replaced.
     pub fn may_be_of_a_destroyed_log(&self) -> bool {
         let mut seats = self.roster.iter().flat_map(Roster::all_seats);
-        self.verdict() == Verdict::Weak && seats.any(|seat| self.trust(seat) == Trust::Lost)
+        self.verdict() == Verdict::Weak
+            && seats.any(|seat| seat.is_given_up(&self.view) || self.trust(seat) == Trust::Lost)
     }
 
     /// The nodes that a weak takeover must hear from, going by the answers so far.
+    ///
+    /// A seat on another branch adds none. It still has its tenure, so it is no worse than a rollback that can't be seen.
     pub fn witnesses(&self) -> Vec<NodeId> {
         let is_lost = |seat| self.trust(seat) == Trust::Lost;
         self.roster.iter().flat_map(|roster| roster.witnesses(self.log, &self.view, is_lost)).collect()
@@ -187,8 +270,7 @@ impl Answers {
 
     /// The weight of all the records that a fence's answers list, with repeats.
     pub fn listed_bytes(&self) -> u64 {
-        let holdings = self.by_node.values().filter_map(|standing| standing.holdings.as_ref());
-        holdings.flat_map(|it| &it.records).map(|held| u64::from(held.weight)).sum()
+        self.holdings().flat_map(|(_, it)| &it.records).map(|held| u64::from(held.weight)).sum()
     }
 
     /// Whether some keeper may be unable to take the records that it lacks.
@@ -220,7 +302,7 @@ impl Answers {
 
     /// Whether some node that the highest roster names may still have the log.
     pub fn leads_somewhere(&self) -> bool {
-        self.roster.iter().flat_map(Roster::all_seats).any(|seat| self.trust(seat) != Trust::Lost)
+        self.roster.iter().flat_map(Roster::all_seats).any(|seat| !self.trust(seat).is_loss())
     }
 
     /// How many hosts have answered, whether or not they know the log.
@@ -233,8 +315,10 @@ impl Answers {
     pub fn obstacle(&self) -> Option<Obstacle> {
         let roster = self.roster.as_ref().filter(|_| !self.is_strong())?;
         let is_silent = |node| !self.by_node.contains_key(&node);
-        let is_lost = |seat| self.trust(seat) == Trust::Lost;
-        Obstacle::find(self.log, roster, &self.view, is_silent, is_lost, true, &self.further_witnesses())
+        let mut witnesses = self.witnesses();
+        witnesses
+            .extend(self.further_witnesses().into_iter().filter(|&node| self.view.member(node).is_some()));
+        Obstacle::find(roster, &self.view, witnesses, is_silent, |seat| self.trust(seat).is_loss(), true)
     }
 
     /// A roster of one set that a quorum of that set has stored, so that no earlier one can come back.
@@ -262,7 +346,7 @@ mod tests {
     use kelpie_epoch::Epoch;
     use kelpie_types::Incarnation;
 
-    use super::Trust::{Lost, Silent, Trusted, Unproven, Unwilling};
+    use super::Trust::{Lost, OffBranch, Silent, Trusted, Unproven, Unwilling};
     use super::Verdict::{Strong, TooFew, Weak};
     use super::*;
     use crate::record::Generation;
@@ -273,7 +357,7 @@ mod tests {
     /// A fence of one set, whose seats are the epoch's first nodes and answer so as to earn this trust.
     fn fence(trusts: &[Trust], epoch: Epoch) -> Answers {
         let mut answers = Answers::new(LogId(256), View::new(epoch), true);
-        let seat = |index| Seat { node: NodeId(index), incarnation: Incarnation(1), tenure: 1 };
+        let seat = |index| Seat { node: NodeId(index), incarnation: Incarnation(1), tenure: 10 + index };
         let seats: Vec<_> = (0..trusts.len() as u64).map(seat).collect();
         for (&seat, &trust) in seats.iter().zip(trusts) {
             let holdings = Some(Holdings { mark: None, records: Vec::new() });
@@ -282,12 +366,14 @@ mod tests {
                 Trusted => same,
                 Unproven => Standing { seat: Some(Seat { incarnation: Incarnation(2), ..seat }), ..same },
                 Lost => Standing { seat: Some(Seat { tenure: 2, ..seat }), ..same },
+                OffBranch => Standing { joining: Some(BranchId { salvages: 0, random: 7 }), ..same },
                 Unwilling => Standing { holdings: None, ..same },
                 Silent => continue,
             };
             answers.by_node.insert(seat.node, standing);
         }
         answers.roster = Some(Roster::new(Stamp::default(), seats));
+        answers.by_node.values_mut().for_each(|standing| standing.roster = answers.roster.clone());
         answers
     }
 
@@ -298,7 +384,10 @@ mod tests {
     #[test]
     fn a_takeover_goes_on_in_the_cases_of_step_3_and_no_others() {
         // The seats, and the verdicts for an ordinary roster and for a provisional one.
-        let cases: [(&[Trust], [Verdict; 2]); 11] = [
+        let cases: [(&[Trust], [Verdict; 2]); 14] = [
+            (&[Trusted, Trusted, Trusted, OffBranch, OffBranch], [Strong, Weak]),
+            (&[Unproven, Unproven, Unproven, OffBranch, Lost], [Weak, Weak]),
+            (&[Unproven, Unproven, OffBranch, OffBranch, Lost], [TooFew, TooFew]),
             (&[Trusted, Trusted, Trusted, Unwilling, Silent], [Strong, TooFew]),
             (&[Trusted, Trusted, Trusted, Lost, Lost], [Strong, Weak]),
             (&[Unproven, Unproven, Unproven, Unproven, Trusted], [Weak, Weak]),
@@ -326,7 +415,7 @@ mod tests {
         let mut answers = fence(&[Unproven; 3], epoch);
         assert_eq!(answers.verdict(), TooFew);
         let generation = Generation { round: 1, ..Generation::default() };
-        answers.roster = restamp(&answers, generation, TooFew).map(|(roster, _)| roster);
+        answers.roster = restamp(&answers, generation, TooFew, || 1).map(|(roster, _)| roster);
         assert_eq!(answers.verdict(), Weak, "it would take a second salvage");
     }
 
@@ -387,6 +476,44 @@ mod tests {
         let epoch = Epoch { replaced: [NodeId(3)].into(), ..epoch_of(3) };
         let answers = fence(&[Unproven, Unproven, Unproven, Silent], epoch);
         assert_eq!(answers.obstacle(), Some(Obstacle { silent: Vec::new(), too_many_lost: true }));
+    }
+
+    #[test]
+    fn a_seat_on_another_branch_is_a_loss_that_makes_nobody_else_a_witness() {
+        let mut epoch = epoch_of(6);
+        epoch.members[5].state = kelpie_epoch::State::Out;
+        let answers = fence(&[Unproven, Unproven, Unproven, OffBranch, OffBranch], epoch);
+        assert_eq!((answers.verdict(), answers.holdings().count()), (Weak, 3));
+    }
+
+    #[test]
+    fn a_roster_that_only_two_nodes_have_does_not_excuse_the_keepers_of_the_next_highest() {
+        let mut answers = fence(&[Unproven; 5], epoch_of(6));
+        answers.by_node.insert(NodeId(5), Standing::default());
+        let (mut earlier, away) = (answers.roster.clone().unwrap(), NodeId(6));
+        earlier.next = Some(vec![Seat { node: away, ..earlier.seats[0] }]);
+        answers.roster.as_mut().unwrap().stamp.serial = 1;
+        for (node, standing) in answers.by_node.iter_mut().take(5) {
+            standing.roster = if node.0 < 2 { answers.roster.clone() } else { Some(earlier.clone()) };
+        }
+        assert!(answers.further_witnesses().contains(&away));
+        answers.by_node.get_mut(&NodeId(2)).unwrap().roster = answers.roster.clone();
+        assert!(!answers.further_witnesses().contains(&away));
+    }
+
+    #[test]
+    fn a_replaced_folder_that_is_back_under_another_id_is_unproven_and_a_removed_one_is_not() {
+        for (is_removed, trust) in [(false, Unproven), (true, Lost)] {
+            let mut epoch = epoch_of(6);
+            epoch.members.remove(0);
+            if is_removed { &mut epoch.removed } else { &mut epoch.replaced }.insert(NodeId(0));
+            let mut answers = fence(&[Trusted; 5], epoch);
+            let seat = answers.roster.as_ref().unwrap().seats[0];
+            assert_eq!(answers.trust(seat), Lost, "it still runs under its old id");
+            let standing = answers.by_node.remove(&seat.node).unwrap();
+            answers.hear(NodeId(5), Standing { seat: Some(Seat { node: NodeId(5), ..seat }), ..standing });
+            assert_eq!(answers.trust(seat), trust);
+        }
     }
 
     #[test]

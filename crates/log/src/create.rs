@@ -7,12 +7,13 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use kelpie_peers::{Call, CallError};
-use kelpie_types::{COPIES, LogId, NodeId, Position};
+use kelpie_types::{COPIES, LogId, NodeId};
 
+use crate::ancestry::{Ancestry, BranchId};
+use crate::answers::Answers;
 use crate::messages::{Ask, Authority, Brief, Dismiss, Install, Refusal};
 use crate::record::{Mark, MarkHead};
 use crate::roster::{Roster, Stamp};
-use crate::salvage::LOST_TAIL_MAX;
 use crate::{Logs, PATIENCE, Unavailable};
 
 /// Longer than usual, because there can be no second try.
@@ -34,7 +35,7 @@ impl Logs {
     /// This must be called at most once for an id, even after a failure: two tries could seat two
     /// sets of keepers that know nothing of each other.
     pub async fn create(&self, log: LogId, state: Bytes) -> Result<(), CreateError> {
-        self.create_from(log, Mark { head: MarkHead::default(), state }).await
+        self.create_from(log, Ancestry::default(), Mark { head: MarkHead::default(), state }).await
     }
 
     /// Starts a shard's log again from `state`, if no member has anything to salvage it from. Says whether it did.
@@ -44,12 +45,15 @@ impl Logs {
     pub async fn recreate_if_gone(&self, log: LogId, state: Bytes) -> Result<bool, Unavailable> {
         assert!(log.disk().is_none(), "a disk can't start again without its state");
         let view = self.peers().view();
+        let mut answers = Answers::new(log, view.clone(), false);
         // Twice, since the log may move from nodes that are asked late to nodes that were asked early.
         for _ in 0..2 {
             let ask =
                 |node| self.peers().call_reliably(node, Ask { log, fence: None, durable: false }, PATIENCE);
             let asks = view.members.iter().map(|member| ask(member.id));
-            for standing in try_join_all(asks).await.map_err(|_| Unavailable)? {
+            for (member, standing) in
+                view.members.iter().zip(try_join_all(asks).await.map_err(|_| Unavailable)?)
+            {
                 if standing.has_mark {
                     return Ok(false);
                 }
@@ -58,25 +62,30 @@ impl Logs {
                 }
                 // The new roster must outrank every pointer to the lost keepers.
                 self.saw(standing.promised);
-                standing.roster.inspect(|roster| self.saw(roster.stamp.generation));
+                standing.roster.as_ref().inspect(|roster| self.saw(roster.stamp.generation));
+                answers.by_node.insert(member.id, standing);
             }
         }
         if self.peers().view().number != view.number {
             return Err(Unavailable);
         }
-        // Beyond all positions of the old log, so that nothing of it counts if some turns up.
-        let through = Position(LOST_TAIL_MAX * view.losses_accepted.clamp(1, u16::MAX.into()));
+        // The branch of a salvage, so that nothing of the old log counts if some turns up.
+        let branch = BranchId { salvages: answers.next_count_of_salvages(), random: self.rt().random() };
+        let mut ancestry = Ancestry::default();
+        ancestry.propose(branch);
+        ancestry.begin(branch);
         // The chores have a keeper adopt it.
-        let head = MarkHead { through, chores: true, ..MarkHead::default() };
-        self.create_from(log, Mark { head, state }).await.map(|()| true).map_err(|_| Unavailable)
+        let head = MarkHead { chores: true, ..MarkHead::default() };
+        self.create_from(log, ancestry, Mark { head, state }).await.map(|()| true).map_err(|_| Unavailable)
     }
 
-    async fn create_from(&self, log: LogId, mark: Mark) -> Result<(), CreateError> {
+    async fn create_from(&self, log: LogId, ancestry: Ancestry, mark: Mark) -> Result<(), CreateError> {
+        let branch = ancestry.branch();
         let (peers, generation) = (self.peers(), self.next_generation());
         let nodes = peers.view().keepers(log.partition());
         let installs = nodes.iter().map(|&node| {
             let stamp = Stamp { generation, serial: 0 };
-            self.call_once(node, Install { log, stamp, is_creation: true, optional_move: None })
+            self.call_once(node, Install { log, stamp, branch, is_creation: true, optional_move: None })
         });
         // A set of three stops with the first silent keeper, so a fourth that is up is worth waiting for.
         let up = nodes.iter().filter(|&&node| peers.view().is_up(node)).count();
@@ -87,8 +96,12 @@ impl Logs {
         }
         let mut seats = seats?;
         seats.sort();
-        let roster =
-            Roster { epoch: peers.view().number, ..Roster::new(Stamp { generation, serial: 1 }, seats) };
+        let roster = Roster {
+            ancestry,
+            is_branch_unrecorded: branch != BranchId::default(),
+            epoch: peers.view().number,
+            ..Roster::new(Stamp { generation, serial: 1 }, seats)
+        };
         let briefs = roster.seats.iter().map(|&seat| {
             let authority = Authority { log, generation, seat };
             self.call_once(

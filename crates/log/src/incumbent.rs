@@ -68,7 +68,7 @@ impl Answers {
     /// The newest generation that may still be writing, and its node.
     pub fn writer(&self) -> Option<(Generation, NodeId)> {
         let last_to_begin = self.roster.as_ref()?.stamp.generation;
-        let standings = || self.by_node.values();
+        let standings = || self.by_node.values().filter(|standing| standing.is_on(self.branch));
         let has_left = |generation| standings().any(|it| it.promised == generation && it.writer.is_none());
         let named = standings().filter_map(|standing| Some((standing.promised, standing.writer?)));
         named.filter(|&(generation, _)| generation >= last_to_begin && !has_left(generation)).max()

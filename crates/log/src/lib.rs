@@ -3,6 +3,7 @@
 //! [`Keeper`] is the acceptor on every node. [`Logs`] finds, creates and takes over logs, and a
 //! takeover yields the one [`Writer`].
 
+pub mod ancestry;
 mod answers;
 mod appender;
 mod batcher;

@@ -6,9 +6,9 @@ use kelpie_peers::{Call, Kind};
 use kelpie_types::{KEEPERS, LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::ancestry::BranchId;
 use crate::record::{Generation, Mark, Record};
-use crate::roster::{Roster, Seat, Stamp};
-use crate::salvage::Salvage;
+use crate::roster::{Roster, Seat, Stamp, is_on};
 
 /// No round or position gets this far by counting. One that did would overflow at whoever next took the log.
 const COUNT_MAX: u64 = 1 << 62;
@@ -32,13 +32,14 @@ pub(crate) fn is_storable_record(record: &Record) -> bool {
 
 fn is_storable(roster: &Roster) -> bool {
     is_in_range(roster.stamp.generation)
+        && roster.ancestry.is_possible()
         && (roster.next.is_some() || !roster.is_evacuating)
         && roster.sets().map(|set| set.len()).sum::<usize>() <= SEATS_MAX
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Refusal {
-    /// The keeper has promised this higher generation.
+    /// The keeper has promised this higher generation, or has a roster of it in another branch.
     Fenced(Generation),
     /// The keeper has a new incarnation, or has lost the log, since it was given that seat.
     WrongSeat,
@@ -68,6 +69,8 @@ pub(crate) struct Ask {
 pub(crate) struct Standing {
     pub promised: Generation,
     pub roster: Option<Roster>,
+    /// The branch that it was installed for, until it has a roster of that.
+    pub joining: Option<BranchId>,
     /// Absent on an ex-keeper.
     pub seat: Option<Seat>,
     /// Whether it has a checkpoint, without which no takeover or salvage can start from it.
@@ -84,27 +87,16 @@ pub(crate) struct Standing {
     pub room: u64,
     /// Present if the fence was accepted.
     pub holdings: Option<Holdings>,
-    /// Present only if the rest says "unknown".
-    pub relic: Option<Relic>,
-}
-
-/// What a folder had of the log when it was replaced.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Relic {
-    /// The folder's id at that time.
-    pub keeper: NodeId,
-    pub promised: Generation,
-    pub salvages: Vec<Salvage>,
-    /// Present in the answer to a fence.
-    pub holdings: Option<Holdings>,
 }
 
 impl Standing {
     /// Whether a keeper that takes only well-formed requests could say this. If not, it counts as silent.
     pub fn is_possible(&self) -> bool {
-        is_in_range(self.promised)
-            && self.roster.as_ref().is_none_or(is_storable)
-            && self.relic.as_ref().is_none_or(|relic| is_in_range(relic.promised))
+        is_in_range(self.promised) && self.roster.as_ref().is_none_or(is_storable)
+    }
+
+    pub fn is_on(&self, branch: BranchId) -> bool {
+        is_on(branch, self.joining, self.roster.as_ref())
     }
 }
 
@@ -143,6 +135,7 @@ pub(crate) struct Install {
     pub log: LogId,
     /// Of the writer's present roster.
     pub stamp: Stamp,
+    pub branch: BranchId,
     pub is_creation: bool,
     pub optional_move: Option<OptionalMove>,
 }
@@ -294,8 +287,12 @@ impl Call for Recall {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReadMark(pub LogId);
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ReadMark {
+    pub log: LogId,
+    /// Only if a writer has seated the keeper in its present incarnation. Any other may have an undone history's.
+    pub only_if_seated: bool,
+}
 
 impl Call for ReadMark {
     const KIND: Kind = Kind::ReadMark;
@@ -365,7 +362,7 @@ pub(crate) struct Point {
 impl Call for Point {
     const KIND: Kind = Kind::Point;
     /// Whether it has stored that roster or a later one.
-    type Reply = bool;
+    type Reply = Result<bool, Refusal>;
 
     fn is_well_formed(&self) -> bool {
         is_storable(&self.roster)

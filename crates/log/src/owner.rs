@@ -98,15 +98,25 @@ impl Logs {
 
     /// The committed checkpoint of the log that one keeper has.
     pub async fn read_mark_from(&self, keeper: NodeId, log: LogId) -> Option<Mark> {
-        self.peers().call(keeper, ReadMark(log), PATIENCE).await.ok()?
+        self.peers().call(keeper, ReadMark { log, only_if_seated: false }, PATIENCE).await.ok()?
     }
 
-    /// Some committed checkpoint of the log, most likely the newest.
+    /// Some committed checkpoint of the log, most likely the newest, and never one of an undone history.
     pub async fn read_mark(&self, log: LogId) -> Result<Mark, Unavailable> {
+        self.find_mark(ReadMark { log, only_if_seated: true }).await
+    }
+
+    /// Any keeper's checkpoint, even if the log has had no writer since a power cut. It is only a hint.
+    pub async fn read_any_mark(&self, log: LogId) -> Result<Mark, Unavailable> {
+        self.find_mark(ReadMark { log, only_if_seated: false }).await
+    }
+
+    async fn find_mark(&self, read: ReadMark) -> Result<Mark, Unavailable> {
+        let log = read.log;
         let mut nodes = self.peers().view().keepers(log.partition());
         for _ in 0..=POINTERS_FOLLOWED_MAX {
             // The first answer counts, or one keeper that missed a deletion would speak for them all.
-            let node = match self.read_mark_from_any(nodes, log).await? {
+            let node = match self.read_mark_from_any(nodes, read).await? {
                 (_, Some(mark)) => return Ok(mark),
                 (node, None) => node,
             };
@@ -120,14 +130,14 @@ impl Logs {
     async fn read_mark_from_any(
         &self,
         mut nodes: Nodes,
-        log: LogId,
+        read: ReadMark,
     ) -> Result<(NodeId, Option<Mark>), Unavailable> {
         nodes.retain(|node| self.peers().silence(*node) < PATIENCE);
         // From a random one, so that a keeper with an old mark can't hold things up for ever.
         let start = self.rt().random() as usize % nodes.len().max(1);
         nodes.rotate_left(start);
         for node in nodes {
-            if let Ok(mark) = self.peers().call(node, ReadMark(log), PATIENCE).await {
+            if let Ok(mark) = self.peers().call(node, read, PATIENCE).await {
                 return Ok((node, mark));
             }
         }

@@ -106,16 +106,10 @@ impl Logs {
             };
             let Some(standing) = reply.ok().filter(|standing| standing.is_possible()) else { continue };
             self.saw(standing.promised);
-            if let Some(roster) = &standing.roster
-                && answers.roster.as_ref().is_none_or(|highest| highest.stamp < roster.stamp)
-            {
-                self.saw(roster.stamp.generation);
-                to_ask.extend(roster.nodes());
-                answers.roster = Some(roster.clone());
-            }
+            standing.roster.as_ref().inspect(|roster| self.saw(roster.stamp.generation));
             let is_refused = fence.is_some_and(|generation| standing.promised > generation);
-            answers.by_node.insert(node, standing);
             answers.view = self.peers().view();
+            to_ask.extend(answers.hear(node, standing));
             // That ends the takeover whatever the rest say, and one of them may be the dead writer.
             if is_refused {
                 break;

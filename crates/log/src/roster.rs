@@ -4,6 +4,7 @@ use kelpie_epoch::{Nodes, State, View};
 use kelpie_types::{COPIES, Incarnation, LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::ancestry::{Ancestry, BranchId};
 use crate::record::Generation;
 use crate::salvage::Salvage;
 
@@ -29,7 +30,7 @@ impl Seat {
         self.tenure == VACANT
     }
 
-    /// Whether it is known to be lost without its node being asked.
+    /// Whether its node is no member any more. A folder that was only replaced may come back under another id.
     pub fn is_given_up(self, view: &View) -> bool {
         self.is_vacant() || view.is_removed(self.node) || view.is_replaced(self.node)
     }
@@ -49,6 +50,8 @@ pub(crate) struct Stamp {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Roster {
     pub stamp: Stamp,
+    /// Stamps can be compared only within one branch.
+    pub ancestry: Ancestry,
     pub seats: Vec<Seat>,
     /// The second set, during a move.
     pub next: Option<Vec<Seat>>,
@@ -95,6 +98,7 @@ impl Roster {
     pub fn new(stamp: Stamp, seats: Vec<Seat>) -> Self {
         Self {
             stamp,
+            ancestry: Ancestry::default(),
             seats,
             next: None,
             is_evacuating: false,
@@ -105,6 +109,21 @@ impl Roster {
             salvages: Vec::new(),
             is_salvage_unrecorded: false,
             is_branch_unrecorded: false,
+        }
+    }
+
+    /// For when every seat has stored the proposal. Says whether there was one.
+    pub fn begin_proposed_branch(&mut self) -> bool {
+        self.ancestry.proposal().inspect(|&branch| self.ancestry.begin(branch)).is_some()
+    }
+
+    /// Whether it is the other roster, or a later one of the same history.
+    pub fn is_at_least(&self, other: &Self) -> bool {
+        let (mine, theirs) = (&self.ancestry, &other.ancestry);
+        if mine.is_on(theirs.branch()) || theirs.is_on(mine.branch()) {
+            self.stamp >= other.stamp
+        } else {
+            mine.supersedes(theirs)
         }
     }
 
@@ -201,6 +220,14 @@ impl Roster {
             && !self.is_known_to_be_old(view)
             && wanted.len() == self.seats.len()
             && self.seats.iter().all(|seat| wanted.contains(&seat.node) && seat.is_current(view))
+    }
+}
+
+/// Whether what a node holds of a log is of that branch, given the branch that it is `joining` and its roster.
+pub(crate) fn is_on(branch: BranchId, joining: Option<BranchId>, roster: Option<&Roster>) -> bool {
+    match joining {
+        Some(joining) => joining == branch,
+        None => roster.is_none_or(|roster| roster.ancestry.is_on(branch)),
     }
 }
 

@@ -6,10 +6,10 @@ use kelpie_epoch::State;
 use kelpie_types::{COPIES, LogId, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::ancestry::BranchId;
 use crate::answers::{Answers, Trust};
-use crate::messages::Relic;
+use crate::messages::Standing;
 use crate::poll::Purpose;
-use crate::record::Generation;
 use crate::roster::Roster;
 use crate::{Logs, Unavailable};
 
@@ -34,7 +34,7 @@ impl Salvage {
     pub(crate) fn of(answers: &Answers) -> Self {
         let previous = answers.roster.iter().flat_map(|roster| roster.salvages.last()).map(|it| it.number);
         let accepted = u16::try_from(answers.view.losses_accepted).unwrap_or(u16::MAX);
-        let marks = answers.by_node.values().filter_map(|standing| standing.holdings.as_ref()?.mark);
+        let marks = answers.holdings().filter_map(|(_, holdings)| holdings.mark);
         Self {
             number: previous.max().unwrap_or(0).saturating_add(1).max(accepted),
             restores: u16::try_from(answers.view.undone.len()).unwrap_or(u16::MAX),
@@ -63,6 +63,14 @@ impl Salvage {
         })
     }
 
+    /// The branch that a salvage of format 9 stands for. Every keeper that stored it must arrive at the same.
+    pub(crate) fn branch_in_format_9(self) -> BranchId {
+        BranchId {
+            salvages: self.number,
+            random: self.intact_through.0 ^ u64::from(self.restores).reverse_bits(),
+        }
+    }
+
     /// Positions and ids are skipped in proportion to this.
     pub fn rank(self) -> u16 {
         self.number.saturating_add(self.restores)
@@ -80,31 +88,22 @@ impl Salvage {
     }
 }
 
-impl Relic {
-    /// Whether it is what one of these very seats had. That is no different from a keeper that was rolled back.
-    fn is_of(&self, roster: &Roster) -> bool {
-        roster.nodes().contains(&self.keeper) && self.salvages == roster.salvages
-    }
-}
-
 impl Answers {
-    fn relics(&self) -> impl Iterator<Item = &Relic> {
-        let relics = self.by_node.values().filter_map(|standing| standing.relic.as_ref());
-        relics.filter(|relic| self.roster.as_ref().is_some_and(|roster| relic.is_of(roster)))
+    /// For the branch of a salvage: above that of every branch heard of, and of any that an earlier loss began.
+    pub fn next_count_of_salvages(&self) -> u16 {
+        let rosters = self.by_node.values().filter_map(|standing| standing.roster.as_ref());
+        let highest = rosters.map(|roster| roster.ancestry.salvages()).max().unwrap_or(0);
+        highest.saturating_add(1).max(u16::try_from(self.view.losses_accepted).unwrap_or(u16::MAX))
     }
 
-    /// A salvage's generation must be above this, like that of any record that it takes up.
-    pub fn highest_promise_of_relics(&self) -> Generation {
-        self.relics().map(|relic| relic.promised).max().unwrap_or_default()
-    }
-
-    /// Has the relics' marks and records count as their nodes' holdings. Those still have no seat.
-    pub fn take_up_relics(&mut self) {
-        let Some(roster) = &self.roster else { return };
-        for standing in self.by_node.values_mut() {
-            if let Some(relic) = standing.relic.as_mut().filter(|relic| relic.is_of(roster)) {
-                standing.holdings = relic.holdings.take();
-            }
+    /// If only pointers are left of the newest branch, a salvage makes do with keepers that missed its beginning.
+    pub fn fall_back_to_a_branch_with_a_mark(&mut self) {
+        if self.holdings().any(|(_, holdings)| holdings.mark.is_some()) {
+            return;
+        }
+        let has_mark = |standing: &Standing| standing.holdings.as_ref().is_some_and(|it| it.mark.is_some());
+        if let (Some((branch, earlier)), Some(roster)) = (self.choose(has_mark), &mut self.roster) {
+            (self.branch, roster.ancestry) = (branch, earlier.ancestry);
         }
     }
 }

@@ -13,6 +13,7 @@ use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::{Nodes, Sickness};
 use kelpie_types::{Life, LogId, NodeId, Position};
 
+use crate::ancestry::BranchId;
 use crate::answers::{Answers, Obstacle, Trust, Verdict};
 use crate::messages::{
     Dismiss, Held, ListRecords, ListedRecords, ReadMark, Recall, is_storable_mark, is_storable_record,
@@ -173,19 +174,13 @@ impl Logs {
         let (answers, cut_off) = self.probe(log).await?;
         self.judge(log, &answers, mode)?;
 
-        self.saw(answers.highest_promise_of_relics());
         let generation = self.next_generation();
-        let mut answers = self.fence(log, generation, cut_off).await;
-        let is_salvage = mode == Mode::Salvage && answers.verdict() == Verdict::TooFew;
-        if is_salvage {
-            answers.take_up_relics();
-        }
-        let fence = Fence { generation, answers };
+        let mut fence = Fence { generation, answers: self.fence(log, generation, cut_off).await };
         // After the fence, so that whatever destroyed a keeper's copy came before the question.
         let result = if fence.answers.may_be_of_a_destroyed_log() && !still_exists().await {
             Err(TakeoverError::Unavailable)
         } else {
-            self.succeed(log, &fence, mode).await
+            self.succeed(log, &mut fence, mode).await
         };
         if let (Err(_), Some(roster)) = (&result, &fence.answers.roster) {
             // Else the next to try would have to ask this node first.
@@ -217,17 +212,20 @@ impl Logs {
     async fn succeed(
         &self,
         log: LogId,
-        fence: &Fence,
+        fence: &mut Fence,
         mode: Mode,
     ) -> Result<(Writer, Replay), TakeoverError> {
-        let &Fence { generation, ref answers } = fence;
-        let verdict = self.judge(log, answers, mode)?;
-        let (roster, must_store) = restamp(answers, generation, verdict).ok_or(TakeoverError::Unavailable)?;
+        let verdict = self.judge(log, &fence.answers, mode)?;
+        if verdict == Verdict::TooFew {
+            fence.answers.fall_back_to_a_branch_with_a_mark();
+        }
+        let &mut Fence { generation, ref answers } = fence;
+        let restamped = restamp(answers, generation, verdict, || self.rt().random());
+        let (roster, must_store) = restamped.ok_or(TakeoverError::Unavailable)?;
         // The writer exists from here on, so that rivals leave the log alone while the tail is fetched.
         let writer = Writer::new(self, log, generation, roster);
         let mark = self.fetch_mark(log, answers).await?;
-        let holdings = answers.by_node.iter().filter_map(|(&node, it)| Some((node, it.holdings.as_ref()?)));
-        let mut prefix = prefix(holdings.map(|(node, holdings)| (node, &holdings.records[..])), &mark);
+        let mut prefix = prefix(answers.holdings().map(|(node, it)| (node, &it.records[..])), &mark);
         if let Some(abandonment) = self.0.abandoned.take(log) {
             abandonment.apply(answers, &mut prefix);
         }
@@ -247,13 +245,14 @@ impl Logs {
     }
 
     async fn fetch_mark(&self, log: LogId, answers: &Answers) -> Result<Mark, TakeoverError> {
-        let marks = answers.by_node.iter().filter_map(|(&node, s)| Some((node, s.holdings.as_ref()?.mark?)));
+        let marks = answers.holdings().filter_map(|(node, holdings)| Some((node, holdings.mark?)));
         let highest = marks.clone().map(|(_, through)| through).max().ok_or(TakeoverError::Unavailable)?;
         let mut sources: Nodes =
             marks.filter(|&(_, through)| through == highest).map(|(node, _)| node).collect();
         sources.sort_by_key(|&node| self.allowance(&[node]));
         for node in sources {
-            if let Ok(Some(mark)) = self.call_drive(node, ReadMark(log), PATIENCE, PATIENCE).await
+            let read = ReadMark { log, only_if_seated: false };
+            if let Ok(Some(mark)) = self.call_drive(node, read, PATIENCE, PATIENCE).await
                 && mark.through() >= highest
                 && is_storable_mark(&mark)
             {
@@ -361,30 +360,33 @@ fn prefix<'a>(kept: impl Iterator<Item = (NodeId, &'a [Held])>, mark: &Mark) -> 
     std::iter::from_fn(next).collect()
 }
 
-/// Step 5: the roster under the new generation, and the seats that must store it besides a quorum.
+/// Step 5: the roster under the new generation, and the seats that must store it besides a quorum. If it proposes
+/// a branch, `random` names that.
 pub(crate) fn restamp(
     answers: &Answers,
     generation: Generation,
     verdict: Verdict,
+    random: impl FnOnce() -> u64,
 ) -> Option<(Roster, Vec<Seat>)> {
     let heard = answers.roster.clone().filter(|roster| roster.stamp.generation < generation)?;
     if answers.by_node.values().any(|standing| standing.promised > generation) {
         return None;
     }
-    if verdict == Verdict::TooFew && answers.highest_promise_of_relics() > generation {
-        return None;
-    }
     let provisional = verdict != Verdict::Strong;
     let mut roster = Roster { stamp: Stamp { generation, serial: 0 }, provisional, ..heard };
-    roster.is_branch_unrecorded |= verdict == Verdict::TooFew || answers.may_have_gone_back();
+    if verdict == Verdict::TooFew || answers.may_have_gone_back() || roster.ancestry.proposal().is_some() {
+        let salvages = if verdict == Verdict::TooFew { answers.next_count_of_salvages() } else { 0 };
+        roster.ancestry.propose(BranchId { salvages, random: random() });
+        roster.is_branch_unrecorded = true;
+    }
     let mut must_store = Vec::new();
     match verdict {
         Verdict::Strong => {}
         Verdict::Weak => {
             for seat in roster.seats.iter_mut().chain(roster.next.iter_mut().flatten()) {
                 *seat = match answers.trust(*seat) {
-                    Trust::Trusted | Trust::Unproven => answers.by_node[&seat.node].seat?,
-                    Trust::Lost => seat.vacated(),
+                    Trust::Trusted | Trust::Unproven => answers.standing_of(*seat)?.seat?,
+                    Trust::OffBranch | Trust::Lost => seat.vacated(),
                     Trust::Unwilling | Trust::Silent => continue,
                 };
                 must_store.extend(Some(*seat).filter(|seat| !seat.is_vacant()));
@@ -398,6 +400,7 @@ pub(crate) fn restamp(
         Verdict::TooFew => {
             must_store = survivors(answers, &roster);
             must_store.sort();
+            must_store.dedup();
             (roster.seats, roster.next, roster.epoch) = (must_store.clone(), None, answers.view.number);
             roster.is_evacuating = false;
             roster.salvages.push(Salvage::of(answers));
@@ -411,8 +414,10 @@ pub(crate) fn restamp(
 /// is a roster which the log had left while they were away.
 fn survivors(answers: &Answers, newest: &Roster) -> Vec<Seat> {
     let seats_in = |roster: &Roster| -> Vec<Seat> {
-        let standings = roster.nodes().into_iter().filter_map(|node| answers.by_node.get(&node));
-        let seats = standings.filter(|it| it.holdings.is_some()).filter_map(|it| it.seat);
+        let standings =
+            roster.all_seats().filter_map(|it| answers.standing_of(it).or(answers.by_node.get(&it.node)));
+        let seats =
+            standings.filter(|it| it.holdings.is_some() && it.is_on(answers.branch)).filter_map(|it| it.seat);
         seats.filter(|seat| !seat.is_given_up(&answers.view)).collect()
     };
     let mut earlier: Vec<_> = answers.by_node.values().filter_map(|it| it.roster.as_ref()).collect();

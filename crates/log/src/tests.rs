@@ -1,5 +1,7 @@
 //! Keepers and nothing else, for races that a whole cluster seldom runs into.
 
+mod undone;
+
 use std::rc::Rc;
 use std::time::Duration;
 

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use kelpie_model::Search;
-use kelpie_model::suite::{BRANCHES, EPOCHS, LOG, OBJECTS, POINTERS, READS, STAGING, Suite};
+use kelpie_model::suite::{BRANCHES, EPOCHS, HISTORIES, LOG, OBJECTS, POINTERS, READS, STAGING, Suite};
 
 /// Runs what the arguments select from this suite, and says of each run whether it held.
 fn run<S: Copy, R: Copy + Debug>(suite: &Suite<S, R>, arguments: &[String]) -> Vec<bool> {
@@ -42,6 +42,7 @@ fn main() -> ExitCode {
     let held = [
         run(&LOG, &arguments),
         run(&BRANCHES, &arguments),
+        run(&HISTORIES, &arguments),
         run(&OBJECTS, &arguments),
         run(&POINTERS, &arguments),
         run(&READS, &arguments),

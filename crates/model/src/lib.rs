@@ -7,6 +7,7 @@
 pub mod branches;
 mod check;
 pub mod epochs;
+pub mod histories;
 pub mod log;
 pub mod objects;
 pub mod pointers;

@@ -1,7 +1,7 @@
 //! A model's scenarios and rules, in the one shape that the tests and the `deep` example run.
 
 use crate::check::{Report, Search};
-use crate::{branches, epochs, log, objects, pointers, reads, staging};
+use crate::{branches, epochs, histories, log, objects, pointers, reads, staging};
 
 pub struct Suite<S: 'static, R: 'static> {
     /// Checked by the tests.
@@ -37,6 +37,16 @@ pub const BRANCHES: Suite<branches::scenarios::Scenario, branches::Rule> = Suite
     hunt: Search::BreadthFirst,
     name: |scenario| scenario.name,
     explore: branches::explore,
+};
+
+pub const HISTORIES: Suite<histories::scenarios::Scenario, histories::Rule> = Suite {
+    quick: histories::scenarios::QUICK,
+    deep: histories::scenarios::DEEP,
+    needed: histories::scenarios::NEEDED,
+    harmless: &[],
+    hunt: Search::BreadthFirst,
+    name: |scenario| scenario.name,
+    explore: histories::explore,
 };
 
 pub const OBJECTS: Suite<objects::scenarios::Scenario, objects::Rule> = Suite {

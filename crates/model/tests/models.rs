@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use kelpie_model::Search;
-use kelpie_model::suite::{BRANCHES, EPOCHS, LOG, OBJECTS, POINTERS, READS, STAGING, Suite};
+use kelpie_model::suite::{BRANCHES, EPOCHS, HISTORIES, LOG, OBJECTS, POINTERS, READS, STAGING, Suite};
 
 /// Every quick scenario is safe and reaches what it is for, and stays so without a harmless rule.
 fn holds<S: Copy, R: Copy + Debug>(suite: Suite<S, R>) {
@@ -44,6 +44,16 @@ fn branches_are_safe() {
 #[test]
 fn branches_need_their_rules() {
     needs_its_rules(BRANCHES);
+}
+
+#[test]
+fn undone_keepers_count_for_nothing() {
+    holds(HISTORIES);
+}
+
+#[test]
+fn a_logs_branches_need_their_rules() {
+    needs_its_rules(HISTORIES);
 }
 
 #[test]

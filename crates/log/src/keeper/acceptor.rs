@@ -39,7 +39,7 @@ impl Keeper {
         let is_unlisted =
             view.member(self.peers.me()).is_none_or(|me| me.keeper_incarnation != self.incarnation);
         let Some(kept) = logs.get_mut(&ask.log) else {
-            return Standing { epoch, is_unlisted, room, relic: self.relic(ask), ..Standing::default() };
+            return Standing { epoch, is_unlisted, room, ..Standing::default() };
         };
         let fence =
             ask.fence.filter(|&generation| kept.duty.tenure.is_some() && generation >= kept.duty.promised);
@@ -51,6 +51,7 @@ impl Keeper {
         Standing {
             promised: kept.duty.promised,
             roster: kept.duty.roster.clone(),
+            joining: kept.duty.joining,
             seat: kept.duty.tenure.map(|tenure| self.seat(tenure)),
             has_mark: kept.mark.is_some(),
             epoch,
@@ -59,19 +60,17 @@ impl Keeper {
             writer: kept.duty.writer,
             room,
             holdings,
-            relic: None,
         }
     }
 
     pub(super) async fn install(self: Rc<Self>, from: NodeId, install: Install) -> Result<Seat, Refusal> {
-        self.drop_relic(install.log);
         let tenure = {
             let mut logs = self.logs.borrow_mut();
             let to_leave = if install.is_creation { RESERVE_FOR_CONTROL } else { 0 };
             if !logs.contains_key(&install.log) && self.wal.room(to_leave) == Room::None {
                 return Err(Refusal::NoRoom);
             }
-            let kept = logs.entry(install.log).or_insert_with(|| Kept::new(install.log, self.peers.me()));
+            let kept = logs.entry(install.log).or_insert_with(|| Kept::new(install.log));
             // A shard starts again under its old id, so a pointer to its lost keepers isn't in the way.
             let exists =
                 if install.log.disk().is_some() { kept.duty.roster.is_some() } else { kept.mark.is_some() };
@@ -81,7 +80,8 @@ impl Keeper {
             if install.stamp.generation < kept.duty.promised {
                 return Err(Refusal::Fenced(kept.duty.promised));
             }
-            let tenure = kept.duty.tenure.unwrap_or_else(|| kept.begin_tenure(self.peers.rt().random()));
+            kept.check_rank(install.branch, install.stamp.generation)?;
+            let tenure = kept.join(&self.wal, install.branch, || self.peers.rt().random());
             (kept.duty.promised, kept.duty.writer) = (install.stamp.generation, Some(from));
             kept.heard_at = self.peers.rt().now();
             kept.note_move(install.optional_move);
@@ -220,8 +220,29 @@ impl Keeper {
         let mut logs = self.logs.borrow_mut();
         let Some(kept) = logs.get_mut(&log) else { return };
         let is_news = kept.duty.roster.as_ref().is_none_or(|mine| mine.stamp <= roster.stamp);
-        if is_news && kept.duty.invited < Some(roster.stamp) && !roster.nodes().contains(&self.peers.me()) {
+        if is_news && kept.duty.invited < Some(roster.stamp) && self.is_left_out(kept, &roster) {
             kept.retire(&self.wal, roster);
         }
+    }
+
+    /// Retires whatever its own stamps are, if those are of another branch than `roster`. That has had a quorum of
+    /// trusted seats since this keeper last changed, so any other branch is over or undone.
+    pub(super) fn leave_other_branch(&self, log: LogId, roster: &Roster) {
+        let mut logs = self.logs.borrow_mut();
+        let Some(kept) = logs.get_mut(&log).filter(|kept| !kept.is_on(roster.ancestry.branch())) else {
+            return;
+        };
+        // Keepers that a salvage gave up may still be running, and trust each other.
+        let is_salvaged = |mine: &Roster| mine.ancestry.salvages() > roster.ancestry.salvages();
+        if !kept.duty.roster.as_ref().is_some_and(is_salvaged) && self.is_left_out(kept, roster) {
+            kept.duty.invited = None;
+            kept.retire(&self.wal, roster.clone());
+        }
+    }
+
+    /// A folder that was replaced, and is back, may still have a seat under its former id.
+    fn is_left_out(&self, kept: &Kept, roster: &Roster) -> bool {
+        let tenure = kept.duty.tenure.map(|tenure| self.seat(tenure).tenure);
+        roster.all_seats().all(|seat| seat.node != self.peers.me() && Some(seat.tenure) != tenure)
     }
 }

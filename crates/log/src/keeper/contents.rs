@@ -13,16 +13,13 @@ use crate::messages::{ListRecords, ListedRecords};
 use crate::record::RecordKind;
 use crate::roster::{Roster, Seat};
 
-/// A keeper in any incarnation. One that has lost some of a log has another from then on.
+/// A keeper in any incarnation, and under any id. One that has lost some of a log has another from then on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Tenure {
-    node: NodeId,
-    id: u64,
-}
+pub struct Tenure(u64);
 
 impl From<Seat> for Tenure {
     fn from(seat: Seat) -> Self {
-        Self { node: seat.node, id: seat.tenure }
+        Self(seat.tenure)
     }
 }
 
@@ -32,7 +29,7 @@ pub struct KnownRoster(Roster);
 
 impl KnownRoster {
     pub fn is_newer_than(&self, other: &Self) -> bool {
-        self.0.stamp > other.0.stamp
+        self.0.is_at_least(&other.0) && !other.0.is_at_least(&self.0)
     }
 
     /// The keepers, and during a move their successors too.

@@ -7,6 +7,7 @@ use serde::Deserialize;
 
 use super::kept::{Duty, Stretch};
 use super::pointers::FormerPeers;
+use crate::ancestry::Ancestry;
 use crate::record::Generation;
 use crate::roster::{Roster, Seat, Stamp};
 use crate::salvage::Salvage;
@@ -16,7 +17,7 @@ const LATER_FORMAT: NodeId = NodeId(u64::MAX);
 
 #[derive(Deserialize)]
 struct DutyV9 {
-    keeper: NodeId,
+    _keeper: NodeId,
     tenure: Option<u64>,
     promised: Generation,
     writer: Option<NodeId>,
@@ -42,8 +43,17 @@ struct RosterV9 {
 
 impl From<RosterV9> for Roster {
     fn from(old: RosterV9) -> Self {
+        // So that a folder which a salvage did without counts for nothing. Some seat may lack an unfinished one.
+        let mut ancestry = Ancestry::default();
+        for (index, salvage) in old.salvages.iter().enumerate() {
+            ancestry.propose(salvage.branch_in_format_9());
+            if index + 1 < old.salvages.len() || !old.provisional || !old.is_salvage_unrecorded {
+                ancestry.begin(salvage.branch_in_format_9());
+            }
+        }
         Self {
             stamp: old.stamp,
+            ancestry,
             seats: old.seats,
             next: old.next,
             is_evacuating: old.is_evacuating,
@@ -70,11 +80,11 @@ impl Duty {
         }
         let old: DutyV9 = codec::decode(bytes)?;
         Ok(Self {
-            keeper: old.keeper,
             tenure: old.tenure,
             promised: old.promised,
             writer: old.writer,
             roster: old.roster.map(Roster::from),
+            joining: None,
             invited: old.invited,
             former_peers: old.former_peers,
             reaccepted: old.reaccepted,

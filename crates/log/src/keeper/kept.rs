@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use super::pointers::FormerPeers;
 use super::stranded::Finding;
+use crate::ancestry::BranchId;
 use crate::messages::{Held, OptionalMove, Refusal};
 use crate::record::{Generation, Mark, MarkHead, Record, RecordKind};
-use crate::roster::{Roster, Stamp};
+use crate::roster::{Roster, Stamp, is_on};
 
 /// Where the duty and the mark are filed: no record can have these positions.
 const DUTY: Position = Position::ZERO;
@@ -26,14 +27,14 @@ const FIRST_REACCEPTED_MAX: usize = REACCEPTED_MAX / 2;
 /// What a keeper has undertaken for a log. It is stored whole at every change.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Duty {
-    /// Whose it is. A folder that was replaced keeps its file when it takes a new id.
-    pub keeper: NodeId,
     /// Absent once retired.
     pub tenure: Option<u64>,
     pub promised: Generation,
     /// The node that has that generation, until it gives the log up. This is only a hint of whom to ask.
     pub writer: Option<NodeId>,
     pub roster: Option<Roster>,
+    /// The branch that it was installed for, until it has a roster of that. It holds nothing of any other.
+    pub joining: Option<BranchId>,
     /// It was invited under this roster, so only a later one can send it away.
     pub invited: Option<Stamp>,
     pub former_peers: FormerPeers,
@@ -85,10 +86,10 @@ pub(super) struct Kept {
 }
 
 impl Kept {
-    pub fn new(log: LogId, keeper: NodeId) -> Self {
+    pub fn new(log: LogId) -> Self {
         Self {
             log,
-            duty: Duty { keeper, ..Duty::default() },
+            duty: Duty::default(),
             mark: None,
             records: BTreeMap::new(),
             heard_at: Instant::default(),
@@ -133,12 +134,48 @@ impl Kept {
         }
     }
 
+    pub fn is_on(&self, branch: BranchId) -> bool {
+        is_on(branch, self.duty.joining, self.duty.roster.as_ref())
+    }
+
+    /// Refuses a writer whose rosters would rank below what this keeper has from another branch. Either that writer
+    /// has been replaced, or the other branch is undone, and the next generation will be above it.
+    pub fn check_rank(&self, branch: BranchId, generation: Generation) -> Result<(), Refusal> {
+        let highest = self.duty.roster.as_ref().map(|roster| roster.stamp).max(self.duty.invited);
+        let higher =
+            highest.map(|stamp| stamp.generation).filter(|&it| it > generation && !self.is_on(branch));
+        higher.map_or(Ok(()), |it| Err(Refusal::Fenced(it)))
+    }
+
+    /// Readies it for a seat in the branch, and gives the tenure. It keeps only what is known to be of that branch.
+    pub fn join(&mut self, wal: &Wal, branch: BranchId, new_tenure: impl FnOnce() -> u64) -> u64 {
+        let is_on_branch = self.is_on(branch);
+        if !is_on_branch || self.duty.roster.is_none() {
+            self.duty.joining = Some(branch);
+        }
+        self.duty.tenure.filter(|_| is_on_branch).unwrap_or_else(|| {
+            // Before the duty is saved, so that no crash can leave them under the new branch's name.
+            if self.mark.is_some() || !self.records.is_empty() {
+                self.drop_contents(wal);
+            }
+            self.begin_tenure(new_tenure())
+        })
+    }
+
+    /// A writer sends records only once every seat has stored its proposal, so the first shows that the branch has begun.
+    fn note_beginning_of_branch(&mut self, wal: &Wal, writer: Generation) {
+        let roster = self.duty.roster.as_mut().filter(|roster| roster.stamp.generation == writer);
+        if roster.is_some_and(Roster::begin_proposed_branch) {
+            self.save_duty(wal);
+        }
+    }
+
     /// Keeps the higher of this roster and its own.
     pub fn store_roster(&mut self, wal: &Wal, roster: Roster) {
         let has_new_peers = self.duty.former_peers.add(&roster);
         let is_higher = self.duty.roster.as_ref().is_none_or(|mine| mine.stamp < roster.stamp);
         if is_higher {
-            self.duty.roster = Some(roster);
+            (self.duty.roster, self.duty.joining) = (Some(roster), None);
         }
         if is_higher || has_new_peers {
             self.save_duty(wal);
@@ -174,6 +211,7 @@ impl Kept {
         are_stubs: bool,
         accepted: Generation,
     ) -> Result<(), Refusal> {
+        self.note_beginning_of_branch(wal, accepted);
         let (mut noted, mut outcome) = (false, Ok(()));
         for record in records {
             if self.can_note(&record, accepted) {
@@ -244,9 +282,14 @@ impl Kept {
 
     pub fn retire(&mut self, wal: &Wal, roster: Roster) {
         self.duty.tenure = None;
-        self.duty.roster = Some(roster);
+        (self.duty.roster, self.duty.joining) = (Some(roster), None);
         self.duty.reaccepted.clear();
         self.save_duty(wal);
+        self.drop_contents(wal);
+    }
+
+    fn drop_contents(&mut self, wal: &Wal) {
+        self.duty.reaccepted.clear();
         self.mark = None;
         self.records.clear();
         wal.remove(self.log, DUTY.next()..=MARK);
@@ -294,11 +337,11 @@ impl Kept {
 }
 
 /// Rebuilds the logs from the file's entries. Also says whether they all made sense.
-pub(super) fn load(wal: &Wal, me: NodeId, entries: Vec<(Key, Bytes)>) -> (BTreeMap<LogId, Kept>, bool) {
+pub(super) fn load(wal: &Wal, entries: Vec<(Key, Bytes)>) -> (BTreeMap<LogId, Kept>, bool) {
     let mut logs = BTreeMap::new();
     let mut intact = true;
     for (key, head) in entries {
-        let kept = logs.entry(key.log).or_insert_with(|| Kept::new(key.log, me));
+        let kept = logs.entry(key.log).or_insert_with(|| Kept::new(key.log));
         let loaded = match key.position {
             DUTY => Duty::decode(&head).map(|duty| kept.duty = duty),
             MARK => codec::decode(&head).map(|mark| kept.mark = Some(mark)),
@@ -335,7 +378,7 @@ mod tests {
     #[test]
     fn no_number_of_takeovers_has_the_start_of_a_tail_written_again() {
         let (_world, wal) = open_wal();
-        let mut kept = Kept::new(LogId(256), NodeId(0));
+        let mut kept = Kept::new(LogId(256));
         kept.begin_tenure(1);
         let mut tail: Vec<Record> = Vec::new();
         // While a message is taken in, each has an old note and a new one.
@@ -362,7 +405,7 @@ mod tests {
     fn a_replaced_record_that_damage_brings_back_was_not_accepted_again() {
         let (_world, wal) = open_wal();
         let [first, second, third] = [1, 2, 3].map(|round| Generation { round, life: Life(0) });
-        let (mut kept, position) = (Kept::new(LogId(256), NodeId(0)), Position(1));
+        let (mut kept, position) = (Kept::new(LogId(256)), Position(1));
         kept.begin_tenure(1);
         let [replaced, replacement, _] =
             [(first, first), (second, second), (second, third)].map(|(author, accepted)| {
@@ -374,7 +417,7 @@ mod tests {
             });
         let accepted_after_restart = |stub| {
             let entries = vec![(kept.key(DUTY), kept.duty.encode()), (kept.key(position), stub)];
-            load(&wal, NodeId(0), entries).0[&kept.log].records[&position].accepted
+            load(&wal, entries).0[&kept.log].records[&position].accepted
         };
         assert_eq!(accepted_after_restart(replacement), third);
         assert_eq!(accepted_after_restart(replaced), first);

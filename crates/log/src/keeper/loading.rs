@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kelpie_env::Rt;
-use kelpie_types::{LogId, NodeId, Position, codec};
+use kelpie_types::{LogId, Position, codec};
 use kelpie_wal::{Key, Recovered, Wal};
 
 use super::kept::{self, Kept};
@@ -14,11 +14,10 @@ const DAMAGE_ID: Key = Key { log: LogId(u64::MAX), position: Position::ZERO };
 
 pub(super) struct Loaded {
     pub logs: BTreeMap<LogId, Kept>,
-    pub relics: BTreeMap<LogId, Kept>,
     pub damage_id: u64,
 }
 
-pub(super) fn load(rt: &Rt, wal: &Wal, me: NodeId, recovered: Recovered) -> Loaded {
+pub(super) fn load(rt: &Rt, wal: &Wal, recovered: Recovered) -> Loaded {
     let Recovered { mut entries, ruined, is_incomplete, .. } = recovered;
     let stored = entries.pop_if(|(key, _)| *key == DAMAGE_ID).and_then(|(_, head)| codec::decode(&head).ok());
     let note_damage = || {
@@ -29,7 +28,7 @@ pub(super) fn load(rt: &Rt, wal: &Wal, me: NodeId, recovered: Recovered) -> Load
     };
     // The file stops reporting the damage once any operation is durable, so this must be the first.
     let mut damage_id = if is_incomplete { note_damage() } else { stored.unwrap_or(0) };
-    let (mut logs, intact) = kept::load(wal, me, entries);
+    let (mut logs, intact) = kept::load(wal, entries);
     if !intact {
         damage_id = note_damage();
     }
@@ -38,6 +37,5 @@ pub(super) fn load(rt: &Rt, wal: &Wal, me: NodeId, recovered: Recovered) -> Load
             kept.lose(wal, position, rt.random());
         }
     }
-    let relics = logs.extract_if(.., |_, kept| kept.duty.keeper != me).collect();
-    Loaded { logs, relics, damage_id }
+    Loaded { logs, damage_id }
 }

@@ -54,8 +54,6 @@ impl Keeper {
     }
 
     async fn mend(&self, key: Key) {
-        // Nobody mends a relic, and health isn't ok while the file has rot.
-        self.drop_relic(key.log);
         let Some(id) = self.body_id(key) else { return };
         for node in self.other_keepers(key) {
             let reply = self.peers.call(node, ReadBody(id), READ_BODY_TIMEOUT).await;

@@ -10,7 +10,6 @@ mod mending;
 mod orphans;
 mod pointers;
 mod recall;
-mod relics;
 mod report;
 mod stranded;
 
@@ -50,8 +49,6 @@ pub struct Keeper {
     bulk_limit: BulkLimit,
     started: Instant,
     logs: RefCell<BTreeMap<LogId, Kept>>,
-    /// What the folder kept under an earlier id. They share the file's keys with `logs`, so no log is in both.
-    relics: RefCell<BTreeMap<LogId, Kept>>,
     /// Logs that may need a writer's attention. All others were in order under `examined_epoch`.
     to_examine: RefCell<BTreeSet<LogId>>,
     examined_epoch: Cell<u64>,
@@ -67,7 +64,7 @@ impl Keeper {
         started_on_copy: bool,
     ) -> Rc<Self> {
         let incarnation = recovered.incarnation;
-        let Loaded { logs, relics, damage_id } = loading::load(peers.rt(), &wal, peers.me(), recovered);
+        let Loaded { logs, damage_id } = loading::load(peers.rt(), &wal, recovered);
         let keeper = Rc::new(Self {
             started: peers.rt().now(),
             peers: peers.clone(),
@@ -82,7 +79,6 @@ impl Keeper {
             bulk_limit: BulkLimit::default(),
             to_examine: RefCell::new(logs.keys().copied().collect()),
             logs: RefCell::new(logs),
-            relics: RefCell::new(relics),
             examined_epoch: Cell::new(0),
         });
         peers.serve(&keeper, Self::ask);
@@ -104,7 +100,7 @@ impl Keeper {
     /// They can commit nothing until a writer has moved them onto three hosts.
     pub async fn found(&self, logs: impl IntoIterator<Item = (LogId, Bytes)>) {
         for (log, state) in logs {
-            let mut kept = Kept::new(log, self.peers.me());
+            let mut kept = Kept::new(log);
             let seat = self.seat(kept.begin_tenure(self.peers.rt().random()));
             kept.store_roster(&self.wal, Roster::new(Stamp::default(), vec![seat]));
             kept.set_mark(&self.wal, Mark { head: MarkHead { chores: true, ..MarkHead::default() }, state });
@@ -131,6 +127,13 @@ impl Keeper {
 
     fn seat(&self, tenure: u64) -> Seat {
         Seat { node: self.peers.me(), incarnation: self.incarnation, tenure: tenure ^ self.damage_id }
+    }
+
+    /// Whether a writer has seated this very incarnation, in a branch that has begun.
+    fn is_seated(&self, kept: &Kept) -> bool {
+        let seat = kept.duty.tenure.map(|tenure| self.seat(tenure));
+        let roster = kept.duty.roster.as_ref().filter(|roster| roster.ancestry.proposal().is_none());
+        roster.is_some_and(|roster| roster.all_seats().any(|it| Some(it) == seat))
     }
 
     /// Says that the log has changed in a way that may call for a writer.

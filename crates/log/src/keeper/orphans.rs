@@ -65,7 +65,6 @@ impl Keeper {
         let (mut logs, mut to_examine) = (self.logs.borrow_mut(), self.to_examine.borrow_mut());
         if self.examined_epoch.replace(view.number) != view.number {
             to_examine.extend(logs.keys());
-            self.drop_needless_relics(view);
         }
         to_examine.retain(|log| {
             let Some(kept) = logs.get_mut(log) else { return false };
@@ -195,13 +194,19 @@ impl Keeper {
             kept.get(&log).is_none_or(|kept| kept.duty.tenure.is_none() && kept.duty.roster.is_some())
         };
         if !is_retired() {
-            let own_stamp =
-                self.logs.borrow().get(&log).and_then(|kept| Some(kept.duty.roster.as_ref()?.stamp));
+            let own = || {
+                let logs = self.logs.borrow();
+                logs.get(&log).map(|kept| (kept.duty.roster.as_ref().map(|it| it.stamp), kept.duty.invited))
+            };
+            let before = own();
             let answers = logs.poll(log, Purpose::Verify).await;
             if let Some(kept) = self.logs.borrow_mut().get_mut(&log) {
-                kept.finding = Finding::of(&answers, own_stamp);
+                kept.finding = Finding::of(&answers, before.and_then(|(stamp, _)| stamp));
             }
             if let Some(roster) = answers.standing_roster() {
+                if own() == before && answers.is_strong() {
+                    self.leave_other_branch(log, &roster);
+                }
                 self.retire(log, roster);
             }
         }

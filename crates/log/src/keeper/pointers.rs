@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::Keeper;
 use super::kept::Kept;
 use crate::PATIENCE;
-use crate::messages::{Ask, Point, Standing};
-use crate::roster::{Roster, Stamp};
+use crate::messages::{Ask, Point, Refusal, Standing};
+use crate::roster::Roster;
 
 /// Keeps the duty small. A keeper that has outlasted so many others keeps its pointer for good.
 const PEERS_MAX: usize = 64;
@@ -51,24 +51,30 @@ impl FormerPeers {
 
 impl Keeper {
     /// Says whether this node now durably knows that roster, or a later one.
-    pub(super) async fn point(self: Rc<Self>, _: NodeId, Point { log, roster }: Point) -> bool {
-        let version = roster.stamp;
-        if self.wal.room(0) != Room::None && !roster.nodes().contains(&self.peers.me()) {
-            self.drop_relic(log);
-            self.logs.borrow_mut().entry(log).or_insert_with(|| Kept::new(log, self.peers.me()));
-            self.retire(log, roster);
+    pub(super) async fn point(
+        self: Rc<Self>,
+        _: NodeId,
+        Point { log, roster }: Point,
+    ) -> Result<bool, Refusal> {
+        if let Some(kept) = self.logs.borrow().get(&log) {
+            kept.check_rank(roster.ancestry.branch(), roster.stamp.generation)?;
         }
-        let known = self.logs.borrow().get(&log).and_then(|kept| Some(kept.duty.roster.as_ref()?.stamp));
+        if self.wal.room(0) != Room::None && !roster.nodes().contains(&self.peers.me()) {
+            self.logs.borrow_mut().entry(log).or_insert_with(|| Kept::new(log));
+            self.retire(log, roster.clone());
+        }
+        let knows = |kept: &Kept| kept.duty.roster.as_ref().is_some_and(|mine| mine.is_at_least(&roster));
+        let is_known = self.logs.borrow().get(&log).is_some_and(knows);
         self.sync().await;
-        known >= Some(version)
+        Ok(is_known)
     }
 
-    /// The version that the log's pointer leads to, and the former peers, unless it must be kept for good.
-    fn droppable_pointer(&self, log: LogId) -> Option<(Stamp, Vec<NodeId>)> {
+    /// The roster that the log's pointer leads to, and the former peers, unless it must be kept for good.
+    fn droppable_pointer(&self, log: LogId) -> Option<(Roster, Vec<NodeId>)> {
         let logs = self.logs.borrow();
         let duty = &logs.get(&log).filter(|kept| kept.duty.tenure.is_none())?.duty;
         let FormerPeers::Known(peers) = &duty.former_peers else { return None };
-        Some((duty.roster.as_ref()?.stamp, peers.clone()))
+        Some((duty.roster.clone()?, peers.clone()))
     }
 
     /// Forgets a log that has left this node, once its homes lead to it and no former peer is left behind.
@@ -76,7 +82,7 @@ impl Keeper {
         let view = self.peers.view();
         let homes = view.keepers(log.partition());
         let pointer = self.droppable_pointer(log).filter(|_| !homes.contains(&self.peers.me()));
-        let Some((version, mut peers)) = pointer.clone() else { return };
+        let Some((roster, mut peers)) = pointer.clone() else { return };
         peers.retain(|&peer| !view.is_removed(peer) && !view.is_replaced(peer));
         if !peers.iter().all(|&peer| view.is_up(peer)) {
             return;
@@ -88,7 +94,7 @@ impl Keeper {
         });
         let answers: Map<NodeId, Standing> = join_all(asks).await.into_iter().flatten().collect();
 
-        let knows = |standing: &Standing| standing.roster.as_ref().is_some_and(|it| it.stamp >= version);
+        let knows = |standing: &Standing| standing.roster.as_ref().is_some_and(|it| it.is_at_least(&roster));
         let has_moved_on = |peer| answers.get(peer).is_some_and(|it| it.seat.is_none() || knows(it));
         let homes_know =
             homes.iter().filter_map(|home| answers.get(home)).filter(|it| knows(it)).count() >= COPIES;

@@ -15,7 +15,7 @@ use crate::record::{Mark, Payload, Record};
 impl Keeper {
     pub(super) async fn recall(self: Rc<Self>, _: NodeId, recall: Recall) -> Vec<Record> {
         let log = recall.log;
-        let stub_at = |position| self.with_kept_or_relic(log, |kept| kept.records.get(&position).cloned());
+        let stub_at = |position| self.logs.borrow().get(&log)?.records.get(&position).cloned();
         // No taker asks for more than a batch, or one record, so the rest of a longer list is left out.
         let (bounds, mut weight) = (self.peers.rt().bounds(), 0);
         let fitting = recall.positions.iter().take_while(|&&position| {
@@ -35,14 +35,16 @@ impl Keeper {
         records.collect()
     }
 
-    pub(super) async fn read_mark(self: Rc<Self>, _: NodeId, ReadMark(log): ReadMark) -> Option<Mark> {
-        let head_now = || self.with_kept_or_relic(log, |kept| kept.mark);
+    pub(super) async fn read_mark(self: Rc<Self>, _: NodeId, read: ReadMark) -> Option<Mark> {
+        let ReadMark { log, only_if_seated } = read;
+        let head_now =
+            || self.logs.borrow().get(&log).filter(|it| !only_if_seated || self.is_seated(it))?.mark;
         loop {
             let mut head = head_now()?;
             let key = Key { log, position: MARK };
             let state =
                 self.check(key, self.drive_time.measure(self.peers.rt(), self.wal.read(key)).await)?;
-            if head_now()?.through == head.through {
+            if head_now().map(|now| (now.through, now.author))? == (head.through, head.author) {
                 if broken(Rule::ReportLastPosition) {
                     head.through.0 = u64::MAX;
                 }
@@ -68,7 +70,6 @@ impl Keeper {
         if let Some(kept) = self.logs.borrow_mut().get_mut(&log) {
             kept.lose(&self.wal, position, self.peers.rt().random());
         }
-        self.drop_relic(log);
         self.touch(log);
     }
 }

@@ -15,19 +15,16 @@ pub(super) struct Finding {
     /// and keepers that seemed to have lost it may only have been asked before they were given it.
     own_stamp: Option<Stamp>,
     roster: Roster,
-    lost: Vec<Seat>,
-    unproven: Vec<Seat>,
+    trusts: Vec<(Seat, Trust)>,
     further_witnesses: Vec<NodeId>,
 }
 
 impl Finding {
     pub fn of(answers: &Answers, own_stamp: Option<Stamp>) -> Option<Self> {
         let roster = answers.obstacle().and(answers.roster.clone())?;
-        let those = |trust| roster.all_seats().filter(|&seat| answers.trust(seat) == trust).collect();
         Some(Self {
             own_stamp,
-            lost: those(Trust::Lost),
-            unproven: those(Trust::Unproven),
+            trusts: roster.all_seats().map(|seat| (seat, answers.trust(seat))).collect(),
             further_witnesses: answers.further_witnesses(),
             roster,
         })
@@ -37,23 +34,29 @@ impl Finding {
 impl Kept {
     fn obstacle(&self, view: &View, absent: &[NodeId]) -> Option<Obstacle> {
         let mine = self.duty.roster.as_ref().filter(|_| self.duty.tenure.is_some())?;
-        let is_current = |it: &&Finding| it.own_stamp == Some(mine.stamp) && it.roster.stamp >= mine.stamp;
+        let is_current = |it: &&Finding| it.own_stamp == Some(mine.stamp) && it.roster.is_at_least(mine);
         let finding = self.finding.as_ref().filter(is_current);
         let roster = finding.map_or(mine, |finding| &finding.roster);
         let is_silent = |node| !view.is_up(node) || absent.contains(&node);
-        let is_lost =
-            |seat: Seat| seat.is_given_up(view) || finding.is_some_and(|it| it.lost.contains(&seat));
+        let found = |seat| finding?.trusts.iter().find(|it| it.0 == seat).map(|&(_, trust)| trust);
+        let is_lost = |seat: Seat| match found(seat) {
+            // Its folder is back, under another id.
+            Some(Trust::Unproven) if view.is_replaced(seat.node) => false,
+            trust => seat.is_given_up(view) || trust.is_some_and(Trust::is_loss),
+        };
         let is_trusted = |seat: Seat| {
-            let is_unproven = !seat.is_current(view) || finding.is_some_and(|it| it.unproven.contains(&seat));
+            let is_unproven = !seat.is_current(view) || found(seat) == Some(Trust::Unproven);
             !is_silent(seat.node) && !is_lost(seat) && !is_unproven
         };
         if !roster.provisional && roster.has_quorum(is_trusted) {
             return None;
         }
         // Removing a silent keeper makes it a lost one. One removal must be enough, so look that far ahead.
-        let may_be_lost = |seat| is_lost(seat) || is_silent(seat.node);
-        let further = finding.map_or(&[][..], |finding| &finding.further_witnesses);
-        Obstacle::find(self.log, roster, view, is_silent, may_be_lost, finding.is_some(), further)
+        let may_be_lost = |seat: Seat| found(seat) == Some(Trust::Lost) || is_silent(seat.node);
+        let mut witnesses = roster.witnesses(self.log, view, may_be_lost);
+        let further = finding.iter().flat_map(|finding| &finding.further_witnesses);
+        witnesses.extend(further.filter(|&&node| view.member(node).is_some()));
+        Obstacle::find(roster, view, witnesses, is_silent, is_lost, finding.is_some())
     }
 }
 

@@ -12,7 +12,7 @@ use kelpie_types::{Incarnation, NodeId};
 
 use super::{Shared, State, Writer};
 use crate::PATIENCE;
-use crate::messages::{OptionalMove, Point};
+use crate::messages::{OptionalMove, Point, Refusal};
 use crate::roster::Stamp;
 
 /// A move that takes longer no longer keeps this node's other logs from beginning theirs.
@@ -92,7 +92,12 @@ impl Shared {
         };
         let calls = missing.into_iter().map(async |pointer| {
             let point = Point { log: self.log, roster: roster.clone() };
-            let is_stored = self.logs.call_synced(pointer.home, point, PATIENCE).await == Ok(true);
+            let reply = self.logs.call_synced(pointer.home, point, PATIENCE).await;
+            if let Ok(Err(Refusal::Fenced(by))) = reply {
+                self.logs.saw(by);
+                self.depose("a home knows a later generation, in another branch");
+            }
+            let is_stored = reply == Ok(Ok(true));
             if is_stored {
                 let pointers = &mut self.state.borrow_mut().pointers;
                 pointers.retain(|older| older.home != pointer.home);

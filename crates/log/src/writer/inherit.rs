@@ -49,6 +49,7 @@ impl Writer {
         // Where every seat is needed, starting again can't do without a slow one.
         let limit = if must_store.is_empty() { TAKEOVER_STALL_MAX } else { SYNC_TIMEOUT };
         self.within(limit, shared.until(&shared.seating, is_stored)).await?;
+        shared.state.borrow_mut().roster.begin_proposed_branch();
         self.leave_evacuated_set();
         Ok(())
     }

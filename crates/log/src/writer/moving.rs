@@ -143,6 +143,7 @@ impl Shared {
         let install = Install {
             log: self.log,
             stamp,
+            branch: self.state.borrow().roster.ancestry.branch(),
             is_creation: false,
             optional_move: self.state.borrow().optional_move,
         };

@@ -270,9 +270,7 @@ fn later_files_of_the_very_epoch_that_was_restored_overwrite_nothing() {
     });
 }
 
-// Known issue: bug 700.
 #[test]
-#[should_panic(expected = "a disk that was created since the restore is gone")]
 fn later_files_of_the_very_epoch_that_was_restored_destroy_no_new_disk() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let creation = DiskCommand::Create { size: SLOT };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_fake::DriveImage;
-use kelpie_front::{ClusterCommand, Health};
+use kelpie_front::{ClusterCommand, DiskCommand, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -51,6 +51,11 @@ async fn start_unmounted(cluster: &Cluster, nodes: &[usize]) -> Vec<(usize, Driv
 }
 
 async fn mount_and_restart(cluster: &Cluster, folders: &[(usize, DriveImage)]) {
+    mount_and_restart_among(cluster, folders, &[]).await;
+}
+
+/// The `dead` stay off.
+async fn mount_and_restart_among(cluster: &Cluster, folders: &[(usize, DriveImage)], dead: &[usize]) {
     for (node, folder) in folders {
         cluster.machine(*node).kill();
         cluster.machine(*node).drive().restore(folder);
@@ -58,7 +63,10 @@ async fn mount_and_restart(cluster: &Cluster, folders: &[(usize, DriveImage)]) {
     }
     cluster.sleep(secs(30)).await;
     // A service manager starts again those that have given up their identity.
-    cluster.nodes().filter(|&node| cluster.try_server(node).is_none()).for_each(|node| cluster.start(node));
+    cluster
+        .nodes()
+        .filter(|&node| cluster.try_server(node).is_none() && !dead.contains(&node))
+        .for_each(|node| cluster.start(node));
     cluster.sleep(secs(30)).await;
 }
 
@@ -201,39 +209,103 @@ fn a_folder_that_is_mounted_only_after_the_salvage_changes_no_answer() {
     });
 }
 
-/// Kills the last two keepers, one of which is salvaging the log, so long after they have stored its new roster.
-async fn interrupt_salvage(cluster: &Cluster, operator: usize, survivors: &[usize], delay: Duration) {
+/// Restarts the survivors, so long after the first has stored a set of this size that seats them and one more.
+async fn interrupt_takeover(
+    cluster: &Cluster,
+    survivors: &[usize],
+    also_seated: usize,
+    size: usize,
+    delay: Duration,
+) {
     let is_theirs = |set: &Vec<String>| {
-        set.len() == 2 && survivors.iter().all(|&node| set.contains(&cluster.member(node).name))
+        let mut nodes = survivors.iter().chain([&also_seated]);
+        set.len() == size && nodes.all(|&node| set.contains(&cluster.member(node).name))
     };
-    let interruption = async {
-        let server = cluster.server(survivors[1]);
+    let roster_is_stored = async {
+        let server = cluster.server(survivors[0]);
         while !server.call(async |node| node.known_sets()).await.unwrap().iter().any(is_theirs) {
             cluster.sleep(Duration::from_micros(100)).await;
         }
-        cluster.sleep(delay).await;
-        survivors.iter().for_each(|&node| cluster.start(node));
     };
-    let server = cluster.server(operator);
-    let rt = cluster.rt();
-    let acceptance = server.administer(ClusterCommand::AcceptLoss { lost: Vec::new() });
-    let (_, interrupted) = futures::join!(acceptance, rt.timeout(secs(10), interruption));
-    assert!(interrupted.is_ok(), "the salvage never began");
-    cluster.sleep(secs(30)).await;
+    cluster.rt().timeout(secs(60), roster_is_stored).await.expect("the takeover never began");
+    cluster.sleep(delay).await;
+    survivors.iter().for_each(|&node| cluster.start(node));
 }
 
-// Known issue: bug 711.
+const INTERRUPTIONS: [(u64, u64); 6] = [(0, 100), (0, 300), (0, 500), (1, 100), (1, 300), (1, 500)];
+
+/// With one dead host the real folders are only keepers that can't prove their memory, so there is no salvage to
+/// interrupt. The last two keepers restart in the middle of `accept-loss` all the same.
 #[test]
-#[should_panic(expected = "wrong answer in slot")]
 fn a_salvage_that_is_interrupted_still_takes_up_the_records_of_a_folder_that_was_only_unmounted() {
-    for (seed, delay) in (0..2).flat_map(|seed| [100, 300, 500].map(|delay| (seed, delay))) {
+    for (seed, delay) in INTERRUPTIONS {
         Cluster::simulate(seed, Layout::of(8), async |cluster| {
             let (three, survivors) = lose_power_after(&cluster, Duration::ZERO).await;
             let folders = start_unmounted_beside_dead(&cluster, &three, 1).await;
             mount_and_restart(&cluster, &folders).await;
-            interrupt_salvage(&cluster, three[1], &survivors, Duration::from_micros(delay)).await;
+            let server = cluster.server(three[1]);
+            assert!(server.status().await.unwrap().stranded.is_empty(), "one loss needs no salvage");
+            let interruption = async {
+                cluster.sleep(Duration::from_micros(delay)).await;
+                survivors.iter().for_each(|&node| cluster.start(node));
+            };
+            let _ = futures::join!(
+                server.administer(ClusterCommand::AcceptLoss { lost: Vec::new() }),
+                interruption
+            );
+            cluster.sleep(secs(30)).await;
             accept_any_loss(&cluster).await;
             expect_recovery(&cluster, 2).await;
         });
     }
+}
+
+/// Three of the five keepers are dead, and the only one left with the write was unmounted.
+#[test]
+fn a_salvage_of_three_dead_keepers_seats_the_real_folder_and_may_be_interrupted() {
+    for (seed, delay) in INTERRUPTIONS {
+        Cluster::simulate(seed, Layout::of(8), async |cluster| {
+            let (three, survivors) = lose_power_after(&cluster, Duration::ZERO).await;
+            let folders = start_unmounted_beside_dead(&cluster, &three, 2).await;
+            cluster.sleep(secs(30)).await;
+            cluster.destroy(survivors[1]);
+            mount_and_restart_among(&cluster, &folders, &[three[0], three[1], survivors[1]]).await;
+            let (server, lost) = (cluster.server(three[2]), vec![cluster.member(survivors[1]).name.clone()]);
+            let delay = Duration::from_micros(delay);
+            let interruption = interrupt_takeover(&cluster, &survivors[..1], three[2], 2, delay);
+            let _ = futures::join!(server.administer(ClusterCommand::AcceptLoss { lost }), interruption);
+            cluster.sleep(secs(30)).await;
+            accept_any_loss(&cluster).await;
+            expect_slots(&open(&cluster, "disk").await, SLOTS, 2).await;
+        });
+    }
+}
+
+/// No other node has a roster of its log.
+#[test]
+fn a_disk_that_was_created_while_only_those_three_were_up_is_whole() {
+    Cluster::simulate(0, Layout::of(8), async |cluster| {
+        let voters = cluster.server(0).status().await.unwrap().voters;
+        let (others, three): (Vec<_>, Vec<_>) =
+            cluster.nodes().partition(|&node| voters.contains(&cluster.member(node).name));
+        others.iter().for_each(|&node| cluster.machine(node).power_cut());
+        cluster.sleep(secs(10)).await;
+        // Only a name whose shard and whose log have three keepers among them can be created.
+        let (server, mut created) = (cluster.server(three[0]), None);
+        for name in (0..400).map(|index| format!("disk{index}")) {
+            let creation = server.execute(&name, DiskCommand::Create { size: SIZE });
+            if cluster.rt().timeout(secs(1), creation).await == Ok(Ok(())) {
+                created = Some(name);
+                break;
+            }
+        }
+        let disk = created.expect("no disk could be created");
+        write_slots(&server.open(&disk).await.unwrap(), SLOTS, 2).await;
+        three.iter().for_each(|&node| cluster.machine(node).power_cut());
+        others.iter().for_each(|&node| cluster.start(node));
+        let folders = start_unmounted_beside_dead(&cluster, &three, 1).await;
+        mount_and_restart(&cluster, &folders).await;
+        expect_slots(&open(&cluster, &disk).await, SLOTS, 2).await;
+        cluster.until_healthy(RECOVERY).await;
+    });
 }

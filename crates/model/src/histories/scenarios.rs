@@ -1,0 +1,144 @@
+//! The bounds within which restores are explored.
+
+use super::takeover::TakeoverEnd::{self, Appended, Briefed};
+use super::{HOMES, Loss, Nodes, Rule};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Design {
+    /// What Kelpie does.
+    Branches,
+    /// A catalog entry names the log's keepers and a term, and every weak takeover goes through it.
+    Registry,
+}
+
+/// How many of each step a stage may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Budget {
+    pub writes: u8,
+    pub moves: u8,
+    pub takeovers: u8,
+    pub losses: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    pub name: &'static str,
+    pub(super) design: Design,
+    /// Before the backup, between that and the restore, and afterwards.
+    pub(super) stages: [Budget; 3],
+    /// The second stage runs on copies, and the real cluster is never restored.
+    pub(super) is_drill: bool,
+    /// The sets of nodes that may go back, for backups that were made host by host.
+    pub(super) restored: &'static [Nodes],
+    pub(super) destinations: &'static [Nodes],
+    pub(super) interruptions: &'static [TakeoverEnd],
+    pub(super) losses: &'static [Loss],
+    pub(super) may_be_lost: Nodes,
+    /// Otherwise a write goes to the lowest or the highest quorum.
+    pub(super) tries_all_subsets: bool,
+}
+
+const fn budget(writes: u8, moves: u8, takeovers: u8, losses: u8) -> Budget {
+    Budget { writes, moves, takeovers, losses }
+}
+
+const NOTHING: Budget = budget(0, 0, 0, 0);
+const AWAY: Nodes = 0b1111_1000;
+
+const RESTORE: Scenario = Scenario {
+    name: "histories_restore",
+    design: Design::Branches,
+    stages: [NOTHING, budget(2, 0, 1, 0), budget(1, 0, 2, 2)],
+    is_drill: false,
+    restored: &[Nodes::MAX],
+    destinations: &[],
+    interruptions: &[],
+    losses: &[Loss::Undone],
+    may_be_lost: HOMES,
+    tries_all_subsets: false,
+};
+/// A folder that turns up is given a seat again.
+const RESEAT: Scenario = Scenario {
+    name: "histories_reseat",
+    stages: [NOTHING, budget(2, 0, 0, 0), budget(1, 1, 2, 2)],
+    destinations: &[HOMES],
+    may_be_lost: 0b11100,
+    ..RESTORE
+};
+const INTERRUPTED: Scenario = Scenario {
+    name: "histories_interrupted",
+    stages: [budget(1, 0, 0, 0), budget(0, 0, 1, 0), budget(0, 0, 3, 2)],
+    interruptions: &[Briefed(1), Briefed(3), Appended(1)],
+    losses: &[Loss::Undone, Loss::Backup, Loss::Emptied],
+    may_be_lost: 0b11001,
+    ..RESTORE
+};
+const HOST_BY_HOST: Scenario = Scenario {
+    name: "histories_host_by_host",
+    stages: [NOTHING, budget(2, 0, 1, 0), budget(1, 0, 2, 2)],
+    restored: &[0b00111, 0b01111, 0b11100],
+    may_be_lost: 0b11001,
+    ..RESTORE
+};
+const DRILL: Scenario = Scenario {
+    name: "histories_drill",
+    stages: [NOTHING, budget(1, 0, 2, 0), budget(1, 0, 1, 2)],
+    is_drill: true,
+    interruptions: &[Briefed(2), Appended(2)],
+    ..RESTORE
+};
+/// Either history may take the log away or bring it home, and the backup may be of the middle of a move.
+const MOVES: Scenario = Scenario {
+    name: "histories_moves",
+    stages: [budget(0, 1, 0, 0), budget(0, 1, 1, 0), budget(1, 0, 2, 2)],
+    destinations: &[HOMES, AWAY],
+    may_be_lost: 0b1001_1000,
+    ..RESTORE
+};
+const REAL_MOVES: Scenario = Scenario {
+    name: "histories_real_moves",
+    stages: [NOTHING, budget(1, 1, 0, 0), budget(1, 1, 2, 2)],
+    ..MOVES
+};
+
+const fn with_registry(name: &'static str, scenario: Scenario) -> Scenario {
+    Scenario { name, design: Design::Registry, ..scenario }
+}
+
+const REGISTRY: Scenario = with_registry("registry_restore", RESTORE);
+
+/// Checked by the tests.
+pub const QUICK: &[Scenario] =
+    &[RESTORE, RESEAT, INTERRUPTED, HOST_BY_HOST, DRILL, MOVES, REAL_MOVES, REGISTRY];
+
+/// Too big for the tests, or only of the design that wasn't built.
+pub const DEEP: &[Scenario] = &[
+    with_registry("registry_reseat", RESEAT),
+    with_registry("registry_interrupted", INTERRUPTED),
+    with_registry("registry_host_by_host", HOST_BY_HOST),
+    with_registry("registry_moves", MOVES),
+    with_registry("registry_real_moves", REAL_MOVES),
+    Scenario { name: "histories_all_quorums", tries_all_subsets: true, ..RESTORE },
+    Scenario {
+        name: "histories_interrupted_moves",
+        stages: [NOTHING, budget(1, 1, 0, 0), budget(1, 1, 3, 2)],
+        interruptions: &[Briefed(2), Appended(1)],
+        ..MOVES
+    },
+    Scenario {
+        name: "histories_moves_any_loss",
+        losses: INTERRUPTED.losses,
+        may_be_lost: Nodes::MAX,
+        ..MOVES
+    },
+];
+
+/// Each rule, with a scenario that is safe with it and unsafe without.
+pub const NEEDED: &[(Rule, Scenario)] = &[
+    (Rule::Branches, RESTORE),
+    (Rule::ProposeFirst, INTERRUPTED),
+    (Rule::RecordsBeginBranch, DRILL),
+    (Rule::InstallDiscards, RESEAT),
+    (Rule::HearThreeRosters, MOVES),
+    (Rule::Floor, REGISTRY),
+];
