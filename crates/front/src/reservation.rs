@@ -102,7 +102,7 @@ pub struct Grant {
 }
 
 /// The secret that tells a VM's QEMU at one node from every other client.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token(pub u128);
 
 impl fmt::Debug for Token {

@@ -10,7 +10,9 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use kelpie_model::Search;
-use kelpie_model::suite::{BRANCHES, EPOCHS, HISTORIES, LOG, OBJECTS, POINTERS, READS, STAGING, Suite};
+use kelpie_model::suite::{
+    BRANCHES, EPOCHS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, STAGING, Suite,
+};
 
 /// Runs what the arguments select from this suite, and says of each run whether it held.
 fn run<S: Copy, R: Copy + Debug>(suite: &Suite<S, R>, arguments: &[String]) -> Vec<bool> {
@@ -46,6 +48,7 @@ fn main() -> ExitCode {
         run(&OBJECTS, &arguments),
         run(&POINTERS, &arguments),
         run(&READS, &arguments),
+        run(&RESERVATIONS, &arguments),
         run(&STAGING, &arguments),
         run(&EPOCHS, &arguments),
     ]

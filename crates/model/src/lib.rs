@@ -12,6 +12,7 @@ pub mod log;
 pub mod objects;
 pub mod pointers;
 pub mod reads;
+pub mod reservations;
 pub mod staging;
 pub mod suite;
 

@@ -1,7 +1,7 @@
 //! A model's scenarios and rules, in the one shape that the tests and the `deep` example run.
 
 use crate::check::{Report, Search};
-use crate::{branches, epochs, histories, log, objects, pointers, reads, staging};
+use crate::{branches, epochs, histories, log, objects, pointers, reads, reservations, staging};
 
 pub struct Suite<S: 'static, R: 'static> {
     /// Checked by the tests.
@@ -67,6 +67,16 @@ pub const READS: Suite<reads::scenarios::Scenario, reads::Rule> = Suite {
     hunt: Search::BreadthFirst,
     name: |scenario| scenario.name,
     explore: reads::explore,
+};
+
+pub const RESERVATIONS: Suite<reservations::Scenario, reservations::Rule> = Suite {
+    quick: reservations::QUICK,
+    deep: reservations::DEEP,
+    needed: reservations::NEEDED,
+    harmless: &[],
+    hunt: Search::BreadthFirst,
+    name: reservations::Scenario::name,
+    explore: reservations::explore,
 };
 
 pub const POINTERS: Suite<pointers::scenarios::Scenario, pointers::Rule> = Suite {

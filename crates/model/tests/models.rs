@@ -3,7 +3,9 @@
 use std::fmt::Debug;
 
 use kelpie_model::Search;
-use kelpie_model::suite::{BRANCHES, EPOCHS, HISTORIES, LOG, OBJECTS, POINTERS, READS, STAGING, Suite};
+use kelpie_model::suite::{
+    BRANCHES, EPOCHS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, STAGING, Suite,
+};
 
 /// Every quick scenario is safe and reaches what it is for, and stays so without a harmless rule.
 fn holds<S: Copy, R: Copy + Debug>(suite: Suite<S, R>) {
@@ -74,6 +76,16 @@ fn reads_are_safe() {
 #[test]
 fn reads_need_their_rules() {
     needs_its_rules(READS);
+}
+
+#[test]
+fn reservations_are_safe() {
+    holds(RESERVATIONS);
+}
+
+#[test]
+fn reservations_need_their_rules() {
+    needs_its_rules(RESERVATIONS);
 }
 
 #[test]

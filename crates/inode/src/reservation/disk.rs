@@ -8,7 +8,7 @@ use super::{LastWrite, Outage, Part, RelayChange, RelayRecord, Reservation, Rese
 use crate::{Meta, Verdict};
 
 /// What a disk keeps of its clients, whatever becomes of its reservation.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Guests {
     /// That of its last reservation.
     outage: Outage,

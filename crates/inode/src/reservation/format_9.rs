@@ -20,7 +20,7 @@ use super::{Application, LastWrite, Outage, Part, Reservation, Server, Socket, m
 use crate::Meta;
 
 /// What a reservation keeps from that format.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Legacy {
     /// An attachment ended while it may have had writes that were answered and not saved.
     writes_lost: bool,

@@ -26,7 +26,7 @@ pub use relay::{NamedRelay, RelayChange, RelayRecord};
 use serde::{Deserialize, Serialize};
 pub use settings::{Fault, Outage, Socket};
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
     /// Tells it from the disk's other reservations.
     id: Position,
@@ -45,7 +45,7 @@ pub struct Reservation {
 }
 
 /// One node's right to serve the VM.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     /// The record that began it.
     pub id: Position,
@@ -65,7 +65,7 @@ pub struct Part {
 }
 
 /// The process that last attached through a part. Two can run under one name, if the first was only paused.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Server {
     pub life: Life,
     /// How often that has changed, so that no value comes back.
@@ -79,7 +79,7 @@ impl Server {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LastWrite {
     pub attachment: u64,
     pub serial: u64,

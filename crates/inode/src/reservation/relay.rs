@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{Fault, Part};
 use crate::Verdict;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NamedRelay {
     pub id: u64,
     /// How many the part had named before.
@@ -19,14 +19,14 @@ pub struct NamedRelay {
 }
 
 /// It has no ticket, and is harmless to repeat or to deliver late.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayRecord {
     pub token: Token,
     pub relay: u64,
     pub change: RelayChange,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RelayChange {
     /// `seen` is [`Part::relays_named`] when the record was made, so that a late copy displaces no later relay.
     Name {

@@ -2,4 +2,5 @@
 
 mod costs;
 mod flat_model;
+mod old_reservations;
 mod store;

@@ -77,8 +77,8 @@ fn seeds_that_once_showed_a_returned_node_as_silent() {
 }
 
 #[test]
-fn reserved_disks_meet_restarts_replacements_migrations_losses_and_intruders() {
-    let mut seen = [0; 5];
+fn reserved_disks_meet_restarts_replacements_migrations_and_intruders() {
+    let mut seen = [0; 4];
     for seed in 404..704 {
         let met = run_seed(seed).work.vms;
         let counts = [met.restarts, met.replacements, met.switches, met.refusals];
@@ -87,7 +87,7 @@ fn reserved_disks_meet_restarts_replacements_migrations_losses_and_intruders() {
             return;
         }
     }
-    panic!("too few restarts, replacements, switches, losses or refusals met a VM: {seen:?}");
+    panic!("too few restarts, replacements, switches or refusals met a VM: {seen:?}");
 }
 
 #[test]

@@ -1,0 +1,80 @@
+//! Who may use a reserved disk, as `docs/reservations.md` has it.
+//!
+//! | For                                               | See       |
+//! |---------------------------------------------------|-----------|
+//! | tokens, one-way migrations and relays' ids        | `parts`   |
+//! | a relay's writes, sent again on a new connection  | `resends` |
+
+mod parts;
+mod resends;
+
+use crate::check::check;
+use crate::{Report, Search};
+
+/// The rules that can be switched off. Each comment says what happens instead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// A migration's destination gets the source's token.
+    OwnToken,
+    /// A part is served for as long as it is listed.
+    OneWay,
+    /// Any relay that has the token is let in.
+    LatestRelay,
+    /// A relay that has been served asks to be named again.
+    NamedOnce,
+    /// A request to be named counts however late it comes.
+    NamedInOrder,
+    /// A relay sends a write although an earlier one to its blocks is unanswered.
+    HoldOverlaps,
+    /// A node opens a connection while it is still reading the last.
+    OneConnection,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Scenario {
+    /// The operator gives this many commands after the first `attach`, and starts this many QEMUs.
+    Parts { name: &'static str, commands: u8, clients: usize, has_relays: bool },
+    /// The guest makes this many writes to one block, and the relay loses this many connections.
+    Resends { writes: u8, breaks: u8 },
+}
+
+impl Scenario {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Parts { name, .. } => name,
+            Self::Resends { .. } => "resends",
+        }
+    }
+}
+
+const TOKENS: Scenario = Scenario::Parts { name: "tokens", commands: 4, clients: 2, has_relays: false };
+const RELAYS: Scenario = Scenario::Parts { name: "relays", commands: 1, clients: 2, has_relays: true };
+const RESENDS: Scenario = Scenario::Resends { writes: 3, breaks: 2 };
+
+/// Checked by the tests.
+pub const QUICK: &[Scenario] = &[TOKENS, RELAYS, RESENDS];
+
+/// Too big for the tests.
+pub const DEEP: &[Scenario] =
+    &[Scenario::Parts { name: "relays_and_tokens", commands: 3, clients: 2, has_relays: true }];
+
+/// Each rule, with a scenario that is safe with it and unsafe without.
+pub const NEEDED: &[(Rule, Scenario)] = &[
+    (Rule::OwnToken, TOKENS),
+    (Rule::OneWay, TOKENS),
+    (Rule::LatestRelay, RELAYS),
+    (Rule::NamedOnce, RELAYS),
+    (Rule::NamedInOrder, RELAYS),
+    (Rule::HoldOverlaps, RESENDS),
+    (Rule::OneConnection, RESENDS),
+];
+
+/// Visits every state of a scenario, with all the rules or without one.
+pub fn explore(scenario: Scenario, without: Option<Rule>, search: Search) -> Report {
+    match scenario {
+        Scenario::Parts { commands, clients, has_relays, .. } => {
+            check(parts::Parts { commands, clients, has_relays, without }, search)
+        }
+        Scenario::Resends { writes, breaks } => check(resends::Resends { writes, breaks, without }, search),
+    }
+}
