@@ -1,5 +1,7 @@
 # A disk belongs to its VM
 
+Two parts of this design were later replaced: [lost writes](no-writeback.md), and [the one token](part-tokens.md) with its migrations that could go back and forth.
+
 **The problem.** Outside testing of f926cf4 took a running VM's disk in six ways, all with a client that gave only the disk's name. We wrote a test for each, in `cluster/reservations.rs`,
 and ran them against that commit with the bare name in place of the export. All six failed:
 

@@ -1,8 +1,14 @@
 # Bug 112: a guest that is moved while it is suspended has its fsync succeed over a lost write
 
-Status: partly fixed.
+Status: fixed.
 
-Known issue: if a vhost-user guest loses cached writes, is saved while it is suspended, and is restored after `kelpie disk attach --force`, its `fsync` succeeds over the lost writes. After a loss, discard any saved state of the VM, as `disk show` and `disk attach` advise.
+## How it ended
+
+[Every answered write is now saved](../no-writeback.md), and `writeback` has gone. So no guest can believe in a write that is lost. A disk on which fa0616ac left such a loss still needs `attach --force`, which is still the operator's word that the guest boots afresh.
+
+`however_a_vm_ends_its_answered_writes_are_kept_and_its_disk_needs_no_force` has the old schedules, and `a_vm_that_may_believe_in_lost_writes_is_refused_until_it_is_replaced` has the disks of fa0616ac.
+
+The rest of this page is from before that.
 
 ## How it showed
 

@@ -1,8 +1,14 @@
 # Bug 205: a vhost-user VM that has lost cached writes needs an operator before it can boot
 
-Status: open.
+Status: fixed.
 
-Known issue: if a node or its host crashes within about a second of a vhost-user guest's cached write to a `writeback` disk, that VM gets only errors even after a reboot, until you run `kelpie disk attach --force`. `disk show` says so.
+## How it ended
+
+[Every answered write is now saved](../no-writeback.md), and `writeback` has gone. So a crash is only a pause, and nothing has to tell a reboot from a waking.
+
+`a_vm_carries_on_after_its_node_has_died_with_a_write_under_way` has the crash.
+
+The rest of this page is from before that.
 
 ## How it showed
 

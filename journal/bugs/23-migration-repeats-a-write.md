@@ -12,7 +12,7 @@ Answers go out of order. The in-flight records say which requests are left, but 
 
 ## Fix
 
-A guest whose rings are in use is served by another QEMU only on a hand-over in the disk's log ([the rule](../../docs/reservations.md#handing-over-a-vhost-user-guest); `front/device.rs`, `vhost/session/`).
+A guest whose rings are in use is served by another QEMU only on a hand-over in the disk's log (the rule; `front/device.rs`, `vhost/session/`).
 The source's node commits one after each clean stop of all the rings, and any later start voids it. That covers pauses, `virsh save` and bare names too. Without one the destination answers nothing,
 since even an error could be a second answer, and says why in its log and in `disk show` (`stranded_at`).
 

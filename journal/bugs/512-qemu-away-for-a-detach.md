@@ -1,8 +1,14 @@
 # Bug 512: a later `migrate` lets in a QEMU that was away for an unforced `detach`
 
-Status: partly fixed.
+Status: fixed.
 
-Known issue: If an NBD QEMU at a migration's destination is left running, its connection is closed or reset from its own side, as by a firewall, before it has sent its first write, and its node is detached without `--force` before it reconnects, a later `disk migrate` to that node lets it back in, and it can overwrite newer data. So it does any NBD QEMU that was cut off, if another client has since come and gone at its node, and either that one wrote or the node had restarted. Stop a node's QEMU before you detach that node, or use the reservation's socket.
+## How it ended
+
+[Each part now has a token of its own](../part-tokens.md), which works only at its node and is never given out again. So a later migration's destination has another export than the QEMU that was away, and nothing depends on how a client left.
+
+The expected failures were `a_destination_that_hung_up_before_its_first_write_is_not_let_in_by_a_later_migration` and what is now the last case of `no_visitor_vouches_for_a_qemu_that_was_cut_off`.
+
+The rest of this page is from before that.
 
 ## How it showed
 

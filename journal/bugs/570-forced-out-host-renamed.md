@@ -1,8 +1,14 @@
 # Bug 570: a host that was detached by force gets its old QEMU back in under another name
 
-Status: partly fixed.
+Status: fixed.
 
-Known issue: If an NBD QEMU was cut off by `detach --force` and is left running, and its node's NBD address then reaches another member whose own flags don't change, as a floating IP address or a DNS name can, that QEMU can get back in and overwrite newer data. So it may if the address passes to a migration's other node before any `detach`, and its old node has had another client since, or still takes it to be connected. Stop a host's QEMUs before you reuse its address.
+## How it ended
+
+[Each part now has a token of its own](../part-tokens.md), which works only at its node and is never given out again. So it doesn't matter which node an old QEMU reaches, and nothing depends on addresses.
+
+`a_node_that_a_forced_out_hosts_address_floats_to_does_not_let_its_qemu_in` was the expected failure. It now tries the old export at every node.
+
+The rest of this page is from before that.
 
 ## How it showed
 

@@ -1,8 +1,14 @@
 # Bug 767: migrating back to a node whose NBD QEMU was killed needs `--force`
 
-Status: open.
+Status: fixed.
 
-Known issue: if an NBD QEMU is killed with SIGKILL or crashes, at a migration's source or at a destination that has written, a later `kelpie disk migrate` to that node is refused without `--force`, even at a reservation's socket. So it is if that node was restarted, and detached before a client had come and gone or a vhost-user guest had made a request, or after a cancelled migration back to a node that was never detached, or if the VM has only read at that node since its connection was cut, or since a cancelled migration there that no `detach` followed. End QEMU with SIGTERM, and give `--force` once the old one has gone. Nothing is lost.
+## How it ended
+
+[Each part now has a token of its own](../part-tokens.md), which works only at its node and is never given out again. So a migration back lets no old QEMU in, and `migrate --force` has gone.
+
+`a_vm_migrates_back_to_a_node_whose_nbd_qemu_was_killed` was the expected failure.
+
+The rest of this page is from before that.
 
 ## How it showed
 

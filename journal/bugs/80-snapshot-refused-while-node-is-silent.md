@@ -1,8 +1,14 @@
 # Bug 80: a snapshot or migration is refused while a reserved `writeback` disk's node is silent
 
-Status: partly fixed.
+Status: fixed.
 
-Known issue: if a reserved `writeback` disk's node stops answering within a second or so of an unflushed write, `snapshot create` and `disk migrate` are refused until the node is back, or until `--force` has ended its part.
+## How it ended
+
+[Every answered write is now saved](../no-writeback.md), and `writeback` has gone. So a silent node has nothing that a snapshot or a migration could miss, and neither is refused. The proof below assumed a write that only one node has.
+
+`a_busy_vms_disk_can_be_snapshotted_and_migrated_while_its_node_is_silent` was the expected failure. `no_answered_write_is_missed_among_flushes_on_other_queues` no longer allows a refusal.
+
+The rest of this page is from before that.
 
 ## How it showed
 
