@@ -123,7 +123,11 @@ impl Drives {
         let claimed =
             self.rt.timeout(ADD_TIMEOUT, self.claim(&entry)).await.map_err(|_| CommandError::Silent)??;
         let other = claimed.label.zip(self.cluster.get()).and_then(|(label, ours)| label.other_cluster(ours));
-        other.map_or(Ok(claimed), |other| Err(Unusable::OtherCluster(other).into()))
+        other.map_or(Ok(()), |other| Err(Unusable::OtherCluster(other)))?;
+        let epoch = self.rt.timeout(ADD_TIMEOUT, kelpie_store::peek_epoch(&*claimed.folder)).await;
+        let epoch = epoch.map_err(|_| CommandError::Silent)?.map_err(Unusable::File)?;
+        self.check_epoch(epoch)?;
+        Ok(claimed)
     }
 
     async fn drain(&self, drive: &Drive, on: bool) -> Result<(), CommandError> {

@@ -211,7 +211,9 @@ mod tests {
         let (env, mounts) = (process.env(), Rc::new(process.clone()));
         let config = Config { data_path: "/data".into(), paths: paths.into(), repair_after: Duration::MAX };
         world.run(async {
-            let drives = Drives::open(env.rt.clone(), env.folder, mounts, config, false).await.unwrap();
+            let drives = Drives::open(env.rt.clone(), env.folder, mounts, config, false, Default::default())
+                .await
+                .unwrap();
             drives.set_cluster(ClusterId(1));
             env.rt.sleep(Duration::from_secs(1)).await;
             slow.set_latency(Duration::from_secs(1)..=Duration::from_secs(1));

@@ -7,6 +7,7 @@
 mod commands;
 mod copies;
 mod drive;
+mod eras;
 mod health;
 mod label;
 mod mirrored;
@@ -32,8 +33,8 @@ pub use copies::Presence;
 use drive::{Drive, Volume};
 use kelpie_env::{FileError, Folder, Mounts, Rt, Signal};
 use kelpie_front::{DriveState, NodeDrives};
-pub use kelpie_store::peek_cluster as peek_store_cluster;
-use kelpie_types::{ClusterId, NodeId, Partition};
+pub use kelpie_store::{peek_cluster as peek_store_cluster, peek_epoch as peek_store_epoch};
+use kelpie_types::{ClusterId, History, NodeId, Partition};
 pub use label::{cluster_of, has_store, label_data_directory};
 pub use opening::Unusable;
 pub use seen_damage::Finding;
@@ -90,6 +91,7 @@ pub struct Drives {
     is_on_copy: bool,
     /// No drive but the data directory is served until this is known, since it may be another cluster's.
     cluster: Cell<Option<ClusterId>>,
+    history: RefCell<History>,
     node: Cell<Option<NodeId>>,
     losses_accepted: Cell<u64>,
     salvages: OnceCell<Box<dyn Salvages>>,
@@ -115,6 +117,7 @@ impl Drives {
         mounts: Rc<dyn Mounts>,
         config: Config,
         is_on_copy: bool,
+        history: History,
     ) -> Result<Rc<Self>, StartError> {
         let entries = registry::load(&*data_folder, &config).await?;
         let drives = Rc::new(Self {
@@ -126,6 +129,7 @@ impl Drives {
             mounts,
             is_on_copy,
             cluster: Cell::default(),
+            history: history.into(),
             node: Cell::default(),
             losses_accepted: Cell::default(),
             salvages: OnceCell::new(),
@@ -211,6 +215,9 @@ impl Drives {
         self.serving.replace(serving.filter_map(|drive| drive.volume()).collect());
         if let Some(volume) = drive.volume().filter(|_| was_serving != (state == DriveState::Ok)) {
             volume.set_serving(!was_serving);
+            if self.cluster.get().is_some_and(ClusterId::is_established) {
+                volume.store.set_epoch(self.history.borrow().epoch());
+            }
             if !was_serving {
                 let mut changes = self.changes.borrow_mut();
                 changes.has_gained_drive |= volume.store.usage().objects > 0;

@@ -236,7 +236,9 @@ mod tests {
         let (env, mounts) = (process.env(), Rc::new(process.clone()));
         let config = Config { data_path: "/data".into(), paths: paths.into(), repair_after: Duration::MAX };
         world.run(async {
-            let drives = Drives::open(env.rt.clone(), env.folder, mounts, config, false).await.unwrap();
+            let drives = Drives::open(env.rt.clone(), env.folder, mounts, config, false, Default::default())
+                .await
+                .unwrap();
             drives.set_cluster(ClusterId(1));
             env.rt.sleep(Duration::from_secs(1)).await;
             let (object, coverage) = (ObjectId::default(), Coverage::span(Position(4), Position(5)));

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use kelpie_env::{FileError, Folder, Rt, race};
 use kelpie_front::DriveState;
 use kelpie_store::{OpenError, Options, Store};
-use kelpie_types::ClusterId;
+use kelpie_types::{ClusterId, EpochId};
 
 use crate::Drives;
 use crate::drive::{Drive, Volume};
@@ -28,6 +28,14 @@ pub enum Unusable {
     #[error("it holds the objects of another cluster, {0}")]
     OtherCluster(ClusterId),
     #[error(
+        "the cluster was restored to a backup, and this drive is from after that backup ({0}); put back its backup of that time, or empty it"
+    )]
+    Undone(EpochId),
+    #[error(
+        "it is of an era that this node hasn't heard of ({0}); if it is a drill's, or from after the backup that the cluster was restored to, empty it"
+    )]
+    OtherEra(EpochId),
+    #[error(
         "it was away when `accept-loss` was run, and its copies could destroy what survived; to bring them back, remove it and start a new node with it, as the runbook says under \"Drives that missed a loss\", or else empty it"
     )]
     Stray,
@@ -45,7 +53,7 @@ pub enum Unusable {
 
 /// A folder that is locked, and is a drive or may become one.
 pub struct Claimed {
-    folder: Rc<dyn Folder>,
+    pub folder: Rc<dyn Folder>,
     pub label: Option<Label>,
     pub mount_point: String,
 }
@@ -158,6 +166,7 @@ impl Drives {
             None => self.claim(&drive.entry()).await?,
         };
         self.refuse_if_foreign(drive, &*folder, label).await?;
+        self.refuse_if_of_other_history(drive, &*folder).await?;
         // A store without a label is never opened, so the label comes first.
         let label = match label {
             Some(label) => label,
@@ -177,7 +186,10 @@ impl Drives {
         self.changed.notify();
 
         let cluster = self.changed.until(|| self.cluster.get()).await;
+        // A bad read may have hidden the store's epoch until now, and an era may begin while it is being adopted.
+        self.check_epoch(volume.store.epoch())?;
         let label = self.adopt(drive, &volume, label, cluster).await?;
+        self.check_epoch(volume.store.epoch())?;
         drive.will_be_screened.set(false);
         volume.share.set(label.share);
         volume.losses_seen.set(Some(label.losses_seen));

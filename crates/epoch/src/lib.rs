@@ -1,6 +1,7 @@
 //! The epoch, a numbered membership list, and placement over it. Pure data and arithmetic:
 //! `kelpie-membership` agrees on epochs and spreads them.
 
+mod adoption;
 mod balance;
 mod placement;
 mod racks;
@@ -10,9 +11,10 @@ use std::fmt;
 use std::ops::Range;
 use std::rc::Rc;
 
+pub use adoption::{Evidence, begins_era, witnesses_needed};
 pub use balance::{Balancer, Plan, Usage, initial_weight};
 use kelpie_env::Address;
-use kelpie_types::{COPIES, ClusterId, Incarnation, Life, NodeId};
+use kelpie_types::{COPIES, ClusterId, EpochId, Eras, Incarnation, Life, Lineage, NodeId};
 pub use placement::Nodes;
 pub use racks::RackLoss;
 use serde::{Deserialize, Serialize};
@@ -198,22 +200,23 @@ pub struct Epoch {
     pub barred: BTreeSet<NodeId>,
     /// The numbers that were skipped each time that the cluster went on from copies of its voters' folders.
     pub undone: Vec<Range<u64>>,
+    pub eras: Eras,
 }
 
 /// An epoch that skips this many numbers or more undoes any that have them. A forced one skips fewer.
 pub const RESTORE_LEAP: u64 = 1_000_000;
 
-/// Whether a restore lies between the epochs with these numbers. Then they may be of different histories, and their
-/// nodes take nothing from each other until the lower has caught up. Half a leap allows for the epochs made since.
-pub fn is_leap_apart(one: u64, other: u64) -> bool {
-    one.abs_diff(other) > RESTORE_LEAP / 2
-}
-
 impl Epoch {
-    /// Whether an epoch with this number is of a history that a restore has undone. That history gave the same
-    /// positions to other writes, so nothing may be taken from a node that has had such an epoch.
-    pub fn has_undone(&self, number: u64) -> bool {
-        self.undone.iter().any(|skipped| skipped.contains(&number))
+    pub fn id(&self) -> EpochId {
+        EpochId { number: self.number, era: self.eras.current() }
+    }
+
+    pub fn lineage(&self, other: EpochId) -> Lineage {
+        self.eras.lineage(self.number, other)
+    }
+
+    pub fn voting_members(&self) -> impl Iterator<Item = &Member> {
+        self.voters.iter().filter_map(|&voter| self.member(voter))
     }
 
     pub fn member(&self, id: NodeId) -> Option<&Member> {

@@ -39,7 +39,7 @@ impl Service for Serving {
 struct Static;
 
 impl Membership for Static {
-    fn heard_of(&self, _: u64, _: &Address) {}
+    fn heard_of(&self, _: kelpie_types::EpochId, _: &Address) {}
 
     fn moved_to(&self, _: NodeId) -> Option<Address> {
         None

@@ -2,13 +2,12 @@
 
 use std::rc::Rc;
 
-use kelpie_env::Address;
 use kelpie_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{COUNT_MAX, Delta, Ledger, Stamp};
 use crate::node::Node;
-use crate::wire::Answer;
+use crate::wire::{Answer, Sender};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ballot {
@@ -77,6 +76,7 @@ impl Node {
             return Answer::Misdirected;
         }
         if self.acceptor.replace(state.clone()) != state {
+            state.accepted.iter().filter_map(|it| it.delta.era).for_each(|era| self.note_invitation(era));
             self.saver.request();
             self.agenda_grew.notify();
         }
@@ -85,6 +85,7 @@ impl Node {
         Answer::Vote {
             incarnation: self.saver.incarnation(),
             is_on_copy: self.is_on_copy(),
+            is_contested: self.encounters.borrow().contender().is_some(),
             promised: state.promised,
             accepted: state.accepted.filter(|_| matches!(step, Step::Prepare(_))),
         }
@@ -93,17 +94,20 @@ impl Node {
     /// The other end of a round's calls.
     pub async fn take_step(
         self: &Rc<Self>,
-        from: &Address,
+        from: &Sender,
         epoch: Stamp,
         voter: NodeId,
         step: Step,
         is_repeat: bool,
     ) -> Answer {
-        if epoch.number > self.ledger().number {
-            self.fetch(from).await;
+        if self.is_news(from.epoch()) {
+            self.fetch(&from.address).await;
         }
         if voter != self.identity.node {
             return Answer::Misdirected;
+        }
+        if matches!(step, Step::Probe) && self.encounters.borrow().contender() == Some(epoch) {
+            return Answer::Behind { incarnation: self.saver.incarnation() };
         }
         let is_news = |ballot: &Ballot| *ballot >= self.acceptor.borrow().promised;
         if let Some(ballot) = step.ballot().filter(|it| epoch == self.ledger().stamp() && is_news(it)) {

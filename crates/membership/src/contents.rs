@@ -15,7 +15,7 @@
 //! | is gone or has none | some         | any             | refused; may rejoin the label's cluster only       |
 
 use kelpie_env::{Env, FileError};
-use kelpie_types::ClusterId;
+use kelpie_types::{ClusterId, EpochId, History, Lineage};
 
 use crate::StartError;
 use crate::folder::peek;
@@ -30,9 +30,36 @@ pub struct Contents {
     pub logs_label: Option<ClusterId>,
     /// The cluster that the store names.
     pub store_label: Option<ClusterId>,
+    /// The epoch that the keeper's files name.
+    pub logs_epoch: Option<EpochId>,
+    /// The epoch in which the store last changed.
+    pub store_epoch: Option<EpochId>,
+}
+
+/// Files that can be restored without the identity beside them, and the epoch that they name.
+#[derive(Clone, Copy)]
+pub struct FileLabel {
+    files: &'static str,
+    epoch: EpochId,
+}
+
+impl FileLabel {
+    /// A later epoch of the same era passes: a backup of a running node may have that, and its cluster may go on from there.
+    pub(crate) fn check(self, history: &History) -> Result<(), StartError> {
+        match history.lineage(self.epoch) {
+            Lineage::Ancestor | Lineage::Ahead => Ok(()),
+            Lineage::Undone => Err(StartError::UndoneFiles { files: self.files, epoch: self.epoch }),
+            Lineage::Unknown => Err(StartError::FilesOfOtherEra { files: self.files, epoch: self.epoch }),
+        }
+    }
 }
 
 impl Contents {
+    pub fn epochs(&self) -> Vec<FileLabel> {
+        let labels = [("wal*", self.logs_epoch), ("store-*", self.store_epoch)];
+        labels.into_iter().filter_map(|(files, epoch)| Some(FileLabel { files, epoch: epoch? })).collect()
+    }
+
     /// The cluster that the folder's data is labelled with, one way or another.
     pub fn cluster(&self) -> Result<Option<ClusterId>, FileError> {
         match (&self.label, self.logs_label.or(self.store_label)) {
@@ -57,6 +84,12 @@ impl Contents {
             self.check_files(cluster)?;
         }
         let record = peek(env).await?;
+        if let Some(record) = &record {
+            // An era that the identity lacks may yet be heard of.
+            let history = record.history();
+            let is_undone = |label: &FileLabel| history.lineage(label.epoch) == Lineage::Undone;
+            self.epochs().into_iter().filter(is_undone).try_for_each(|label| label.check(&history))?;
+        }
         if let Some(ledger) = record.as_ref().map(|record| &record.ledger).filter(|ledger| ledger.number > 0)
         {
             // A label that can't be read is written again.

@@ -266,6 +266,7 @@ impl<'a> Draft<'a> {
             removed: self.removed,
             settings: self.settings,
             receipt: self.receipt,
+            era: None,
         }
     }
 }

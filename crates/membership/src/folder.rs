@@ -9,16 +9,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{ALIGNMENT, Address, Env, File, FileError, Folder, Rt, Signal, Witness};
-use kelpie_types::{ClusterId, Incarnation, NodeId, codec, crc32c};
+use kelpie_types::{ClusterId, EpochId, EraId, History, Incarnation, NodeId, codec, crc32c};
 use serde::{Deserialize, Serialize};
 
-use crate::StartError;
 use crate::acceptor::Acceptor;
 use crate::incarnation::{Digest, VoterMarker};
 use crate::ledger::{COUNT_MAX, Ledger};
+use crate::{StartError, format_9};
 
 /// The version of everything in the data folder, not only of this record.
-const FORMAT: u32 = 9;
+const FORMAT: u32 = 10;
 const MAGIC: &[u8; 8] = b"KELPIEMB";
 const CHECKSUM_AT: usize = 8;
 const FORMAT_AT: usize = 12;
@@ -34,13 +34,22 @@ pub struct Record {
     pub acceptor: Acceptor,
     /// A node of the cluster that this one is to join, having given up its own. It is kept until then.
     pub abandoned_for: Option<Address>,
+    /// The eras that it is a witness of, and has yet to get. The newest is first.
+    pub invitations: Vec<EraId>,
+    /// See [`History::given_up_in`].
+    pub given_up_in: Option<EpochId>,
 }
 
 impl Record {
     /// Of an empty folder.
     pub fn blank(rt: &Rt) -> Self {
         let ledger = Rc::new(Ledger::blank(ClusterId::default()));
-        Self { node: NodeId(rt.random()), ledger, acceptor: Acceptor::default(), abandoned_for: None }
+        let (acceptor, abandoned_for, invitations, given_up_in) = Default::default();
+        Self { node: NodeId(rt.random()), ledger, acceptor, abandoned_for, invitations, given_up_in }
+    }
+
+    pub fn history(&self) -> History {
+        History { eras: self.ledger.eras.clone(), newest: self.ledger.number, given_up_in: self.given_up_in }
     }
 }
 
@@ -100,11 +109,17 @@ async fn read_newest(
             Some((found, _)) if found > FORMAT => {
                 return Err(StartError::NewerFormat { found, known: FORMAT });
             }
-            Some((found, _)) if found < FORMAT => {
+            Some((found, _)) if found < format_9::FORMAT => {
                 return Err(StartError::OlderFormat { found, known: FORMAT });
             }
-            Some((_, payload)) => {
-                let stored = codec::decode::<Stored>(payload).ok().filter(Stored::is_possible);
+            Some((found, payload)) => {
+                let stored = match found {
+                    format_9::FORMAT => {
+                        format_9::decode(payload).map(|(serial, record)| Stored { serial, record })
+                    }
+                    _ => codec::decode::<Stored>(payload).ok(),
+                };
+                let stored = stored.filter(Stored::is_possible);
                 copies.extend(stored.map(|it| (index, Digest::of(payload), it)));
             }
             None => {}
@@ -135,8 +150,6 @@ pub struct Saver {
     marker: VoterMarker,
     requested: Cell<u64>,
     saved: Cell<u64>,
-    /// The number of the epoch that was saved last.
-    epoch: Cell<u64>,
     progress: Signal,
 }
 
@@ -156,10 +169,7 @@ impl Saver {
         };
         let (requested, saved) = (Cell::new(serial), Cell::new(serial));
         let marker = VoterMarker::open(env, record.node, found);
-        Ok((
-            Self { files, first, marker, requested, saved, epoch: Cell::new(0), progress: Signal::default() },
-            record,
-        ))
+        Ok((Self { files, first, marker, requested, saved, progress: Signal::default() }, record))
     }
 
     /// Leaves the folder with no record.
@@ -189,19 +199,13 @@ impl Saver {
     /// Writes both copies. Only for use before [`run`](Self::run).
     pub async fn write(&self, record: Record) -> Result<(), FileError> {
         self.request();
-        let (epoch, bytes) = (record.ledger.number, self.begin_write(record));
+        let bytes = self.begin_write(record);
         for file in self.in_order() {
             file.write_synced(0, vec![bytes.clone()]).await?;
         }
         self.marker.end_write();
         self.saved.set(self.requested.get());
-        self.epoch.set(epoch);
         Ok(())
-    }
-
-    /// The number of the epoch that a power cut would leave this node with.
-    pub fn epoch(&self) -> u64 {
-        self.epoch.get()
     }
 
     /// Says that the record has changed.
@@ -230,12 +234,12 @@ impl Saver {
         self.progress.until(|| (self.saved.get() >= wanted).then_some(())).await;
     }
 
-    pub async fn run(&self, rt: &Rt, current: impl Fn() -> Record) {
+    /// `on_saved` runs before anybody who waits for the save does.
+    pub async fn run(&self, rt: &Rt, current: impl Fn() -> Record, on_saved: impl AsyncFn(&History)) {
         loop {
             self.progress.until(|| (self.requested.get() > self.saved.get()).then_some(())).await;
             let record = current();
-            let (serial, epoch, bytes) =
-                (self.requested.get(), record.ledger.number, self.begin_write(record));
+            let (serial, history, bytes) = (self.requested.get(), record.history(), self.begin_write(record));
             for file in self.in_order() {
                 while let Err(error) = file.write_synced(0, vec![bytes.clone()]).await {
                     match error {
@@ -244,8 +248,8 @@ impl Saver {
                     }
                 }
                 self.marker.end_write();
+                on_saved(&history).await;
                 self.saved.set(serial);
-                self.epoch.set(epoch);
                 self.progress.notify();
             }
         }

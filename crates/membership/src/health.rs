@@ -29,10 +29,11 @@ impl Node {
             problems.push(format!("another data folder has taken the name {me}"));
         } else if !self.is_listed(&ledger) {
             problems.push(format!("{me} has restarted, and the epoch doesn't say so yet"));
-        } else if self.saver.epoch() < ledger.changed(self.identity.node) {
+        } else if self.stored.borrow().newest < ledger.changed(self.identity.node) {
             // A power cut could still bring back an epoch in which it isn't trusted.
             problems.push(format!("{me} hasn't yet stored the epoch that lists it"));
         }
+        problems.extend(self.era_problem());
         if !self.fit.get() {
             problems.push(format!("{me} has a failing or very slow drive"));
         }

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use kelpie_epoch::{Epoch, Losses, Member, RESTORE_LEAP, Settings, View};
-use kelpie_types::{COPIES, ClusterId, NodeId, codec};
+use kelpie_types::{COPIES, ClusterId, Era, EraId, NodeId, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::seats::SEATS;
 use crate::{Request, RequestError};
 
+/// Logs may name epochs that the lost voters decided unheard, and wait for them. A forced epoch is this far beyond.
+pub const FORCED_LEAP: u64 = 1000;
 const RECEIPTS_KEPT: usize = 16;
 /// No count ever gets this far. A stored one that has is damage, and would overflow when added to.
 pub const COUNT_MAX: u64 = 1 << 62;
@@ -38,7 +40,7 @@ pub struct Ledger {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Receipt {
+pub struct Receipt {
     epoch: u64,
     order: u64,
     request: Request,
@@ -60,6 +62,18 @@ pub struct Delta {
     pub losses: Losses,
     /// The order that it carries out, and its id.
     pub receipt: Option<(u64, Request)>,
+    /// The era that it begins.
+    pub era: Option<EraId>,
+}
+
+impl Delta {
+    /// A proposal that was accepted in format 9 may have been applied in that format too, by another node. So it must
+    /// hash as it did then, when there was no last field.
+    fn hash(&self) -> u64 {
+        let bytes = codec::encode(self);
+        let seed = self.era.filter(|era| era.was_drawn()).unwrap_or_default();
+        xxh3_64_with_seed(&bytes[..bytes.len() - codec::size(&self.era)], seed.0)
+    }
 }
 
 fn store_view<S: Serializer>(view: &Rc<View>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -67,13 +81,17 @@ fn store_view<S: Serializer>(view: &Rc<View>, serializer: S) -> Result<S::Ok, S:
 }
 
 fn load_view<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Rc<View>, D::Error> {
-    let epoch = Epoch::deserialize(deserializer)?;
+    view_of(Epoch::deserialize(deserializer)?).ok_or_else(|| serde::de::Error::custom("an impossible epoch"))
+}
+
+fn view_of(epoch: Epoch) -> Option<Rc<View>> {
     let is_possible = epoch.number < COUNT_MAX
         && epoch.members.is_sorted_by(|one, next| one.id < next.id)
         && epoch.voters.iter().all(|&voter| epoch.member(voter).is_some())
         && epoch.voters.len() <= SEATS
+        && epoch.eras.are_possible(epoch.number)
         && (epoch.number == 0) == epoch.voters.is_empty();
-    if is_possible { Ok(View::new(epoch)) } else { Err(serde::de::Error::custom("an impossible epoch")) }
+    is_possible.then(|| View::new(epoch))
 }
 
 impl std::ops::Deref for Ledger {
@@ -94,6 +112,18 @@ impl Ledger {
             vacated: BTreeMap::new(),
             receipts: Vec::new(),
         }
+    }
+
+    /// From the parts of an older format, unless the epoch is impossible.
+    pub fn assemble(
+        epoch: Epoch,
+        hash: u64,
+        is_established: bool,
+        changed: BTreeMap<NodeId, u64>,
+        vacated: BTreeMap<String, NodeId>,
+        receipts: Vec<Receipt>,
+    ) -> Option<Self> {
+        Some(Self { view: view_of(epoch)?, hash, is_established, changed, vacated, receipts })
     }
 
     pub fn view(&self) -> Rc<View> {
@@ -193,7 +223,10 @@ impl Ledger {
         let receipt = |(order, request)| Receipt { epoch: delta.number, order, request };
         next.receipts.extend(delta.receipt.clone().map(receipt));
         next.receipts.drain(..next.receipts.len().saturating_sub(RECEIPTS_KEPT));
-        next.hash = xxh3_64(&codec::encode(delta));
+        next.hash = delta.hash();
+        let mut eras = self.eras.clone();
+        let is_forced = delta.number == self.number + 1 + FORCED_LEAP;
+        delta.era.inspect(|&id| eras.begin(Era { id, follows: self.number, is_forced }));
         let mut undone = self.undone.clone();
         undone.extend((delta.number - self.number > RESTORE_LEAP).then_some(self.number + 1..delta.number));
         let is_establishing = next.is_established && !self.is_established;
@@ -211,6 +244,7 @@ impl Ledger {
             given_up,
             barred,
             undone,
+            eras,
         });
         next
     }

@@ -10,7 +10,9 @@ mod chair;
 mod contents;
 mod downtime;
 mod draft;
+mod eras;
 mod folder;
+mod format_9;
 mod health;
 mod heartbeats;
 mod incarnation;
@@ -36,11 +38,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use contents::Contents;
+pub use contents::{Contents, FileLabel};
 pub use heartbeats::Heartbeats;
 use kelpie_env::{Address, Env, FileError, Local};
 use kelpie_epoch::{Identity, Views};
-use kelpie_types::{NodeId, codec};
+use kelpie_types::{EpochId, History, NodeId, codec};
 use node::Node;
 pub use operator::{Request, RequestError};
 pub use rejoin::OldLogs;
@@ -141,10 +143,34 @@ impl Membership {
 
     /// Whether the epoch doesn't list the node's present incarnation as a voter, as after a reboot.
     pub fn is_unproven_voter(&self) -> bool {
-        let ledger = self.0.ledger();
-        ledger
-            .member(self.0.identity.node)
-            .is_none_or(|me| me.voter_incarnation != self.0.saver.incarnation())
+        !self.0.is_proven()
+    }
+
+    /// Whether it can't prove its memory, and has met an era that may have replaced its own. It must serve nothing.
+    pub fn is_contested(&self) -> bool {
+        self.0.encounters.borrow().contender().is_some()
+    }
+
+    /// What a power cut would leave this node with.
+    pub fn history(&self) -> History {
+        self.0.stored.borrow().clone()
+    }
+
+    /// Comes before those files are opened. If one is of an unknown era, it asks the join addresses for a newer epoch.
+    pub async fn check_files(&self, files: &[FileLabel]) -> Result<(), StartError> {
+        let check = || files.iter().try_for_each(|label| label.check(&self.0.record().history()));
+        if check().is_err() {
+            self.0.return_to_cluster().await?;
+        }
+        check()
+    }
+
+    /// To be called before [`join`](Self::join), which fails if any of the folder's `files` is of another history.
+    ///
+    /// From then on `label` is told of each epoch once that is stored, and of each era before any view has it.
+    pub fn guard_files(&self, files: Vec<FileLabel>, label: impl Fn(&History) + 'static) {
+        self.0.files.replace(files);
+        *self.0.label.borrow_mut() = Box::new(label);
     }
 
     /// An empty epoch 0 until [`join`](Self::join) has ended. The numbers only grow.
@@ -162,8 +188,8 @@ impl Membership {
     }
 
     /// Says that the peer at `from` has this epoch, which is fetched if it is news. Cheap to repeat.
-    pub fn heard_of(&self, number: u64, from: &Address) {
-        self.0.heard_of(number, from);
+    pub fn heard_of(&self, epoch: EpochId, from: &Address) {
+        self.0.heard_of(epoch, from);
     }
 
     /// Has the folder's identity and epoch written again if either copy doesn't read well.

@@ -1,25 +1,26 @@
 //! The state that a node's membership tasks share, and its calls in both directions.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{Address, Env, Instant, NetError, Signal};
-use kelpie_epoch::{Identity, Member, State, View, is_leap_apart};
-use kelpie_types::{NodeId, codec};
+use kelpie_epoch::{Identity, Member, State, View};
+use kelpie_types::{EpochId, EraId, History, NodeId, codec};
 use tokio::sync::watch;
 
 use crate::acceptor::Acceptor;
 use crate::agenda::Agenda;
+use crate::eras::Encounters;
 use crate::folder::{Record, Saver};
 use crate::heartbeats::{Findings, Inbox, Plan};
 use crate::ledger::{Delta, Ledger};
 use crate::probes::Links;
 use crate::relay::{Relaying, Unanswered};
 use crate::wire::{Answer, Ask, Envelope, Sender};
-use crate::{Config, SERVICE};
+use crate::{Config, FileLabel, SERVICE};
 
 /// Long enough to open a connection to a busy peer.
 pub const CALL_LIMIT: Duration = Duration::from_millis(1500);
@@ -40,6 +41,8 @@ pub struct Rival {
     pub since: Instant,
 }
 
+pub type Labeller = Box<dyn Fn(&History)>;
+
 pub struct Node {
     pub env: Env,
     pub config: Config,
@@ -58,6 +61,15 @@ pub struct Node {
     pub ledger: RefCell<Rc<Ledger>>,
     pub acceptor: RefCell<Acceptor>,
     pub abandoned_for: RefCell<Option<Address>>,
+    pub invitations: RefCell<Vec<EraId>>,
+    pub given_up_in: Cell<Option<EpochId>>,
+
+    // For the folder's other files.
+    /// As of the last save.
+    pub stored: RefCell<History>,
+    /// What they named at the start.
+    pub files: RefCell<Vec<FileLabel>>,
+    pub label: RefCell<Labeller>,
 
     // For spreading epochs.
     pub views: watch::Sender<Rc<View>>,
@@ -65,10 +77,7 @@ pub struct Node {
     pub history: RefCell<VecDeque<Rc<Delta>>>,
     /// No new fetch starts before this, unless the last one ends.
     pub next_fetch: Cell<Instant>,
-    /// The same for epochs beyond a restore's leap, so that a stray can't crowd out the real news.
-    pub next_far_fetch: Cell<Instant>,
-    /// The nodes that have been reported for an epoch that undoes this node's.
-    pub strays: RefCell<BTreeSet<NodeId>>,
+    pub encounters: RefCell<Encounters>,
     /// Members met at an address that isn't in the epoch yet. Voters that have all moved need this.
     pub moved: RefCell<BTreeMap<NodeId, Address>>,
     /// The last node of another, established cluster that called.
@@ -104,6 +113,8 @@ impl Node {
             ledger: self.ledger(),
             acceptor: self.acceptor.borrow().clone(),
             abandoned_for: self.abandoned_for.borrow().clone(),
+            invitations: self.invitations.borrow().clone(),
+            given_up_in: self.given_up_in.get(),
         }
     }
 
@@ -153,6 +164,7 @@ impl Node {
             cluster: visible.then_some(ledger.cluster),
             is_established: ledger.is_established,
             stamp: ledger.stamp(),
+            era: ledger.eras.current(),
             node: self.identity.node,
             life: self.identity.life,
             name: self.config.name.clone(),
@@ -219,8 +231,8 @@ impl Node {
         if !self.is_ours(peer) {
             return;
         }
-        self.heard_of(peer.stamp.number, &peer.address);
-        if is_leap_apart(peer.stamp.number, self.ledger().number) {
+        self.heard_of(peer.epoch(), &peer.address);
+        if !self.lineage(peer.epoch()).is_same_history() {
             return;
         }
         self.agenda.borrow_mut().downtime.meet(peer.node, self.now());
@@ -254,13 +266,13 @@ impl Node {
             return Answer::OtherCluster { lists_caller: self.ledger().named(&from.name).is_some() };
         }
         match body {
-            Ask::Fetch => self.since(from.stamp),
+            Ask::Fetch => self.since(&from),
             Ask::Hello => {
                 let (ledger, moved) = (self.ledger(), self.moved.borrow());
                 let moved = ledger.voters.iter().filter_map(|&id| Some((id, moved.get(&id)?.clone())));
                 Answer::Hello { moved: moved.collect() }
             }
-            Ask::Wish(_) | Ask::Report { .. } if is_leap_apart(from.stamp.number, self.ledger().number) => {
+            Ask::Wish(_) | Ask::Report { .. } if !self.lineage(from.epoch()).is_same_history() => {
                 Answer::Misdirected
             }
             Ask::Wish(wish) => self.take_wish(&from, wish).await,
@@ -272,10 +284,12 @@ impl Node {
             Ask::Probe { call_back, .. } => {
                 Answer::Probed(!call_back || self.send_probe(from.node, &from.address, false).await)
             }
+            Ask::Opinion(epoch) => self.give_opinion(epoch),
+            Ask::Witness(era) => self.witness(era).await,
             Ask::IsSaving => Answer::Saving(self.saver.is_busy()),
             Ask::Relay { to, request } => self.relay(&to, request).await,
             Ask::Vote { epoch, voter, step, is_repeat } => {
-                self.take_step(&from.address, epoch, voter, step, is_repeat).await
+                self.take_step(&from, epoch, voter, step, is_repeat).await
             }
         }
     }

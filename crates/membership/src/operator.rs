@@ -4,20 +4,19 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use kelpie_epoch::{Member, State, is_leap_apart};
-use kelpie_types::{Incarnation, NodeId};
+use kelpie_epoch::{Member, State};
+use kelpie_types::{EraId, Incarnation, Lineage, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
-use crate::ledger::Ledger;
+use crate::ledger::{FORCED_LEAP, Ledger};
 use crate::node::{Node, Phase};
 use crate::round::{Awaited, Round, RoundError};
 use crate::seats;
-use crate::wire::Wish;
+use crate::spread::FETCH_LIMIT;
+use crate::wire::{Answer, Ask, Sender, Wish};
 
 const LIMIT: Duration = Duration::from_secs(13);
-/// A forced epoch skips this many numbers, to outrank any that the lost voters decided unheard.
-const FORCED_LEAP: u64 = 1000;
 const CENSUS_LIMIT: Duration = Duration::from_secs(4);
 const CENSUS_AT_ONCE: usize = 128;
 
@@ -120,6 +119,11 @@ impl Node {
         if self.phase.get() != Phase::Running {
             return Err(RequestError::Unavailable);
         }
+        if matches!(request, Request::Remove { .. } | Request::ConfirmVoters { .. })
+            && let Some(complaint) = self.running_contender().await
+        {
+            return Err(RequestError::Refused(complaint));
+        }
         let id = self.env.rt.random();
         match &request {
             Request::AcceptLoss { lost } => return self.accept_loss(id, seen, lost).await,
@@ -142,7 +146,10 @@ impl Node {
     pub async fn awaited_voters(self: &Rc<Self>, order: Option<&Request>) -> Option<Awaited> {
         let number = self.ledger().number;
         match Round::new(self, order).probe().await {
-            Err(RoundError::NoQuorum(awaited)) if self.ledger().number == number => Some(awaited),
+            Err(RoundError::NoQuorum(awaited)) if self.ledger().number == number => {
+                let may_confirm = awaited.unconfirmed.is_some() && self.running_contender().await.is_none();
+                Some(Awaited { unconfirmed: awaited.unconfirmed.filter(|_| may_confirm), ..awaited })
+            }
             _ => None,
         }
     }
@@ -183,7 +190,9 @@ impl Node {
         if !names_sole_voter(&self.ledger()) {
             return Ok(false);
         }
-        let (mut present, ledger) = (self.census(nodes).await, self.ledger());
+        let peers = self.census(nodes).await;
+        self.follow_newer_eras(&peers).await;
+        let (mut present, ledger) = (self.of_same_history(&peers), self.ledger());
         present.push(self.identity.node);
         if !names_sole_voter(&ledger) || present.contains(&ledger.voters[0]) {
             return Ok(false);
@@ -210,6 +219,9 @@ impl Node {
     }
 
     async fn order(self: &Rc<Self>, id: u64, seen: u64, request: &Request) -> Result<(), RequestError> {
+        if request.speaks_for_voters() {
+            self.vouch_for_era();
+        }
         let asking = async {
             let mut turn = 0;
             while !self.ledger().has_receipt(id) {
@@ -228,7 +240,7 @@ impl Node {
     }
 
     /// The members that answer, voters and `lost` first. This node catches up with the newest of them.
-    async fn census(self: &Rc<Self>, lost: &[NodeId]) -> Vec<NodeId> {
+    async fn census(self: &Rc<Self>, lost: &[NodeId]) -> Vec<Sender> {
         let ledger = self.ledger();
         let mut members: Vec<_> = ledger.members.iter().collect();
         members.sort_by_key(|member| (!ledger.voters.contains(&member.id), !lost.contains(&member.id)));
@@ -240,22 +252,45 @@ impl Node {
             peers.extend(answer.ok().filter(|peer| self.is_ours(peer)));
         }
         peers.sort_by_key(|peer| peer.stamp.number);
-        for newest in peers.iter().rev() {
-            self.fetch(&newest.address).await;
-            // A stray's epoch may have the highest number, and isn't taken on.
-            if !is_leap_apart(newest.stamp.number, self.ledger().number) {
-                break;
+        for peer in peers.iter().rev() {
+            if self.is_news(peer.epoch()) {
+                self.fetch(&peer.address).await;
             }
         }
-        peers.iter().map(|peer| peer.node).collect()
+        peers
+    }
+
+    fn of_same_history(&self, peers: &[Sender]) -> Vec<NodeId> {
+        peers
+            .iter()
+            .filter(|peer| self.lineage(peer.epoch()).is_same_history())
+            .map(|peer| peer.node)
+            .collect()
+    }
+
+    /// An era's voters may be among the lost, and unable to vouch for it. Forcing an older epoch would make strays of
+    /// all who have it. Says whether this node took one on.
+    async fn follow_newer_eras(self: &Rc<Self>, peers: &[Sender]) -> bool {
+        let before = self.ledger().eras.current();
+        for peer in peers.iter().rev() {
+            if self.lineage(peer.epoch()) == Lineage::Unknown
+                && let Ok(reply) = self.ask(&peer.address, Ask::Fetch, FETCH_LIMIT).await
+                && let Answer::Whole(theirs) = reply.body
+                && self.may_follow(&theirs)
+                && theirs.member(self.identity.node).is_some()
+            {
+                self.adopt_era(theirs);
+            }
+        }
+        self.ledger().eras.current() != before
     }
 
     /// Leaves it to the voters if enough of them are left to decide, and otherwise forces an epoch.
     async fn accept_loss(self: &Rc<Self>, id: u64, seen: u64, lost: &[NodeId]) -> Result<(), RequestError> {
-        let present = self.census(lost).await;
+        let peers = self.census(lost).await;
         let ledger = self.ledger();
-        if let Some(&alive) = lost.iter().find(|node| present.contains(node) || **node == self.identity.node)
-        {
+        let answers = |node: NodeId| node == self.identity.node || peers.iter().any(|peer| peer.node == node);
+        if let Some(&alive) = lost.iter().find(|&&node| answers(node)) {
             return Err(RequestError::Refused(format!(
                 "{} answers, so it isn't lost",
                 ledger.name_of(alive)
@@ -272,7 +307,10 @@ impl Node {
                 )))
             }
             Err(RoundError::NoQuorum(_)) if self.ledger().stamp() == ledger.stamp() => {
-                self.force(&ledger, id, seen, &request, &present).await
+                if self.follow_newer_eras(&peers).await {
+                    return Box::pin(self.accept_loss(id, seen, lost)).await;
+                }
+                self.force(&ledger, id, seen, &request, &self.of_same_history(&peers)).await
             }
             _ => self.order(id, seen, &request).await,
         }
@@ -313,6 +351,10 @@ impl Node {
             return Err(RequestError::Unavailable);
         }
         delta.number += FORCED_LEAP;
+        delta.era = ledger.is_established.then(|| EraId::drawn_from(self.env.rt.random()));
+        if !self.invite_witnesses(ledger, &delta).await || self.ledger().stamp() != ledger.stamp() {
+            return Err(RequestError::Unavailable);
+        }
         tracing::warn!(epoch = delta.number, "an operator gave up the voters; new ones are seated");
         self.advance([Rc::new(delta)]);
         self.saver.settled().await;

@@ -15,7 +15,7 @@ use kelpie_epoch::State;
 use crate::folder::{Record, Saver};
 use crate::node::{CALL_LIMIT, Node, Rival};
 use crate::rejoin::{has_successors_place, take_new_id};
-use crate::wire::{Answer, Ask};
+use crate::wire::{Answer, Ask, Sender};
 use crate::{Config, OldLogs, StartError};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -96,7 +96,7 @@ impl Node {
             let absent = ledger.members.iter().filter(|member| member.state != State::Up);
             let mut absent: Vec<_> = absent.map(|member| self.address_of(member)).collect();
             if !ledger.given_up.is_empty() {
-                // Nodes that were given up may have given this one up too, and have a rival epoch.
+                // Nodes that were given up may be running on unaware.
                 let is_unlisted = |it: &&Address| ledger.members.iter().all(|member| member.address != **it);
                 absent.extend(self.config.join.iter().filter(is_unlisted).cloned());
             }
@@ -108,7 +108,8 @@ impl Node {
             let peer = self.greet(&absent[self.env.rt.random() as usize % absent.len()]).await;
             // Heartbeats would show this too, but they go only to members.
             let mine = self.ledger().stamp();
-            if let Some(theirs) = peer.ok().filter(|peer| self.is_ours(peer)).map(|peer| peer.stamp)
+            let is_of_my_era = |peer: &Sender| self.is_ours(peer) && peer.era == self.ledger().eras.current();
+            if let Some(theirs) = peer.ok().filter(is_of_my_era).map(|peer| peer.stamp)
                 && theirs.number == mine.number
                 && theirs != mine
                 && self.rival.get().is_none()

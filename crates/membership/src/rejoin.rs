@@ -41,11 +41,11 @@ pub fn has_successors_place(ledger: &Ledger, node: NodeId, config: &Config) -> b
 pub async fn take_new_id(
     env: &Env,
     saver: Saver,
-    Record { node, ledger, .. }: Record,
+    Record { node, ledger, given_up_in, .. }: Record,
     give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
 ) -> Result<(), FileError> {
     give_up_logs(if ledger.is_replaced(node) { OldLogs::KeepForSalvage } else { OldLogs::Erase }).await?;
-    saver.write(Record { ledger, ..Record::blank(&env.rt) }).await?;
+    saver.write(Record { ledger, given_up_in, ..Record::blank(&env.rt) }).await?;
     tracing::warn!(old = %node, "this node was removed or replaced; it rejoins as a new one, with its objects only");
     Ok(())
 }
@@ -105,7 +105,10 @@ async fn replace_lost_identity(
 ) -> Result<(), StartError> {
     let mut record = Record::blank(&env.rt);
     match contents.cluster()? {
-        Some(cluster) => record.ledger = fetch_epoch(env, config, &record, cluster).await?,
+        Some(cluster) => {
+            record.ledger = fetch_epoch(env, config, &record, cluster).await?;
+            contents.epochs().into_iter().try_for_each(|label| label.check(&record.history()))?;
+        }
         None if contents.has_store => return Err(StartError::Unlabelled),
         None => {}
     }
@@ -147,6 +150,7 @@ async fn ask_join_addresses(
         cluster: None,
         is_established: false,
         stamp: blank.ledger.stamp(),
+        era: blank.ledger.eras.current(),
         node: blank.node,
         life: Life(env.rt.random()),
         name: config.name.clone(),

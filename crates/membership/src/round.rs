@@ -10,14 +10,14 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, race};
-use kelpie_epoch::{Member, RESTORE_LEAP, is_leap_apart};
-use kelpie_types::{Incarnation, NodeId};
+use kelpie_epoch::{Member, RESTORE_LEAP, begins_era};
+use kelpie_types::{EraId, Incarnation, Lineage, NodeId};
 
 use crate::Request;
 use crate::acceptor::{Acceptor, Ballot, Proposal, Step};
 use crate::ledger::{Delta, Ledger};
 use crate::node::{CALL_LIMIT, Node};
-use crate::quorum::{Vote, could_be_quorum, is_beyond_two_losses, is_quorum};
+use crate::quorum::{Vote, could_be_quorum, is_beyond_two_losses, is_outnumbered, is_quorum};
 use crate::wire::{Answer, Ask, Envelope};
 
 /// For calls that wait for a sync.
@@ -45,6 +45,8 @@ pub enum RoundError {
     Outbid(Ballot),
     /// The next epoch exists already.
     Overtaken,
+    /// Too few of the voters of the era that it would begin answer.
+    NoWitnesses,
 }
 
 /// Who spoke for a voter.
@@ -52,10 +54,20 @@ pub enum RoundError {
 enum Speaker {
     Itself {
         incarnation: Incarnation,
-        is_on_copy: bool,
+        /// What it counts as unless that incarnation is seated.
+        unseated: Vote,
     },
     /// A new folder under its name.
     Successor(NodeId),
+}
+
+impl Speaker {
+    fn is(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::Itself { incarnation, .. }, Self::Itself { incarnation: same, .. }) => incarnation == same,
+            _ => self == other,
+        }
+    }
 }
 
 enum Reply {
@@ -92,13 +104,13 @@ impl Voter {
         }
         // Those that answered both the probe and a later step all existed at one moment, when two at most
         // were lost. Otherwise a slow round could collect three losses, each repaired before the next.
-        let was_met = self.met.contains(&speaker);
+        let was_met = self.met.iter().any(|met| met.is(speaker));
         self.vote = match speaker {
+            Speaker::Itself { unseated: Vote::Behind, .. } => Vote::Behind,
             Speaker::Itself { incarnation, .. } if incarnation == self.member.voter_incarnation => {
                 Vote::Seated
             }
-            Speaker::Itself { is_on_copy: true, .. } if was_met => Vote::Copied,
-            Speaker::Itself { .. } if was_met => Vote::Unproven,
+            Speaker::Itself { unseated, .. } if was_met => unseated,
             Speaker::Successor(_) if was_met && self.vote == Vote::Silent => Vote::Gone,
             _ => self.vote,
         };
@@ -153,11 +165,26 @@ impl Round {
         self.take_synced_step(&Step::Prepare(ballot)).await?;
         let delta = match self.highest_accepted.take() {
             Some(earlier) => earlier.delta,
-            None => Rc::new(self.leap_if_restored(draft(&self.incarnations()))),
+            None => {
+                let delta =
+                    self.leap_if_restored(Delta { era: self.new_era(), ..draft(&self.incarnations()) });
+                if !self.node.invite_witnesses(&self.ledger, &delta).await {
+                    return Err(RoundError::NoWitnesses);
+                }
+                Rc::new(delta)
+            }
         };
         assert_eq!(delta.parent, self.ledger.stamp(), "a proposal was made for another epoch");
         self.take_synced_step(&Step::Accept(Proposal { ballot, delta: delta.clone() })).await?;
         Ok(delta)
+    }
+
+    /// Voters that can't prove their memory may be on backups, and have forgotten later epochs. An earlier proposal
+    /// is left as it is, since some node may have it already. It seats no later incarnation, so its successor begins the era.
+    fn new_era(&self) -> Option<EraId> {
+        let proven = self.voters.iter().filter(|voter| voter.vote == Vote::Seated).count();
+        let is_due = self.ledger.is_established && begins_era(self.voters.len(), proven);
+        is_due.then(|| EraId::drawn_from(self.node.env.rt.random()))
     }
 
     /// Voters that go on from backups may have forgotten later epochs. Their next one skips those numbers, which
@@ -276,8 +303,10 @@ impl Round {
     }
 
     fn awaited(&self) -> Awaited {
-        let silent = self.voters.iter().filter(|voter| voter.vote == Vote::Silent);
-        let if_removed = self.votes().into_iter().map(|it| if it == Vote::Silent { Vote::Gone } else { it });
+        let are_too_many_behind = is_outnumbered(&self.votes());
+        let is_missed = |vote| vote == Vote::Silent || (vote == Vote::Behind && are_too_many_behind);
+        let silent = self.voters.iter().filter(|voter| is_missed(voter.vote));
+        let if_removed = self.votes().into_iter().map(|it| if is_missed(it) { Vote::Gone } else { it });
         Awaited {
             unconfirmed: is_quorum(&self.votes(), true).then(|| self.incarnations()),
             voters: silent.map(|voter| voter.member.id).collect(),
@@ -302,7 +331,7 @@ impl Node {
     }
 
     /// A round may need every voter's answer to each of its steps, so one lost message mustn't end it.
-    async fn ask_repeatedly(self: &Rc<Self>, at: &Address, ask: Ask) -> Option<Envelope<Answer>> {
+    pub async fn ask_repeatedly(self: &Rc<Self>, at: &Address, ask: Ask) -> Option<Envelope<Answer>> {
         let mut copies = FuturesUnordered::new();
         for _ in 0..COPIES_MAX {
             copies.push(self.ask(at, ask.clone(), SYNC_TIMEOUT));
@@ -311,6 +340,11 @@ impl Node {
             }
         }
         copies.filter_map(|reply| std::future::ready(reply.ok())).next().await
+    }
+
+    /// The same, for a call that waits for no drive.
+    pub async fn ask_briefly(self: &Rc<Self>, at: &Address, ask: Ask) -> Option<Envelope<Answer>> {
+        self.env.rt.timeout(CALL_LIMIT, self.ask_repeatedly(at, ask)).await.ok()?
     }
 
     async fn call_voter(
@@ -331,18 +365,28 @@ impl Node {
             (reply.from, reply.body)
         };
         match answer {
-            Answer::Vote { incarnation, is_on_copy, promised, accepted } if from.node == voter.id => {
+            Answer::Vote { incarnation, is_on_copy, is_contested, promised, accepted }
+                if from.node == voter.id =>
+            {
                 let state = Acceptor { promised, accepted };
                 let is_sound = state.is_possible(ledger) && step.ballot() <= Some(promised);
+                let unseated = match (is_on_copy, is_contested) {
+                    (_, true) => Vote::Contested,
+                    (true, false) => Vote::Copied,
+                    (false, false) => Vote::Unproven,
+                };
                 if is_sound {
-                    Reply::From(Speaker::Itself { incarnation, is_on_copy }, state)
+                    Reply::From(Speaker::Itself { incarnation, unseated }, state)
                 } else {
                     Reply::Silent
                 }
             }
+            Answer::Behind { incarnation } if from.node == voter.id && matches!(step, Step::Probe) => {
+                Reply::From(Speaker::Itself { incarnation, unseated: Vote::Behind }, Acceptor::default())
+            }
+            _ if self.is_ours(&from) && ledger.lineage(from.epoch()) == Lineage::Ahead => Reply::NewerEpoch,
             // Its epoch may never be taken on, so the round can't wait for that.
-            _ if self.is_ours(&from) && is_leap_apart(from.stamp.number, epoch.number) => Reply::Silent,
-            _ if self.is_ours(&from) && from.stamp.number > epoch.number => Reply::NewerEpoch,
+            _ if self.is_ours(&from) && !ledger.lineage(from.epoch()).is_same_history() => Reply::Silent,
             _ if from.is_successor_of(voter, ledger) => {
                 Reply::From(Speaker::Successor(from.node), Acceptor::default())
             }

@@ -3,17 +3,15 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use kelpie_env::Address;
-use kelpie_epoch::{Member, is_leap_apart};
+use kelpie_types::{EpochId, History, Lineage};
 
 use crate::StartError;
 use crate::acceptor::Acceptor;
 use crate::heartbeats::Plan;
-use crate::ledger::{Delta, Ledger, Stamp};
-use crate::node::{CALL_LIMIT, Node, Phase, Rival};
-use crate::quorum::QUORUM;
-use crate::wire::{Answer, Ask, Sender};
+use crate::ledger::{Delta, Ledger};
+use crate::node::{Node, Phase, Rival};
+use crate::wire::{Answer, Ask, Envelope, Sender};
 
 /// A node that is further behind than this gets the whole epoch.
 const HISTORY_KEPT: usize = 32;
@@ -22,37 +20,59 @@ const FETCH_LATE: Duration = Duration::from_millis(300);
 pub const FETCH_LIMIT: Duration = Duration::from_secs(5);
 
 impl Node {
-    pub fn heard_of(self: &Rc<Self>, number: u64, from: &Address) {
-        let have = self.ledger.borrow().number;
-        let next_fetch = if is_leap_apart(number, have) { &self.next_far_fetch } else { &self.next_fetch };
-        // A node without an epoch takes its first only from a join address.
-        if have == 0 || number <= have || self.now() < next_fetch.get() {
-            return;
+    /// Whether a peer with this epoch has anything to tell, if only that the two are of different histories.
+    pub fn is_news(&self, epoch: EpochId) -> bool {
+        self.lineage(epoch) != Lineage::Ancestor
+    }
+
+    pub fn heard_of(self: &Rc<Self>, epoch: EpochId, from: &Address) {
+        let now = self.now();
+        let is_due = match self.lineage(epoch) {
+            // A node without an epoch takes its first only from a join address.
+            _ if self.ledger.borrow().number == 0 => false,
+            Lineage::Ancestor => false,
+            Lineage::Ahead if now < self.next_fetch.get() => false,
+            Lineage::Ahead => {
+                self.next_fetch.set(now + FETCH_LATE);
+                true
+            }
+            Lineage::Undone | Lineage::Unknown => {
+                self.encounters.borrow_mut().take_turn(epoch.era, now, now + FETCH_LATE)
+            }
+        };
+        if is_due {
+            let (node, from) = (self.clone(), from.clone());
+            self.env.rt.spawn(async move { node.fetch(&from).await });
         }
-        next_fetch.set(self.now() + FETCH_LATE);
-        let (node, from) = (self.clone(), from.clone());
-        self.env.rt.spawn(async move { node.fetch(&from).await });
     }
 
     pub async fn fetch(self: &Rc<Self>, from: &Address) {
-        let Ok(reply) = self.ask(from, Ask::Fetch, FETCH_LIMIT).await else { return };
+        let Ok(Envelope { from: peer, body }) = self.ask(from, Ask::Fetch, FETCH_LIMIT).await else { return };
+        let is_ahead = self.is_ours(&peer) && self.lineage(peer.epoch()) == Lineage::Ahead;
+        let is_member = self.ledger().member(self.identity.node).is_some();
+        if is_ahead && is_member && !self.is_proven() && self.is_undone(peer.epoch()).await {
+            return;
+        }
         let before = self.ledger();
-        match reply.body {
-            Answer::Deltas(deltas) => self.advance(deltas),
-            Answer::Whole(ledger)
-                if ledger.number > before.number
-                    && (before.number == 0 || ledger.cluster.matches(before.cluster)) =>
-            {
-                if before.is_established && !ledger.is_established {
-                    // A founder that was rolled back to when it was the only voter has made epochs of its own.
-                    // It takes on only higher numbers, so the real ones have to catch up.
-                    self.rival.set(self.rival.get().or(Some(Rival { hash: 0, since: self.now() })));
-                    return self.changed.notify();
+        match body {
+            // A peer of another era sends its whole epoch.
+            Answer::Deltas(deltas) => {
+                self.advance(deltas.into_iter().take_while(|delta| delta.era.is_none()))
+            }
+            Answer::Whole(ledger) if before.number > 0 && !ledger.cluster.matches(before.cluster) => {}
+            Answer::Whole(ledger) if before.is_established && !ledger.is_established => {
+                // A founder that was rolled back to when it was the only voter has made epochs of its own.
+                // It takes on only higher numbers, so the real ones have to catch up.
+                if ledger.number < before.number {
+                    return;
                 }
-                if ledger.has_undone(before.number) {
-                    // The stored epoch stays, so that every later start is refused too.
-                    return self.halt_if_undone(&before, &reply.from).await;
-                }
+                self.rival.set(self.rival.get().or(Some(Rival { hash: 0, since: self.now() })));
+                self.changed.notify();
+            }
+            Answer::Whole(ledger) if before.is_established && ledger.eras != before.eras => {
+                self.meet_era(ledger, &peer).await
+            }
+            Answer::Whole(ledger) if ledger.number > before.number => {
                 self.history.borrow_mut().clear();
                 self.adopt(ledger);
             }
@@ -63,31 +83,12 @@ impl Node {
         }
     }
 
-    /// `peer`'s epoch undoes `mine`, but it may be the stray itself: a copy that was tried out, or a host that missed a
-    /// later restore. So this node stops only if three of its own voters say the same, which two losses can't make them.
-    async fn halt_if_undone(self: &Rc<Self>, mine: &Ledger, peer: &Sender) {
-        if self.strays.borrow_mut().insert(peer.node) {
-            tracing::warn!(
-                name = peer.name,
-                address = %peer.address,
-                "that node and this one are on different sides of a restore, and refuse each other"
-            );
+    /// What the peer lacks.
+    pub fn since(&self, peer: &Sender) -> Answer {
+        let (ledger, history, have) = (self.ledger(), self.history.borrow(), peer.stamp);
+        if peer.era != ledger.eras.current() {
+            return Answer::Whole(ledger);
         }
-        let ask = async |voter: &Member| {
-            let reply = self.ask(&self.address_of(voter), Ask::Fetch, CALL_LIMIT).await.ok()?;
-            let agrees = matches!(reply.body, Answer::Whole(theirs) if theirs.has_undone(mine.number));
-            (agrees && reply.from.node == voter.id).then(|| voter.name.clone())
-        };
-        let answers = join_all(mine.voters.iter().filter_map(|&id| mine.member(id)).map(ask)).await;
-        let voters: Vec<_> = answers.into_iter().flatten().collect();
-        if voters.len() >= QUORUM {
-            self.env.rt.halt(&StartError::Undone { voters }.to_string()).await
-        }
-    }
-
-    /// What a peer that has the epoch `have` lacks.
-    pub fn since(&self, have: Stamp) -> Answer {
-        let (ledger, history) = (self.ledger(), self.history.borrow());
         if have.number >= ledger.number {
             return Answer::Deltas(Vec::new());
         }
@@ -123,6 +124,9 @@ impl Node {
             self.abandoned_for.take();
         }
         self.acceptor.replace(Acceptor::default());
+        // It may have been invited to the era that follows this epoch before it had heard of this.
+        self.invitations.borrow_mut().retain(|&era| era != ledger.eras.current());
+        self.encounters.take();
         self.saver.request();
         self.rival.set(None);
         self.moved.borrow_mut().retain(|&node, _| ledger.changed(node) == before.changed(node));
@@ -134,11 +138,40 @@ impl Node {
     pub fn publish(&self) {
         if self.phase.get() == Phase::Running {
             let ledger = self.ledger();
-            self.views.send_replace(ledger.view());
+            self.publish_view();
             self.plan.send_replace(Some(Plan::new(&ledger, self.identity.node, &self.env.rt)));
         }
         self.changed.notify();
         self.agenda_grew.notify();
+    }
+
+    /// Nothing is done in an era before it is stored. Files that name it would otherwise be refused after a power cut.
+    fn publish_view(&self) {
+        let ledger = self.ledger();
+        let is_stored = ledger.eras.current() == self.stored.borrow().eras.current();
+        // One that was given up in an undone epoch may have had a higher number. It is about to stop.
+        if is_stored && ledger.number > self.views.borrow().number {
+            self.views.send_replace(ledger.view());
+        }
+    }
+
+    pub async fn note_saved(&self, history: &History) {
+        if self.stored.replace(history.clone()) != *history && self.phase.get() == Phase::Running {
+            if let Err(error) = self.label_files() {
+                self.env.rt.halt(&error.to_string()).await
+            }
+            self.publish_view();
+        }
+    }
+
+    /// Fails if the folder's other files turn out to be of another history than the stored one.
+    pub fn label_files(&self) -> Result<(), StartError> {
+        let stored = self.stored.borrow();
+        self.files.borrow().iter().try_for_each(|label| label.check(&stored))?;
+        if self.ledger().is_established {
+            self.label.borrow()(&stored);
+        }
+        Ok(())
     }
 
     /// Waits, for no longer than `limit`, until the epoch's number is above `number`.

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kelpie_env::{Address, Env, FileError, NetError, Signal, race};
 use kelpie_epoch::{Identity, State};
-use kelpie_types::{ClusterId, Life, NodeId};
+use kelpie_types::{ClusterId, EpochId, Life, NodeId};
 use tokio::sync::watch;
 
 use crate::agenda::Agenda;
@@ -67,7 +67,7 @@ pub enum StartError {
     #[error("the data folder has format {found}, newer than this program's {known}; upgrade kelpie")]
     NewerFormat { found: u32, known: u32 },
     #[error(
-        "the data folder has format {found}, and this program reads only format {known}; nothing was changed. \
+        "the data folder has format {found}, and this program reads only formats 9 to {known}; nothing was changed. \
          Export the disks with the kelpie that wrote it, and import them into a new cluster"
     )]
     OlderFormat { found: u32, known: u32 },
@@ -97,15 +97,26 @@ pub enum StartError {
     )]
     Replaced,
     #[error(
-        "the cluster was restored to a backup, and this node's files are from after that backup, so they would \
-         overwrite what has been saved since. So say {}. Erase nothing yet: check that those hosts are the real \
-         cluster, and not copies that were being tried out, and that the disks have the data that you want. If they \
-         are copies, stop them and start this node again. If it was restored along with them, it may have last copies: \
-         if disks lack data, restore them all again, which undoes all that has been saved since, and start every host \
-         before you confirm the voters. Otherwise set its files aside, and start it empty",
+        "the cluster was restored to a backup, and this node's files are from after that backup, or from a drill of one. \
+         So say {}; nothing was changed. Erase nothing yet: check that those hosts are the real cluster, and not copies \
+         that were being tried out. If they are copies, stop them and start this node again. If `kelpie check` finds all \
+         the data, set this node's files aside and start it empty. If not, it may have last copies: name it in \
+         `kelpie cluster accept-loss`, and start it once with --rejoin, which keeps all that has been saved since. Or \
+         restore them all again, which undoes that, and start every host before you confirm the voters",
         voters.join(", ")
     )]
     Undone { voters: Vec<String> },
+    #[error(
+        "the cluster was restored to a backup, and the data folder's files `{files}` are from after that backup ({epoch}). \
+         Put back the whole folder from one backup, or set it aside and give --data an empty one"
+    )]
+    UndoneFiles { files: &'static str, epoch: EpochId },
+    #[error(
+        "the data folder's files `{files}` are of an era that this node hasn't heard of ({epoch}), such as a drill's. If \
+         its identity was restored without them, start it again once the other hosts run. Otherwise put back the whole \
+         folder from one backup, or set it aside and give --data an empty one"
+    )]
+    FilesOfOtherEra { files: &'static str, epoch: EpochId },
     /// The process must be started again, and needs no other flags.
     #[error("this node has given up its identity, and joins as a new one when it is started again")]
     IdentityGivenUp,
@@ -140,8 +151,9 @@ impl Node {
         mut config: Config,
         give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
     ) -> Result<(Rc<Self>, Heartbeats), StartError> {
-        let (saver, Record { node, ledger, acceptor, abandoned_for }) =
-            open_folder(&env, &config, give_up_logs).await?;
+        let (saver, record) = open_folder(&env, &config, give_up_logs).await?;
+        let stored = record.history();
+        let Record { node, ledger, acceptor, abandoned_for, invitations, given_up_in } = record;
         // Before anybody is called, or the others would take this address for the owner's.
         check_name(&ledger, node, &config.name)?;
         if let Some(address) = &abandoned_for {
@@ -173,12 +185,16 @@ impl Node {
             ledger: RefCell::new(ledger),
             acceptor: RefCell::new(acceptor),
             abandoned_for: RefCell::new(abandoned_for),
+            invitations: RefCell::new(invitations),
+            given_up_in: Cell::new(given_up_in),
+            stored: RefCell::new(stored),
+            files: RefCell::default(),
+            label: RefCell::new(Box::new(|_| {})),
             foreign_caller: Cell::new(None),
             views: watch::Sender::new(Ledger::blank(ClusterId::default()).view()),
             history: RefCell::default(),
             next_fetch: Cell::default(),
-            next_far_fetch: Cell::default(),
-            strays: RefCell::default(),
+            encounters: RefCell::default(),
             moved: RefCell::default(),
             unanswered: RefCell::default(),
             relaying: RefCell::default(),
@@ -192,7 +208,10 @@ impl Node {
         });
         node.saver.write(node.record()).await?;
         let saving = node.clone();
-        node.env.rt.spawn(async move { saving.saver.run(&saving.env.rt, || saving.record()).await });
+        node.env.rt.spawn(async move {
+            let on_saved = async |history: &_| saving.note_saved(history).await;
+            saving.saver.run(&saving.env.rt, || saving.record(), on_saved).await
+        });
         Ok((node, heartbeats))
     }
 
@@ -215,6 +234,11 @@ impl Node {
             self.saver.settled().await;
             return Err(StartError::IdentityGivenUp);
         }
+        // The first view needs its era stored, and another may have come during the last save.
+        while self.stored.borrow().eras != self.ledger().eras {
+            self.saver.settled().await;
+        }
+        self.label_files()?;
         self.phase.set(Phase::Running);
         self.publish();
         let inbox = self.inbox.take().expect("a node joins only once");
@@ -271,7 +295,7 @@ impl Node {
     }
 
     /// Catches up if a member answers, and refuses to start only if all the evidence is against it.
-    async fn return_to_cluster(self: &Rc<Self>) -> Result<(), StartError> {
+    pub async fn return_to_cluster(self: &Rc<Self>) -> Result<(), StartError> {
         match self.survey().await {
             Survey { member: Some(address), .. } => self.fetch(&address).await,
             Survey { foreign: Some((theirs, address)), silent, .. } if silent.is_empty() => {

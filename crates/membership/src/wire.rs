@@ -5,7 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use kelpie_env::{Address, Lane};
 use kelpie_epoch::Member;
-use kelpie_types::{ClusterId, Incarnation, Life, NodeId};
+use kelpie_types::{ClusterId, EpochId, EraId, Incarnation, Life, Lineage, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Request;
@@ -20,6 +20,7 @@ pub struct Sender {
     /// Whether that cluster has ever had three hosts.
     pub is_established: bool,
     pub stamp: Stamp,
+    pub era: EraId,
     pub node: NodeId,
     pub life: Life,
     pub name: String,
@@ -27,6 +28,10 @@ pub struct Sender {
 }
 
 impl Sender {
+    pub fn epoch(&self) -> EpochId {
+        EpochId { number: self.stamp.number, era: self.era }
+    }
+
     /// Whether it is a new folder under the member's name. One that had the name before says nothing of the member.
     pub fn is_successor_of(&self, member: &Member, ledger: &Ledger) -> bool {
         self.name == member.name && self.node != member.id && !ledger.is_former(self.node)
@@ -72,12 +77,16 @@ pub enum Ask {
     },
     /// To a voter that is late with a step.
     IsSaving,
+    /// To a voter: how does this epoch stand to yours?
+    Opinion(EpochId),
+    /// To a voter of an era: store that it is this cluster's.
+    Witness(EraId),
 }
 
 impl Ask {
     /// The others say something about the direct link, or about the sender's side of a partition.
     pub fn may_be_relayed(&self) -> bool {
-        matches!(self, Self::Fetch | Self::Wish(_) | Self::Vote { .. } | Self::IsSaving)
+        !matches!(self, Self::Hello | Self::Report { .. } | Self::Probe { .. } | Self::Relay { .. })
     }
 
     pub fn lane(&self) -> Lane {
@@ -127,10 +136,22 @@ pub enum Answer {
     Vote {
         incarnation: Incarnation,
         is_on_copy: bool,
+        /// It has met an era that descends from its own, and that too few vouch for.
+        is_contested: bool,
         /// After the step, which was refused if this is above its ballot.
         promised: Ballot,
         /// Only in answer to a prepare.
         accepted: Option<Proposal>,
+    },
+    /// It has met the epoch that it is asked about, and can't take that era on without an operator's word.
+    Behind {
+        incarnation: Incarnation,
+    },
+    Opinion {
+        lineage: Lineage,
+        is_witness: bool,
+        /// Whether its own epoch lists its present incarnation.
+        is_proven: bool,
     },
     /// The only answer that a node of another cluster gets.
     OtherCluster {

@@ -20,7 +20,7 @@ use kelpie_holder::{Auditor, Holder, HolderReport};
 use kelpie_log::Salvage;
 use kelpie_membership::Membership;
 use kelpie_peers::{Peers, Sent, Sibling};
-use kelpie_types::{DiskId, NodeId, ObjectId, Position};
+use kelpie_types::{DiskId, EpochId, History, NodeId, ObjectId, Position};
 use tokio::sync::{oneshot, watch};
 
 use crate::Node;
@@ -56,6 +56,7 @@ struct Start {
     me: NodeId,
     epoch: Epoch,
     is_on_copy: bool,
+    history: History,
 }
 
 /// The membership, as the holder's calls see it.
@@ -65,9 +66,9 @@ struct Members {
 }
 
 impl kelpie_peers::Membership for Members {
-    fn heard_of(&self, number: u64, from: &Address) {
+    fn heard_of(&self, epoch: EpochId, from: &Address) {
         let from = from.clone();
-        self.membership.post(move |membership| membership.heard_of(number, &from));
+        self.membership.post(move |membership| membership.heard_of(epoch, &from));
     }
 
     fn moved_to(&self, node: NodeId) -> Option<Address> {
@@ -136,7 +137,7 @@ impl HolderThread {
     ) -> Result<(Remote<Self>, Sibling), StartError> {
         let (me, mut views) = (membership.identity().node, membership.views());
         let epoch = Epoch::clone(&views.borrow_and_update());
-        let start = Start { me, epoch, is_on_copy: membership.is_on_copy() };
+        let start = Start { me, epoch, is_on_copy: membership.is_on_copy(), history: membership.history() };
         let membership = Remote::new(&env.rt, Rc::new(membership.clone()));
         let (sender, opened) = oneshot::channel();
         env.threads.spawn_holder(Box::new(move |thread| {
@@ -151,12 +152,12 @@ impl HolderThread {
 
     async fn open(
         Thread { rt, network, folder, mounts, serve }: Thread,
-        Start { me, epoch, is_on_copy }: Start,
+        Start { me, epoch, is_on_copy, history }: Start,
         membership: Remote<Membership>,
         config: Config,
         scrub_period: Duration,
     ) -> Result<(Remote<Self>, Sibling), StartError> {
-        let store = Drives::open(rt.clone(), folder.clone(), mounts, config, is_on_copy).await?;
+        let store = Drives::open(rt.clone(), folder.clone(), mounts, config, is_on_copy, history).await?;
         store.set_node(me);
         let is_rejoining = kelpie_holder::is_rejoining(&*folder).await?;
         let (views, receiver) = watch::channel(View::new(epoch));

@@ -18,10 +18,23 @@ pub(crate) async fn contents_of(folder: &dyn Folder) -> Result<Contents, StartEr
         label: kelpie_drives::cluster_of(folder).await,
         logs_label: Wal::peek_cluster(folder).await?,
         store_label: kelpie_drives::peek_store_cluster(folder).await?,
+        logs_epoch: Wal::peek_epoch(folder).await?,
+        store_epoch: kelpie_drives::peek_store_epoch(folder).await?,
     })
 }
 
 impl Node {
+    /// Has the logs and the stores name the epochs that they are written in, so that another history can refuse them.
+    pub(crate) fn label_with_epochs(&self, found: &Contents) {
+        let (wal, holder) = (self.wal.clone(), self.holder.clone());
+        self.membership.guard_files(found.epochs(), move |history| {
+            wal.set_epoch(history.epoch());
+            let history = history.clone();
+            // Posts arrive in order, so this comes before any view of its era.
+            holder.post(|there| there.holder.store().set_history(history));
+        });
+    }
+
     /// Labels the directory and the keeper's files once the cluster has had three hosts. Until then it holds nothing,
     /// and may be given up. `found` is what the start found.
     pub(crate) async fn label_folder(self: Rc<Self>, found: Contents) {

@@ -45,7 +45,7 @@ pub use kelpie_gateway::{Handle, StagingPolicy};
 use kelpie_log::{Keeper, Logs};
 use kelpie_membership::{Contents, Heartbeats, Membership, OldLogs};
 use kelpie_peers::Peers;
-use kelpie_types::NodeId;
+use kelpie_types::{EpochId, NodeId};
 use kelpie_wal::Wal;
 pub use urls::URLS_MAX;
 
@@ -143,12 +143,13 @@ impl Node {
         Ok(kelpie_membership::renew_identity(env, &config.membership, &contents, give_up_logs).await?)
     }
 
-    /// Touches only the folder. The caller runs the heartbeats, on a thread of their own if it has threads.
+    /// Touches only the folder, unless that has files of an unknown era. The caller runs the heartbeats, on a thread of their own if it has threads.
     pub async fn open(env: Env, config: Config) -> Result<(Opening, Heartbeats), StartError> {
         let contents = label::contents_of(&*env.folder).await?;
         let cluster = contents.check(&env).await?;
         let give_up_logs = async |logs| ready_for_new_id(&env, logs).await;
         let (membership, heartbeats) = Membership::open(env.clone(), config.membership, give_up_logs).await?;
+        membership.check_files(&contents.epochs()).await?;
         let marker = env.run_dir.marker(&format!("keeper-{}", membership.identity().node));
         let (wal, store) = futures::join!(
             Wal::open(env.rt.clone(), env.folder.clone(), marker),
@@ -157,7 +158,14 @@ impl Node {
         let ((wal, recovered), (holder, sibling)) = (wal?, store?);
         // A bad read may have hidden the files' labels until now.
         let store_label = holder.read(|there| there.holder.store().cluster_of_data_store()).await;
-        let contents = Contents { logs_label: wal.cluster(), store_label, ..contents };
+        let store_epoch = holder.read(|there| there.holder.store().epoch_of_data_store()).await;
+        let contents = Contents {
+            logs_label: wal.cluster(),
+            store_label,
+            logs_epoch: wal.epoch(),
+            store_epoch,
+            ..contents
+        };
         if let Some(cluster) = cluster {
             contents.check_files(cluster)?;
         }
@@ -225,6 +233,7 @@ impl Node {
         peers.meet(sibling);
         let sibling = peers.introduce();
         node.holder.read(|there| there.meet(sibling)).await;
+        node.label_with_epochs(&contents);
         node.rt().spawn(node.clone().label_folder(contents));
         Ok((Opening(node), heartbeats))
     }
@@ -318,8 +327,12 @@ impl Opening {
 struct Members(Membership);
 
 impl kelpie_peers::Membership for Members {
-    fn heard_of(&self, number: u64, from: &Address) {
-        self.0.heard_of(number, from);
+    fn heard_of(&self, epoch: EpochId, from: &Address) {
+        self.0.heard_of(epoch, from);
+    }
+
+    fn is_contested(&self) -> bool {
+        self.0.is_contested()
     }
 
     fn moved_to(&self, node: NodeId) -> Option<Address> {

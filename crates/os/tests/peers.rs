@@ -142,7 +142,7 @@ impl Pair {
     }
 
     async fn authenticated(&self) -> TlsStream<TcpStream> {
-        self.raw(self.secret.tls_client("peer"), "kelpie/10/guest").await.unwrap()
+        self.raw(self.secret.tls_client("peer"), "kelpie/11/guest").await.unwrap()
     }
 }
 
@@ -202,7 +202,7 @@ fn a_connection_is_made_ahead_of_need_and_serves_both_threads() {
 fn a_caller_that_ignores_its_credit_is_cut_off() {
     run(async |rt| {
         let pair = Pair::new(&rt);
-        let mut greedy = pair.raw(pair.secret.tls_client("peer"), "kelpie/10/shared").await.unwrap();
+        let mut greedy = pair.raw(pair.secret.tls_client("peer"), "kelpie/11/shared").await.unwrap();
         let [a, b, c, _] = ((frame::HEADER_SIZE + MIB) as u32).to_le_bytes();
         let segment =
             [&[a, b, c, Lane::Repair as u8][..], &frame::header(1, MIB as u32), &vec![GATED; MIB]].concat();
@@ -301,7 +301,7 @@ fn a_client_that_trusts_the_server_still_needs_the_secret() {
         for other in [Secret::generate().tls_client("peer"), pair.secret.tls_client("api")] {
             let mut config = pair.secret.tls_client("peer");
             config.client_auth_cert_resolver = other.client_auth_cert_resolver;
-            let mut stream = pair.raw(config, "kelpie/10/guest").await.unwrap();
+            let mut stream = pair.raw(config, "kelpie/11/guest").await.unwrap();
             let _ = stream.write_all(&frame::header(1, 0)).await;
             assert_eq!(closed(stream).await, 0);
         }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kelpie_env::{Lane, Local, Message};
-use kelpie_types::{ClusterId, NodeId, codec};
+use kelpie_types::{ClusterId, EpochId, NodeId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -145,7 +145,7 @@ impl Call for Echo {
 pub(crate) struct Header {
     pub kind: u8,
     pub cluster: ClusterId,
-    pub epoch: u64,
+    pub epoch: EpochId,
     pub from: NodeId,
     /// An address can pass to a new identity, which must not answer for the old one.
     pub to: NodeId,
@@ -162,7 +162,7 @@ pub(crate) enum Rejection {
     Busy,
 }
 
-pub(crate) fn reply(epoch: u64, reply: &impl Serialize) -> Message {
+pub(crate) fn reply(epoch: EpochId, reply: &impl Serialize) -> Message {
     Message(codec::encode_in_parts(&Ok::<_, Rejection>((epoch, reply))))
 }
 

@@ -1,6 +1,7 @@
 //! Typed calls between nodes, and how promptly each node has been answering.
 //!
-//! Every message carries its sender's epoch number, which is how a node learns that it is behind.
+//! Every message carries its sender's era and epoch, which is how a node learns that it is behind, and how it keeps
+//! apart from another history.
 //! `calls` has the ways to make one, and `sending` and `serving` are its two ends.
 //! A call that the network has lost is sent again (`resending`).
 //! Where only the link between two nodes is broken, their calls find a way round it (`detours`).
@@ -31,7 +32,7 @@ use detours::Detours;
 pub use envelope::{Call, Handling, Kind};
 use kelpie_env::{Address, Lane, Network, Rt};
 use kelpie_epoch::{View, Views};
-use kelpie_types::{Map, NodeId};
+use kelpie_types::{EpochId, Map, NodeId};
 use promptness::Promptness;
 use reply_memory::ReplyMemory;
 use resending::LongCalls;
@@ -46,8 +47,12 @@ const BROADCASTS_MAX: usize = 4;
 
 /// What calls need of the membership, besides its epochs.
 pub trait Membership {
-    /// The peer at `from` has a newer epoch than this node's.
-    fn heard_of(&self, number: u64, from: &Address);
+    /// The peer at `from` has an epoch that isn't in this node's history, or not yet.
+    fn heard_of(&self, epoch: EpochId, from: &Address);
+    /// Whether this node's epoch may have been replaced by an era that it can't take on. It answers no calls then.
+    fn is_contested(&self) -> bool {
+        false
+    }
     /// Where the node was last met, if that isn't its address in the epoch.
     fn moved_to(&self, node: NodeId) -> Option<Address>;
 }

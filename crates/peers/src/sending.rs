@@ -1,14 +1,19 @@
 //! The caller's end: putting a request on its way, and opening the reply.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use kelpie_env::{Address, Lane, Local, Message, NetError};
-use kelpie_types::{NodeId, codec};
+use kelpie_types::{EpochId, Lineage, NodeId, codec};
 
 use crate::calls::Outcome;
 use crate::detours::Way;
 use crate::envelope::{Header, Rejection};
 use crate::resending::CallId;
 use crate::{Call, CallError, Kind, Peers};
+
+/// How long a message of an unknown era is held, in case this node is about to take that on.
+const ADOPTION_WAIT: Duration = Duration::from_secs(1);
 
 type Transmission = Local<'static, Result<Bytes, NetError>>;
 
@@ -38,11 +43,13 @@ impl Peers {
         let this = self.clone();
         async move {
             let bytes = call.ok_or(absent)?.await?;
-            match codec::decode_shared::<Result<(u64, C::Reply), Rejection>>(&bytes) {
-                Ok(Ok((epoch, _))) if this.view().has_undone(epoch) => Err(NetError::Unreachable.into()),
+            match codec::decode_shared::<Result<(EpochId, C::Reply), Rejection>>(&bytes) {
                 Ok(Ok((epoch, reply))) => {
                     this.notice_epoch(epoch, to);
-                    Ok(reply)
+                    let is_known = this.view().lineage(epoch).is_same_history();
+                    // Boxed, since every call would otherwise carry this rare wait's state.
+                    let counts = is_known || Box::pin(this.is_of_this_history(epoch)).await;
+                    if counts { Ok(reply) } else { Err(NetError::Unreachable.into()) }
                 }
                 Ok(Err(Rejection::WrongNode)) => Err(absent),
                 Ok(Err(Rejection::Busy)) => Err(CallError::Busy),
@@ -54,14 +61,7 @@ impl Peers {
 
     fn header(&self, kind: Kind, to: NodeId) -> Header {
         let view = self.0.views.borrow();
-        Header {
-            kind: kind as u8,
-            cluster: view.cluster,
-            epoch: view.number,
-            from: self.me(),
-            to,
-            call: None,
-        }
+        Header { kind: kind as u8, cluster: view.cluster, epoch: view.id(), from: self.me(), to, call: None }
     }
 
     fn listed_address(&self, node: NodeId) -> Option<Address> {
@@ -81,21 +81,31 @@ impl Peers {
         self.0.network.call(to, lane, message)
     }
 
-    /// Has the membership fetch the epoch that `from` has, if it is newer.
-    pub(crate) fn notice_epoch(&self, number: u64, from: NodeId) {
+    /// Waits a moment if `epoch` may be of a new era.
+    pub(crate) async fn is_of_this_history(&self, epoch: EpochId) -> bool {
+        let mut views = self.views();
+        let known =
+            views.wait_for(|view| view.lineage(epoch) != Lineage::Unknown || view.number >= epoch.number);
+        drop(self.rt().timeout(ADOPTION_WAIT, known).await);
+        self.view().lineage(epoch).is_same_history()
+    }
+
+    /// Has the membership fetch the epoch that `from` has, if that may be newer.
+    pub(crate) fn notice_epoch(&self, epoch: EpochId, from: NodeId) {
         let view = self.view();
-        if number > view.number && view.member(from).is_some() {
-            self.0.ahead.borrow_mut().insert(from, number);
+        let lineage = view.lineage(epoch);
+        if lineage == Lineage::Ahead && view.member(from).is_some() {
+            self.0.ahead.borrow_mut().insert(from, epoch.number);
         } else {
             self.0.ahead.borrow_mut().remove(&from);
         }
-        if number > view.number {
+        if matches!(lineage, Lineage::Ahead | Lineage::Unknown) {
             // A relay has heard of the epoch too, and can be asked for it.
             let from = if let Way::Relay(via) = self.way_to(from) { via } else { from };
             // A sender that joined after our epoch has no address that we know.
             let source = self.address(from).or_else(|| view.voters.iter().find_map(|&id| self.address(id)));
             if let Some(source) = source {
-                self.0.membership.heard_of(number, &source);
+                self.0.membership.heard_of(epoch, &source);
             }
         }
     }

@@ -8,8 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Lane, Local, Message, race};
-use kelpie_epoch::is_leap_apart;
-use kelpie_types::{Map, NodeId, codec};
+use kelpie_types::{EpochId, Map, NodeId, codec};
 use tokio::sync::oneshot;
 
 use crate::calls::Outcome;
@@ -80,7 +79,7 @@ impl Peers {
             let (views, reply_bytes) = (views.clone(), request.reply_bytes());
             let encode = move |reply| {
                 drop(permit);
-                envelope::reply(views.borrow().number, &reply)
+                envelope::reply(views.borrow().id(), &reply)
             };
             if reply_bytes < LONG_REPLY_BYTES {
                 return Box::pin(inner(from, request).map(encode));
@@ -127,12 +126,15 @@ impl Peers {
         if view.barred.contains(&header.from) || view.is_replaced(header.from) {
             return envelope::reject(Rejection::WrongNode);
         }
-        if view.has_undone(header.epoch) {
-            return envelope::reject(Rejection::WrongNode);
-        }
         self.notice_epoch(header.epoch, header.from);
-        // Only the caller's epoch, which is now being fetched, tells whether it is of this node's history.
-        if header.epoch > view.number && is_leap_apart(header.epoch, view.number) {
+        if !view.lineage(header.epoch).is_same_history() {
+            let this = self.clone();
+            return Box::pin(async move {
+                let is_adopted = this.is_of_this_history(header.epoch).await;
+                if is_adopted { this.handle(request) } else { envelope::reject(Rejection::WrongNode) }.await
+            });
+        }
+        if self.0.membership.is_contested() {
             return envelope::reject(Rejection::Busy);
         }
         self.notice_kind(header.kind);
@@ -212,7 +214,7 @@ impl Peers {
                 let reply = sibling.forward(C::KIND as u8, me, Message(codec::encode_in_parts(&request)));
                 Some(Box::pin(async move {
                     let reply =
-                        codec::decode_shared::<Result<(u64, C::Reply), Rejection>>(&reply.await.joined());
+                        codec::decode_shared::<Result<(EpochId, C::Reply), Rejection>>(&reply.await.joined());
                     if let Ok(Ok((_, reply))) = reply {
                         drop(sender.send(reply));
                     }

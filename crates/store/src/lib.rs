@@ -56,7 +56,7 @@ use kelpie_env::FileError;
 use kelpie_types::{Block, Coverage, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
-pub use head::{exists_in, peek_cluster};
+pub use head::{exists_in, peek_cluster, peek_epoch};
 pub use options::Options;
 pub use shadows::{Evidence, Served, Unwritten};
 pub use store::{Store, Transfer};

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use kelpie_env::{FileError, Folder, Rt, Task};
 use kelpie_types::{
-    BLOCKS_PER_OBJECT, Block, Change, ClusterId, Content, Coverage, ObjectId, Partition, Pin, Position,
+    BLOCKS_PER_OBJECT, Block, Change, ClusterId, Content, Coverage, EpochId, ObjectId, Partition, Pin,
+    Position,
 };
 
 use crate::breath::Breath;
@@ -67,6 +68,16 @@ impl Store {
             return Ok(());
         }
         self.shared.log.label(cluster).await.map_err(|Full| FileError::Full)
+    }
+
+    /// The epoch in which it last changed, if it has been told of any.
+    pub fn epoch(&self) -> Option<EpochId> {
+        self.shared.log.epoch()
+    }
+
+    /// Has the store's own files name this epoch before they next change. An idle store writes nothing for it.
+    pub fn set_epoch(&self, epoch: EpochId) {
+        self.shared.log.set_epoch(epoch);
     }
 
     /// Merges each change atomically, and returns when all are durable.

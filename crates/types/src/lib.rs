@@ -3,6 +3,7 @@
 mod block;
 pub mod codec;
 mod coverage;
+mod era;
 mod ids;
 mod mask;
 mod recent;
@@ -12,6 +13,7 @@ pub use block::{
     fingerprint, readdress,
 };
 pub use coverage::Coverage;
+pub use era::{EpochId, Era, EraId, Eras, History, Lineage};
 pub use ids::{
     Branch, ClusterId, DiskId, Incarnation, Life, LogId, NodeId, ObjectId, Origin, Partition, Position, Slot,
 };

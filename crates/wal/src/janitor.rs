@@ -121,7 +121,9 @@ impl Janitor {
             self.delete_files(unwanted).await?;
         } else if let Some(adjustment) = adjustment {
             self.adjust(adjustment).await?;
-        } else if self.cluster != self.shared.state.borrow().cluster {
+        } else if self.cluster != self.shared.state.borrow().cluster
+            || self.shared.state.borrow().is_epoch_unsaved()
+        {
             self.save(Vec::new()).await?;
         } else if self.shared.state.borrow().is_manifest_due {
             self.shared.state.borrow_mut().is_manifest_due = false;
@@ -211,6 +213,7 @@ impl Janitor {
             // Slower syncs in unwritten space are better than making the writer wait for zeros.
             if space::is_outrun(&self.shared.state.borrow())
                 || space::is_overgrown(&self.shared.state.borrow())
+                || self.shared.state.borrow().is_era_unsaved()
             {
                 return file.sync().await.map(|()| file);
             }
@@ -271,6 +274,7 @@ impl Janitor {
         self.last_save = self.shared.rt.now();
         let state = &mut *self.shared.state.borrow_mut();
         state.sealed_before = manifest.sealed_before;
+        state.saved_epoch = manifest.epoch;
         let spares = spares.into_iter().map(|(listing, file)| Segment::new(listing, file, state.next_serial));
         state.index.segments.extend(spares);
         self.shared.work_queued.notify();
@@ -285,6 +289,7 @@ impl Janitor {
             sealed_before: state.next_serial,
             damaged: self.damaged,
             cluster: state.cluster,
+            epoch: state.epoch,
         }
     }
 }

@@ -29,7 +29,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{FileError, Folder, Marker, Rt, Task};
-use kelpie_types::{ClusterId, Incarnation, LogId, Position};
+use kelpie_types::{ClusterId, EpochId, Incarnation, LogId, Position};
 use serde::{Deserialize, Serialize};
 
 pub use crate::rereading::Condition;
@@ -114,7 +114,12 @@ impl Wal {
     /// The cluster that those files name, if one read shows it. Changes nothing, so that another cluster's can be
     /// refused as they are. Only [`cluster`](Self::cluster) is sure.
     pub async fn peek_cluster(folder: &dyn Folder) -> Result<Option<ClusterId>, FileError> {
-        manifest::peek_cluster(folder).await
+        Ok(manifest::peek(folder).await?.and_then(|manifest| manifest.cluster))
+    }
+
+    /// The same for [`epoch`](Self::epoch).
+    pub async fn peek_epoch(folder: &dyn Folder) -> Result<Option<EpochId>, FileError> {
+        Ok(manifest::peek(folder).await?.and_then(|manifest| manifest.epoch))
     }
 
     /// Deletes the files that [`open`](Self::open) would read.
@@ -150,6 +155,18 @@ impl Wal {
     /// Has the manifest name the cluster, so that it goes wherever the files are copied.
     pub fn label(&self, cluster: ClusterId) {
         self.shared.state.borrow_mut().cluster = Some(cluster);
+        self.shared.upkeep_due.notify();
+    }
+
+    /// The latest epoch that the logs may have been written in.
+    pub fn epoch(&self) -> Option<EpochId> {
+        self.shared.state.borrow().epoch
+    }
+
+    /// Has the manifest name the epoch. If it is of another era, nothing more is committed until then.
+    pub fn set_epoch(&self, epoch: EpochId) {
+        let state = &mut *self.shared.state.borrow_mut();
+        state.epoch = Some(epoch.relabel(state.epoch));
         self.shared.upkeep_due.notify();
     }
 

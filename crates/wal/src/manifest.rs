@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::{Buf, BufMut, Bytes};
 use kelpie_env::{ALIGNMENT, File, FileError, Folder, Witness};
-use kelpie_types::{ClusterId, codec, crc32c};
+use kelpie_types::{ClusterId, EpochId, codec, crc32c};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::COUNT_MAX;
@@ -15,7 +15,9 @@ use crate::{OpenError, bad_sectors};
 
 /// Every format starts with the magic, its number, a length and, after that many bytes, a checksum.
 const MAGIC: &[u8; 8] = b"KelpWal\n";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// It lacks the last field. Every open saves the manifest before it writes anything else, which converts it.
+const FORMAT_WITHOUT_EPOCH: u32 = 1;
 const NAMES: [&str; 2] = ["wal.a", "wal.b"];
 const FILE_SIZE: usize = 32 << 10;
 /// As many as surely fit in [`FILE_SIZE`].
@@ -49,6 +51,8 @@ pub struct Manifest {
     pub damaged: bool,
     /// Whose logs these are, once they have been labelled.
     pub cluster: Option<ClusterId>,
+    /// The latest epoch that they may have been written in.
+    pub epoch: Option<EpochId>,
 }
 
 pub enum Loaded {
@@ -64,13 +68,13 @@ pub struct ManifestFiles {
     saves: u64,
 }
 
-pub async fn peek_cluster(folder: &dyn Folder) -> Result<Option<ClusterId>, FileError> {
+pub async fn peek(folder: &dyn Folder) -> Result<Option<Manifest>, FileError> {
     let mut copies = Vec::new();
     for name in folder.list().await?.iter().filter(|name| NAMES.contains(&name.as_str())) {
         let bytes = folder.open(name).await?.read_uncached(0, FILE_SIZE).await.unwrap_or_default();
         copies.extend(decode(&bytes).ok().flatten());
     }
-    Ok(copies.into_iter().max_by_key(|(saves, _)| *saves).and_then(|(_, manifest)| manifest.cluster))
+    Ok(copies.into_iter().max_by_key(|(saves, _)| *saves).map(|(_, manifest)| manifest))
 }
 
 impl ManifestFiles {
@@ -133,6 +137,9 @@ fn is_possible((saves, manifest): &(u64, Manifest)) -> bool {
 fn decode(bytes: &[u8]) -> Result<Option<(u64, Manifest)>, OpenError> {
     match unwrap_envelope(bytes) {
         Some((FORMAT, payload)) => Ok(codec::decode(payload).ok().filter(is_possible)),
+        Some((FORMAT_WITHOUT_EPOCH, payload)) => {
+            Ok(codec::decode(&[payload, &codec::encode(&None::<EpochId>)].concat()).ok().filter(is_possible))
+        }
         Some((found, _)) if found > FORMAT => Err(OpenError::NewerFormat { found, supported: FORMAT }),
         _ => Ok(None),
     }
@@ -145,7 +152,7 @@ mod tests {
     #[test]
     fn a_newer_format_is_refused_but_a_flipped_format_number_is_only_damage() {
         let newer = envelop(FORMAT + 1, b"anything");
-        assert!(matches!(decode(&newer), Err(OpenError::NewerFormat { found: 2, supported: 1 })));
+        assert!(matches!(decode(&newer), Err(OpenError::NewerFormat { found: 3, supported: 2 })));
         let mut flipped = envelop(FORMAT, &codec::encode(&(1u64, Manifest::default()))).to_vec();
         assert!(matches!(decode(&flipped), Ok(Some(_))));
         flipped[MAGIC.len()] ^= 2;

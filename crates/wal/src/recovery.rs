@@ -102,7 +102,11 @@ pub async fn recover(
     // The last process may have synced one more frame than it had time to note.
     let proof = noted.filter(|noted| !damaged && latest.contains(&Some(noted.synced)));
     let incarnation = proof.map_or_else(|| Incarnation(rt.random()), |noted| noted.incarnation);
-    let state = State { cluster: manifest.cluster, ..State::new(index, next_put, next_serial, damaged) };
+    let state = State {
+        cluster: manifest.cluster,
+        epoch: manifest.epoch,
+        ..State::new(index, next_put, next_serial, damaged)
+    };
     let shared = Shared::new(rt, folder.clone(), witness, marker, incarnation, state);
     // The damage is on record before any of the evidence is deleted.
     let mut janitor = Janitor::start(shared.clone(), manifest_files, is_incomplete).await?;

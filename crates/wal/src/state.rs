@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_env::{FileError, Folder, Instant, Marker, Rt, Signal, Witness};
-use kelpie_types::{ClusterId, Incarnation};
+use kelpie_types::{ClusterId, EpochId, Incarnation};
 
 use crate::index::{Index, Place};
 use crate::queue::Queue;
@@ -84,6 +84,10 @@ pub struct State {
     pub sealed_before: u64,
     /// What the manifest is to be labelled with.
     pub cluster: Option<ClusterId>,
+    /// Likewise.
+    pub epoch: Option<EpochId>,
+    /// As the manifest has it.
+    pub saved_epoch: Option<EpochId>,
     /// It is to be saved though nothing has changed, in case a copy has rotted.
     pub is_manifest_due: bool,
     pub last_commit: Instant,
@@ -100,6 +104,14 @@ pub struct State {
 }
 
 impl State {
+    pub fn is_era_unsaved(&self) -> bool {
+        self.epoch.unwrap_or_default().era != self.saved_epoch.unwrap_or_default().era
+    }
+
+    pub fn is_epoch_unsaved(&self) -> bool {
+        self.epoch != self.saved_epoch
+    }
+
     pub fn new(index: Index, next_put: u64, next_serial: u64, damaged: bool) -> Self {
         let repair_before = if damaged { index.open_number() + 1 } else { 0 };
         Self {
@@ -113,6 +125,8 @@ impl State {
             next_serial,
             sealed_before: 0,
             cluster: None,
+            epoch: None,
+            saved_epoch: None,
             is_manifest_due: false,
             last_commit: Instant::default(),
             writing_since: None,

@@ -47,7 +47,7 @@ pub async fn run(shared: Rc<Shared>) {
             shared.state.borrow_mut().writing_since = None;
             finish(&shared, commit);
         } else {
-            // There was nothing to write after all, or no space for it, or the cleaner must catch up first.
+            // There was nothing to write after all, or no space for it, or the cleaner or the manifest must catch up first.
             shared.upkeep_due.notify();
             shared.work_queued.notified().await;
         }
@@ -66,6 +66,9 @@ fn open_next_segment(shared: &Shared, state: &mut State) {
 
 fn begin(shared: &Shared) -> Option<Commit> {
     let state = &mut *shared.state.borrow_mut();
+    if state.is_era_unsaved() {
+        return None;
+    }
     if is_close_due(state) {
         open_next_segment(shared, state);
     }

@@ -194,12 +194,12 @@ fn a_folder_of_another_format_is_refused_and_left_alone() {
     assert_refused(&mut cluster, 2, "upgrade kelpie");
     cluster.shell("diff -r n2 before");
 
-    change_format(&cluster, 2, -2);
+    change_format(&cluster, 2, -3);
     cluster.shell("cp -a n2 older");
-    assert_refused(&mut cluster, 2, "has format 8, and this program reads only format 9");
+    assert_refused(&mut cluster, 2, "has format 8, and this program reads only formats 9 to 10");
     cluster.shell("diff -r n2 older");
 
-    change_format(&cluster, 2, 1);
+    change_format(&cluster, 2, 2);
     cluster.revive(&[2]);
     cluster.assert_heals(&[("vm", &image)]);
 }

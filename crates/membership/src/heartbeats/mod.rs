@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Address, Datagrams, Rt, race};
 use kelpie_epoch::Identity;
-use kelpie_types::{Life, NodeId};
+use kelpie_types::{EpochId, Life, NodeId};
 pub(crate) use plan::Plan;
 use tokio::sync::{mpsc, watch};
 use watcher::Watcher;
@@ -41,9 +41,9 @@ pub struct Findings {
     pub rival: Option<Stamp>,
 }
 
-/// A peer has a newer epoch.
+/// A peer has a newer epoch, or one of another history.
 pub struct Hint {
-    pub epoch: u64,
+    pub epoch: EpochId,
     pub from: Address,
 }
 

@@ -2,7 +2,7 @@
 
 use kelpie_env::{Address, Rt};
 use kelpie_epoch::State;
-use kelpie_types::{ClusterId, NodeId};
+use kelpie_types::{ClusterId, Eras, NodeId};
 
 use crate::ledger::{Ledger, Stamp};
 use crate::verdict::Ring;
@@ -20,6 +20,7 @@ pub(super) struct Peer {
 pub struct Plan {
     pub(super) cluster: ClusterId,
     pub(super) stamp: Stamp,
+    pub(super) eras: Eras,
     pub(super) neighbours: Vec<Peer>,
     /// The other voters. Pinged while no neighbour answers, to learn on which side the fault is.
     pub(super) witnesses: Vec<Peer>,
@@ -45,6 +46,7 @@ impl Plan {
         Self {
             cluster: ledger.cluster,
             stamp: ledger.stamp(),
+            eras: ledger.eras.clone(),
             neighbours: peers(&Ring::new(ledger).neighbours(me)),
             witnesses: peers(&ledger.voters),
             news: peers(&news),

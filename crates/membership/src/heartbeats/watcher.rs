@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use kelpie_env::{Address, Datagrams};
-use kelpie_epoch::is_leap_apart;
-use kelpie_types::{ClusterId, Life, NodeId, codec};
+use kelpie_types::{ClusterId, EpochId, EraId, Life, Lineage, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::plan::{Peer, Plan};
@@ -23,6 +22,7 @@ pub(super) const BEATS_STUCK: u64 = 20;
 struct Datagram {
     cluster: ClusterId,
     stamp: Stamp,
+    era: EraId,
     from: NodeId,
     address: Address,
     to: NodeId,
@@ -92,20 +92,24 @@ impl Watcher {
     }
 
     pub fn receive(&mut self, bytes: &[u8]) {
-        let Ok(Datagram { cluster, stamp, from, address, to, body }) = codec::decode(bytes) else { return };
+        let Ok(Datagram { cluster, stamp, era, from, address, to, body }) = codec::decode(bytes) else {
+            return;
+        };
         if !cluster.matches(self.plan.cluster) || to != self.link.node {
             return;
         }
-        if stamp.number > self.plan.stamp.number {
+        let epoch = EpochId { number: stamp.number, era };
+        let lineage = self.plan.eras.lineage(self.plan.stamp.number, epoch);
+        if lineage != Lineage::Ancestor {
             // If the queue is full, a fetch is on its way already.
-            let _ = self.link.hints.try_send(Hint { epoch: stamp.number, from: address.clone() });
+            let _ = self.link.hints.try_send(Hint { epoch, from: address.clone() });
         }
         match body {
             Body::Ping(challenge) if self.beats_ignored < BEATS_STUCK => {
                 self.send(&Peer { id: from, address }, Body::Answer(challenge));
             }
             // A node whose calls are refused must be marked down.
-            Body::Answer(_) if is_leap_apart(stamp.number, self.plan.stamp.number) => {}
+            Body::Answer(_) if !lineage.is_same_history() => {}
             Body::Answer(Challenge { life, beat }) if life == self.link.life && beat <= self.beat => {
                 if let Some(watch) = self.watches.get_mut(&from) {
                     watch.answered = watch.answered.max(Some(beat));
@@ -167,7 +171,15 @@ impl Watcher {
 
     fn send(&self, to: &Peer, body: Body) {
         let (cluster, stamp, from) = (self.plan.cluster, self.plan.stamp, self.link.node);
-        let datagram = Datagram { cluster, stamp, from, address: self.link.address.clone(), to: to.id, body };
+        let datagram = Datagram {
+            cluster,
+            stamp,
+            era: self.plan.eras.current(),
+            from,
+            address: self.link.address.clone(),
+            to: to.id,
+            body,
+        };
         self.socket.send(&to.address, &codec::encode(&datagram));
     }
 }

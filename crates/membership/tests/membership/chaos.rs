@@ -1,5 +1,6 @@
 //! Random faults. `MEMBERSHIP_SEEDS=0..1000` sets the seeds that each test runs.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -112,7 +113,7 @@ impl Storm {
     }
 
     /// With an operator, who confirms three or four voters when they ask for it.
-    fn settle(&mut self, limit: Duration) {
+    fn try_to_settle(&mut self, limit: Duration) {
         let cluster = &mut self.cluster;
         let began = cluster.world.elapsed();
         for tick in 1.. {
@@ -122,16 +123,29 @@ impl Storm {
             }
             let has_joined = |&index: &usize| cluster.outcome(index) == Some(Ok(()));
             if let Some(via) = cluster.running().into_iter().find(has_joined).filter(|_| tick % 40 == 0) {
+                let is_contested =
+                    |index: usize| has_joined(&index) && cluster.membership(index).is_contested();
+                let is_split =
+                    self.weather == Weather::BeyondBudget && cluster.running().into_iter().any(is_contested);
                 let (membership, process) = (cluster.membership(via), cluster.machine(via).process());
                 drop(process.expect("it runs").spawn(async move {
                     let incarnations = membership.awaited_voters().await?.unconfirmed?;
-                    assert!(needs_confirming(&membership.views().borrow(), &incarnations), "a needless wait");
+                    let is_needed = needs_confirming(&membership.views().borrow(), &incarnations);
+                    assert!(is_needed || is_split, "a needless wait");
                     membership.request(Request::ConfirmVoters { incarnations }).await.ok()
                 }));
             }
             cluster.run_for(Duration::from_millis(50));
         }
-        cluster.settle(Duration::ZERO);
+    }
+
+    fn restore_all(&mut self, backups: &[DriveImage]) {
+        for (host, backup) in self.cluster.hosts.iter().zip(backups) {
+            host.machine.power_cut();
+            host.machine.drive().restore(backup);
+        }
+        self.cluster.history.borrow_mut().epochs.clear();
+        self.cluster.start_all();
     }
 
     fn revive(&mut self) {
@@ -142,6 +156,12 @@ impl Storm {
             }
         }
     }
+}
+
+/// Three that are rolled back to before an era are no different from a cluster that meets the folders of its drill.
+fn is_split_between_eras(cluster: &Cluster) -> bool {
+    let eras: BTreeSet<_> = (0..cluster.hosts.len()).filter_map(|index| cluster.stored_era(index)).collect();
+    eras.len() > 1
 }
 
 fn weather_out(seed: u64, weather: Weather) {
@@ -160,6 +180,7 @@ fn weather_out(seed: u64, weather: Weather) {
     for _ in 0..3 {
         storm.cluster.record_repair();
         storm.copies = storm.cluster.hosts.iter().map(|host| host.machine.drive().copy()).collect();
+        let backups = storm.copies.clone();
         storm.victims = storm.cluster.voters()[..2].to_vec();
         storm.cluster.world.set_conditions(Conditions::faulty([0.0, 0.01, 0.05][storm.below(3)]));
         for _ in 0..40 {
@@ -172,8 +193,13 @@ fn weather_out(seed: u64, weather: Weather) {
         }
         storm.cluster.world.heal();
         storm.revive();
-        storm.settle(secs(45));
-        storm.cluster.until(secs(5), |cluster| cluster.problems().is_empty());
+        storm.try_to_settle(secs(45));
+        if weather == Weather::BeyondBudget && is_split_between_eras(&storm.cluster) {
+            storm.restore_all(&backups);
+            storm.try_to_settle(secs(45));
+        }
+        storm.cluster.settle(Duration::ZERO);
+        storm.cluster.until(secs(5), |cluster| cluster.is_settled() && cluster.problems().is_empty());
         assert_eq!(storm.cluster.newest().members.len(), count, "seed {seed}");
         assert_eq!(check_seats(&storm.cluster), Ok(()), "seed {seed}");
     }

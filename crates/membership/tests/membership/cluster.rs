@@ -10,7 +10,7 @@ use kelpie_env::{Local, Message, Service, race};
 use kelpie_epoch::{State, View};
 use kelpie_fake::{Machine, World};
 use kelpie_membership::{Awaited, Config, Membership, Request, RequestError, StartError};
-use kelpie_types::{ClusterId, Incarnation, NodeId, codec};
+use kelpie_types::{ClusterId, EraId, Incarnation, NodeId, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const fn secs(seconds: u64) -> Duration {
@@ -177,6 +177,12 @@ impl Cluster {
         self.membership(index).views().borrow().clone()
     }
 
+    /// Unless it has no epoch yet.
+    pub fn stored_era(&self, index: usize) -> Option<EraId> {
+        let history = self.hosts[index].start.borrow().membership.as_ref()?.history();
+        (history.newest > 0).then(|| history.eras.current())
+    }
+
     pub fn id(&self, index: usize) -> NodeId {
         self.membership(index).identity().node
     }
@@ -264,7 +270,9 @@ impl Cluster {
     #[track_caller]
     pub fn record_repair(&self) {
         let view = self.newest();
-        assert!(view.members.iter().all(|member| member.state == State::Up), "seed {}", self.seed);
+        let outcomes: Vec<_> = (0..self.hosts.len()).map(|index| self.outcome(index)).collect();
+        let are_all_up = view.members.iter().all(|member| member.state == State::Up);
+        assert!(are_all_up, "seed {}: {outcomes:?}\n{}", self.seed, self.describe());
         if view.losses.folders.keys().any(|&node| view.is_replaced(node)) {
             let is_surveyor = |&index: &usize| view.surveyor() == Some(self.id(index));
             let via = self.running().into_iter().find(is_surveyor).expect("the surveyor runs");

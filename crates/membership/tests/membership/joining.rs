@@ -174,7 +174,9 @@ fn two_clusters_never_merge() {
     cluster.hosts[stranger].config.bootstrap = true;
     cluster.start(stranger);
     cluster.run_for(secs(1));
-    cluster.membership(stranger).heard_of(99, &"n0:1".into());
+    cluster
+        .membership(stranger)
+        .heard_of(kelpie_types::EpochId { number: 99, ..Default::default() }, &"n0:1".into());
     cluster.run_for(secs(1));
     assert_eq!(cluster.view(stranger).members.len(), 1);
 

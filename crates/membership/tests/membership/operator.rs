@@ -97,7 +97,7 @@ fn a_lost_majority_halts_agreement_until_the_loss_is_accepted() {
 }
 
 #[test]
-fn rival_epochs_are_noticed_and_replaced() {
+fn sides_that_have_given_each_other_up_stay_apart() {
     for seed in 0..10 {
         let mut cluster = Cluster::formed(seed, 9);
         cluster.forks_allowed = true;
@@ -116,15 +116,17 @@ fn rival_epochs_are_noticed_and_replaced() {
         }
         cluster.run_for(secs(10));
         assert!(!cluster.history.borrow().forks.is_empty());
+        let before: Vec<_> = (0..9).map(|index| cluster.view(index)).collect();
         cluster.world.heal();
         cluster.run_for(secs(30));
-        // One side's epoch wins everywhere, and it has removed the other two.
-        let winner = cluster.view(0);
-        assert!((0..9).all(|index| **cluster.view(index) == **winner), "seed {seed}");
-        let (losers, rest): (Vec<_>, Vec<_>) =
-            (0..9).partition(|&index| winner.is_removed(cluster.id(index)));
-        assert!((0..9).all(|index| rest.contains(&index) == (side(index) == side(rest[0]))));
-        losers.iter().for_each(|&index| cluster.machine(index).kill());
+        // Each has saved writes of its own, so none may replace another. The operator stops those that aren't wanted.
+        for (index, view) in before.iter().enumerate() {
+            assert_eq!(**cluster.view(index), ***view, "seed {seed}");
+            let is_kept = |other: usize| !view.is_removed(cluster.id(other));
+            assert!((0..9).all(|other| is_kept(other) == (side(other) == side(index))));
+        }
+        assert_eq!(cluster.running().len(), 9, "seed {seed}");
+        (0..9).filter(|&index| side(index) != 0).for_each(|index| cluster.machine(index).kill());
         cluster.settle(secs(0));
     }
 }

@@ -64,15 +64,15 @@ impl Channel {
     /// The ALPN name, which tells the server the wire version and the channel.
     fn protocol_name(self) -> &'static [u8] {
         match self {
-            Self::Shared => b"kelpie/10/shared",
-            Self::Dedicated(Lane::Control) => b"kelpie/10/control",
-            Self::Dedicated(Lane::Guest) => b"kelpie/10/guest",
-            Self::Dedicated(Lane::GuestBulk) => b"kelpie/10/guest-bulk",
-            Self::Dedicated(Lane::Read) => b"kelpie/10/read",
-            Self::Dedicated(Lane::HolderBulk) => b"kelpie/10/holder-bulk",
-            Self::Dedicated(Lane::Bulk) => b"kelpie/10/bulk",
-            Self::Dedicated(Lane::Repair) => b"kelpie/10/repair",
-            Self::Dedicated(Lane::Probe) => b"kelpie/10/probe",
+            Self::Shared => b"kelpie/11/shared",
+            Self::Dedicated(Lane::Control) => b"kelpie/11/control",
+            Self::Dedicated(Lane::Guest) => b"kelpie/11/guest",
+            Self::Dedicated(Lane::GuestBulk) => b"kelpie/11/guest-bulk",
+            Self::Dedicated(Lane::Read) => b"kelpie/11/read",
+            Self::Dedicated(Lane::HolderBulk) => b"kelpie/11/holder-bulk",
+            Self::Dedicated(Lane::Bulk) => b"kelpie/11/bulk",
+            Self::Dedicated(Lane::Repair) => b"kelpie/11/repair",
+            Self::Dedicated(Lane::Probe) => b"kelpie/11/probe",
         }
     }
 }

@@ -37,8 +37,14 @@ fn a_removed_host_beside_two_that_were_rolled_back_serves_nothing_stale() {
         // The operator sees that n2 is listed and that two are missing, and starts those.
         (3..5).for_each(|node| cluster.start(node));
         cluster.sleep(secs(20)).await;
-        assert!(cluster.member(2).exit_reason().is_some_and(|reason| reason.contains("removed")));
+        // Those two might be a drill's, but while they run, no word is taken for the old cluster.
+        for server in (0..3).map(|node| cluster.server(node)) {
+            assert!(!server.is_confirmation_advised().await);
+            assert!(server.administer(ClusterCommand::ConfirmVoter).await.is_some_and(|it| it.is_err()));
+        }
         cluster.confirm_voters().await;
+        cluster.sleep(secs(20)).await;
+        assert!(cluster.member(2).exit_reason().is_some_and(|reason| reason.contains("removed")));
         cluster.until_healthy(RECOVERY).await;
         expect_slots(&open(&cluster, "disk").await, 2, 2).await;
         expect_three_copies(&cluster, "disk").await;

@@ -10,6 +10,7 @@ mod copies;
 mod costs;
 mod drives;
 mod emptied;
+mod eras;
 mod failover;
 mod few_hosts;
 mod filling;

@@ -181,6 +181,31 @@ fn hosts_that_an_early_confirmation_has_locked_out_give_advice_that_loses_nothin
     });
 }
 
+/// The other advice, which keeps what has been saved since.
+#[test]
+fn hosts_that_an_early_confirmation_has_locked_out_rejoin_with_their_copies_once_they_are_given_up() {
+    Cluster::simulate(1, Layout::of(10), async |cluster| {
+        let (_, reasons) = confirm_before_all_have_started(&cluster).await;
+        assert!(reasons.len() >= 3 && reasons.iter().all(|it| it.contains("accept-loss")), "{reasons:?}");
+        let refused: Vec<_> =
+            cluster.nodes().filter(|&it| cluster.member(it).exit_reason().is_some()).collect();
+        let lost = refused.iter().map(|&node| cluster.member(node).name.clone()).collect();
+        administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
+        let gateway = cluster.any_server().await.index;
+        write_slots(&create(&cluster, "since", gateway).await, SLOTS, WEDNESDAY).await;
+        for &node in &refused {
+            cluster.start(node);
+            cluster.sleep(secs(10)).await;
+            cluster.prepare_to_rejoin(node).await;
+            cluster.start(node);
+        }
+        cluster.sleep(secs(120)).await;
+        assert!(refused.iter().all(|&node| cluster.try_server(node).is_some()), "they have rejoined");
+        expect_slots(&open(&cluster, "disk").await, SLOTS, MONDAY).await;
+        expect_slots(&open(&cluster, "since").await, SLOTS, WEDNESDAY).await;
+    });
+}
+
 // Known issue: bug 703.
 #[test]
 #[should_panic(expected = "restored hosts are locked out")]
@@ -299,9 +324,7 @@ fn later_files_of_the_very_epoch_that_was_restored_destroy_no_new_disk() {
     });
 }
 
-// Known issue: bug 700.
 #[test]
-#[should_panic(expected = "the undone history is back")]
 fn later_files_overwrite_nothing_in_a_cluster_that_went_back_to_snapshots_of_its_volumes() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let [monday, tuesday] = live_until_tuesday(&cluster, 1).await;
@@ -313,9 +336,7 @@ fn later_files_overwrite_nothing_in_a_cluster_that_went_back_to_snapshots_of_its
     });
 }
 
-// Known issue: bug 700.
 #[test]
-#[should_panic(expected = "the drill's history was adopted")]
 fn a_cluster_that_still_has_the_epoch_of_its_backup_ignores_the_folder_of_a_drill() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let [monday, tuesday] = live_until_tuesday(&cluster, 0).await;

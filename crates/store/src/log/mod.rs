@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use kelpie_env::sabotage::StoreSync;
 use kelpie_env::{FileError, Folder, Rt, Witness};
-use kelpie_types::ClusterId;
+use kelpie_types::{ClusterId, EpochId};
 use page::PAYLOAD;
 use page::Page;
 pub use replay::Replay;
@@ -44,6 +44,8 @@ pub struct Log {
     rt: Rt,
     pub witness: Witness,
     head: Head,
+    /// What the head must say before the next commit.
+    epoch: Cell<Option<EpochId>>,
     mirrors: [Pages; 2],
     start: Cell<u64>,
     end: Cell<u64>,
@@ -76,6 +78,7 @@ impl Log {
         Ok(Self {
             rt,
             witness,
+            epoch: head.epoch.clone(),
             head,
             mirrors,
             end: start.clone(),
@@ -100,6 +103,21 @@ impl Log {
 
     pub async fn label(&self, cluster: ClusterId) -> Result<(), Full> {
         self.or_halt(self.head.label(cluster).await).await
+    }
+
+    pub fn epoch(&self) -> Option<EpochId> {
+        self.head.epoch.get()
+    }
+
+    pub fn set_epoch(&self, epoch: EpochId) {
+        self.epoch.set(Some(epoch.relabel(self.epoch.get())));
+    }
+
+    /// Only a head that is damaged needs new room. The commit may be one that frees some, and the next tries again.
+    async fn record_epoch(&self) {
+        if let Some(epoch) = self.epoch.get().filter(|&epoch| Some(epoch) != self.epoch()) {
+            let _ = self.or_halt(self.head.record_epoch(epoch).await).await;
+        }
     }
 
     /// For a write of the head.
@@ -206,6 +224,7 @@ impl Log {
 
     /// Writes a commit that room has been made for.
     pub async fn append(&self, commit: &[u8], sync: bool) {
+        self.record_epoch().await;
         let (first, mut pages, mut breath) = (self.end.get(), Vec::new(), Breath::default());
         let end = first + (commit.len() as u64).div_ceil(PAYLOAD);
         for (number, payload) in (first..).zip(commit.chunks(PAYLOAD as usize)) {

@@ -117,7 +117,7 @@ fn a_failed_write_or_fsync_halts_the_node() {
 
 #[test]
 fn any_other_format_is_refused_and_left_alone() {
-    for found in [2u32, 4] {
+    for found in [2u32, 5] {
         let rig = Rig::new(0);
         rig.machine.kill();
         let mut head = [&b"kelpieST"[..], &found.to_le_bytes(), &[0; 8]].concat();
@@ -126,7 +126,7 @@ fn any_other_format_is_refused_and_left_alone() {
         rig.drive.write_file("store-head-b", head);
         let (env, before) = (rig.machine.boot().env(), rig.drive.counters().bytes_written);
         let opened = rig.run(Store::open(env.rt, env.folder, rig.options));
-        assert_eq!(opened.err(), Some(OpenError::OtherFormat { found, supported: 3 }));
+        assert_eq!(opened.err(), Some(OpenError::OtherFormat { found, supported: 4 }));
         assert_eq!(rig.drive.counters().bytes_written, before);
     }
 }

@@ -196,10 +196,23 @@ fn a_saved_write_survives_two_rollbacks_and_the_return_of_a_keeper_that_was_rest
     }
 }
 
+/// The first in which two at most of the disk's keepers are voters, among sixteen nodes. Placement decides that.
+fn seed_with_few_voting_keepers() -> u64 {
+    let are_few = |&seed: &u64| {
+        Cluster::simulate(seed, layout(16, 16), async |cluster| {
+            let keepers = names(&cluster, &begin(&cluster).await);
+            let voters = cluster.server(0).status().await.unwrap().voters;
+            voters.iter().filter(|voter| keepers.contains(voter)).count() <= 2
+        })
+    };
+    (0..8).find(are_few).expect("most seeds have the case")
+}
+
 /// The same five start first after a power cut, and so have only the epoch of the backups. The cluster has
 /// sixteen nodes, of which only `founders` had joined by then.
 fn start_the_first_keepers_alone(how: Restore, founders: usize) {
-    Cluster::simulate(0, layout(founders, founders), async |cluster| {
+    let seed = if founders > 5 { seed_with_few_voting_keepers() } else { 0 };
+    Cluster::simulate(seed, layout(founders, founders), async |cluster| {
         let keepers = begin(&cluster).await;
         let gateway = keepers[0];
         let export = reserve_at(&cluster, "disk", gateway).await;
@@ -239,7 +252,7 @@ fn keepers_that_hear_of_no_later_epoch_do_not_serve_a_log_that_has_left_them() {
 
 #[test]
 fn after_a_power_cut_a_disk_needs_its_keepers_and_any_three_voters() {
-    Cluster::simulate(0, layout(16, 16), async |cluster| {
+    Cluster::simulate(seed_with_few_voting_keepers(), layout(16, 16), async |cluster| {
         let keepers = begin(&cluster).await;
         save_second_write(&cluster, keepers[0]).await;
         let export = reserve_at(&cluster, "disk", keepers[0]).await;

@@ -1,0 +1,55 @@
+//! Keeping out a drive of another history: one that is later than the backup which its cluster went back to, or a drill's.
+//!
+//! A store names the epoch in which it last changed. One of an unknown era is left as it is, and tried again, since the
+//! node may only be behind. One of a later epoch of the node's own era serves, unless that era turns out to end before it.
+
+use kelpie_env::{Folder, Runtime};
+use kelpie_types::{EpochId, History, Lineage};
+
+use crate::Drives;
+use crate::drive::Drive;
+use crate::opening::Unusable;
+
+impl Drives {
+    /// Must come before the node acts in an era, so that no store changes in that without saying so.
+    pub fn set_history(&self, history: History) {
+        let epoch = history.epoch();
+        self.history.replace(history);
+        for volume in self.adopted().iter() {
+            match self.check_epoch(volume.store.epoch()) {
+                Ok(()) => volume.store.set_epoch(epoch),
+                Err(refusal) => volume.scope.halt(&refusal.to_string()),
+            }
+        }
+        self.changed.notify();
+    }
+
+    /// The epoch that the data directory's store names, if that is open.
+    pub fn epoch_of_data_store(&self) -> Option<EpochId> {
+        self.listed().iter().find(|drive| drive.entry().path.is_none())?.volume()?.store.epoch()
+    }
+
+    pub(crate) fn check_epoch(&self, label: Option<EpochId>) -> Result<(), Unusable> {
+        match label.map(|label| (label, self.history.borrow().lineage(label))) {
+            None | Some((_, Lineage::Ancestor | Lineage::Ahead)) => Ok(()),
+            Some((label, Lineage::Undone)) => Err(Unusable::Undone(label)),
+            Some((label, Lineage::Unknown)) => Err(Unusable::OtherEra(label)),
+        }
+    }
+
+    /// Comes before the store is opened, which would tidy it.
+    pub(crate) async fn refuse_if_of_other_history(
+        &self,
+        drive: &Drive,
+        folder: &dyn Folder,
+    ) -> Result<(), Unusable> {
+        let label = kelpie_store::peek_epoch(folder).await?;
+        if self.check_epoch(label).is_err() {
+            // A node that was rolled back catches up as it joins.
+            drive.awaits_cluster.set(true);
+            self.changed.notify();
+            self.changed.until(|| self.cluster.get()).await;
+        }
+        self.check_epoch(label)
+    }
+}

@@ -1,0 +1,41 @@
+//! When an era begins, and when a node may take one on. `crates/model` checks these very rules.
+//!
+//! A drill's era descends from the backup's epoch just as a real one would, so descent shows nothing. What shows that an
+//! era is this cluster's is that its members are here: more of them than the two stray folders that are borne.
+
+use kelpie_types::COPIES;
+
+/// Whether an epoch starts an era, if so many of those who decide it have proved their memory.
+///
+/// Three that have would have known of any later epoch, and so would a sole voter.
+pub fn begins_era(voters: usize, proven: usize) -> bool {
+    proven < COPIES.min(voters)
+}
+
+/// How many of an era's first voters must have noted it beforehand, or none of the others could ever take it on.
+pub fn witnesses_needed(voters: usize) -> usize {
+    COPIES.min(voters.saturating_sub(1))
+}
+
+/// What a node has learnt about an era that descends from its epoch.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Evidence {
+    /// The node was told of the era before that began, or on an operator's word. No drill was in reach to do so.
+    pub is_witness: bool,
+    /// The era's present voters, this node aside.
+    pub other_voters: usize,
+    /// Its members that answer, and have the era or are its witnesses.
+    pub vouchers: usize,
+    /// Those of them that are voters.
+    pub vouching_voters: usize,
+    /// Something that can prove its memory shows that the era went on from a copy.
+    pub is_contradicted: bool,
+}
+
+impl Evidence {
+    /// A cluster too small to have three vouchers needs all that it has.
+    pub fn suffices(self) -> bool {
+        let are_all_vouching = self.vouching_voters > 0 && self.vouching_voters == self.other_voters;
+        self.vouchers >= COPIES || (!self.is_contradicted && (self.is_witness || are_all_vouching))
+    }
+}
