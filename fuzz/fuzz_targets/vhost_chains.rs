@@ -5,21 +5,24 @@
 // These are private to their crate, so they are compiled in.
 #[path = "../../crates/vhost/src/chain.rs"]
 mod chain;
-#[path = "../../crates/vhost/src/mapping.rs"]
-#[expect(dead_code, reason = "the memory is not shared with a QEMU here")]
-mod mapping;
 #[path = "../../crates/vhost/src/memory.rs"]
 #[expect(dead_code, reason = "the memory is not shared with a QEMU here")]
 mod memory;
 
 use kelpie_fuzz as _;
-use vm_memory::{GuestAddress, GuestMemoryMmap};
+use vm_memory::{GuestAddress, GuestMemoryBackend, GuestMemoryMmap};
 
 /// What `memory` needs of its crate.
 #[derive(Debug, thiserror::Error)]
-enum Hangup {
+enum Fault {
     #[error("{0}")]
     Protocol(&'static str),
+    #[error(transparent)]
+    Unmappable(vm_memory::mmap::MmapRegionError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Call(#[from] rustix::io::Errno),
 }
 
 /// Two regions that touch, and one at the top of the address space.
@@ -43,7 +46,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| MEMORY.with(|memory| {
         let header = chain.readable.length() >= 16;
         assert_eq!(chain.readable.read_array::<16>(memory).is_ok(), header);
         let (readable, writable) = (chain.readable.length() as usize, chain.writable.length() as usize);
-        assert_eq!(chain.readable.read_vec(memory, readable).unwrap().len(), readable);
+        for (address, length) in chain.readable.stretches(0, readable) {
+            assert!(memory.guest.check_range(address, length));
+        }
+        chain.readable.skip(readable);
         chain.writable.write(memory, &vec![1; writable]).unwrap();
         memory.write(chain.status.unwrap(), &[0]).unwrap();
     }

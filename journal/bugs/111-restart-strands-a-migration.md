@@ -1,8 +1,11 @@
 # Bug 111: a node's restart at the end of a vhost-user migration leaves the guest stranded
 
-Status: partly fixed.
+Status: fixed.
 
-Known issue: over vhost-user, a node can't yet be restarted at every step of a migration, as promised. If the source's node is away when the guest stops, after a crash or a stop that had waited 10 s for that, the guest has to be resumed at the source; its disk is unharmed. The same goes if the destination's node restarts while its QEMU awaits the guest: that QEMU then waits for ever, which `disk show` reports.
+There are no hand-overs. A migration waits for the requests that [the relay](../relay.md) has under way, and needs neither node otherwise.
+Tests: `a_migration_over_vhost_survives_a_crash_of_each_node_at_each_step`, `a_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits`, `a_migration_outlives_a_restart_of_the_sources_node_before_its_end_or_at_it`, and `scripts/migrations`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

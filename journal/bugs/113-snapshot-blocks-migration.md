@@ -1,8 +1,11 @@
 # Bug 113: a VM that has a snapshot over vhost-user can't be migrated or saved
 
-Status: open.
+Status: fixed.
 
-Known issue: QEMU refuses to migrate or save a VM that has a snapshot over vhost-user, saying `Migration disabled: vhost lacks VHOST_F_LOG_ALL feature`. Give such a VM a clone, with a reservation.
+`kelpie disk attach NAME@SNAP --vhost PATH` gives a snapshot [the relay](../relay.md) like any other, and that needs no log in order to migrate.
+Tests: `a_guest_migrates_with_a_snapshot_of_a_disk_that_another_has_reserved`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

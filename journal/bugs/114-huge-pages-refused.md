@@ -1,8 +1,11 @@
 # Bug 114: a VM with huge pages, or with its memory in a file, can't use vhost-user
 
-Status: partly fixed.
+Status: fixed.
 
-Known issue: Using vhost-user should need only guest memory that is shared, but the node refuses a `memory-backend-file` that is on a drive, which is libvirt's default place. Use a memfd, huge pages or a tmpfs, or else NBD.
+A page fault holds up only [the relay](../relay.md), so any shared file is taken. The handler for SIGBUS has gone: the relay dies of it, and is reported.
+Tests: `memory_in_a_shared_file_is_served_even_on_a_drive`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

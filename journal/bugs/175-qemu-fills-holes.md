@@ -1,8 +1,11 @@
 # Bug 175: a compromised QEMU has its node allocate memory without limit
 
-Status: open.
+Status: fixed.
 
-Known issue: A compromised QEMU that uses vhost-user can have its node allocate up to 4 TiB of shared memory for it, which escapes that VM's own memory limit and can exhaust the host. Over NBD it can keep only a socket's buffer of the node's for each connection that it has made.
+The node maps no guest's memory. Pages are touched by [the relay](../relay.md), which joins its QEMU's control groups. That takes root, which the package's unit has; a node that runs as another user and starts its own relays logs that it can't. The move between groups has only a unit test of its paths. Socket buffers that an NBD client leaves unread are as they were.
+Tests: `a_qemu_cannot_have_its_node_allocate_memory_for_it`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

@@ -1,8 +1,11 @@
 # Bug 178: a compromised QEMU freezes its node by punching a hole in its guest's memory
 
-Status: open.
+Status: fixed.
 
-Known issue: A compromised QEMU that uses vhost-user can freeze its node, and so the other guests there, by freeing its guest's memory slowly. It held one for 20 s, and chooses the time. Give VMs whose QEMU may be attacked NBD.
+Only [the relay](../relay.md) touches the guest's memory, so a slow hole holds up only that VM's own disk.
+Tests: `a_hole_that_is_slow_to_be_punched_does_not_stop_the_node`, unchanged but that the neighbour now reads, since its flush would never reach the node.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

@@ -1,8 +1,11 @@
 # Bug 25: a restart of the source's node leaves the reads that it had answered out of the migration
 
-Status: partly fixed.
+Status: fixed.
 
-Known issue: if a vhost-user VM is saved to a file without being paused first, its node is away when that save ends, and it is restored after `kelpie disk attach --force`, the guest may run with stale memory if it had suspended. So may any other, if its node is away when the restore ends too, and it is restored to a clone or after a second forced `attach`. Pause a VM before you save it, as `virsh save` does, and discard a saved state when `disk show` or `disk attach` advises it.
+QEMU's back end is now [the relay](../relay.md), which outlives the node and never hangs up, so QEMU never drops a log of pages. If the relay itself dies, QEMU blocks before the copy can end.
+Tests: `a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_has_all_that_it_read`, `a_guest_that_reads_and_resets_its_device_while_it_migrates_has_every_page_even_if_its_node_was_lost`, and `guests/relays.rs`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

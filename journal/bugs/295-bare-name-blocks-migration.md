@@ -1,8 +1,11 @@
 # Bug 295: a VM that has a disk by its bare name over vhost-user can't be migrated or saved
 
-Status: open.
+Status: fixed.
 
-Known issue: QEMU refuses to migrate or save a VM that has a disk by its bare name over vhost-user, saying `Migration disabled: vhost lacks VHOST_F_LOG_ALL feature`. Give every VM a reservation, with `kelpie disk attach --vhost`.
+Bare names have gone, and every device that [the relay](../relay.md) serves can migrate.
+Tests: `a_vhost_folder_is_refused_with_the_command_that_replaces_it`, `a_busy_guest_migrates_between_gateways`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

@@ -1,8 +1,11 @@
 # Bug 296: a stranded vhost-user guest's requests wait for ever
 
-Status: open.
+Status: fixed.
 
-Known issue: a vhost-user guest that arrives without a hand-over, after a migration whose source's node was away or from a saved state that is out of date, gets no answer to its requests, not even an error after 30 s. Its QEMU is held, `disk show` has `stranded_at`, and you have to kill that QEMU.
+No guest is held. One that is restored over newer data gets errors at once, which is safe because [the relay](../relay.md) drained its rings before it left.
+Tests: `a_guest_is_taken_to_boot_only_if_none_of_its_rings_has_been_used_and_is_answered_either_way`, `a_saved_guest_gets_only_errors_once_anybody_has_written_its_disk`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

@@ -1,8 +1,11 @@
 # Bug 297: a stranded guest with two vhost-user disks may get only errors from one when it is resumed at its source
 
-Status: open.
+Status: fixed.
 
-Known issue: if a VM has several vhost-user disks, and its migration is stranded after only some were handed over, a write that was waiting on one of those is carried out at the destination. That disk then gives only errors at the source, so the VM has to be booted again. Nothing that was saved is lost.
+With [the relay](../relay.md) no guest is held, so none has to go back to its source for one disk's sake after it has written another. A destination whose host dies after it has written still costs the VM a reboot, as it does with one disk.
+Tests: `a_guest_with_two_disks_arrives_although_one_sources_node_is_away`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

@@ -1,8 +1,11 @@
 # Bug 360: a vhost-user guest that was migrated while paused hangs at its node's next restart
 
-Status: open.
+Status: fixed.
 
-Known issue: with QEMU 7.2, if a migration's source is detached while the vhost-user guest is still paused at the destination, that QEMU misses every later restart of its node. The guest's disk then hangs until the VM is paused and resumed, as `disk show` advises. It hangs with no restart too, if the guest is resumed within about 2 s of that detach. Nor is that QEMU told when its disk grows. Resume the guest before you detach the source.
+Nothing hangs up on a destination any more: [the relay](../relay.md) leaves its tether in place for good.
+Tests: `a_guest_that_was_paused_for_its_migration_outlives_a_restart_after_it_has_been_resumed`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

@@ -1,8 +1,11 @@
 # Bug 54: a node's restart while a guest reboots hangs that guest for ever
 
-Status: partly fixed.
+Status: fixed.
 
-Known issue: QEMU 7.2 stops noticing its node's restarts once one has found its vhost-user device stopped. If it then starts the device while the node is away, or the node restarts again, the guest's disk hangs until the VM is paused and resumed, as `disk show` advises. QEMU 10.0 has no such fault.
+With [the relay](../relay.md), QEMU sees no hang-up, and so never meets its fault.
+Tests: `a_guest_that_reboots_while_its_node_is_away_gets_its_disk_back`, `a_vhost_guest_that_is_paused_while_its_node_restarts_is_served`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

@@ -1,8 +1,11 @@
 # Bug 55: a VM that is saved during its node's restart can't be restored
 
-Status: open.
+Status: fixed.
 
-Known issue: with QEMU 7.2 or 10.0, a vhost-user VM that is paused while its node is away and then saved can't be restored, and has to be booted again; its disk is unharmed. Resume it before saving it.
+With [the relay](../relay.md), QEMU never reconnects. A pause waits for the request that is under way, and the rings then stay stopped.
+Tests: `a_vm_that_is_saved_during_its_nodes_restart_is_restored`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

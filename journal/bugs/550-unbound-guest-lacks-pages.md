@@ -1,8 +1,11 @@
 # Bug 550: a guest that unbinds its driver during a migration, while its node is away, runs with stale memory
 
-Status: partly fixed.
+Status: fixed.
 
-Known issue: a vhost-user guest that reads during a migration or a live save, and then unbinds or unloads its disk's driver while its node is away, runs at the destination with stale bytes where that data should be. It is held and reported only once it starts the disk again, or its source is detached. If the source's node dies during a migration, cancel that migration.
+With [the relay](../relay.md), the log of pages outlives the node, and the guest arrives whole.
+Tests: `a_guest_that_unbinds_its_driver_and_leaves_while_its_node_is_away_has_all_that_it_read`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

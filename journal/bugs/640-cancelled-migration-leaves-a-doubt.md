@@ -1,8 +1,11 @@
 # Bug 640: after a cancelled migration and a restart of the source's node, a VM that boots at the destination is held
 
-Status: partly fixed.
+Status: fixed.
 
-Known issue: if a vhost-user guest reads during a migration, and its node restarts before that is cancelled in QEMU or before the disk's log has heard of the cancellation, a VM that later boots at that migration's destination is held and reported as `stranded_at`, even after an orderly shutdown. Kill that QEMU, and boot it after `kelpie disk attach --force`. If it read after the destination had been detached, that goes for a boot at any node. To avoid both, cancel a migration in QEMU, and then detach its destination.
+With [the relay](../relay.md) no copy can lack pages, so nothing is doubted.
+Tests: `a_vm_boots_anywhere_after_a_cancelled_migration_whenever_the_sources_node_restarted`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

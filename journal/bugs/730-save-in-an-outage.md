@@ -1,8 +1,11 @@
 # Bug 730: a vhost-user VM that is saved during an outage can't be restored
 
-Status: partly fixed.
+Status: fixed.
 
-Known issue: if a vhost-user VM is saved or migrated while its node can't reach the disk's keepers, and that node is stopped before it can, the VM can't be restored or run at its destination, and has to be booted again; its disk is unharmed. The same goes if the outage lasts 25 s after its QEMU has quit, and the guest has unsaved writes, or was booted or resumed during it or in the second before. Save VMs before you shut any hosts down.
+A stop needs no record: [the relay](../relay.md) stamps the rings with what it knows already.
+Tests: `a_guest_that_is_saved_in_an_outage_is_restored_after_its_node_has_stopped`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

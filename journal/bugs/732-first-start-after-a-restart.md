@@ -1,8 +1,11 @@
 # Bug 732: a VM that has yet to run when its node restarts gets only errors
 
-Status: open.
+Status: fixed.
 
-Known issue: if a vhost-user VM's node restarts after its QEMU has been started but before its guest has first started the disk, and the disk's last vhost-user guest ran at another node or had lost cached writes, that VM gets only I/O errors, even after a reboot, and nothing reports it. End its QEMU and start it again. Nothing is lost.
+The log names [the relay](../relay.md), which outlives the node. It doesn't ask whether a guest boots or has reset its device.
+Tests: `a_vm_that_has_yet_to_run_when_its_node_restarts_boots_where_the_last_did_not`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

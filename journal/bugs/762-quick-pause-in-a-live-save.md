@@ -1,8 +1,11 @@
 # Bug 762: after a quick pause during a live save, the VM's next boot is held
 
-Status: open.
+Status: fixed.
 
-Known issue: if a vhost-user guest reads during a live save, is paused and resumed within a few milliseconds or during an outage, and the save is then cancelled, the VM's next boot is held and reported as `stranded_at`, even after an orderly shutdown. After a migration, the same goes for a boot at its destination. Kill that QEMU, and boot it after `kelpie disk attach --force`. Nothing is lost.
+With [the relay](../relay.md) no copy can lack pages, so nothing is doubted.
+Tests: `a_vm_boots_again_after_a_quick_pause_during_a_save_that_was_cancelled`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

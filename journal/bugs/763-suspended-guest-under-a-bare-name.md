@@ -1,8 +1,11 @@
 # Bug 763: a suspended vhost-user guest wakes to other data under its bare name
 
-Status: open.
+Status: fixed.
 
-Known issue: if a vhost-user guest has a snapshot, or a disk by its bare name, and is suspended or has made no request since it woke when its node restarts, it carries on with whatever has that name by then: a later snapshot or disk, or a disk that was rolled back. Give every VM a disk or a clone with a reservation.
+Bare names have gone. A guest's socket serves one export, which names its disk or snapshot by id, and [the relay](../relay.md) keeps that through a suspend and any restart.
+Tests: `a_snapshots_socket_outlasts_restarts_and_never_serves_a_later_snapshot_of_its_name`, `a_guest_migrates_with_its_snapshot_and_never_to_a_later_one_of_that_name`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

@@ -1,8 +1,11 @@
 # Bug 766: after QEMU is killed during a live save or a migration, the VM's next boot is held
 
-Status: open.
+Status: fixed.
 
-Known issue: if QEMU crashes or is killed during a live save in which its vhost-user guest has read, the VM's next boot is held and reported as `stranded_at`, though no node has failed. After a migration, so is a boot at the destination. Kill that QEMU, discard any saved state, and boot the VM after `kelpie disk attach --force`. Nothing is lost.
+With [the relay](../relay.md) no copy can lack pages, so nothing is doubted.
+Tests: `a_vm_boots_anywhere_after_its_qemu_was_killed_during_a_migration_or_a_live_save`.
+
+The rest of this page describes the code before that, in which the node itself served vhost-user.
 
 ## How it showed
 

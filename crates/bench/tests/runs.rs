@@ -1,14 +1,17 @@
 //! Whole runs against Kelpie's NBD and vhost-user servers over disks in memory, some of which misbehave.
 
-use std::io::{Read, Write};
-use std::net::Shutdown;
-use std::os::unix::net::UnixStream;
+use std::hash::{BuildHasher, RandomState};
+use std::os::unix::net::UnixListener;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_bench::{Action, Contents, Mix, Overrides, Pace, Plan, Report};
+use kelpie_front::OutagePolicy;
 use kelpie_nbd::{Listener, Options, Server};
 use kelpie_ramdisk::{RamDisk, RamDisks};
+use kelpie_turns::GuardedListener;
+use kelpie_vhost::{Launcher, RelaySocket, Served, attend};
 use tokio::task::{LocalSet, spawn_blocking};
 
 /// Not a whole number of the largest requests.
@@ -53,39 +56,53 @@ async fn with_both_servers(test: impl AsyncFnOnce(Rc<RamDisk>, Plan, Plan)) {
         let listener = Listener::bind(&format!("unix:{socket}").parse().unwrap()).unwrap();
         let server = Server::new(disks.clone(), Options::default());
         tokio::task::spawn_local(server.serve(listener));
-        let paths = ["a", "b"].map(|name| kelpie_vhost::socket_path(folder.path(), name));
-        paths.iter().for_each(|path| std::fs::write(path, "").unwrap());
-        let vhost = kelpie_vhost::Folder::open(folder.path()).unwrap();
-        tokio::task::spawn_local(vhost.serve(disks, std::future::pending::<()>()));
-        while paths.iter().any(|path| path.is_file()) {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
+        let paths = ["a", "b"].map(|name| {
+            let path = folder.path().join(name);
+            let listener = UnixListener::bind(&path).unwrap();
+            listener.set_nonblocking(true).unwrap();
+            let listener = GuardedListener::new(listener).unwrap();
+            tokio::task::spawn_local(serve_vhost(
+                listener,
+                path.clone(),
+                name,
+                disks.clone(),
+                server.clone(),
+            ));
+            path
+        });
         let uris = paths.map(|path| format!("vhost-user:{}", path.display()).parse().unwrap()).into();
         test(first, plan.clone(), Plan { uris, ..plan }).await;
     };
     LocalSet::new().run_until(serve_and_test).await;
 }
 
-async fn run(plan: Plan) -> Report {
-    let run = move || {
-        let uris: Vec<_> = plan.uris.iter().map(ToString::to_string).collect();
-        uris.iter().filter_map(|uri| uri.strip_prefix("vhost-user:")).for_each(await_free);
-        kelpie_bench::run(&plan)
-    };
-    spawn_blocking(run).await.unwrap().unwrap()
+/// Each client has a relay of its own, once the last one has left.
+async fn serve_vhost(
+    listener: GuardedListener,
+    path: PathBuf,
+    name: &str,
+    disks: Rc<RamDisks>,
+    nbd: Rc<Server<RamDisks>>,
+) {
+    loop {
+        let (relay, client) =
+            (RelaySocket::new(&path, RandomState::new().hash_one(())), listener.accept().await.unwrap());
+        let client = Launcher::Thread.start(&relay, client, false).await.unwrap();
+        let served = Served {
+            exports: &*disks,
+            nbd: &nbd,
+            disk: name,
+            export: name,
+            serial: &|_| [0; 20],
+            outage: &OutagePolicy::default,
+            is_qemu_running: &|| true,
+        };
+        attend(served, &relay, Some(client)).await;
+    }
 }
 
-/// A vhost-user socket refuses a client until it has seen the last one leave.
-fn await_free(socket: &str) {
-    let get_features = [1_u32, 1, 0].map(u32::to_ne_bytes);
-    let visit = || {
-        let mut stream = UnixStream::connect(socket).unwrap();
-        stream.write_all(get_features.as_flattened())?;
-        stream.read_exact(&mut [0; 20])?;
-        stream.shutdown(Shutdown::Write)?;
-        stream.read(&mut [0])
-    };
-    while visit().is_err() {}
+async fn run(plan: Plan) -> Report {
+    spawn_blocking(move || kelpie_bench::run(&plan)).await.unwrap().unwrap()
 }
 
 fn assert_void(report: &Report, why: &str) {
@@ -210,7 +227,8 @@ async fn vhost_user_reads_what_nbd_wrote_and_notices_wrong_data_and_errors() {
         let vhost = Plan { duration: Duration::from_secs(30), ..vhost };
         disk.store(8200, b"?");
         assert_void(&run(Plan { mix: Mix::SeqRead, ..vhost.clone() }).await, "wrong answer at byte 8192");
-        disk.fail(EVERYWHERE, kelpie_front::IoError::Fenced);
+        // A relay takes a fence for a reason to ask again, and this disk would let it in for ever.
+        disk.fail(EVERYWHERE, kelpie_front::IoError::ReadOnly);
         assert_void(&run(vhost).await, "virtio status 1");
     })
     .await;

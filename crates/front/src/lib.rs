@@ -24,8 +24,8 @@ pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives}
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;
 pub use reservation::{
-    Grant, GuestSocket, Listeners, OutagePolicy, Protocol, RelayFault, ReservationCommand, ReservationInfo,
-    ReservedExport, ReservedNode, Token, is_reserved, loggable,
+    Grant, GuestSocket, Listeners, Listening, OutagePolicy, Protocol, RelayFault, ReservationCommand,
+    ReservationInfo, ReservedExport, ReservedNode, Token, is_reserved, loggable,
 };
 pub use stakes::{DiskRef, Stakes};
 pub use url::{DiskUrl, UrlTemplate, is_url, parse_url_export};

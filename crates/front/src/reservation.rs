@@ -143,6 +143,15 @@ pub fn loggable(export: &str) -> &str {
     if is_reserved(export) || crate::is_url(export) { "(a secret export)" } else { export }
 }
 
+/// A socket that is open. It has no `Debug`, since the export is a secret.
+pub struct Listening {
+    pub socket: GuestSocket,
+    /// `NAME` or `NAME@SNAP`.
+    pub disk: String,
+    pub export: String,
+    pub has_client: bool,
+}
+
 /// The part of a node's process that listens on reservations' sockets. The node decides which, and
 /// remembers them across restarts. Errors are sentences for the operator.
 pub trait Listeners: 'static {
@@ -165,6 +174,10 @@ pub trait Listeners: 'static {
         export: &str,
         outage: OutagePolicy,
     ) -> Result<(), String>;
+    /// Every socket that is open. A snapshot's is opened again after a restart with no word from the node.
+    fn listening(&self) -> Vec<Listening> {
+        Vec::new()
+    }
     /// Where it listens, and for which export, although that hasn't been opened.
     fn expected(&self) -> Vec<(GuestSocket, String)>;
     /// The one of those that is at this path, however it is spelt.

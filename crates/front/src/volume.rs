@@ -74,6 +74,10 @@ pub trait Volume: 'static {
     fn cache(&self) -> CacheMode {
         CacheMode::Writethrough
     }
+    /// Whether a vhost-user guest had the disk in folder format 9, and so knows it by the first 20 bytes of its name.
+    fn keeps_old_serial(&self) -> bool {
+        false
+    }
     /// Whether the operator's limits on its rate may be why no request has ended in the last few seconds.
     fn is_throttled(&self) -> bool {
         false

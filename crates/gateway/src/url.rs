@@ -36,6 +36,19 @@ pub(crate) enum Target {
 }
 
 impl Url {
+    /// For `NAME@SNAP`, as it was at this position. No log ever names such a URL.
+    pub fn of_snapshot(disk: DiskId, name: &str, position: Position) -> Option<Self> {
+        let target = Target::Snapshot { name: name.split_once('@')?.1.into(), position };
+        Some(Self { id: 0, disk, name: name.into(), target, is_used: Cell::new(false) })
+    }
+
+    pub fn snapshot_position(&self) -> Option<Position> {
+        match self.target {
+            Target::Disk { .. } => None,
+            Target::Snapshot { position, .. } => Some(position),
+        }
+    }
+
     pub fn is_for_snapshot(&self) -> bool {
         matches!(self.target, Target::Snapshot { .. })
     }

@@ -14,6 +14,7 @@ mod signals;
 mod target;
 mod units;
 
+use std::path::Path;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -22,6 +23,9 @@ use crate::cli::{Cli, Command};
 use crate::error::Result;
 
 fn main() -> ExitCode {
+    if std::env::args_os().next().is_some_and(|name| Path::new(&name).ends_with(kelpie_vhost::PROGRAM_NAME)) {
+        return kelpie_vhost::run_relay();
+    }
     let cli = Cli::parse();
     kelpie_os::raise_file_limit();
     let is_node = matches!(cli.command, Command::Node(_));

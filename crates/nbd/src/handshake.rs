@@ -264,7 +264,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
             sole.was_opened.set(true);
         }
         let allocation = self.allocation.as_deref() == Some(name);
-        let agreement = Agreement { structured: self.structured, allocation };
+        let agreement = Agreement { structured: self.structured, allocation, relay_size: None };
         Ok((volume.info(), Outcome::Open { volume, export: export.to_owned(), agreement }))
     }
 

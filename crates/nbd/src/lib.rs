@@ -59,6 +59,8 @@ enum Hangup {
     Tls(openssl::ssl::Error),
     #[error("the node has too many connections, or is stopping")]
     NoRoom,
+    #[error("its disk has been fenced, and its next connection will be told whether that is for good")]
+    Relink,
     #[error("a read failed after its reply had begun")]
     BrokenReply,
     #[error(transparent)]

@@ -34,6 +34,9 @@ pub struct Agreement {
     pub structured: bool,
     /// The client may ask where the holes are.
     pub allocation: bool,
+    /// Set for a vhost-user relay, to the size that it was told. It hears of any change by connecting again.
+    /// So its connection ends when the disk has grown, and where another's request would be refused as fenced.
+    pub relay_size: Option<u64>,
 }
 
 impl Agreement {

@@ -175,10 +175,11 @@ impl<E: Exports> Server<E> {
         evidence: RawFd,
         export: String,
         volume: E::Volume,
+        size_told: u64,
     ) {
         let serving = async {
             let (seat, dismissal) = self.admit().ok_or(Hangup::NoRoom)?;
-            let agreement = Agreement { structured: false, allocation: false };
+            let agreement = Agreement { structured: false, allocation: false, relay_size: Some(size_told) };
             let opened = Outcome::Open { volume, export, agreement };
             self.proceed(stream, Socket::Unix(evidence), opened, seat, dismissal).await
         };

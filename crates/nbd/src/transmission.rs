@@ -38,6 +38,7 @@ const READ_POLL_MAX: Duration = Duration::from_micros(300);
 /// How often a connection that has requests looks at the time, and at its disk's limits.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LOOK_IN_DRAIN_EVERY: Duration = Duration::from_millis(20);
+const SIZE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Resolves when the server wants the connection to end.
 pub type Dismissal = oneshot::Receiver<()>;
@@ -63,6 +64,7 @@ pub async fn transmit(
         backlog: Backlog::new(agreement.structured),
         last_failure: None,
         is_refusing: false,
+        is_relay: agreement.relay_size.is_some(),
         next_look: Box::pin(sleep(LOOK_EVERY)),
         full_since: None,
         gate: Gate::default(),
@@ -81,7 +83,18 @@ pub async fn transmit(
     };
     let turn = |cx: &mut Context<'_>| connection.turn(cx, Piece::run);
     // A turn bounds its own work. Tokio's budget would put off some pieces' first steps, out of order.
-    tokio::task::unconstrained(poll_fn(turn)).await
+    tokio::select! {
+        biased;
+        end = tokio::task::unconstrained(poll_fn(turn)) => end,
+        () = until_resized(&workshop.volume, agreement.relay_size) => Ok(()),
+    }
+}
+
+async fn until_resized(volume: &impl Volume, size_told: Option<u64>) {
+    let Some(size_told) = size_told else { return std::future::pending().await };
+    while volume.info().size == size_told {
+        sleep(SIZE_POLL_INTERVAL).await;
+    }
 }
 
 /// `F` is the future of [`Piece::run`]. That type has no name, and boxing it would cost an allocation.
@@ -92,6 +105,7 @@ struct Connection<'a, S, V, F> {
     last_failure: Option<Finished>,
     /// Whether the next turn may refuse what it reads.
     is_refusing: bool,
+    is_relay: bool,
     next_look: Pin<Box<Sleep>>,
     /// Since when the next piece has had no room.
     full_since: Option<tokio::time::Instant>,
@@ -308,6 +322,7 @@ where
                     // It takes another turn to find the intake closed.
                     yield_turn(cx);
                 }
+                Err(Failure::Volume(IoError::Fenced)) if self.is_relay => return Err(Hangup::Relink),
                 Err(Failure::Volume(IoError::Fenced)) => self.intake.fence(),
                 Err(Failure::Volume(error)) if error.is_timeout() => {
                     self.backlog.note_activity(finished.piece.request.command);

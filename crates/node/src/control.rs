@@ -236,6 +236,9 @@ impl Exports for Node {
         if is_url(export) {
             return self.describe_url(export).await;
         }
+        if let Some(snapshot) = self.snapshot_of_socket(export) {
+            return self.gateway.describe_url(&*snapshot?, self.deadline()).await;
+        }
         if is_reserved(export) {
             return self.gateway.describe_reserved(parse_reserved(export)?, self.deadline()).await;
         }
@@ -246,6 +249,9 @@ impl Exports for Node {
         if is_url(export) {
             return self.open_url(export).await;
         }
+        if let Some(snapshot) = self.snapshot_of_socket(export) {
+            return self.gateway.open_url(snapshot?, self.deadline()).await;
+        }
         if is_reserved(export) {
             return self.open_reserved(parse_reserved(export)?, None).await;
         }
@@ -253,7 +259,7 @@ impl Exports for Node {
     }
 
     async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<Handle, Error> {
-        if !is_reserved(export) {
+        if !is_reserved(export) || kelpie_front::is_snapshot(export) {
             return self.open(export).await;
         }
         self.open_reserved(parse_reserved(export)?, Some(relay)).await

@@ -20,6 +20,7 @@ mod leaks;
 mod nameless;
 mod report;
 mod reservations;
+mod snapshot_sockets;
 mod sockets;
 mod speed;
 mod stakes;
@@ -226,6 +227,7 @@ impl Node {
         peers.serve(&node, Self::find_nameless);
         peers.serve(&node, Self::check_socket);
         peers.serve(&node, Self::update_socket);
+        peers.serve(&node, Self::change_own_snapshot_sockets);
         peers.serve(&node, Self::issue_url_for_peer);
         peers.serve(&node, Self::list_own_drives);
         peers.serve(&node, Self::change_own_drive);

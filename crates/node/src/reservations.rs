@@ -27,6 +27,9 @@ impl Node {
         command: ReservationCommand,
         ticket: Ticket,
     ) -> Result<Option<Grant>, Error> {
+        if kelpie_front::is_snapshot(name) {
+            return self.change_snapshot_sockets(name, command).await;
+        }
         check_name(name)?;
         ticket.check_is_for(name)?;
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.deadline());

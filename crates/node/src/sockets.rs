@@ -138,7 +138,7 @@ impl Sockets {
         }
     }
 
-    fn listeners(&self) -> Result<&Rc<dyn Listeners>, String> {
+    pub fn listeners(&self) -> Result<&Rc<dyn Listeners>, String> {
         self.listeners.get().ok_or_else(|| "that node serves no sockets".into())
     }
 
@@ -388,6 +388,15 @@ impl Node {
             None => self.sockets.check_room(disk).and(self.sockets.listeners()?.check(&socket))?,
         }
         self.sockets.claim(disk, &socket, self.rt().now())
+    }
+
+    /// For a socket that no log will name, and that is opened at once. So it needs no claim.
+    pub(crate) async fn check_unlogged_socket(self: Rc<Self>, socket: &GuestSocket) -> Result<(), String> {
+        const NO_DISK: DiskId = DiskId(0);
+        let request = CheckSocket { disk: NO_DISK, socket: socket.clone() };
+        let verdict = self.clone().check_socket(self.peers.me(), request).await;
+        self.sockets.claims.borrow_mut().retain(|&(_, claimant, _)| claimant != NO_DISK);
+        verdict
     }
 
     /// Refuses a path that may be the socket of a disk whose log this node hasn't heard since it started.

@@ -123,7 +123,7 @@ impl Node {
     }
 
     /// The one moment at which `NAME` or `NAME@SNAP` is looked up.
-    async fn resolve(&self, name: &str, deadline: Instant) -> Result<Rc<Url>, Error> {
+    pub(crate) async fn resolve(&self, name: &str, deadline: Instant) -> Result<Rc<Url>, Error> {
         let (disk, snapshot) = name.split_once('@').map_or((name, None), |(disk, rest)| (disk, Some(rest)));
         let disk = DiskId(self.find(disk, deadline).await?.id);
         self.gateway.make_url(disk, name, snapshot, deadline).await

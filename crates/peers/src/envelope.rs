@@ -66,6 +66,7 @@ pub enum Kind {
     IsThrottled = 59,
     ReadSnapshot = 65,
     MakeUrl = 99,
+    ChangeSnapshotSockets = 110,
 
     Report = 60,
     FindLeaks = 61,

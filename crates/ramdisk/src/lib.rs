@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_front::{
     BLOCK_SIZE, CacheMode, DeviceChange, DeviceRecord, DeviceState, Error, Exports, Extent, IoError,
-    OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Volume, VolumeInfo,
+    OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Relay, Volume, VolumeInfo,
 };
 use tokio::sync::watch;
 
@@ -67,7 +67,14 @@ impl Exports for RamDisks {
         }
         disk.clients.send_modify(|count| *count += 1);
         disk.most_clients.set(disk.most_clients.get().max(disk.clients()));
-        Ok(RamVolume(disk, Cell::new(false), Cell::new(false)))
+        let (writer, last_writer) = (disk.calls.borrow().len() as u64 + 1, disk.last_writer.get());
+        Ok(RamVolume(disk, Cell::new(false), Cell::new(false), Writers { own: writer, last: last_writer }))
+    }
+
+    async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<RamVolume, Error> {
+        let mut volume = self.open(export).await?;
+        volume.3.own = relay.writer;
+        Ok(volume)
     }
 
     async fn open_for_device(&self, export: &str, is_flushed: bool) -> Result<RamVolume, Error> {
@@ -121,6 +128,7 @@ pub struct RamDisk {
     latency: Cell<Option<Duration>>,
     /// Each [`Lent`] has a clone.
     loans: Arc<()>,
+    last_writer: Cell<u64>,
     doubts_per_write: Cell<u32>,
     doubts_raised: Cell<u64>,
     /// Unset until a front end looks for evidence.
@@ -328,7 +336,13 @@ fn spans(offset: u64, length: u64) -> impl Iterator<Item = (u64, Range<usize>)> 
 
 /// The first flag is set once it has been counted among the disk's other clients, or has asked for that count.
 /// The second is set while it holds such clients back.
-pub struct RamVolume(Rc<RamDisk>, Cell<bool>, Cell<bool>);
+pub struct RamVolume(Rc<RamDisk>, Cell<bool>, Cell<bool>, Writers);
+
+/// What its writes are known by, and what the disk's last was at its opening.
+struct Writers {
+    own: u64,
+    last: u64,
+}
 
 impl RamVolume {
     async fn admit(&self, call: Call, offset: u64, length: u64) -> Result<(), IoError> {
@@ -350,6 +364,10 @@ impl Drop for RamVolume {
 impl Volume for RamVolume {
     fn info(&self) -> VolumeInfo {
         self.0.info()
+    }
+
+    fn last_writer(&self) -> u64 {
+        self.3.last
     }
 
     fn snapshot_id(&self) -> Option<u64> {
@@ -404,12 +422,14 @@ impl Volume for RamVolume {
             let (doubt, mut dispelled) = (self.0.doubts_raised.get(), self.0.doubts_dispelled.subscribe());
             drop(dispelled.wait_for(|dispelled| dispelled.is_none_or(|dispelled| dispelled >= doubt)).await);
         }
+        self.0.last_writer.set(self.3.own);
         self.0.store(offset, &data);
         Ok(())
     }
 
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
         self.admit(Call::Zero { offset, length, fua }, offset, length).await?;
+        self.0.last_writer.set(self.3.own);
         let mut blocks = self.0.blocks.borrow_mut();
         for (block, within) in spans(offset, length) {
             if within.len() == BLOCK_SIZE as usize {

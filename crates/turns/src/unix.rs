@@ -4,14 +4,16 @@
 //! listener, whose backlog has clients that have already sent something. Here all three are left to a [`Closer`].
 
 use std::future::poll_fn;
-use std::io::{self, IoSlice, Read};
+use std::io::{self, IoSlice, IoSliceMut, Read};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::net as blocking;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use rustix::net::sockopt::socket_type;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::unix::UCred;
@@ -38,11 +40,7 @@ impl GuardedListener {
             ready!(self.closer.poll_idle(cx));
             self.listener.as_ref().expect(TAKEN_AT_THE_END).poll_accept(cx)
         });
-        let stream = Some(accepting.await?.0);
-        let stream = GuardedStream { stream, closer: self.closer.clone(), awaits_closer: false };
-        // Or a read would throw away a byte that was sent out of band, and close its descriptors, unseen by a peek.
-        SockRef::from(stream.inner()).set_out_of_band_inline(true)?;
-        Ok(stream)
+        GuardedStream::guard(accepting.await?.0, &self.closer)
     }
 }
 
@@ -61,14 +59,43 @@ pub struct GuardedStream {
 }
 
 impl GuardedStream {
+    /// For a connection that the node has made. It must be non-blocking.
+    pub fn new(stream: blocking::UnixStream, closer: &Closer) -> io::Result<Self> {
+        Self::guard(UnixStream::from_std(stream)?, closer)
+    }
+
+    fn guard(stream: UnixStream, closer: &Closer) -> io::Result<Self> {
+        let stream = Self { stream: Some(stream), closer: closer.clone(), awaits_closer: false };
+        // Or a read would throw away a byte that was sent out of band, and close its descriptors, unseen by a peek.
+        SockRef::from(stream.inner()).set_out_of_band_inline(true)?;
+        Ok(stream)
+    }
+
     pub fn peer_cred(&self) -> io::Result<UCred> {
         self.inner().peer_cred()
     }
 
-    /// For a thread that is to receive descriptors, and may block.
-    pub fn into_std(mut self) -> io::Result<Guarded<blocking::UnixStream>> {
+    /// For passing it on. Unlike the stream, this doesn't shut the connection down when it is dropped.
+    pub fn into_descriptor(mut self) -> io::Result<Guarded<OwnedFd>> {
         assert!(!self.awaits_closer, "some of it would be read twice");
-        Ok(self.closer.guard(self.stream.take().expect(TAKEN_AT_THE_END).into_std()?))
+        Ok(self.closer.guard(self.stream.take().expect(TAKEN_AT_THE_END).into_std()?.into()))
+    }
+
+    /// The first descriptor that comes with the next byte, if that is a socket. Nothing is consumed.
+    pub async fn peek_socket(&self) -> io::Result<Option<Guarded<OwnedFd>>> {
+        let peek = || {
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+            let mut attached = RecvAncillaryBuffer::new(&mut space);
+            let flags = RecvFlags::PEEK | RecvFlags::CMSG_CLOEXEC;
+            recvmsg(self.inner(), &mut [IoSliceMut::new(&mut [0])], &mut attached, flags)?;
+            let Some(RecvAncillaryMessage::ScmRights(files)) = attached.drain().next() else {
+                return Ok(None);
+            };
+            // Even a copy can be slow to close, or to poll, if its file system is a stranger's.
+            let files: Vec<_> = files.map(|file| self.closer.guard(file)).collect();
+            Ok(files.into_iter().next().filter(|file| socket_type(&**file).is_ok()))
+        };
+        self.inner().async_io(Interest::READABLE, peek).await
     }
 
     fn inner(&self) -> &UnixStream {

@@ -75,19 +75,29 @@ impl Buffers {
                 .map_err(|_| Malformed::OutsideMemory)?;
             filled += count;
         }
-        unless_lost(memory, array)
+        Ok(array)
     }
 
-    pub fn read_vec(&mut self, memory: &Memory, length: usize) -> Result<Vec<u8>, Malformed> {
-        let mut data = Vec::with_capacity(length);
-        while data.len() < length {
-            let (address, count) = self.take(length - data.len())?;
-            memory
-                .guest
-                .write_all_volatile_to(address, &mut data, count)
-                .map_err(|_| Malformed::OutsideMemory)?;
+    /// The stretches that hold `length` bytes, from `skip` on. It consumes nothing, since they may have to be sent again.
+    pub fn stretches(
+        &self,
+        mut skip: usize,
+        mut length: usize,
+    ) -> impl Iterator<Item = (GuestAddress, usize)> {
+        let within = move |&(address, size): &(u64, u32)| {
+            let skipped = skip.min(size as usize);
+            let count = length.min(size as usize - skipped);
+            let is_past_the_end = length == 0;
+            (skip, length) = (skip - skipped, length - count);
+            (!is_past_the_end).then_some((GuestAddress(address + skipped as u64), count))
+        };
+        self.parts[self.next..].iter().map_while(within).filter(|&(_, count)| count > 0)
+    }
+
+    pub fn skip(&mut self, mut length: usize) {
+        while length > 0 {
+            length -= self.take(length).expect("no more is skipped than there is").1;
         }
-        unless_lost(memory, data)
     }
 
     pub fn write(&mut self, memory: &Memory, mut data: &[u8]) -> Result<(), Malformed> {
@@ -98,11 +108,6 @@ impl Buffers {
         }
         Ok(())
     }
-}
-
-/// Memory that is lost reads as zeros, which must never be taken for what the guest wrote.
-fn unless_lost<T>(memory: &Memory, read: T) -> Result<T, Malformed> {
-    if memory.is_lost() { Err(Malformed::OutsideMemory) } else { Ok(read) }
 }
 
 #[derive(Default)]

@@ -16,15 +16,14 @@ const SEGMENTS_MAX: u32 = 126;
 const SECTORS_PER_BLOCK: u32 = (BLOCK_SIZE / SECTOR_SIZE) as u32;
 const ZERO_SECTORS_MAX: u32 = 1 << 21;
 
+/// There is no `INFLIGHT_SHMFD`: a relay is never restarted, and that reply's descriptor would displace the tether.
 pub const PROTOCOL_FEATURES: Protocol = Protocol::MQ
     .union(Protocol::CONFIG)
-    .union(Protocol::INFLIGHT_SHMFD)
     .union(Protocol::LOG_SHMFD)
     .union(Protocol::BACKEND_REQ)
-    .union(Protocol::STATUS);
+    .union(Protocol::REPLY_ACK);
 
-/// QEMU refuses to migrate or save a VM whose back end offers no log of written pages.
-pub fn features(read_only: bool, may_migrate: bool) -> u64 {
+pub fn features(read_only: bool) -> u64 {
     let always = [
         VIRTIO_F_VERSION_1,
         VIRTIO_RING_F_EVENT_IDX,
@@ -37,8 +36,7 @@ pub fn features(read_only: bool, may_migrate: bool) -> u64 {
     ];
     let access: &[u32] =
         if read_only { &[VIRTIO_BLK_F_RO] } else { &[VIRTIO_BLK_F_DISCARD, VIRTIO_BLK_F_WRITE_ZEROES] };
-    let logging = if may_migrate { Vhost::LOG_ALL } else { Vhost::empty() };
-    let vhost = (Vhost::PROTOCOL_FEATURES | logging).bits();
+    let vhost = (Vhost::PROTOCOL_FEATURES | Vhost::LOG_ALL).bits();
     always.iter().chain(access).fold(vhost, |features, bit| features | 1 << bit)
 }
 

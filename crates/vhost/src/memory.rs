@@ -1,66 +1,75 @@
 //! The guest's memory, and the log of pages written that live migration needs.
+//!
+//! QEMU can take a page away, or make touching it slow. That kills or holds up only its own relay.
 
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::cell::Cell;
+use std::fs::File;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use vhost::vhost_user::message::VhostUserMemoryRegion;
-use vm_memory::{Bytes, GuestAddress, GuestMemoryError, GuestMemoryMmap, GuestRegionMmap, VolatileMemory};
+use rustix::mm::{Advice, madvise};
+use vm_memory::{
+    Bytes, FileOffset, GuestAddress, GuestMemoryError, GuestMemoryMmap, GuestRegionMmap, MmapRegion,
+    VolatileMemory,
+};
 
-use crate::Hangup;
-use crate::mapping::Mapping;
+use crate::Fault;
 
 const LOG_PAGE_SIZE: u64 = 4096;
+
+/// An entry of QEMU's memory table.
+#[derive(Clone, Copy)]
+pub struct Region {
+    pub guest_address: u64,
+    pub size: u64,
+    /// Where it is in QEMU's own address space.
+    pub host_address: u64,
+    pub file_offset: u64,
+}
 
 #[derive(Default)]
 pub struct Memory {
     pub guest: GuestMemoryMmap,
-    /// They are dropped after `guest`, which shares them.
-    mappings: Vec<Mapping>,
-    table: Vec<VhostUserMemoryRegion>,
+    table: Vec<Region>,
     /// A bit for each guest page.
-    log: Option<Mapping>,
+    log: Option<MmapRegion>,
     pub logging: bool,
+    /// A page was written while there was no log to say so in.
+    has_missed_page: Cell<bool>,
 }
 
-/// QEMU clears each bit as it reads it, all in one pass. So one page stands for the rest.
-pub struct UnreadLog {
-    log: Mapping,
-    page: u64,
-}
-
-impl UnreadLog {
-    pub fn has_been_read(&self) -> bool {
-        let byte =
-            self.log.get_atomic_ref::<AtomicU8>((self.page / 8) as usize).expect("the page is in the log");
-        byte.load(Ordering::SeqCst) & 1 << (self.page % 8) == 0
+fn map(file: File, offset: u64, size: u64) -> Result<MmapRegion, Fault> {
+    let found = file.metadata()?;
+    if found.is_file() && offset.checked_add(size).is_none_or(|end| end > found.len()) {
+        return Err(Fault::Protocol("its memory is shorter than it claims"));
     }
+    let region =
+        MmapRegion::from_file(FileOffset::new(file, offset), size as usize).map_err(Fault::Unmappable)?;
+    // SAFETY: this advice changes neither the contents of memory nor its protection.
+    unsafe { madvise(region.as_ptr().cast(), region.size(), Advice::LinuxDontDump) }?;
+    Ok(region)
 }
 
 impl Memory {
-    pub fn set_table(&mut self, mut table: Vec<(VhostUserMemoryRegion, Mapping)>) -> Result<(), Hangup> {
-        const BAD_TABLE: Hangup = Hangup::Protocol("memory regions overlap or wrap around");
-        table.sort_by_key(|(entry, _)| entry.guest_phys_addr);
-        let regions = table.iter().map(|(entry, mapping)| {
-            GuestRegionMmap::with_arc(mapping.share(), GuestAddress(entry.guest_phys_addr)).ok_or(BAD_TABLE)
+    pub fn set_table(&mut self, mut table: Vec<(Region, File)>) -> Result<(), Fault> {
+        const BAD_TABLE: Fault = Fault::Protocol("memory regions overlap or wrap around");
+        table.sort_by_key(|(entry, _)| entry.guest_address);
+        let entries = table.iter().map(|(entry, _)| *entry).collect();
+        let regions = table.into_iter().map(|(entry, file)| {
+            let mapping = map(file, entry.file_offset, entry.size)?;
+            GuestRegionMmap::new(mapping, GuestAddress(entry.guest_address)).ok_or(BAD_TABLE)
         });
         self.guest =
             GuestMemoryMmap::from_regions(regions.collect::<Result<_, _>>()?).map_err(|_| BAD_TABLE)?;
-        (self.table, self.mappings) = table.into_iter().unzip();
+        self.table = entries;
         Ok(())
     }
 
-    pub fn set_log(&mut self, log: Mapping) {
-        let is_late = self.awaits_log();
-        self.log = Some(log);
-        // On a hang-up QEMU drops the last log unread, and nothing says which pages were in that.
-        if is_late {
-            self.table
-                .iter()
-                .for_each(|at| self.mark_written(GuestAddress(at.guest_phys_addr), at.memory_size));
+    pub fn set_log(&mut self, file: File, offset: u64, size: u64) -> Result<(), Fault> {
+        self.log = Some(map(file, offset, size)?);
+        if self.has_missed_page.take() {
+            self.table.iter().for_each(|at| self.mark_written(GuestAddress(at.guest_address), at.size));
         }
-    }
-
-    pub fn is_lost(&self) -> bool {
-        self.mappings.iter().chain(&self.log).any(Mapping::is_lost)
+        Ok(())
     }
 
     /// During a migration, QEMU starts the rings before it sends the log.
@@ -69,19 +78,17 @@ impl Memory {
     }
 
     /// For when the rings have stopped, since QEMU then reads the log once more and frees it.
-    pub fn close_log(&mut self, used_ring: u64) -> Option<UnreadLog> {
-        self.mark_written(GuestAddress(used_ring), 1);
-        let (log, page) = (self.log.take().filter(|_| self.logging)?, used_ring / LOG_PAGE_SIZE);
-        (page / 64 < log.size() as u64 / 8).then_some(UnreadLog { log, page })
+    pub fn close_log(&mut self) {
+        self.log = None;
     }
 
     /// Rings are named by where they are in QEMU's own address space.
-    pub fn translate(&self, address: u64) -> Result<GuestAddress, Hangup> {
+    pub fn translate(&self, address: u64) -> Result<GuestAddress, Fault> {
         let found = self.table.iter().find_map(|entry| {
-            let offset = address.checked_sub(entry.user_addr).filter(|&offset| offset < entry.memory_size)?;
-            Some(GuestAddress(entry.guest_phys_addr + offset))
+            let offset = address.checked_sub(entry.host_address).filter(|&offset| offset < entry.size)?;
+            Some(GuestAddress(entry.guest_address + offset))
         });
-        found.ok_or(Hangup::Protocol("a ring is outside the guest's memory"))
+        found.ok_or(Fault::Protocol("a ring is outside the guest's memory"))
     }
 
     pub fn write(&self, address: GuestAddress, data: &[u8]) -> Result<(), GuestMemoryError> {
@@ -92,7 +99,10 @@ impl Memory {
 
     /// Must follow the write: QEMU clears a page's bit and then copies the page.
     pub fn mark_written(&self, address: GuestAddress, length: u64) {
-        let Some(log) = self.log.as_ref().filter(|_| self.logging) else { return };
+        if !self.logging {
+            return;
+        }
+        let Some(log) = &self.log else { return self.has_missed_page.set(true) };
         let (mut page, end) =
             (address.0 / LOG_PAGE_SIZE, address.0.saturating_add(length).div_ceil(LOG_PAGE_SIZE));
         // A word at a time, since this may be all of the guest's memory.

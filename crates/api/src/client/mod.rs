@@ -183,12 +183,15 @@ impl Client {
     }
 
     /// Takes a ticket and changes the disk's reservation. Only a detach grants nothing.
+    /// For `NAME@SNAP` it only opens or closes sockets.
     pub async fn reserve(
         &self,
-        disk: &str,
+        name: &str,
         command: ReservationCommand,
     ) -> Result<Option<Grant>, ClientError> {
-        let (target, command) = (&path(disk, "/reservation")?, &command);
+        check_export_name(name)?;
+        let (target, command) = (&format!("/v1/disks/{name}/reservation"), &command);
+        let disk = name.split_once('@').map_or(name, |(disk, _snapshot)| disk);
         let send = |ticket| async move {
             self.command(target.clone(), &Reserve { command: command.clone(), ticket }, Patience::Limited)
                 .await

@@ -304,7 +304,7 @@ async fn reserve<N: Control>(
     Path(name): Path<String>,
     Body(Reserve { command, ticket }): Body<Reserve>,
 ) -> Answer<Option<Grant>> {
-    check_name(&name)?;
+    check_export_name(&name)?;
     let (disk, asked) = (name.clone(), command.clone());
     let outcome = link.tell(move |node| async move { node.reserve(&name, command, ticket).await }).await?;
     match &outcome {

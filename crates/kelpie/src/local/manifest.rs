@@ -80,6 +80,10 @@ impl Manifest {
             return Err(Error::Usage(format!("{nodes} nodes need ports beyond 65535; lower --base-port")));
         }
 
+        if up.vhost {
+            return Err(Error::Usage(crate::node::VHOST_DIR_HAS_GONE.into()));
+        }
+
         let program = std::env::current_exe().doing("find this program")?;
         let secret_file = dir.join("secret");
         let ports = |index: usize| {
@@ -87,7 +91,6 @@ impl Manifest {
             std::array::from_fn::<_, PORTS_PER_NODE, _>(|offset| format!("127.0.0.1:{}", first + offset))
         };
         let join: Vec<_> = (0..nodes.min(SEEDS_MAX)).map(ports).map(|[peer, ..]| peer).collect();
-        let vhost = up.vhost || old_flag("--vhost-dir").is_some();
         let entry = |index| {
             let name = format!("n{index}");
             let (data, log) = (dir.join(&name), dir.join(format!("{name}.log")));
@@ -100,7 +103,6 @@ impl Manifest {
                 ("--api", Some(api.clone())),
                 ("--nbd", Some(nbd.clone())),
                 ("--socket-dir", Some(socket_dir(dir, &name).display().to_string())),
-                ("--vhost-dir", vhost.then(|| dir.join(format!("{name}.vhost")).display().to_string())),
                 ("--join", Some(join.join(","))),
                 ("--host", Some(name.clone())),
                 ("--cache-size", up.cache_size.clone().or_else(|| old_flag("--cache-size"))),

@@ -39,11 +39,7 @@ pub struct Up {
     /// Return once the cluster serves, and leave it running
     #[arg(long)]
     detach: bool,
-    // Gives each node a `--vhost-dir`; the gain wasn't measured apart. Off because bare names are unsafe for
-    // VMs, and the quick start needs only NBD. Turn it on to try or measure vhost-user with a tool. See
-    // `journal/bugs/40-port-for-vms.md`.
-    /// Also serve disks by name over vhost-user-blk, to tools: each node watches the folder NAME.vhost beside its data
-    #[arg(long)]
+    #[arg(long, hide = true)]
     vhost: bool,
     /// Passed on to each node
     #[arg(long, value_name = "SIZE", value_parser = as_typed::<Size>)]

@@ -27,7 +27,6 @@ pub struct Claims {
 pub struct FrontEnds {
     pub nbd: Vec<kelpie_nbd::Listener>,
     pub nbd_options: kelpie_nbd::Options,
-    pub vhost: Option<kelpie_vhost::Folder>,
 }
 
 impl Claims {
@@ -46,7 +45,6 @@ impl Claims {
 
         let bind = |endpoint| kelpie_nbd::Listener::bind(endpoint).map_err(Error::failed);
         let nbd = settings.nbd.iter().chain(&settings.vm_nbd).map(bind).collect::<Result<_>>()?;
-        let vhost = settings.vhost_dir.as_deref().map(kelpie_vhost::Folder::open);
         let front_ends = FrontEnds {
             nbd,
             nbd_options: kelpie_nbd::Options {
@@ -55,7 +53,6 @@ impl Claims {
                 spool_directory: Some(kelpie_nbd::SpoolDirectory::new(&settings.data)),
                 ..Default::default()
             },
-            vhost: vhost.transpose().map_err(Error::failed)?,
         };
         Ok(Self {
             secret,

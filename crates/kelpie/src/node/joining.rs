@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use kelpie_front::{DeviceChange, Error, Exports, PATIENCE, VolumeInfo};
+use kelpie_front::{Error, Exports, PATIENCE, Relay, RelayFault, VolumeInfo};
 use kelpie_node::{Handle, Node};
 use tokio::sync::SetOnce;
 
@@ -38,15 +38,11 @@ impl Exports for Joining {
         self.joined().await?.open(export).await
     }
 
-    async fn open_for_device(&self, export: &str, is_flushed: bool) -> Result<Handle, Error> {
-        self.joined().await?.open_for_device(export, is_flushed).await
+    async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<Handle, Error> {
+        self.joined().await?.open_for_relay(export, relay).await
     }
 
-    async fn awaits_guest(&self, export: &str) -> Result<bool, Error> {
-        self.joined().await?.awaits_guest(export).await
-    }
-
-    async fn change_device(&self, export: &str, change: DeviceChange) -> Result<(), Error> {
-        self.joined().await?.change_device(export, change).await
+    async fn report_relay(&self, export: &str, relay: u64, fault: RelayFault) -> Result<(), Error> {
+        self.joined().await?.report_relay(export, relay, fault).await
     }
 }

@@ -15,14 +15,14 @@ use std::pin::pin;
 use std::process::Command;
 use std::rc::Rc;
 
-use futures::future::{try_join, try_join_all};
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
+use futures::future::try_join_all;
 use kelpie_env::{Env, Rt};
 use kelpie_node::{Config, DrivesConfig, Node};
 use kelpie_os::{Destination, HolderThread, PeerNetwork, RunDirectory};
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use settings::{Flags, drive_name};
+pub use settings::{Flags, VHOST_DIR_HAS_GONE, drive_name};
 
 use self::claims::{Claims, FrontEnds};
 use self::joining::Joining;
@@ -88,12 +88,11 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     std::thread::Builder::new().name("heartbeats".into()).spawn(beat).doing("start a thread")?;
     peers.serve(&secret, Destination::new(&rt, opening.service()), holder_thread.destination());
 
-    // Guests are let in only now. QEMU 7.2 never reconnects if the node exits while greeting it, and
-    // the time limits of their requests would run during a slow start.
+    // Guests are let in only now, or the time limits of their requests would run during a slow start.
     let exports = Rc::new(Joining::default());
     let nbd = kelpie_nbd::Server::new(exports.clone(), front_ends.nbd_options.clone());
     // Before systemd is told, since it then starts the VMs that need these sockets.
-    let sockets = Sockets::start(&settings.name, socket_directories, exports.clone(), nbd.clone());
+    let sockets = Sockets::start(&settings, socket_directories, exports.clone(), nbd.clone());
     if let Err(error) = systemd::notify_ready() {
         tracing::warn!(%error, "cannot tell systemd that the node has started");
     }
@@ -145,41 +144,29 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
 }
 
 /// Serves until `ending` or a failure, and then dismisses every guest. Also returns how that went, since the node
-/// must save their writes either way.
+/// must hand its logs over either way.
 async fn serve_guests(
     node: &Rc<Joining>,
     nbd: &Rc<kelpie_nbd::Server<Joining>>,
     sockets: &Sockets,
-    FrontEnds { nbd: listeners, vhost, .. }: FrontEnds,
+    FrontEnds { nbd: listeners, .. }: FrontEnds,
     ending: impl Future<Output = Result<Ending>>,
 ) -> Result<(Ending, Result)> {
-    let (keep_vhost, dismissal) = tokio::sync::oneshot::channel::<()>();
-    let vhost = vhost.map(|folder| folder.serve(node.clone(), dismissal));
-    // Without a folder this ends at once, and it is awaited again below.
-    let vhost = try_join_all(vhost).map_err(Rc::new).shared();
     let failure = async {
-        let nbd = try_join_all(listeners.into_iter().map(|listener| nbd.serve(listener)));
-        try_join(nbd.map_err(Rc::new), vhost.clone()).await.doing("serve disks")?;
+        try_join_all(listeners.into_iter().map(|listener| nbd.serve(listener))).await.doing("serve disks")?;
         std::future::pending().await
     };
-    let ending = async {
-        let ending = ending.await;
-        kelpie_vhost::let_guests_settle().await;
-        ending
-    };
-    // One front end's failure ends the node, but its guests' cached writes must still be saved.
     let (ending, served) = tokio::select! {
         failure = failure => (Ending::Stop, failure),
         ending = ending => (ending?, Ok(())),
     };
 
-    tracing::info!("stopping, once the requests under way are answered and cached writes are saved");
+    tracing::info!("stopping, once the requests under way are answered");
     if let Some(node) = node.node() {
         node.lift_limits();
     }
-    drop(keep_vhost);
-    let ((), (), dismissed) = tokio::join!(sockets.stop(), nbd.stop(), vhost);
-    Ok((ending, served.and(dismissed.map(drop).doing("dismiss the guests"))))
+    tokio::join!(sockets.stop(), nbd.stop());
+    Ok((ending, served))
 }
 
 /// Replaces this process by a new one with the same id and command line. It returns only if that fails.

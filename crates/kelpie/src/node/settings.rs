@@ -27,6 +27,8 @@ const REPAIR_AFTER_DEFAULT: Duration = Duration::from_secs(300);
 const SCRUB_PERIOD_MIN: Duration = Duration::from_secs(10);
 const SLOW_REQUEST_DEFAULT: Duration = Duration::from_millis(50);
 const WEIGHT_DEFAULT: u32 = 100;
+pub const VHOST_DIR_HAS_GONE: &str = "`node --vhost-dir` and `up --vhost` have gone, with disks' bare names. Run `kelpie disk \
+    attach NAME --node NODE --vhost PATH`, with a path in the node's --socket-dir; `up` gives each node one";
 
 /// The configuration file has the same keys as the flags.
 #[derive(Default, clap::Args, Deserialize)]
@@ -68,14 +70,14 @@ pub struct Flags {
     /// Require TLS for NBD over TCP, with these NAME:HEXKEY lines as pre-shared keys
     #[arg(long, value_name = "FILE")]
     nbd_tls_psk: Option<PathBuf>,
-    // Gives tools vhost-user without a reservation; its gain over NBD for a tool wasn't measured apart. Off
-    // because whoever can write in the folder reaches every snapshot and unreserved disk. Turn it on for a
-    // trusted tool, never for a VM. See `journal/bugs/40-port-for-vms.md`.
-    /// Serve disk NAME to tools, over vhost-user-blk, whenever this folder has a file NAME.sock
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, hide = true)]
     vhost_dir: Option<PathBuf>,
+    /// Have the service at this socket start vhost-user relays, so that they leave this node's user and control
+    /// group for their VMs'. The package sets it [default: the node starts them]
+    #[arg(long, value_name = "PATH")]
+    relay_service: Option<PathBuf>,
     /// Where `disk attach --socket` and `--vhost` may put sockets: in this folder, or one directly inside
-    /// it; may be repeated. They may also be in --vhost-dir, or beside a Unix socket of --nbd
+    /// it; may be repeated. They may also be beside a Unix socket of --nbd
     #[arg(long, value_name = "DIR")]
     socket_dir: Vec<Parsed<PathBuf>>,
     /// Any members; may include this node
@@ -147,7 +149,7 @@ pub struct Settings {
     pub nbd: Vec<Endpoint>,
     pub vm_nbd: Vec<Endpoint>,
     pub nbd_tls_psk: Option<PathBuf>,
-    pub vhost_dir: Option<PathBuf>,
+    pub relay_service: Option<PathBuf>,
     pub socket_dirs: Vec<PathBuf>,
     pub join: Vec<String>,
     pub bootstrap: bool,
@@ -168,6 +170,9 @@ pub struct Settings {
 impl Flags {
     pub fn settle(self, common: Target) -> Result<Settings> {
         let file = self.config.as_deref().map(Self::load).transpose()?.unwrap_or_default();
+        if self.vhost_dir.or(file.vhost_dir).is_some() {
+            return Err(Error::Usage(VHOST_DIR_HAS_GONE.into()));
+        }
         let needs = |flag: &str| Error::Usage(format!("a node needs --{flag}; see `kelpie node --help`"));
         let hostname = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         let listen = self.listen.or(file.listen).ok_or(needs("listen"))?;
@@ -201,7 +206,7 @@ impl Flags {
             nbd: either(self.nbd, file.nbd),
             vm_nbd: either(self.vm_nbd, file.vm_nbd),
             nbd_tls_psk: self.nbd_tls_psk.or(file.nbd_tls_psk),
-            vhost_dir: self.vhost_dir.or(file.vhost_dir),
+            relay_service: self.relay_service.or(file.relay_service),
             socket_dirs: either(self.socket_dir, file.socket_dir),
             join,
             // Old objects in a new cluster would pass for those of its disks.

@@ -10,13 +10,19 @@ use crate::harness::*;
 
 const PACKAGING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
 const UNIT: &str = include_str!("../../../../packaging/kelpie.service");
+const RELAY_SOCKET: &str = include_str!("../../../../packaging/kelpie-relay.socket");
+const RELAY_UNIT: &str = include_str!("../../../../packaging/kelpie-relay@.service");
 const SETTINGS: &str = include_str!("../../../../packaging/kelpie.toml");
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
 const GUIDE: &str = include_str!("../../../../docs/guests.md");
 const SOCKETS: &str = "/var/lib/kelpie-sockets";
 
 fn unit(key: &str) -> &'static str {
-    UNIT.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix('=')).unwrap()
+    setting(UNIT, key)
+}
+
+fn setting(unit: &'static str, key: &str) -> &'static str {
+    unit.lines().find_map(|line| line.strip_prefix(key)?.strip_prefix('=')).unwrap()
 }
 
 /// The indented block of commands that contains `words`.
@@ -94,6 +100,32 @@ impl<'a> Host<'a> {
         ));
     }
 
+    /// Has systemd's own tool listen as the socket unit says, and start the relay's unit for each connection.
+    fn start_relay_socket(&self) -> Process {
+        let (path, program) = (setting(RELAY_SOCKET, "ListenStream"), setting(RELAY_UNIT, "ExecStart"));
+        assert!(unit("ExecStart").ends_with(&format!("--relay-service {path}")));
+        assert_eq!(
+            [setting(RELAY_SOCKET, "Accept"), setting(RELAY_UNIT, "StandardInput")],
+            ["yes", "socket"]
+        );
+        let program = program.replace("/usr/libexec", "/run/bin");
+        self.run(&format!("ln -s kelpie {program}"));
+        let rights = setting(RELAY_UNIT, "CapabilityBoundingSet")
+            .to_lowercase()
+            .replace("cap_", "+")
+            .replace(' ', ",");
+        let line = format!(
+            "exec {} setpriv --pdeathsig KILL --no-new-privs --bounding-set -all,{rights} \
+             systemd-socket-activate --inetd --accept --listen {path} {program} 2>/dev/null",
+            self.enter()
+        );
+        let listener = Process(Command::new("sh").args(["-c", &line]).spawn().unwrap());
+        let [user, mode] = ["SocketUser", "SocketMode"].map(|key| setting(RELAY_SOCKET, key));
+        let restrict = || self.try_run(&format!("chown {user} {path} && chmod {mode} {path}"));
+        until("the relays' socket", restrict, |outcome| outcome.code == Some(0));
+        listener
+    }
+
     /// `flags` keep it off the machine's real ports.
     fn start_service(&self, flags: &str) -> Process {
         let (user, group) = (unit("User"), unit("Group"));
@@ -131,6 +163,7 @@ fn a_vms_user_reaches_its_own_disk_and_nothing_else() {
 
     let (listen, api, join) =
         (cluster.flag(spare, "listen"), cluster.flag(spare, "api"), cluster.flag(0, "listen"));
+    let _relays = host.start_relay_socket();
     let _node = host
         .start_service(&format!("--name store1 --host store1 --listen {listen} --api {api} --join {join}"));
     let disks = || host.try_run(&format!("kelpie --api {api} disk list"));
@@ -157,7 +190,14 @@ fn a_vms_user_reaches_its_own_disk_and_nothing_else() {
     let second = format!("{SOCKETS}/web2/vda.sock");
     host.try_as("vm-web1", &over_vhost).exits(0);
     host.try_as("vm-web2", &over_nbd(&second, "")).exits(0);
-    host.try_as("tools", &over_nbd("/run/kelpie/nbd.sock", "spare")).exits(0);
+    let url = host.run("kelpie disk url spare --node store1").stdout;
+    host.try_as("tools", &format!("qemu-io -rf raw '{}' -c 'read 0 4k'", url.trim())).exits(0);
+
+    // While that QEMU waits for its monitor, its user has the relay's two processes.
+    let relays = "sleep 2; grep -slx kelpie-relay /proc/*/comm | sed s/comm/status/ | xargs grep -s \"^Uid:.$(id -u)\" >&2";
+    let users =
+        host.try_as("vm-web1", &over_vhost.replace("echo quit", &format!("({relays}; echo quit)"))).exits(0);
+    assert_eq!(users.stderr.matches("Uid:").count(), 2, "{users:#?}");
 
     host.assert_denied("vm-web2", &over_vhost);
     host.assert_denied("vm-web1", &over_nbd(&second, ""));

@@ -13,14 +13,13 @@ use tempfile::TempDir;
 use crate::harness::nbd::{Client, EIO};
 use crate::harness::*;
 
-/// The disks `vm` and `other`. Nodes n0 and n1 share `sockets`, and n0 has `vhost` and `nbd` too.
+/// The disks `vm` and `other`. Nodes n0 and n1 share `sockets`, and n0 has `nbd` too.
 fn start() -> (Cluster, TempDir) {
     let (mut cluster, top) = (Cluster::plan(5, &[]), tempfile::tempdir().unwrap());
     fs::create_dir(top.path().join("nbd")).unwrap();
     [0, 1]
         .into_iter()
         .for_each(|node| cluster.set_flag(node, "socket-dir", top.path().join("sockets").display()));
-    cluster.set_flag(0, "vhost-dir", top.path().join("vhost").display());
     cluster.set_flag(0, "nbd", format!("unix:{}", top.path().join("nbd/all").display()));
     let cluster = cluster.launch();
     cluster.run("disk create vm --size 4M");
@@ -32,6 +31,10 @@ fn attach(cluster: &Cluster, path: &Path, flags: &str) -> String {
     cluster.attach("vm", 0, &format!("--socket {} {flags}", path.display()))
 }
 
+fn note_path(socket: &Path) -> PathBuf {
+    socket.with_file_name(format!(".{}.reserved", socket.file_name().unwrap().display()))
+}
+
 fn files(directory: &Path) -> Vec<PathBuf> {
     fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
 }
@@ -41,8 +44,7 @@ fn a_socket_serves_its_reservation_and_nothing_else_until_it_is_detached() {
     let (cluster, top) = start();
     cluster.run("snapshot create vm@then");
     let others = cluster.attach("other", 0, "");
-    // In the vhost folder, a socket of this name would otherwise stand for the disk `other`.
-    for path in ["sockets/vm", "vhost/other.sock", "nbd/vm"].map(|path| top.path().join(path)) {
+    for path in ["sockets/vm", "nbd/vm"].map(|path| top.path().join(path)) {
         let before = files(path.parent().unwrap());
         let (export, data) = (attach(&cluster, &path, ""), pattern(BLOCK));
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o660);
@@ -68,9 +70,7 @@ fn a_socket_serves_its_reservation_and_nothing_else_until_it_is_detached() {
 fn a_path_outside_the_nodes_directories_or_in_use_is_refused_and_reserves_nothing() {
     let (cluster, top) = start();
     let at = |path: &str| top.path().join(path);
-    ["outside", "sockets/one/two", "vhost/inner"]
-        .iter()
-        .for_each(|path| fs::create_dir_all(at(path)).unwrap());
+    ["outside", "sockets/one/two", "nbd/inner"].iter().for_each(|path| fs::create_dir_all(at(path)).unwrap());
     symlink(at("outside"), at("sockets/escape")).unwrap();
     symlink(at("outside/target"), at("sockets/link")).unwrap();
     fs::write(at("sockets/precious"), "precious").unwrap();
@@ -79,7 +79,7 @@ fn a_path_outside_the_nodes_directories_or_in_use_is_refused_and_reserves_nothin
 
     let too_long = format!("sockets/{}", "x".repeat(108));
     let outside =
-        ["outside/s", "sockets/../outside/s", "sockets/escape/s", "sockets/one/two/s", "vhost/inner/s"];
+        ["outside/s", "sockets/../outside/s", "sockets/escape/s", "sockets/one/two/s", "nbd/inner/s"];
     let unusable = ["sockets/missing/s", "sockets/.s", "sockets", &too_long];
     let occupied =
         ["sockets/link", "sockets/precious", "sockets/live", "sockets/taken", "sockets/one", "nbd/all"];
@@ -98,7 +98,7 @@ fn a_path_outside_the_nodes_directories_or_in_use_is_refused_and_reserves_nothin
 #[test]
 fn a_socket_comes_back_whatever_its_node_has_lost_unless_it_was_detached_meanwhile() {
     let (mut cluster, top) = start();
-    let (path, data) = (top.path().join("vhost/other.sock"), pattern(BLOCK));
+    let (path, data) = (top.path().join("sockets/other.sock"), pattern(BLOCK));
     attach(&cluster, &path, "--owner vm");
     Client::connect_unix(&path, "").unwrap().write(0, &data).unwrap();
     for (loses_folder, loses_sockets) in [(false, false), (false, true), (true, false), (true, true)] {
@@ -149,7 +149,7 @@ fn restore_a_node_whose_path_has_changed_hands(are_notes_stale: bool) {
     let (mut cluster, top) = start();
     let (path, data) = (top.path().join("sockets/one"), pattern(BLOCK));
     cluster.connect(1, "other").write(0, &data).unwrap();
-    let note = kelpie_vhost::note_path(&path);
+    let note = note_path(&path);
     attach(&cluster, &path, "--owner vm");
     cluster.stop(0);
     cluster.shell(&format!("cp -a n0 backup && cp -a {} note", note.display()));
@@ -230,7 +230,7 @@ fn a_stranger_that_waits_at_an_unconfirmed_socket_does_not_hold_up_its_vm() {
 fn a_vm_that_waits_at_a_restored_socket_is_served_once_the_log_has_answered() {
     let (mut cluster, top) = start();
     let path = top.path().join("sockets/vm");
-    let note = kelpie_vhost::note_path(&path);
+    let note = note_path(&path);
     let attach = |cluster: &Cluster| cluster.attach("vm", 0, &format!("--vhost {}", path.display()));
     attach(&cluster);
     cluster.stop(0);
@@ -412,7 +412,7 @@ fn a_stale_note_gives_no_client_a_disk_for_being_as_unknown_as_its_vm() {
     }
     restart_through(&mut cluster, &IN_A_CONTAINER);
     let path = top.path().join("sockets/one");
-    let note = kelpie_vhost::note_path(&path);
+    let note = note_path(&path);
     attach(&cluster, &path, "--owner vm");
     let client = Client::connect_unix(&path, "").unwrap();
     cluster.shell(&format!("cp -a {} note", note.display()));
@@ -484,4 +484,48 @@ fn a_replaced_process_stays_refused_when_its_node_restarts_with_another_view_of_
     replace_a_process_that_is_hard_to_see(&[], &HIDING_PROCESSES);
     replace_a_process_that_is_hard_to_see(&[], &IN_A_CONTAINER);
     replace_a_process_that_is_hard_to_see(&IN_A_CONTAINER, &[]);
+}
+
+#[test]
+fn a_vhost_folder_is_refused_with_the_command_that_replaces_it() {
+    let cluster = Cluster::plan(1, &[]);
+    std::fs::write(cluster.path("old.toml"), "vhost-dir = 'v'").unwrap();
+    for line in ["node --vhost-dir v", "node --config old.toml", "up --dir local --vhost"] {
+        cluster
+            .try_shell(&format!("$KELPIE {line}"))
+            .exits(2)
+            .says("disk attach NAME --node NODE --vhost PATH");
+    }
+}
+
+#[test]
+fn a_snapshots_socket_outlasts_restarts_and_never_serves_a_later_snapshot_of_its_name() {
+    let (mut cluster, top) = start();
+    let [one, two, taken] = ["one", "two", "taken"].map(|name| top.path().join("sockets").join(name));
+    let data = pattern(BLOCK);
+    attach(&cluster, &taken, "");
+    Client::connect_unix(&taken, "").unwrap().write(0, &data).unwrap();
+    cluster.run("snapshot create vm@then");
+    let give = |path: &Path| format!("disk attach vm@then --node n0 --socket {}", path.display());
+    cluster.try_run("disk attach vm@then --node n0").exits(1).says("--socket or --vhost");
+    cluster.try_run(&give(&taken)).exits(1).says("serves disk vm");
+    let export = cluster.run(&give(&one))["export"].clone();
+    assert_eq!(cluster.run(&give(&one))["export"], export);
+    cluster.run(&give(&two));
+    cluster.try_run(&format!("disk attach other --node n0 --socket {}", one.display())).exits(1);
+
+    cluster.destroy(&[0]);
+    cluster.revive(&[0]);
+    let mut client = eventually("the socket", || Client::connect_unix(&one, ""));
+    assert!(client.read(0, BLOCK).unwrap() == data && client.write(0, &data).is_err());
+    // Only the socket that has no client goes.
+    cluster.run("disk detach vm@then --node n0");
+    assert!(one.exists() && !two.exists());
+    drop(client);
+
+    cluster.run("snapshot delete vm@then");
+    cluster.run("snapshot create vm@then");
+    assert!(Client::connect_unix(&one, "").is_err());
+    cluster.run("disk detach vm@then --node n0 --force");
+    assert!(!one.exists());
 }

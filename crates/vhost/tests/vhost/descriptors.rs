@@ -1,24 +1,22 @@
 //! Descriptors that are slow to close, wherever a QEMU can leave them, and those that it leaves unread.
-//!
-//! The back end shares the test's thread, and so does nothing until the test has closed its own copy, and waits.
 
-use std::io::{IoSlice, Read, Write};
+use std::io::{IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream};
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::net::{UnixDatagram, UnixStream};
+use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use kelpie_front::OutagePolicy;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::net::sockopt::{set_socket_linger, set_socket_send_buffer_size};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::net::sockopt::set_socket_linger;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use vhost::vhost_user::message::{FrontendReq, VhostUserProtocolFeatures};
 
 use crate::driver::*;
-use crate::{Node, SIZE, reserved, run, until};
+use crate::{Node, SIZE, run};
 
 const LINGER: Duration = Duration::from_secs(60);
 
@@ -62,17 +60,17 @@ fn offer_notices(mut qemu: &UnixStream, channel: impl Into<OwnedFd>) {
 fn assert_harmless(attack: impl AsyncFnOnce(&Node, UnixStream, TcpStream)) {
     run(async |node, _| {
         node.disks.add("other", SIZE);
-        let (socket, other) = (node.socket("disk").await, node.socket("other").await);
+        let (socket, other) = (node.socket("disk"), node.socket("other"));
         let (deaf, began) = (TcpListener::bind("127.0.0.1:0").unwrap(), Instant::now());
         attack(&node, UnixStream::connect(&socket).unwrap(), lingering(&deaf)).await;
         sleep(Duration::from_millis(100)).await;
-        assert_eq!(Driver::boot(&other).await.ask(FLUSH, 0, 0).await, OK);
+        assert_eq!(Driver::boot(&other).await.ask(IN, 0, 512).await, OK);
         assert!(began.elapsed() < LINGER / 2, "closing a client's descriptor held the thread");
     });
 }
 
 fn connect(node: &Node) -> UnixStream {
-    UnixStream::connect(kelpie_vhost::socket_path(node.folder.path(), "disk")).unwrap()
+    UnixStream::connect(node.socket("disk")).unwrap()
 }
 
 #[test]
@@ -91,7 +89,7 @@ fn one_that_is_queued_in_the_channel_for_notices_does_not_stop_the_node() {
 }
 
 #[test]
-fn one_that_a_refused_client_has_sent_does_not_stop_the_node() {
+fn one_that_a_second_client_has_sent_does_not_stop_the_node() {
     assert_harmless(async |node, first, gift| {
         assert!(is_answered(&first).await);
         send_with(connect(node), &[0], gift);
@@ -116,162 +114,46 @@ fn one_that_is_in_the_backlog_of_a_withdrawn_socket_does_not_stop_the_node() {
         send_with(qemu, &[0], lingering(&deaf));
         sleep(Duration::from_millis(100)).await;
         send_with(connect(node), &[0], gift);
-        std::fs::remove_file(kelpie_vhost::socket_path(node.folder.path(), "disk")).unwrap();
+        std::fs::remove_file(node.socket("disk")).unwrap();
     });
 }
 
 #[test]
-fn a_socket_takes_no_more_clients_until_what_the_last_one_left_is_closed() {
-    run(async |node, _| {
-        node.socket("disk").await;
-        let (deaf, mut first) = (TcpListener::bind("127.0.0.1:0").unwrap(), connect(&node));
-        first.write_all(&[0xff; 12]).unwrap();
-        send_with(&first, &[0], lingering(&deaf));
-        assert!(!is_answered(&first).await);
-
-        let mut second = Box::pin(is_answered(&connect(&node)));
-        assert!(timeout(Duration::from_millis(500), &mut second).await.is_err());
-        drop(deaf);
-        assert!(second.await);
-    });
-}
-
-#[test]
-fn a_socket_takes_no_more_clients_while_the_last_one_leaves_descriptors_unread() {
-    run(async |node, _| {
-        node.socket("disk").await;
-        let mut first = connect(&node);
-        assert!(is_answered(&first).await);
-        let features = VhostUserProtocolFeatures::INFLIGHT_SHMFD.bits().to_ne_bytes();
-        first.write_all(&message(FrontendReq::SET_PROTOCOL_FEATURES, &features)).unwrap();
-        // No size or offset, and one queue.
-        let shape = [0, 0, 1 | u64::from(RING_SIZE) << 16].map(u64::to_ne_bytes);
-        first.write_all(&message(FrontendReq::GET_INFLIGHT_FD, shape.as_flattened())).unwrap();
-        first.shutdown(Shutdown::Write).unwrap();
-        let mut hang_up = [PollFd::new(&first, PollFlags::RDHUP)];
-        until(|| poll(&mut hang_up, Some(&Timespec::default())) == Ok(1)).await;
-        assert_ne!(rustix::io::ioctl_fionread(&first), Ok(0), "no descriptor was sent");
-
-        let mut second = Box::pin(is_answered(&connect(&node)));
-        assert!(timeout(Duration::from_millis(500), &mut second).await.is_err(), "descriptors can pile up");
-        drop(first);
-        assert!(second.await);
-    });
-}
-
-/// As a migration's destination that starts its device. Returns its end of the channel for notices, with a tether in it.
-async fn leave_a_tether_unread(qemu: &UnixStream) -> UnixStream {
-    let (ours, theirs) = UnixStream::pair().unwrap();
-    offer_notices(qemu, theirs);
-    let features = VhostUserProtocolFeatures::INFLIGHT_SHMFD | VhostUserProtocolFeatures::STATUS;
-    let shape = [0, 0, 1 | u64::from(RING_SIZE) << 16].map(u64::to_ne_bytes);
-    let questions = [
-        message(FrontendReq::SET_PROTOCOL_FEATURES, &features.bits().to_ne_bytes()),
-        // None of the config space.
-        message(FrontendReq::GET_CONFIG, &[0; 12]),
-        message(FrontendReq::GET_INFLIGHT_FD, shape.as_flattened()),
-    ];
-    let mut qemu = qemu.try_clone().unwrap();
-    let talk = move || qemu.write_all(&questions.concat()).and_then(|()| qemu.read_exact(&mut [0; 24 + 36]));
-    spawn_blocking(talk).await.unwrap().unwrap();
-    assert_ne!(rustix::io::ioctl_fionread(&ours), Ok(0), "no tether was sent");
-    ours
-}
-
-/// QEMU before 7.2 doesn't ask for the status, and so runs whatever arrives. The driver can't show this, since it takes
-/// an answer that carries a tether for none.
-#[test]
-fn a_qemu_that_cannot_be_held_is_refused_only_at_a_migrations_destination() {
-    for (is_destination, asks_for_status) in [(false, false), (true, true), (true, false)] {
+fn a_front_end_that_can_migrate_gets_one_tether_however_often_it_asks() {
+    for (features, tethers) in
+        [(VhostUserProtocolFeatures::CONFIG, 0), (VhostUserProtocolFeatures::LOG_SHMFD, 1)]
+    {
         run(async |node, _| {
-            let (socket, disk) = reserved::listen(&node, OutagePolicy::Fail);
-            if is_destination {
-                disk.await_guest();
-            }
-            let mut features = VhostUserProtocolFeatures::CONFIG;
-            features.set(VhostUserProtocolFeatures::STATUS, asks_for_status);
-            // Eight bytes from the start, with no flags, and room for them.
-            let range = [0u32, 8, 0, 0, 0].map(u32::to_ne_bytes);
-            let questions = [
-                message(FrontendReq::GET_FEATURES, &[]),
-                message(FrontendReq::SET_PROTOCOL_FEATURES, &features.bits().to_ne_bytes()),
-                message(FrontendReq::GET_CONFIG, range.as_flattened()),
-            ];
-            let mut qemu = UnixStream::connect(&socket).unwrap();
-            let talk =
-                move || qemu.write_all(&questions.concat()).and_then(|()| qemu.read_exact(&mut [0; 20 + 32]));
-            let is_answered = spawn_blocking(talk).await.unwrap().is_ok();
-            assert_eq!(
-                is_answered,
-                asks_for_status || !is_destination,
-                "it could run a guest that lacks pages"
-            );
+            let mut qemu = connect(&node);
+            let talk = move || {
+                qemu.write_all(&message(FrontendReq::SET_PROTOCOL_FEATURES, &features.bits().to_ne_bytes()))
+                    .unwrap();
+                let descriptors = (0..400).map(|_| {
+                    // None of the config space.
+                    qemu.write_all(&message(FrontendReq::GET_CONFIG, &[0; 12])).unwrap();
+                    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+                    let mut attached = RecvAncillaryBuffer::new(&mut space);
+                    recvmsg(&qemu, &mut [IoSliceMut::new(&mut [0; 24])], &mut attached, RecvFlags::WAITALL)
+                        .unwrap();
+                    attached.drain().count()
+                });
+                descriptors.sum::<usize>()
+            };
+            assert_eq!(spawn_blocking(talk).await.unwrap(), tethers);
         });
     }
 }
 
 #[test]
-fn a_migrations_destination_gets_no_further_while_it_leaves_a_tether_unread() {
-    for reconnects in [false, true] {
-        run(async |node, _| {
-            let (socket, disk) = reserved::listen(&node, OutagePolicy::Fail);
-            disk.await_guest();
-            let mut qemu = UnixStream::connect(&socket).unwrap();
-            let unread = leave_a_tether_unread(&qemu).await;
-            if reconnects {
-                qemu.shutdown(Shutdown::Write).unwrap();
-                let mut hang_up = [PollFd::new(&qemu, PollFlags::RDHUP)];
-                until(|| poll(&mut hang_up, Some(&Timespec::default())) == Ok(1)).await;
-                qemu = UnixStream::connect(&socket).unwrap();
-            } else {
-                offer_notices(&qemu, UnixStream::pair().unwrap().0);
-            }
-            let mut next = Box::pin(is_answered(&qemu));
-            assert!(timeout(Duration::from_millis(500), &mut next).await.is_err(), "tethers can pile up");
-            drop(unread);
-            assert!(next.await);
-        });
-    }
-}
-
-#[test]
-fn a_migrations_destination_cannot_make_room_for_more_tethers_by_enlarging_a_socket() {
-    const ROUNDS: usize = 400;
+fn a_bad_message_gets_a_hang_up_only_before_the_device_has_started() {
     run(async |node, _| {
-        let (socket, disk) = reserved::listen(&node, OutagePolicy::Fail);
-        disk.await_guest();
-        let (mut qemu, (unread, theirs)) =
-            (UnixStream::connect(&socket).unwrap(), UnixStream::pair().unwrap());
-        set_socket_send_buffer_size(&theirs, 4 << 20).unwrap();
-        offer_notices(&qemu, theirs);
-        let features = VhostUserProtocolFeatures::INFLIGHT_SHMFD | VhostUserProtocolFeatures::STATUS;
-        qemu.write_all(&message(FrontendReq::SET_PROTOCOL_FEATURES, &features.bits().to_ne_bytes())).unwrap();
-        let shape = [0, 0, 1 | u64::from(RING_SIZE) << 16].map(u64::to_ne_bytes);
-        let config = message(FrontendReq::GET_CONFIG, &[0; 12]);
-        let questions = [config, message(FrontendReq::GET_INFLIGHT_FD, shape.as_flattened())].concat();
-        let mut talk = spawn_blocking(move || {
-            (0..ROUNDS).try_for_each(|_| {
-                qemu.write_all(&questions).and_then(|()| qemu.read_exact(&mut [0; 24 + 36]))
-            })
-        });
-        let tethers = || rustix::io::ioctl_fionread(&unread).unwrap() / 12;
-        until(|| tethers() > 100).await;
-        let has_stopped = timeout(Duration::from_millis(500), &mut talk).await.is_err();
-        assert!(has_stopped && tethers() <= 128, "{} tethers have piled up", tethers());
+        let mut early = connect(&node);
+        early.write_all(&[0xff; 12]).unwrap();
+        assert!(!is_answered(&early).await);
 
-        let mut reader = unread.try_clone().unwrap();
-        let read = spawn_blocking(move || reader.read_exact(&mut [0; 12 * ROUNDS]));
-        talk.await.unwrap().unwrap();
-        read.await.unwrap().unwrap();
-    });
-}
-
-#[test]
-fn a_datagram_socket_is_not_taken_for_notices() {
-    run(async |node, _| {
-        node.socket("disk").await;
-        let qemu = connect(&node);
-        offer_notices(&qemu, UnixDatagram::pair().unwrap().0);
-        assert!(!is_answered(&qemu).await);
+        let running = Driver::boot(&node.socket("disk")).await;
+        running.socket().write_all(&[0xff; 12]).unwrap();
+        sleep(Duration::from_secs(3)).await;
+        assert!(node.relay_processes().len() == 1 && !running.sees_hang_up());
     });
 }

@@ -6,7 +6,7 @@ use kelpie_ramdisk::{Call, RamDisk};
 use tokio::time::timeout;
 
 use crate::vm::Vm;
-use crate::{MIB, Node, SIZE, run, until};
+use crate::{MIB, Node, SIZE, idle, run, until};
 
 /// Four writers that each read back what they wrote, past the page cache, until told to stop.
 const START_LOAD: &str = "for job in 1 2 3 4; do (while [ ! -e /tmp/stop ]; do \
@@ -25,7 +25,7 @@ async fn more_traffic(disk: &RamDisk, requests: usize) {
 #[test]
 fn a_guest_keeps_files_and_sees_its_disk_grow() {
     run(async |node, disk| {
-        let mut vm = Vm::boot(&[&node.socket("disk").await, &node.socket("disk@snap").await]).await;
+        let mut vm = Vm::boot(&[&node.socket("disk"), &node.socket("disk@snap")]).await;
         let facts = "cd /sys/block; echo $(cat vda/serial) $(cat vda/size vda/ro vdb/ro vda/queue/physical_block_size) \
                      $(ls vda/mq) $(cat vda/queue/write_cache)";
         assert_eq!(vm.run(facts).await, format!("disk {} 0 1 4096 0 1 write back", SIZE / 512));
@@ -35,7 +35,6 @@ fn a_guest_keeps_files_and_sees_its_disk_grow() {
         vm.run("taskset 1 cp /tmp/file /mnt/0 && taskset 2 cp /tmp/file /mnt/1 && umount /mnt").await;
         vm.run("echo 3 >/proc/sys/vm/drop_caches && mount -t ext4 /dev/vda /mnt").await;
         vm.run("taskset 2 cmp /tmp/file /mnt/0 && taskset 1 cmp /tmp/file /mnt/1 && umount /mnt").await;
-        assert!(disk.calls().contains(&Call::Flush));
         vm.run("blkdiscard /dev/vda").await;
         assert!(disk.contents(0, SIZE as usize).iter().all(|&byte| byte == 0));
 
@@ -51,7 +50,7 @@ fn a_guest_keeps_files_and_sees_its_disk_grow() {
 #[test]
 fn a_guest_sees_only_a_pause_when_its_node_restarts() {
     run(async |mut node, disk| {
-        let socket = node.socket("disk").await;
+        let socket = node.socket("disk");
         let mut vm = Vm::boot(&[&socket]).await;
         vm.run(START_LOAD).await;
         for round in 10..13 {
@@ -70,7 +69,7 @@ fn a_guest_sees_only_a_pause_when_its_node_restarts() {
             disk.hold(0..0);
             assert_eq!(disk.contents(offset, 4), [0; 4]);
 
-            node.restart(&socket).await;
+            node.restart();
             vm.run("wait $held").await;
             assert_eq!(disk.contents(offset, 4), b"held");
         }
@@ -80,12 +79,12 @@ fn a_guest_sees_only_a_pause_when_its_node_restarts() {
 }
 
 #[test]
-fn a_busy_guest_migrates_with_never_two_writers() {
+fn a_busy_guest_migrates_with_a_read_that_ends_late() {
     run(async |node, disk| {
-        let mut source = Vm::boot(&[&node.migratable_socket()]).await;
+        let mut source = Vm::boot(&[&node.socket("disk")]).await;
         source.run(START_LOAD).await;
         let other = Node::start(&node.disks);
-        let mut destination = Vm::launch(&[&other.migratable_socket()], &["-incoming", "defer"]).await;
+        let mut destination = Vm::launch(&[&other.socket("disk")], &["-incoming", "defer"]).await;
         let channel = format!("unix:{}/migration", other.folder.path().display());
         destination.monitor(&format!("migrate_incoming {channel}")).await;
         more_traffic(&disk, 100).await;
@@ -108,12 +107,9 @@ fn a_busy_guest_migrates_with_never_two_writers() {
         more_traffic(&disk, 100).await;
         destination.run(STOP_LOAD).await;
         assert_eq!(destination.run("tr -cd x </tmp/late | wc -c").await, "4096");
-        assert_eq!(disk.most_clients(), 1);
+        assert_eq!(disk.clients(), 1, "the source has kept the disk");
     });
 }
-
-/// QEMU tries to reconnect every second.
-const RECONNECTION: Duration = Duration::from_secs(10);
 
 const DRIVER: &str = "/sys/bus/virtio/drivers/virtio_blk";
 const USE_DISK: &str = "echo kept | dd of=/dev/vda bs=4k conv=sync,fsync oflag=direct status=none";
@@ -128,28 +124,24 @@ enum Reboot {
 
 /// The guest's driver lets go of the device and takes it again.
 async fn outlives_a_restart(reboot: Reboot, mut node: Node, disk: &RamDisk) {
-    let socket = node.socket("disk").await;
+    let socket = node.socket("disk");
     let mut vm = Vm::boot(&[&socket]).await;
     vm.run(&format!("echo virtio0 >{DRIVER}/unbind")).await;
     let take_again = format!("echo virtio0 >{DRIVER}/bind");
     if reboot == Reboot::EndedBefore {
         vm.run(&take_again).await;
     }
-    node.stop().await;
+    node.kill().await;
     if reboot == Reboot::EndedMeanwhile {
         vm.run(&format!("{take_again} &")).await;
         vm.run("until [ $(($(cat /sys/bus/virtio/devices/virtio0/status) & 4)) = 4 ]; do sleep 0.1; done")
             .await;
     }
     vm.run("sleep 1").await;
-    node.restart(&socket).await;
+    node.restart();
     if reboot == Reboot::Begun {
-        vm.until_connected().await;
         vm.run(&format!("{take_again} &")).await;
     }
-    // Those that are to pass must not fail on a slow machine.
-    let limit = if reboot == Reboot::EndedMeanwhile { RECONNECTION } else { 30 * RECONNECTION };
-    timeout(limit, disk.until_clients(1)).await.expect("QEMU never started its device again");
     vm.run(&format!("wait; {USE_DISK}")).await;
     assert_eq!(disk.contents(0, 4), b"kept");
 }
@@ -164,24 +156,29 @@ fn a_guest_that_is_rebooting_outlives_its_nodes_restart() {
     run(async |node, disk| outlives_a_restart(Reboot::Begun, node, &disk).await);
 }
 
-// Known issue: bug 54.
 #[test]
-#[should_panic(expected = "QEMU never started its device again")]
 fn a_guest_that_reboots_while_its_node_is_away_gets_its_disk_back() {
     run(async |node, disk| outlives_a_restart(Reboot::EndedMeanwhile, node, &disk).await);
 }
 
 /// The steps of `virsh save` and `virsh restore`, around a restart of the node in which the guest makes a request.
 async fn is_saved_and_restored(is_paused_meanwhile: bool, mut node: Node, disk: &RamDisk) {
-    let socket = node.migratable_socket();
+    let socket = node.socket("disk");
     let mut vm = Vm::boot(&[&socket]).await;
-    node.stop().await;
+    node.kill().await;
     vm.run("echo kept | dd of=/dev/vda bs=4k conv=sync oflag=direct status=none &").await;
     vm.run("until [ $(awk '{print $2}' /sys/block/vda/inflight) = 1 ]; do sleep 0.1; done; sleep 1").await;
-    if is_paused_meanwhile {
-        vm.monitor("stop").await;
-    }
-    node.restart(&socket).await;
+    // A pause waits for the request, and so for the node.
+    let pause = async {
+        if is_paused_meanwhile {
+            vm.monitor("stop").await;
+        }
+    };
+    let comeback = async {
+        idle().await;
+        node.restart();
+    };
+    tokio::join!(pause, comeback);
     until(|| disk.contents(0, 4) == b"kept").await;
     vm.monitor("stop").await;
     let saved = node.folder.path().join("saved");
@@ -201,9 +198,7 @@ fn a_vm_that_is_saved_after_its_nodes_restart_is_restored() {
     run(async |node, disk| is_saved_and_restored(false, node, &disk).await);
 }
 
-// Known issue: bug 55.
 #[test]
-#[should_panic(expected = "QEMU can't load the VM that it saved")]
 fn a_vm_that_is_saved_during_its_nodes_restart_is_restored() {
     run(async |node, disk| is_saved_and_restored(true, node, &disk).await);
 }

@@ -31,22 +31,20 @@ fn punch_slowly(file: File) -> JoinHandle<()> {
     })
 }
 
-// Known issue: bug 178.
 #[test]
-#[should_panic(expected = "a hole in one guest's memory held up another guest")]
 fn a_hole_that_is_slow_to_be_punched_does_not_stop_the_node() {
     run(async |node, _| {
         node.disks.add("other", SIZE);
-        let mut neighbour = Driver::boot(&node.socket("other").await).await;
+        let mut neighbour = Driver::boot(&node.socket("other")).await;
         let memory = sealed_memory();
-        let mut hostile = Driver::boot_in(memory.try_clone().unwrap(), &node.socket("disk").await).await;
+        let mut hostile = Driver::boot_in(memory.try_clone().unwrap(), &node.socket("disk")).await;
         assert_eq!(hostile.ask(FLUSH, 0, 0).await, OK);
         for _ in 0..5 {
             let punching = punch_slowly(memory.try_clone().unwrap());
             while !punching.is_finished() {
                 let began = Instant::now();
                 hostile.kick();
-                assert_eq!(neighbour.ask(FLUSH, 0, 0).await, OK);
+                assert_eq!(neighbour.ask(IN, 0, 512).await, OK);
                 assert!(
                     began.elapsed() < STARVED_FOR / 3,
                     "a hole in one guest's memory held up another guest"

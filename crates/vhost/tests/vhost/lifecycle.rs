@@ -1,19 +1,13 @@
-//! Restarts, pauses, migration, and the folder of sockets.
+//! Restarts, outages and pauses.
 
-use std::fs;
 use std::time::Duration;
 
-use kelpie_front::{Error, IoError, Refusal};
+use kelpie_front::{Error, IoError, OutagePolicy, Refusal};
 use kelpie_ramdisk::Call;
-use kelpie_vhost::{Folder, FolderError, socket_path};
-use tokio::io::AsyncReadExt;
-use tokio::net::UnixStream;
-use tokio::time::timeout;
-use vhost::VhostBackend;
-use vhost::vhost_user::Frontend;
+use tokio::time::{Instant, sleep};
 
 use crate::driver::*;
-use crate::{SIZE, run, until};
+use crate::{MIB, SIZE, idle, run, until};
 
 fn write_at(sector: u64) -> Call {
     Call::Write { offset: sector * 512, length: 512, fua: false }
@@ -22,7 +16,7 @@ fn write_at(sector: u64) -> Call {
 #[test]
 fn a_restart_runs_exactly_the_unanswered_requests_in_their_order() {
     run(async |mut node, disk| {
-        let socket = node.socket("disk").await;
+        let socket = node.socket("disk");
         let mut driver = Driver::start(&socket).await;
         disk.hold(0..1024);
         for (head, sector) in [(30, 1), (3, 10), (9, 0), (6, 11)] {
@@ -34,9 +28,7 @@ fn a_restart_runs_exactly_the_unanswered_requests_in_their_order() {
         disk.hold(0..0);
         driver.submit(3, OUT, 12, 512);
 
-        node.restart(&socket).await;
-        driver.connect(&socket).await;
-        driver.start_ring().await;
+        node.restart();
         for head in [30, 9, 3] {
             assert_eq!(driver.answer().await, (head, OK, 1));
         }
@@ -46,9 +38,9 @@ fn a_restart_runs_exactly_the_unanswered_requests_in_their_order() {
 }
 
 #[test]
-fn a_guest_that_reconnects_in_an_outage_has_its_requests_timed() {
+fn a_guest_whose_node_restarts_in_an_outage_has_its_requests_timed() {
     run(async |mut node, disk| {
-        let socket = node.socket("disk").await;
+        let socket = node.socket("disk");
         let mut driver = Driver::start(&socket).await;
         disk.hold(0..1);
         driver.submit(0, OUT, 0, 512);
@@ -59,14 +51,12 @@ fn a_guest_that_reconnects_in_an_outage_has_its_requests_timed() {
         driver.submit(3, IN, 8, 512);
 
         disk.refuse_clients(Some(Error::Unavailable));
-        node.restart(&socket).await;
-        driver.connect(&socket).await;
-        let began = tokio::time::Instant::now();
-        driver.start_ring().await;
-        tokio::time::pause();
-        let paused = tokio::time::Instant::now();
+        // The time for which no node runs doesn't count.
+        sleep(Duration::from_secs(3)).await;
+        node.restart();
+        let began = Instant::now();
         assert_eq!([driver.answer().await, driver.answer().await], [(0, IOERR, 1), (3, IOERR, 1)]);
-        assert!(began.elapsed().as_secs() >= 25 && paused.elapsed().as_secs() <= 27);
+        assert!((25..=27).contains(&began.elapsed().as_secs()));
 
         driver.submit(0, OUT, 16, 512);
         tokio::time::sleep(std::time::Duration::from_secs(24)).await;
@@ -79,8 +69,8 @@ fn a_guest_that_reconnects_in_an_outage_has_its_requests_timed() {
 #[test]
 fn a_size_is_told_only_if_it_can_be_found() {
     run(async |node, disk| {
-        let socket = node.socket("disk").await;
-        assert_eq!(read_capacity(&node.socket("nothing").await).await, None);
+        let socket = node.socket("disk");
+        assert_eq!(read_capacity(&node.socket("nothing")).await, None);
         disk.refuse_clients(Some(Error::Unavailable));
         assert_eq!(read_capacity(&socket).await, None);
         disk.refuse_clients(None);
@@ -89,26 +79,24 @@ fn a_size_is_told_only_if_it_can_be_found() {
 }
 
 #[test]
-fn a_node_that_is_shutting_down_leaves_requests_to_its_next_life() {
-    run(async |node, disk| {
-        let socket = node.socket("disk").await;
-        let mut driver = Driver::start(&socket).await;
-        disk.fail(0..1, IoError::ShuttingDown);
-        driver.submit(0, OUT, 0, 512);
-        disk.until_calls(|calls| calls.len() == 1).await;
-        disk.until_clients(0).await;
-        assert_eq!(driver.used_index(), 0);
-        disk.fail(0..0, IoError::ShuttingDown);
-        driver.connect(&socket).await;
-        driver.start_ring().await;
-        assert_eq!(driver.answer().await, (0, OK, 1));
-    });
+fn a_request_that_meets_a_shutdown_or_a_fence_is_left_to_the_next_link() {
+    for error in [IoError::ShuttingDown, IoError::Fenced] {
+        run(async |node, disk| {
+            let mut driver = Driver::start(&node.socket("disk")).await;
+            disk.fail(0..1, error);
+            driver.submit(0, OUT, 0, 512);
+            disk.until_calls(|calls| calls.len() >= 2).await;
+            assert_eq!(driver.used_index(), 0);
+            disk.fail(0..0, error);
+            assert_eq!(driver.answer().await, (0, OK, 1));
+        });
+    }
 }
 
 #[test]
 fn a_pause_waits_for_requests_and_keeps_the_disk() {
     run(async |node, disk| {
-        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut driver = Driver::start(&node.socket("disk")).await;
         disk.hold(0..1);
         driver.submit(0, OUT, 0, 512);
         disk.until_calls(|calls| calls.len() == 1).await;
@@ -125,14 +113,13 @@ fn a_pause_waits_for_requests_and_keeps_the_disk() {
 }
 
 #[test]
-fn migration_logs_written_pages_then_saves_and_lets_go() {
+fn migration_logs_exactly_the_pages_that_were_written_and_lets_go() {
     run(async |node, disk| {
-        let mut driver = Driver::start(&node.migratable_socket()).await;
+        let mut driver = Driver::start(&node.socket("disk")).await;
         let log = driver.start_logging().await;
         assert_eq!(driver.ask(IN, 0, 4096 + 512).await, OK);
         driver.stop_ring().await;
-        assert_eq!((disk.clients(), disk.calls().last()), (0, Some(&Call::Flush)));
-
+        disk.until_clients(0).await;
         assert_eq!(log.read(), [USED, STATUSES, DATA, DATA + 4096]);
 
         // The migration failed, and the guest carries on here.
@@ -142,64 +129,77 @@ fn migration_logs_written_pages_then_saves_and_lets_go() {
 }
 
 #[test]
-fn a_guest_waits_for_the_cluster_but_not_for_a_disk_in_use() {
+fn a_guest_waits_while_its_disk_may_yet_be_opened_and_gets_errors_for_ever_once_it_has_ended() {
     run(async |node, disk| {
         disk.refuse_clients(Some(Error::Unavailable));
-        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut driver = Driver::start(&node.socket("disk")).await;
         driver.submit(0, OUT, 0, 512);
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        idle().await;
+        disk.refuse_clients(Some(Refusal::InUse { node: "n1".into() }.into()));
+        idle().await;
         assert_eq!(driver.used_index(), 0);
 
-        disk.refuse_clients(Some(Refusal::InUse { node: "n1".into() }.into()));
+        disk.refuse_clients(Some(Refusal::ExportEnded.into()));
         assert_eq!(driver.answer().await.1, IOERR);
         disk.refuse_clients(None);
-        assert_eq!((driver.ask(OUT, 0, 512).await, disk.clients()), (IOERR, 0));
+        assert_eq!([driver.ask(OUT, 0, 512).await, driver.ask(FLUSH, 0, 0).await], [IOERR; 2]);
+        assert_eq!(disk.clients(), 0);
     });
 }
 
 #[test]
-fn the_folder_follows_its_files() {
-    run(async |node, _| {
-        assert!(matches!(Folder::open(node.folder.path()), Err(FolderError::InUse(_))));
-        let notes = socket_path(node.folder.path(), "notes");
-        fs::write(&notes, "precious").unwrap();
-        let socket = node.socket("disk").await;
-        assert_eq!(fs::read(notes).unwrap(), b"precious");
-
-        let mut first = Driver::start(&socket).await;
-        assert_eq!(UnixStream::connect(&socket).await.unwrap().read(&mut [0]).await.unwrap(), 0);
-        fs::remove_file(&socket).unwrap();
-        let mut second = Driver::start(&node.socket("disk").await).await;
-        assert_eq!((first.ask(FLUSH, 0, 0).await, second.ask(FLUSH, 0, 0).await), (OK, OK));
-    });
-}
-
-/// QEMU connects before it sets up its guest's memory, and makes its handshake afterwards.
-#[test]
-fn a_qemu_that_was_only_slow_to_start_is_no_longer_reported_once_it_has_spoken() {
+fn a_guest_is_still_served_after_it_has_only_had_errors_in_an_outage() {
     run(async |node, disk| {
-        let frontend = Frontend::connect(node.socket("disk").await, 1).unwrap();
-        until(|| disk.has_silent_qemu()).await;
-        let greet = move || frontend.get_features().map(|_| frontend);
-        let _connected = tokio::task::spawn_blocking(greet).await.unwrap().unwrap();
-        let withdrawn = timeout(Duration::from_secs(60), until(|| !disk.has_silent_qemu()));
-        withdrawn.await.expect("a QEMU that has made its handshake is still reported as silent");
+        disk.refuse_clients(Some(Error::Unavailable));
+        let mut driver = Driver::start(&node.socket("disk")).await;
+        assert_eq!(driver.ask(IN, 0, 512).await, IOERR);
+        driver.stop_ring().await;
+        driver.resume().await;
+        driver.reset_device().await;
+        disk.refuse_clients(None);
+        assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
     });
 }
 
 #[test]
-fn only_the_flush_that_follows_a_qemus_death_is_exempt_from_the_disks_limits() {
+fn requests_wait_for_as_long_as_it_takes_before_the_disk_is_attached_and_after() {
     run(async |node, disk| {
-        disk.claim_writeback();
-        // No flush succeeds, so the write stays unsaved however long this takes.
-        disk.fail(0..512, IoError::TimedOut);
-        let mut driver = Driver::boot(&node.migratable_socket()).await;
-        assert_eq!(driver.ask(OUT, 8, 512).await, OK);
-        disk.until_calls(|calls| calls.contains(&Call::Flush)).await;
-        assert_eq!(driver.ask(FLUSH, 0, 0).await, IOERR);
-        assert_eq!(disk.last_flushes(), 0, "a living guest has got round its limits");
-        drop(driver);
-        disk.until_clients(0).await;
-        assert_eq!(disk.last_flushes(), 1, "the limits may keep the disk from the next QEMU");
+        disk.claim_to_wait();
+        disk.refuse_clients(Some(Error::Unavailable));
+        disk.hold(0..SIZE);
+        let mut driver = Driver::start(&node.socket_with("disk", OutagePolicy::Wait)).await;
+        // More than fit at once.
+        (0..20).for_each(|index| driver.submit(3 * index, IN, 0, 2 * MIB));
+        sleep(Duration::from_secs(32)).await;
+        disk.refuse_clients(None);
+        sleep(Duration::from_secs(32)).await;
+        assert_eq!((disk.clients(), driver.used_index()), (1, 0));
+        disk.hold(0..0);
+        for _ in 0..20 {
+            assert_eq!(driver.answer().await.1, OK);
+        }
     });
+}
+
+#[test]
+fn a_relay_ends_with_its_qemu_and_leaves_nothing_behind_even_if_its_node_is_away_then() {
+    for is_node_away in [false, true] {
+        run(async |mut node, _| {
+            let mut driver = Driver::boot(&node.socket("disk")).await;
+            assert_eq!(driver.ask(IN, 0, 512).await, OK);
+            assert_eq!(node.relay_processes().len(), 2);
+            if is_node_away {
+                node.kill().await;
+            }
+            driver.hang_up();
+            if is_node_away {
+                until(|| node.relay_processes().len() == 1).await;
+                node.restart();
+            }
+            until(|| {
+                node.relay_processes().is_empty() && node.folder.path().read_dir().unwrap().count() == 1
+            })
+            .await;
+        });
+    }
 }

@@ -9,7 +9,7 @@ use crate::driver::*;
 use crate::{Node, run};
 
 async fn begin_held_write(node: &Node, disk: &RamDisk) -> Driver {
-    let mut driver = Driver::start(&node.socket("disk").await).await;
+    let mut driver = Driver::start(&node.socket("disk")).await;
     disk.hold(0..1);
     driver.put(DATA, &[7; 512]);
     driver.submit(0, OUT, 0, 512);

@@ -15,7 +15,7 @@ fn range(sector: u64, sectors: u32, flags: u32) -> Vec<u8> {
 #[test]
 fn every_kind_of_request_works() {
     run(async |node, disk| {
-        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut driver = Driver::start(&node.socket("disk")).await;
         let data: Vec<u8> = (0..2 * MIB).map(|index| (index % 251) as u8).collect();
         driver.put(DATA, &data);
         assert_eq!(driver.ask(OUT, 1, 2 * MIB).await, OK);
@@ -27,7 +27,7 @@ fn every_kind_of_request_works() {
         driver.put(DATA, &range(2, 1, 1));
         assert_eq!(driver.ask(ZEROES, 0, 16).await, OK);
         assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
-        assert_eq!(disk.calls().last(), Some(&Call::Flush));
+        assert!(!disk.calls().contains(&Call::Flush), "it has nothing to save");
 
         driver.submit(0, IN, 1, 2 * MIB);
         assert_eq!(driver.answer().await, (0, OK, (2 << 20) + 1));
@@ -40,7 +40,7 @@ fn every_kind_of_request_works() {
 #[test]
 fn a_request_may_be_split_anywhere() {
     run(async |node, disk| {
-        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut driver = Driver::start(&node.socket("disk")).await;
         disk.store(512, &[7; 512]);
         driver.prepare(0, IN, 1);
         let table = DATA + MIB;
@@ -55,7 +55,7 @@ fn a_request_may_be_split_anywhere() {
 #[test]
 fn bad_requests_get_errors_and_change_nothing() {
     run(async |node, disk| {
-        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut driver = Driver::start(&node.socket("disk")).await;
         assert_eq!(driver.ask(99, 0, 0).await, UNSUPP);
         assert_eq!(driver.ask(OUT, 0, 511).await, IOERR);
         assert_eq!(driver.ask(OUT, (SIZE - MIB) / 512, 2 * MIB).await, IOERR);
@@ -72,14 +72,14 @@ fn bad_requests_get_errors_and_change_nothing() {
             assert_eq!(driver.ask(kind, 0, ranges.len() as u64).await, status);
         }
         assert_eq!(disk.calls(), []);
-        assert_eq!(Driver::start(&node.socket("disk@snap").await).await.ask(OUT, 0, 512).await, IOERR);
+        assert_eq!(Driver::start(&node.socket("disk@snap")).await.ask(OUT, 0, 512).await, IOERR);
     });
 }
 
 #[test]
 fn malformed_chains_are_given_back_with_an_error_wherever_one_can_go() {
     run(async |node, disk| {
-        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut driver = Driver::start(&node.socket("disk")).await;
         let (header, status) = driver.prepare(0, OUT, 0);
         let nested = DATA + MIB;
         driver.put_descriptors(nested, &[(nested, 16, INDIRECT, 0)]);
@@ -115,7 +115,7 @@ fn random_chains_all_come_back() {
     let length = prop_oneof![0..3_u32, Just(16), Just(512), 0..4096_u32, u32::MAX - 9..];
     let chains = prop::collection::vec((address, length, 0..8_u16, 0..5_u16), 4);
     run(async |node, _| {
-        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut driver = Driver::start(&node.socket("disk")).await;
         let mut runner = TestRunner::deterministic();
         for round in 0..1000 {
             driver.prepare(0, round % 15, 0);
@@ -130,10 +130,10 @@ fn random_chains_all_come_back() {
 #[test]
 fn a_corrupt_ring_is_ignored_until_it_is_reset() {
     run(async |node, disk| {
-        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut driver = Driver::start(&node.socket("disk")).await;
         driver.offer(RING_SIZE, &[]);
         driver.submit(0, FLUSH, 0, 0);
-        let mut neighbour = Driver::start(&node.socket("disk@snap").await).await;
+        let mut neighbour = Driver::start(&node.socket("disk@snap")).await;
         assert_eq!(neighbour.ask(IN, 0, 512).await, OK);
         driver.stop_ring().await;
         assert_eq!((driver.used_index(), disk.calls()), (0, vec![]));
@@ -147,10 +147,9 @@ fn a_corrupt_ring_is_ignored_until_it_is_reset() {
 #[test]
 fn in_an_outage_requests_in_the_ring_are_timed_from_when_they_were_offered() {
     run(async |node, disk| {
-        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut driver = Driver::start(&node.socket("disk")).await;
         assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
         disk.begin_outage();
-        tokio::time::pause();
         let began = tokio::time::Instant::now();
         // Only eight of them fit at once.
         (0..20).for_each(|index| driver.submit(3 * index, IN, 0, MIB));
@@ -164,10 +163,9 @@ fn in_an_outage_requests_in_the_ring_are_timed_from_when_they_were_offered() {
 #[test]
 fn a_ring_that_crawls_is_answered_on_time() {
     run(async |node, disk| {
-        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut driver = Driver::start(&node.socket("disk")).await;
         assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
         disk.hold(0..u64::MAX);
-        tokio::time::pause();
         let began = tokio::time::Instant::now();
         (0..20).for_each(|index| driver.submit(3 * index, IN, u64::from(index), MIB));
         let crawl = async {
@@ -189,11 +187,10 @@ fn a_ring_that_crawls_is_answered_on_time() {
 #[test]
 fn in_an_outage_one_rings_new_requests_do_not_hold_up_anothers_old_ones() {
     run(async |node, disk| {
-        let mut first = Driver::start(&node.socket("disk").await).await;
+        let mut first = Driver::start(&node.socket("disk")).await;
         let mut second = first.second_ring().await;
         assert_eq!(second.ask(FLUSH, 0, 0).await, OK);
         disk.begin_outage();
-        tokio::time::pause();
         let began = tokio::time::Instant::now();
         (0..20).for_each(|index| first.submit(3 * index, IN, 0, MIB));
         tokio::time::sleep(std::time::Duration::from_secs(20)).await;
@@ -211,8 +208,7 @@ fn in_an_outage_one_rings_new_requests_do_not_hold_up_anothers_old_ones() {
 fn a_request_does_not_wait_for_ever_for_its_disk_to_be_attached() {
     run(async |node, disk| {
         disk.refuse_clients(Some(kelpie_front::Error::Unavailable));
-        let mut driver = Driver::start(&node.socket("disk").await).await;
-        tokio::time::pause();
+        let mut driver = Driver::start(&node.socket("disk")).await;
         let began = tokio::time::Instant::now();
         assert_eq!(driver.ask(IN, 0, 512).await, IOERR);
         assert!((25..=27).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
@@ -227,12 +223,12 @@ fn a_request_does_not_wait_for_ever_for_its_disk_to_be_attached() {
 #[test]
 fn a_long_request_is_timed_from_its_start_and_not_from_each_piece() {
     run(async |node, disk| {
-        let mut driver = Driver::start(&node.socket("disk").await).await;
+        let mut driver = Driver::start(&node.socket("disk")).await;
         assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
-        disk.hold(0..1);
-        tokio::time::pause();
+        disk.hold(0..u64::MAX);
         let began = tokio::time::Instant::now();
-        driver.submit(0, IN, 0, 2 * MIB);
+        // Longer than the node takes in at once.
+        offer_long(&mut driver, IN, 16 * MIB);
         tokio::time::sleep(std::time::Duration::from_secs(20)).await;
         disk.begin_outage();
         disk.hold(0..0);
@@ -241,14 +237,20 @@ fn a_long_request_is_timed_from_its_start_and_not_from_each_piece() {
     });
 }
 
+/// All its buffers are the same memory.
+fn offer_long(driver: &mut Driver, kind: u32, length: u64) {
+    let ((header, status), count) = (driver.prepare(0, kind, 0), (length / (4 * MIB)) as u16);
+    let access = if kind == IN { WRITABLE } else { 0 };
+    let same_memory = (1..=count).map(|index| (DATA, 4 << 20, NEXT | access, index + 1));
+    driver.offer(0, &[header].into_iter().chain(same_memory).chain([status]).collect::<Vec<_>>());
+}
+
 #[test]
 fn a_request_as_long_as_its_disk_lets_other_work_in_between_its_pieces() {
-    for (kind, access) in [(IN, WRITABLE), (OUT, 0)] {
+    for kind in [IN, OUT] {
         run(async |node, disk| {
-            let mut driver = Driver::start(&node.socket("disk").await).await;
-            let ((header, status), count) = (driver.prepare(0, kind, 0), (SIZE / (4 * MIB)) as u16);
-            let same_memory = (1..=count).map(|index| (DATA, 4 << 20, NEXT | access, index + 1));
-            driver.offer(0, &[header].into_iter().chain(same_memory).chain([status]).collect::<Vec<_>>());
+            let mut driver = Driver::start(&node.socket("disk")).await;
+            offer_long(&mut driver, kind, SIZE);
             let (mut pieces, mut most_at_once) = (0, 0);
             while pieces < (SIZE / MIB) as usize {
                 tokio::task::yield_now().await;
@@ -259,4 +261,56 @@ fn a_request_as_long_as_its_disk_lets_other_work_in_between_its_pieces() {
             assert_eq!(driver.answer().await.1, OK);
         });
     }
+}
+
+#[test]
+fn a_write_waits_for_an_unanswered_one_that_it_overlaps_and_for_no_other() {
+    run(async |mut node, disk| {
+        let mut driver = Driver::start(&node.socket("disk")).await;
+        let write = |sector: u64, length| Call::Write { offset: sector * 512, length, fua: false };
+        disk.hold(0..1);
+        for (head, sector) in [(0, 0), (3, 1), (6, 2), (9, 4)] {
+            driver.submit(head, OUT, sector, 1024);
+        }
+        assert_eq!(driver.answer().await, (9, OK, 1));
+        assert_eq!(disk.calls(), [write(0, 1024), write(4, 1024)]);
+        node.kill().await;
+        disk.hold(0..0);
+        node.restart();
+        for head in [0, 3, 6] {
+            assert_eq!(driver.answer().await, (head, OK, 1));
+        }
+        assert_eq!(disk.calls()[2..], [0, 1, 2].map(|sector| write(sector, 1024)));
+    });
+}
+
+/// Each has its own buffers, of uneven lengths, and the link is cut again and again in the middle of them.
+#[test]
+fn long_requests_are_whole_however_often_they_are_sent_again() {
+    const LENGTH: u64 = 1536 << 10;
+    run(async |mut node, disk| {
+        let mut driver = Driver::start(&node.socket("disk")).await;
+        for round in 0..20_u64 {
+            let data: Vec<u8> = (0..4 * LENGTH).map(|index| ((index + round) % 251) as u8).collect();
+            for (kind, access) in [(OUT, 0), (IN, WRITABLE)] {
+                driver.put(DATA, &if kind == OUT { data.clone() } else { vec![0; data.len()] });
+                for index in 0..4 {
+                    let (head, start) = (4 * index as u16, DATA + index * LENGTH);
+                    let (header, status) = driver.prepare(head, kind, index * LENGTH / 512);
+                    let front = (start, 70_001, NEXT | access, head + 2);
+                    let back = (start + 70_001, LENGTH as u32 - 70_001, NEXT | access, head + 3);
+                    driver.offer(head, &[header, front, back, status]);
+                }
+                for _ in 0..3 {
+                    tokio::time::sleep(std::time::Duration::from_micros(200 * round)).await;
+                    node.kill().await;
+                    node.restart();
+                }
+                for _ in 0..4 {
+                    assert_eq!(driver.answer().await.1, OK);
+                }
+            }
+            assert!(disk.contents(0, data.len()) == data && driver.get(DATA, 4 * LENGTH) == data);
+        }
+    });
 }

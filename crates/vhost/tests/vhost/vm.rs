@@ -86,18 +86,6 @@ impl Vm {
         false
     }
 
-    /// To its disks' sockets.
-    pub async fn until_connected(&self) {
-        while self
-            .monitor("info chardev")
-            .await
-            .lines()
-            .any(|line| line.contains("disk") && line.contains("disconnected"))
-        {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    }
-
     pub async fn monitor(&self, command: &str) -> String {
         self.try_monitor(command).await.expect("QEMU has ended")
     }

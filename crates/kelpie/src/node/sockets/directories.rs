@@ -8,9 +8,9 @@ use std::os::unix::net::SocketAddr;
 use std::path::{Component, Path, PathBuf};
 
 use kelpie_nbd::Endpoint;
-use kelpie_vhost::noted_socket;
 
 use super::SocketError;
+use super::note::noted_socket;
 use crate::error::{Context, Result};
 use crate::node::settings::Settings;
 
@@ -36,7 +36,7 @@ impl Directories {
         });
         Ok(Self {
             dedicated: settings.socket_dirs.iter().map(|path| real(path)).collect::<Result<_>>()?,
-            shared: beside_nbd.chain(settings.vhost_dir.as_deref()).map(real).collect::<Result<_>>()?,
+            shared: beside_nbd.map(real).collect::<Result<_>>()?,
         })
     }
 
@@ -48,7 +48,7 @@ impl Directories {
         };
         let parent = parent.canonicalize()?;
         let is_dedicated = |top: &PathBuf| parent == *top || parent.parent() == Some(top);
-        // Notes, and the vhost folder's unfinished sockets, have such names.
+        // Notes, and relays' sockets, have such names.
         let is_hidden = name.as_encoded_bytes().starts_with(b".");
         if is_hidden || !(self.shared.contains(&parent) || self.dedicated.iter().any(is_dedicated)) {
             return Err(SocketError::Outside);

@@ -1,12 +1,14 @@
 //! The Unix sockets that each serve one reservation, for `disk attach --socket` and `--vhost`.
 //!
 //! The node says which there should be, through [`Listeners`]. `directories` says where they may be, and
-//! `socket` runs one. Each has a `note` beside it, so that it is back before the node has joined its
+//! `socket` runs one. A vhost-user client is passed on to one of the `relays`.
+//! Each has a `note` beside it, so that it is back before the node has joined its
 //! cluster, and so that a replaced VM's `process` can't come back through it.
 
 mod directories;
 mod note;
 mod process;
+mod relays;
 mod socket;
 #[cfg(test)]
 mod tests;
@@ -16,22 +18,20 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
-use std::time::Duration;
 
-use kelpie_front::{
-    DeviceChange, DeviceRun, Error, Exports, GuestSocket, Listeners, OutagePolicy, STRANDED_GUEST,
-};
+use kelpie_front::{GuestSocket, Listeners, Listening, OutagePolicy, is_snapshot};
+use kelpie_vhost::Launcher;
 use tokio::sync::watch;
-use tracing::{error, info, warn};
+use tracing::{info, warn};
 
 pub use self::directories::Directories;
 use self::note::{Note, Service};
 use self::socket::{Servers, Socket};
 use super::joining::Joining;
+use super::settings::Settings;
 
-const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A QEMU that was let go just as the node died is still noted as tethered, but reconnects by then.
-const REPORT_TETHERED_AFTER: Duration = Duration::from_secs(3);
+/// It is still this release after an upgrade has replaced the file.
+const OWN_PROGRAM: &str = "/proc/self/exe";
 
 #[derive(Debug, thiserror::Error)]
 enum SocketError {
@@ -62,13 +62,22 @@ pub struct Sockets {
 impl Sockets {
     /// Listens again wherever this node's last process did.
     pub fn start(
-        node_name: &str,
+        settings: &Settings,
         directories: Directories,
         exports: Rc<Joining>,
         nbd: Rc<kelpie_nbd::Server<Joining>>,
     ) -> Rc<Self> {
-        let servers = Rc::new(Servers { exports, nbd, stopping: watch::Sender::new(false) });
-        let sockets = Self { node_name: node_name.into(), directories, servers, by_path: RefCell::default() };
+        let launcher =
+            settings.relay_service.clone().map_or(Launcher::Program(OWN_PROGRAM.into()), Launcher::Service);
+        let servers = Rc::new(Servers {
+            exports,
+            nbd,
+            launcher,
+            old_serials: RefCell::default(),
+            stopping: watch::Sender::new(false),
+        });
+        let sockets =
+            Self { node_name: settings.name.clone(), directories, servers, by_path: RefCell::default() };
         let sockets = Rc::new(sockets);
         for path in sockets.directories.noted_sockets() {
             if let Err(cause) = sockets.recover(&path) {
@@ -78,32 +87,18 @@ impl Sockets {
         sockets
     }
 
-    fn recover(self: &Rc<Self>, path: &Path) -> Result<(), SocketError> {
+    fn recover(&self, path: &Path) -> Result<(), SocketError> {
         let Some(note) = Note::load(path)?.filter(|note| note.node == self.node_name) else { return Ok(()) };
         let socket = self.at(path)?;
+        socket.find_relays(&self.servers);
         let Some(service) = note.service else { return Ok(socket.close()?) };
+        // No log knows of a snapshot's socket, so the note is the last word on that.
+        let is_confirmed = is_snapshot(&service.disk);
         socket.listen(service, &self.servers)?;
-        tokio::task::spawn_local(self.clone().report_if_tethered(socket));
+        if is_confirmed {
+            socket.confirm();
+        }
         Ok(())
-    }
-
-    async fn report_if_tethered(self: Rc<Self>, socket: Rc<Socket>) {
-        tokio::time::sleep(REPORT_TETHERED_AFTER).await;
-        if let Some(Service { disk, .. }) = socket.service_left_tethered() {
-            error!(
-                disk,
-                cause = STRANDED_GUEST,
-                "a QEMU is blocked that awaited a guest before this node restarted"
-            );
-        }
-        while let Some(service) = socket.service_left_tethered() {
-            // It never got as far as having a device.
-            let change = DeviceChange::Strand(DeviceRun { device: fastrand::u64(..), number: 0 });
-            match self.servers.exports.change_device(&service.export, change).await {
-                Err(Error::Unavailable | Error::Unknown) => tokio::time::sleep(RECHECK_INTERVAL).await,
-                Ok(()) | Err(Error::Refused(_)) => return,
-            }
-        }
     }
 
     fn at(&self, path: &Path) -> Result<Rc<Socket>, SocketError> {
@@ -129,8 +124,12 @@ impl Sockets {
         if socket.service().is_some() && socket.is_confirmed() {
             return Err(SocketError::InUse);
         }
+        let is_only_noted = is_snapshot(&service.disk);
         socket.listen(service, &self.servers)?;
         socket.confirm();
+        if is_only_noted {
+            note::sync_soon(&socket.path);
+        }
         Ok(())
     }
 
@@ -156,7 +155,7 @@ impl Sockets {
         }
     }
 
-    /// Takes no more clients from the moment that it is called. The future ends when the last vhost-user guest has gone.
+    /// Takes no more clients from the moment that it is called. The future ends when no relay has a link.
     /// The sockets' files stay, for the next process.
     pub fn stop(&self) -> impl Future<Output = ()> {
         self.servers.stopping.send_replace(true);
@@ -191,6 +190,14 @@ impl Listeners for Sockets {
     ) -> Result<(), String> {
         let service = Service { socket: socket.clone(), disk: disk.into(), export: export.into(), outage };
         self.try_expect(service).map_err(|cause| format!("{}: {cause}", socket.path))
+    }
+
+    fn listening(&self) -> Vec<Listening> {
+        let describe = |socket: &Rc<Socket>| {
+            let Service { socket: at, disk, export, .. } = socket.service()?;
+            Some(Listening { has_client: socket.has_client(&export), socket: at, disk, export })
+        };
+        self.by_path.borrow().values().filter_map(describe).collect()
     }
 
     fn expected(&self) -> Vec<(GuestSocket, String)> {

@@ -6,22 +6,22 @@
 //! The note outlives the socket and the node's process for as long as any process is bound. Nothing shows that a
 //! client which can't be identified has exited, so that one stays bound until an operator removes the note.
 //!
-//! It is never synced. After a power cut those processes are gone, and the node knows what to serve.
+//! After a power cut those processes are gone, and the disk's log says what to serve. So only a snapshot's note is synced.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use kelpie_front::{GuestSocket, OutagePolicy};
 use kelpie_nbd::Departure;
-use kelpie_vhost::note_path;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use super::process::Process;
 
+const SUFFIX: &str = ".reserved";
 /// The kernel writes a file a page at a time, and a kill or a lack of room can end a write between two.
 const IN_PLACE_MAX: usize = 4096;
 
@@ -51,14 +51,27 @@ pub struct Client {
     /// Unset if the connection has ended, or an earlier process of this node had it.
     #[serde(skip)]
     pub connection: Option<u64>,
-    /// It has a connection, and that is vhost-user, whatever the socket has come to serve since.
-    #[serde(skip)]
-    pub is_on_vhost: bool,
+    /// Set while it has a vhost-user connection, which outlives the node's process.
+    #[serde(default)]
+    pub relay: Option<NotedRelay>,
     /// It gave the disk up in good order, and so isn't trying to come back.
     pub has_finished: bool,
-    /// It awaits a migrating guest, and holds both ends of its connection. So it can't come back.
-    #[serde(default)]
-    pub is_tethered: bool,
+}
+
+/// The socket may since have been closed, or come to serve something else.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NotedRelay {
+    pub id: u64,
+    pub service: Service,
+}
+
+pub fn note_path(socket: &Path) -> PathBuf {
+    socket.with_file_name(format!(".{}{SUFFIX}", socket.file_name().unwrap_or_default().display()))
+}
+
+/// The socket that `file` is the note of, if it is one.
+pub fn noted_socket(file: &Path) -> Option<PathBuf> {
+    Some(file.with_file_name(file.file_name()?.to_str()?.strip_prefix('.')?.strip_suffix(SUFFIX)?))
 }
 
 impl Note {
@@ -83,15 +96,17 @@ impl Note {
         // Or each restart of the node would leave one more entry for a VM that stays.
         let mut seen = HashSet::new();
         note.clients.retain(|client| {
-            seen.insert((client.process, client.export.clone(), client.has_finished, client.is_tethered))
+            client.relay.is_some()
+                || seen.insert((client.process, client.export.clone(), client.has_finished))
         });
         note.forget_exited();
         Ok(Some(note))
     }
 
     pub fn forget_exited(&mut self) {
+        let is_connected = |client: &Client| client.connection.is_some() || client.relay.is_some();
         self.clients
-            .retain(|client| client.connection.is_some() || !client.process.is_some_and(Process::has_exited));
+            .retain(|client| is_connected(client) || !client.process.is_some_and(Process::has_exited));
     }
 
     /// Whether the process may be one that is bound to some other export than this.
@@ -110,24 +125,6 @@ impl Note {
         self.clients.iter_mut().filter(is_away).for_each(|client| client.export.clear());
     }
 
-    /// A process that connects has no tether. Another's is forgotten only if it may be the same process.
-    pub fn add_connection(&mut self, client: Client) {
-        let may_be_same =
-            |other: &Client| other.process.zip(client.process).is_none_or(|(one, other)| one.may_be(other));
-        let earlier =
-            self.clients.iter_mut().filter(|other| other.connection.is_none() && may_be_same(other));
-        earlier.for_each(|other| other.is_tethered = false);
-        self.clients.push(client);
-    }
-
-    /// A QEMU that is given a tether has taken the place of any that an earlier process of this node left blocked.
-    pub fn set_tether(&mut self, connection: u64, is_tethered: bool) {
-        assert!(self.clients.iter().any(|client| client.connection == Some(connection)), "it was noted");
-        for client in &mut self.clients {
-            client.is_tethered = is_tethered && client.connection == Some(connection);
-        }
-    }
-
     /// A process keeps one entry for each export that it has had, which tells how it last left.
     pub fn end_connection(&mut self, connection: u64, departure: Departure) {
         let own = self.clients.iter().position(|client| client.connection == Some(connection));
@@ -137,14 +134,7 @@ impl Note {
             self.clients.retain(|other| other.connection.is_some() || !is_same(other));
             // Clients that can't be identified share an entry, so one's goodbye says nothing of the others.
             let has_finished = departure == Departure::Orderly && process.is_some();
-            self.clients.push(Client {
-                process,
-                export,
-                connection: None,
-                is_on_vhost: false,
-                has_finished,
-                is_tethered: false,
-            });
+            self.clients.push(Client { process, export, connection: None, relay: None, has_finished });
         }
         self.forget_exited();
     }
@@ -163,6 +153,15 @@ impl Note {
             .and_then(|()| fs::rename(&draft, &path))
             .inspect_err(|_| _ = fs::remove_file(&draft))
     }
+}
+
+/// On another thread, since guests mustn't wait for it.
+pub fn sync_soon(socket: &Path) {
+    let note = note_path(socket);
+    tokio::task::spawn_blocking(move || {
+        let synced = note.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all());
+        synced.inspect_err(|cause| tracing::warn!(%cause, "a snapshot's socket may not outlast a power cut"))
+    });
 }
 
 fn write(path: &Path, text: &[u8]) -> io::Result<()> {
@@ -219,14 +218,7 @@ mod tests {
         for count in 1..=100 {
             let before = File::open(note_path(&socket)).ok().zip(fs::read(note_path(&socket)).ok());
             let export = format!("{count:050}");
-            let client = Client {
-                process: None,
-                export,
-                connection: None,
-                is_on_vhost: false,
-                has_finished: false,
-                is_tethered: false,
-            };
+            let client = Client { process: None, export, connection: None, relay: None, has_finished: false };
             note.clients.insert(0, client);
             note.store(&socket).unwrap();
             assert_eq!(Note::load(&socket).unwrap().unwrap().clients.len(), count);

@@ -53,6 +53,10 @@ impl Process {
         self.namespaces != other.namespaces || (self.pid == other.pid && !starts_differ)
     }
 
+    pub fn is_running(self) -> bool {
+        Self::identify(self.pid).is_some_and(|present| present.is_surely(self))
+    }
+
     pub fn has_exited(self) -> bool {
         let Some(present) = Self::identify(self.pid).filter(|it| it.namespaces == self.namespaces) else {
             return false;

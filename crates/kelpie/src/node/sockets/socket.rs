@@ -1,7 +1,7 @@
 //! One reservation's socket: making it, deciding whom to let in, and handing them to a front end.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, Permissions};
 use std::io;
 use std::os::fd::OwnedFd;
@@ -13,16 +13,17 @@ use std::time::Duration;
 use kelpie_front::Protocol;
 use kelpie_nbd::Departure;
 use kelpie_turns::{GuardedListener, GuardedStream};
+use kelpie_vhost::{Launcher, Serial};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Access, Mode};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, spawn_local};
 use tracing::warn;
 
 use super::SocketError;
-use super::note::{Client, Note, Service, remove_if_present};
+use super::note::{Client, Note, NotedRelay, Service, remove_if_present};
 use super::process::Process;
 use crate::node::joining::Joining;
 
@@ -37,12 +38,17 @@ const CLIENTS_MAX: usize = 1024;
 /// more than a VM needs rests between connections, for much longer than that takes.
 const CLIENTS_WITHOUT_REST: usize = 2 * NBD_CONNECTIONS_MAX;
 const REST_PER_CLIENT: Duration = Duration::from_millis(1);
+/// Longer than the node waits for a relay whose QEMU has gone.
+const VACANCY_TIMEOUT: Duration = Duration::from_secs(2);
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 
 pub struct Servers {
     pub exports: Rc<Joining>,
     pub nbd: Rc<kelpie_nbd::Server<Joining>>,
-    /// Each vhost-user connection holds a receiver, so that the last can be waited for. `nbd` waits for its own.
+    pub launcher: Launcher,
+    /// By relay: each name that has been cut short for a serial number, with the QEMU that was given it.
+    pub old_serials: RefCell<BTreeMap<u64, (Option<Process>, Serial)>>,
+    /// Each relay's task holds a receiver, so that the last can be waited for. `nbd` waits for its own.
     pub stopping: watch::Sender<bool>,
 }
 
@@ -63,20 +69,22 @@ enum Rejection {
     Io(#[from] io::Error),
 }
 
-struct Admission {
+struct Admitted {
     connection: u64,
-    /// Why the client is served only if it names the export.
-    doubt: Option<Rejection>,
+    /// The client is served only if it names the export.
+    needs_secret: bool,
+    /// The one that is to be started for it.
+    relay: Option<NotedRelay>,
 }
 
 pub struct Socket {
-    path: PathBuf,
+    pub path: PathBuf,
     note: RefCell<Note>,
     /// The disk's log has said what it serves. Otherwise that is only remembered, and the path may be another's.
     is_confirmed: watch::Sender<bool>,
     accepting: RefCell<Option<AbortHandle>>,
     connections_made: Cell<u64>,
-    freed_qemu: Rc<Cell<Option<i32>>>,
+    departures: Notify,
 }
 
 impl Socket {
@@ -87,7 +95,7 @@ impl Socket {
             is_confirmed: watch::Sender::new(false),
             accepting: RefCell::default(),
             connections_made: Cell::new(0),
-            freed_qemu: Rc::default(),
+            departures: Notify::new(),
         })
     }
 
@@ -101,15 +109,6 @@ impl Socket {
 
     pub fn confirm(&self) {
         self.is_confirmed.send_replace(true);
-    }
-
-    /// The service of a QEMU that is still tethered to an earlier process of this node.
-    pub fn service_left_tethered(&self) -> Option<Service> {
-        let mut note = self.note.borrow_mut();
-        note.forget_exited();
-        let is_left = |client: &&Client| client.is_tethered && client.connection.is_none();
-        let mut left = note.clients.iter().filter(is_left);
-        note.service.clone().filter(|service| left.any(|client| client.export == service.export))
     }
 
     /// A socket that a dead process left behind is as good as none.
@@ -135,7 +134,6 @@ impl Socket {
             return Ok(self.change_note(|note| note.service = Some(service))?);
         }
         self.check_free()?;
-        // The note comes first, so that the vhost folder never takes the socket for a request of its own.
         let bound = self.change_note(|note| note.service = Some(service)).and_then(|()| bind(&self.path));
         self.accept_on(bound.inspect_err(|_| _ = self.close())?, servers);
         Ok(())
@@ -161,7 +159,7 @@ impl Socket {
 
     /// See [`kelpie_front::Listeners::has_qemu`].
     pub fn has_qemu(&self, export: &str) -> bool {
-        self.note.borrow().clients.iter().any(|client| client.is_on_vhost && client.export == export)
+        self.note.borrow().clients.iter().any(|client| client.relay.is_some() && client.export == export)
     }
 
     /// Connections that are open stay so.
@@ -180,6 +178,16 @@ impl Socket {
         self.change_note(|note| note.release(export))
     }
 
+    /// The process that was given this relay.
+    pub fn client_of(&self, relay: u64) -> Option<Process> {
+        let note = self.note.borrow();
+        note.clients.iter().find(|client| client.relay.as_ref().is_some_and(|it| it.id == relay))?.process
+    }
+
+    pub fn has_client(&self, export: &str) -> bool {
+        self.note.borrow().clients.iter().any(|client| client.connection.is_some() && client.export == export)
+    }
+
     fn change_note(&self, change: impl FnOnce(&mut Note)) -> io::Result<()> {
         let mut note = self.note.borrow_mut();
         change(&mut note);
@@ -194,7 +202,9 @@ impl Socket {
                 if clients > CLIENTS_WITHOUT_REST {
                     tokio::time::sleep(REST_PER_CLIENT * clients as u32).await;
                 }
-                self.next_client(&listener, &mut waiting).await
+                let client = self.next_client(&listener, &mut waiting).await;
+                self.wait_for_vacancy().await;
+                client
             };
             let accepted = tokio::select! {
                 biased;
@@ -203,9 +213,8 @@ impl Socket {
             };
             let service = self.service().expect("closing ends this task");
             let admitted = accepted.map_err(Rejection::from).and_then(|stream| {
-                let Admission { connection, doubt } = self.admit(&stream, &service)?;
-                let (socket, needs_secret) = (self.clone(), doubt.is_some());
-                spawn_local(socket.serve(stream, connection, needs_secret, service.clone(), servers.clone()));
+                let (admitted, doubt) = self.admit(&stream, &service)?;
+                spawn_local(self.clone().serve(stream, admitted, service.clone(), servers.clone()));
                 Ok(doubt)
             });
             match admitted {
@@ -260,8 +269,12 @@ impl Socket {
         Ok(note.clients.iter().any(|client| is_same(client) && Some(&client.export) == export))
     }
 
-    /// Notes the client before it is served.
-    fn admit(&self, stream: &GuardedStream, service: &Service) -> Result<Admission, Rejection> {
+    /// Notes the client before it is served. Also says why it must name the export, if it must.
+    fn admit(
+        &self,
+        stream: &GuardedStream,
+        service: &Service,
+    ) -> Result<(Admitted, Option<Rejection>), Rejection> {
         let process = stream.peer_cred()?.pid().and_then(Process::identify);
         let mut note = self.note.borrow_mut();
         note.forget_exited();
@@ -285,56 +298,73 @@ impl Socket {
         }
         drop(note);
 
-        let connection = self.connections_made.replace(self.connections_made.get() + 1);
+        let connection = self.next_connection();
+        let needs_relay = service.socket.protocol == Protocol::Vhost;
+        let relay = needs_relay.then(|| NotedRelay { id: fastrand::u64(..), service: service.clone() });
         let client = Client {
             process,
             export: service.export.clone(),
             connection: Some(connection),
-            is_on_vhost: service.socket.protocol == Protocol::Vhost,
+            relay: relay.clone(),
             has_finished: false,
-            is_tethered: false,
         };
-        let noted = self.change_note(|note| note.add_connection(client));
+        let noted = self.change_note(|note| note.clients.push(client));
         noted.inspect_err(|_| _ = self.note.borrow_mut().clients.pop())?;
-        Ok(Admission { connection, doubt })
+        Ok((Admitted { connection, needs_secret: doubt.is_some(), relay }, doubt))
     }
 
     async fn serve(
         self: Rc<Self>,
         stream: GuardedStream,
-        connection: u64,
-        needs_secret: bool,
+        admitted: Admitted,
         service: Service,
         servers: Rc<Servers>,
     ) {
-        let Service { socket, disk, export, outage } = &service;
-        let departure = match socket.protocol {
-            Protocol::Nbd => servers.nbd.serve_reserved(stream, disk, export, needs_secret).await,
-            Protocol::Vhost => {
-                let socket = self.clone();
-                let note_tether =
-                    move |is_tethered| socket.change_note(|note| note.set_tether(connection, is_tethered));
-                let target = kelpie_vhost::Target {
-                    name: disk[..].into(),
-                    export: export[..].into(),
-                    outage: *outage,
-                    note_tether: Some(Rc::new(note_tether)),
-                    freed_qemu: self.freed_qemu.clone(),
-                };
-                let mut stopping = servers.stopping.subscribe();
-                let stop = stopping.wait_for(|&is_stopping| is_stopping);
-                let has_finished =
-                    kelpie_vhost::serve_client(servers.exports.clone(), target, stream, stop).await;
-                if has_finished { Departure::Orderly } else { Departure::Abrupt }
-            }
+        let Admitted { connection, needs_secret, relay } = admitted;
+        let departure = match &relay {
+            None => servers.nbd.serve_reserved(stream, &service.disk, &service.export, needs_secret).await,
+            Some(relay) => self.serve_relay(relay, Some(stream), &servers).await,
         };
-        // The client is being cut off, and will try to come back.
+        self.note_departure(connection, departure, &service, &servers);
+    }
+
+    /// Takes up the relays that an earlier process of this node left.
+    pub fn find_relays(self: &Rc<Self>, servers: &Rc<Servers>) {
+        for client in &mut self.note.borrow_mut().clients {
+            let Some(relay) = client.relay.clone().filter(|_| client.connection.is_none()) else { continue };
+            let (socket, servers) = (self.clone(), servers.clone());
+            let connection = *client.connection.insert(self.next_connection());
+            spawn_local(async move {
+                let departure = socket.serve_relay(&relay, None, &servers).await;
+                socket.note_departure(connection, departure, &relay.service, &servers);
+            });
+        }
+    }
+
+    fn next_connection(&self) -> u64 {
+        self.connections_made.replace(self.connections_made.get() + 1)
+    }
+
+    fn note_departure(&self, connection: u64, departure: Departure, service: &Service, servers: &Servers) {
+        // The client is being cut off, and will be back for the next process.
         if *servers.stopping.borrow() {
             return;
         }
         if let Err(cause) = self.change_note(|note| note.end_connection(connection, departure)) {
-            warn!(disk, %cause, "cannot note that a client has left a VM's socket");
+            warn!(disk = service.disk, %cause, "cannot note that a client has left a VM's socket");
         }
+        self.departures.notify_waiters();
+    }
+
+    /// The last QEMU may have gone a moment ago, and its relay has yet to say so.
+    async fn wait_for_vacancy(&self) {
+        let is_taken = || self.service().is_some_and(|service| self.has_qemu(&service.export));
+        let vacancy = async {
+            while is_taken() {
+                self.departures.notified().await;
+            }
+        };
+        let _ = tokio::time::timeout(VACANCY_TIMEOUT, vacancy).await;
     }
 }
 

@@ -6,10 +6,11 @@ use std::path::Path;
 use std::rc::Rc;
 
 use kelpie_front::{GuestSocket, OutagePolicy, Protocol};
-use kelpie_vhost::note_path;
+use kelpie_vhost::Launcher;
 use tokio::sync::watch;
 use tokio::task::{LocalSet, yield_now};
 
+use super::note::note_path;
 use super::{Joining, Note, Servers, Service, Socket};
 
 const EXPORT: &str = "_reserved";
@@ -19,7 +20,13 @@ fn with_vhost_socket(test: impl AsyncFnOnce(&Rc<Socket>, &Path, &Rc<Servers>)) {
     LocalSet::new().block_on(&runtime, async {
         let (folder, exports) = (tempfile::tempdir().unwrap(), Rc::new(Joining::default()));
         let nbd = kelpie_nbd::Server::new(exports.clone(), kelpie_nbd::Options::default());
-        let servers = Rc::new(Servers { exports, nbd, stopping: watch::Sender::new(false) });
+        let servers = Rc::new(Servers {
+            exports,
+            nbd,
+            launcher: Launcher::Thread,
+            old_serials: Default::default(),
+            stopping: watch::Sender::new(false),
+        });
         let path = folder.path().join("vm");
         let service = Service {
             socket: GuestSocket { protocol: Protocol::Vhost, path: path.display().to_string() },

@@ -17,9 +17,9 @@ const COMPLAINTS: &str = "ls /tmp | grep failed; dmesg | grep -i -E 'I/O error|E
     grep '/mnt ext4 ro' /proc/mounts; true";
 const FILES_PER_STEP: usize = 15;
 
-pub fn create_disk(cluster: &Cluster, cache: &str) {
+pub fn create_disk(cluster: &Cluster) {
     cluster.shell("mke2fs -q -t ext4 -b 4096 blank 512M");
-    cluster.run(&format!("disk import blank vm --cache {cache}"));
+    cluster.run("disk import blank vm");
 }
 
 pub fn start_load(vm: &Vm) {
@@ -30,17 +30,12 @@ pub fn start_load(vm: &Vm) {
 /// Waits until more files have been synced, with nothing amiss in the guest.
 #[track_caller]
 pub fn await_progress(vm: &Vm) {
-    progresses_unless(vm, || false);
-}
-
-#[track_caller]
-pub fn progresses_unless(vm: &Vm, is_hung: impl Fn() -> bool) -> bool {
     let count = || {
         assert_eq!(vm.run(COMPLAINTS), "");
         vm.run("wc -l </tmp/synced").parse::<usize>().unwrap()
     };
     let wanted = count() + FILES_PER_STEP;
-    until("the guest to sync more files", count, |&now| now >= wanted || is_hung()) >= wanted
+    until("the guest to sync more files", count, |&now| now >= wanted);
 }
 
 /// In the format of `md5sum`.

@@ -2,13 +2,13 @@
 
 use std::fs::File;
 use std::os::unix::net::UnixStream;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde_json::json;
 
 use super::FrontEnd::{self, Nbd, NbdSocket, Vhost};
 use super::vm::Vm;
-use super::{files, socket_path, start};
+use super::{await_fault, files, socket_path, start};
 use crate::harness::*;
 
 /// How far a migration has got.
@@ -30,13 +30,10 @@ const STEPS: [Step; 5] = [Step::Allowed, Step::Awaited, Step::Copying, Step::Cop
 
 /// Moves the guest from node `from` to the other of n0 and n1. After each step `goes_on` may make
 /// trouble, and says whether to carry on. Returns the QEMU that has the guest in the end.
-///
-/// If the guest `is_stranded` at the destination, it does what the node advises.
 fn migrate(
     cluster: &mut Cluster,
     front_end: FrontEnd,
     (source, from): (Vm, usize),
-    is_stranded: impl Fn(&Cluster) -> bool,
     mut goes_on: impl FnMut(&mut Cluster, Step, Option<&Vm>) -> bool,
 ) -> Vm {
     let to = 1 - from;
@@ -60,16 +57,13 @@ fn migrate(
             source.command("cont", json!({}));
             break 'steps None;
         }
-        if !destination.resumes_unless(|| is_stranded(cluster)) {
-            give_up(cluster, destination, to);
-            return resume(source);
-        }
+        destination.command("cont", json!({}));
         assert!(goes_on(cluster, Step::Resumed, Some(&destination)), "it is too late to go back");
         Some(destination)
     };
     let (vm, left, stays) = match destination {
         Some(destination) => {
-            front_end.end_source(source);
+            drop(source);
             (destination, from, to)
         }
         None => (source, to, from),
@@ -83,23 +77,6 @@ fn migrate(
     vm
 }
 
-/// The guest must have been kept from running and from its disk, with the reason given.
-fn give_up(cluster: &Cluster, destination: Vm, node: usize) {
-    assert!(!destination.runs_within(Duration::from_secs(2)), "the guest runs without its pages");
-    assert_eq!(cluster.metric(node, "guest_written_bytes_total"), 0);
-    assert!(cluster.log(node).contains("has not handed it over"));
-    drop(destination);
-    cluster.run(&format!("disk detach vm --node n{node}"));
-    assert!(cluster.run("disk show vm")["stranded_at"].is_null());
-}
-
-fn resume(source: Vm) -> Vm {
-    source.await_connection();
-    source.command("cont", json!({}));
-    files::await_progress(&source);
-    source
-}
-
 fn busy_guest(cluster: &Cluster, front_end: FrontEnd) -> Vm {
     let vm = Vm::boot(&front_end.attach(cluster, 0, ""));
     files::start_load(&vm);
@@ -107,50 +84,34 @@ fn busy_guest(cluster: &Cluster, front_end: FrontEnd) -> Vm {
 }
 
 /// It is abandoned at each step at which it can be, and then goes there and back.
-fn is_abandoned_at_each_step(front_end: FrontEnd, cache: &str) {
-    let (mut cluster, _sockets) = start(cache);
+fn is_abandoned_at_each_step(front_end: FrontEnd) {
+    let (mut cluster, _sockets) = start();
     let mut vm = busy_guest(&cluster, front_end);
     let abandoned = STEPS[..4].iter().map(|&last| (0, Some(last)));
     for (from, last) in abandoned.chain([(0, None), (1, None)]) {
-        vm = migrate(
-            &mut cluster,
-            front_end,
-            (vm, from),
-            |_| false,
-            |_, step, running| {
-                running.into_iter().for_each(files::await_progress);
-                Some(step) != last
-            },
-        );
+        vm = migrate(&mut cluster, front_end, (vm, from), |_, step, running| {
+            running.into_iter().for_each(files::await_progress);
+            Some(step) != last
+        });
     }
     files::finish(&cluster, vm);
 }
 
 #[test]
 fn a_migration_over_nbd_can_be_abandoned_at_each_step_or_finished() {
-    is_abandoned_at_each_step(Nbd, "writeback");
+    is_abandoned_at_each_step(Nbd);
 }
 
 #[test]
 fn a_migration_over_vhost_can_be_abandoned_at_each_step_or_finished() {
-    is_abandoned_at_each_step(Vhost, "writeback");
+    is_abandoned_at_each_step(Vhost);
 }
 
-fn survives_restarts_at_each_step(front_end: FrontEnd, cache: &str, end: fn(&mut Cluster, usize)) {
-    let (mut cluster, _sockets) = start(cache);
+fn survives_restarts_at_each_step(front_end: FrontEnd, end: fn(&mut Cluster, usize)) {
+    let (mut cluster, _sockets) = start();
     let vm = busy_guest(&cluster, front_end);
-    // Bug 111: the source's node may have died in the moment between the guest's stop and its hand-over.
-    let is_stranded = |cluster: &Cluster| {
-        front_end == Vhost
-            && !cluster.log(0).contains("handed a migrating guest over")
-            && cluster.run("disk show vm")["stranded_at"] == "n1"
-    };
-    let vm = migrate(&mut cluster, front_end, (vm, 0), is_stranded, |cluster, step, running| {
-        // QEMU 7.2 never sets a vhost-user device up again if its back end, whosever that is, goes away
-        // while the guest isn't running there. So a QEMU that is waiting for the guest can't be put to that.
-        let destination_waits = !matches!(step, Step::Allowed | Step::Resumed);
-        let nodes: &[usize] = if front_end == Vhost && destination_waits { &[0] } else { &[0, 1] };
-        for &node in nodes {
+    let vm = migrate(&mut cluster, front_end, (vm, 0), |cluster, _, running| {
+        for node in [0, 1] {
             end(cluster, node);
             cluster.revive(&[node]);
             running.into_iter().for_each(files::await_progress);
@@ -162,39 +123,24 @@ fn survives_restarts_at_each_step(front_end: FrontEnd, cache: &str, end: fn(&mut
 
 #[test]
 fn a_migration_over_nbd_survives_a_crash_of_each_node_at_each_step() {
-    survives_restarts_at_each_step(Nbd, "writethrough", |cluster, node| cluster.kill(&[node]));
+    survives_restarts_at_each_step(Nbd, |cluster, node| cluster.kill(&[node]));
 }
 
 #[test]
-fn a_writeback_migration_over_nbd_sockets_survives_a_restart_of_each_node_at_each_step() {
-    survives_restarts_at_each_step(NbdSocket, "writeback", Cluster::stop);
+fn a_migration_over_nbd_sockets_survives_a_restart_of_each_node_at_each_step() {
+    survives_restarts_at_each_step(NbdSocket, Cluster::stop);
 }
 
 #[test]
-fn a_migration_over_vhost_survives_a_crash_of_the_source_at_each_step() {
-    survives_restarts_at_each_step(Vhost, "writethrough", |cluster, node| cluster.kill(&[node]));
+fn a_migration_over_vhost_survives_a_crash_of_each_node_at_each_step() {
+    survives_restarts_at_each_step(Vhost, |cluster, node| cluster.kill(&[node]));
 }
 
-/// The test above lets the guest be stranded. This one spares the one moment that excuses that, so it must arrive.
-#[test]
-fn a_migration_over_vhost_finishes_unless_the_source_crashes_just_before_its_hand_over() {
-    let (mut cluster, _sockets) = start("writethrough");
-    let vm = busy_guest(&cluster, Vhost);
-    let crash = |cluster: &mut Cluster, step, running: Option<&Vm>| {
-        if step == Step::Copied {
-            let is_handed_over = || cluster.log(0).contains("handed a migrating guest over");
-            until("the source's node to hand the guest over", is_handed_over, |&is_so| is_so);
-        }
-        let nodes: &[usize] = if matches!(step, Step::Allowed | Step::Resumed) { &[0, 1] } else { &[0] };
-        for &node in nodes {
-            cluster.kill(&[node]);
-            cluster.revive(&[node]);
-            running.into_iter().for_each(files::await_progress);
-        }
-        true
-    };
-    let vm = migrate(&mut cluster, Vhost, (vm, 0), |_| false, crash);
-    files::finish(&cluster, vm);
+/// The migration must finish, with every file right.
+fn arrive(cluster: &Cluster, source: Vm, destination: Vm) {
+    source.finish_migration(&destination);
+    drop(source);
+    files::finish(cluster, destination);
 }
 
 /// Returns the source's QEMU and the destination's.
@@ -205,112 +151,95 @@ fn begin_over_vhost(cluster: &Cluster) -> (Vm, Vm) {
     (source, destination)
 }
 
-// Known issue: bug 111.
 #[test]
-#[should_panic(expected = "the destination's restart has stranded the guest")]
 fn a_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_waits() {
-    let (mut cluster, _sockets) = start("writethrough");
+    let (mut cluster, _sockets) = start();
     let (source, destination) = begin_over_vhost(&cluster);
     cluster.kill(&[1]);
     cluster.revive(&[1]);
-    let is_stranded = || cluster.run("disk show vm")["stranded_at"] == "n1";
-    source.finish_sending();
-    assert!(destination.arrives_unless(is_stranded), "the destination's restart has stranded the guest");
-    drop(source);
-    files::finish(&cluster, destination);
+    arrive(&cluster, source, destination);
 }
 
-/// Follows the advice for a QEMU that n1 has left blocked, and then moves the guest after all.
-fn try_again(mut cluster: Cluster, source: Vm, destination: Vm) {
-    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
-    assert!(!destination.runs_within(Duration::from_secs(1)), "the guest runs once its node is back");
-    drop(destination);
-    cluster.run("disk detach vm --node n1");
-    assert!(cluster.run("disk show vm")["stranded_at"].is_null());
-    source.await_end_of_migration();
-    let vm = migrate(&mut cluster, Vhost, (resume(source), 0), |_| false, |_, _, _| true);
-    files::finish(&cluster, vm);
+/// The source's QEMU can't stop its rings while they have requests that wait for its node. If they have none, the guest leaves.
+fn finish_while_away(cluster: &mut Cluster, (source, destination): (Vm, Vm), nodes: &[usize]) {
+    cluster.kill(nodes);
+    source.hurry(Duration::from_secs(5));
+    std::thread::sleep(Duration::from_secs(5));
+    cluster.revive(nodes);
+    source.await_completion();
+    destination.await_arrival();
+    drop(source);
+    files::finish(cluster, destination);
 }
 
 fn arrives_while_away(nodes: &[usize]) {
-    let (mut cluster, _sockets) = start("writethrough");
-    let (source, destination) = begin_over_vhost(&cluster);
-    cluster.kill(nodes);
-    source.finish_sending();
-    assert!(!destination.runs_within(Duration::from_secs(5)), "the guest runs, though no node has let it");
-    cluster.revive(nodes);
-    try_again(cluster, source, destination);
+    let (mut cluster, _sockets) = start();
+    let qemus = begin_over_vhost(&cluster);
+    finish_while_away(&mut cluster, qemus, nodes);
 }
 
 #[test]
-fn a_guest_that_moves_while_both_nodes_are_away_does_not_run() {
+fn a_guest_that_leaves_while_the_sources_node_is_away_arrives() {
+    arrives_while_away(&[0]);
+}
+
+#[test]
+fn a_guest_that_moves_while_both_nodes_are_away_arrives() {
     arrives_while_away(&[0, 1]);
 }
 
 #[test]
-fn a_guest_that_was_paused_when_its_destination_started_does_not_run_there_while_both_nodes_are_away() {
-    let (mut cluster, _sockets) = start("writethrough");
+fn a_guest_that_was_paused_when_its_destination_started_arrives_while_both_nodes_are_away() {
+    let (mut cluster, _sockets) = start();
     let source = busy_guest(&cluster, Vhost);
     source.command("stop", json!({}));
     let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
     source.command("cont", json!({}));
     files::await_progress(&source);
     source.begin_migration(&destination);
-    cluster.kill(&[0, 1]);
-    source.finish_sending();
-    assert!(!destination.runs_within(Duration::from_secs(5)), "the guest runs, though no node has let it");
-    cluster.revive(&[0, 1]);
-    try_again(cluster, source, destination);
+    finish_while_away(&mut cluster, (source, destination), &[0, 1]);
 }
 
 #[test]
-fn a_guest_that_arrives_while_the_destinations_node_is_away_is_reported_and_served_as_advised() {
+fn a_guest_that_arrives_while_the_destinations_node_is_away_is_served_once_that_is_back() {
     arrives_while_away(&[1]);
 }
 
 #[test]
-fn a_blocked_qemu_is_reported_even_if_another_process_looks_at_its_socket() {
-    let (mut cluster, _sockets) = start("writethrough");
-    let _source = busy_guest(&cluster, Vhost);
-    let _destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+fn a_waiting_qemu_keeps_its_place_if_another_process_looks_at_its_socket_during_a_restart() {
+    let (mut cluster, _sockets) = start();
+    let source = busy_guest(&cluster, Vhost);
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
     cluster.kill(&[1]);
     cluster.spawn(1);
     eventually("the socket to be back", || UnixStream::connect(socket_path(&cluster, 1)));
-    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
+    source.begin_migration(&destination);
+    arrive(&cluster, source, destination);
 }
 
 #[test]
-fn a_stop_of_the_destinations_node_stalls_a_migration_while_the_guest_still_runs_at_the_source() {
-    let (mut cluster, _sockets) = start("writethrough");
+fn a_migration_over_vhost_outlives_a_stop_of_the_destinations_node() {
+    let (mut cluster, _sockets) = start();
     let (source, destination) = begin_over_vhost(&cluster);
     cluster.stop(1);
     cluster.revive(&[1]);
-    source.hurry(Duration::from_millis(100));
-    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
     files::await_progress(&source);
-    try_again(cluster, source, destination);
+    arrive(&cluster, source, destination);
 }
 
-/// Its device isn't started at the destination, which must not leave it blocked for that node's next life.
+/// Its device isn't started at the destination.
 fn arrives_paused(is_paused_beforehand: bool) {
-    let (mut cluster, _sockets) = start("writethrough");
+    let (mut cluster, _sockets) = start();
     let source = busy_guest(&cluster, Vhost);
     if is_paused_beforehand {
         source.command("stop", json!({}));
     }
     let destination = Vm::await_migration(&format!("{} -S", Vhost.migrate(&cluster, 1)));
     source.migrate_to(&destination);
-    if !is_paused_beforehand {
-        // The migration ends without waiting for that, and a forced detach would cut it short.
-        let is_handed_over = |log: &String| log.contains("handed a migrating guest over");
-        until("the source's node to hand the guest over", || cluster.log(0), is_handed_over);
-    }
     drop(source);
-    detach_source_and_await_hang_up(&cluster);
+    cluster.run("disk detach vm --node n0");
     cluster.kill(&[1]);
-    let logged = cluster.log(1).len();
     cluster.revive(&[1]);
-    await_silent_qemu(&cluster, logged);
     destination.command("cont", json!({}));
     files::finish(&cluster, destination);
 }
@@ -325,173 +254,126 @@ fn a_guest_that_is_left_paused_after_its_migration_outlives_a_crash_of_its_new_n
     arrives_paused(false);
 }
 
-/// Says how far n1's log had got by then.
-fn detach_source_and_await_hang_up(cluster: &Cluster) -> usize {
-    cluster.run("disk detach vm --node n0 --force");
-    eventually("the node to let go", || cluster.log(1).find("must be free to reconnect").ok_or(()))
-}
-
-/// `disk show` alone may still speak of an earlier connection, so n1 must say so past this place in its log.
-fn await_silent_qemu(cluster: &Cluster, logged: usize) {
-    until("QEMU to be back", || cluster.log(1), |log| log[logged..].contains("missed its node's restart"));
-    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["silent_at"] == "n1");
-}
-
-/// Ends a migration whose guest has yet to start its device at n1. Returns once that QEMU is connected again.
-fn detach_source_of_stopped_device(cluster: &Cluster) {
-    await_silent_qemu(cluster, detach_source_and_await_hang_up(cluster));
-}
-
 /// A guest that is suspended, or is rebooting, looks the same.
 #[test]
 fn a_guest_that_migrates_without_its_driver_is_served_after_its_source_is_detached() {
-    let (cluster, _sockets) = start("writethrough");
+    let (cluster, _sockets) = start();
     let source = Vm::boot(&Vhost.attach(&cluster, 0, ""));
     source.run("echo kept | dd of=/dev/vda conv=fsync && rmmod virtio_blk");
     let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
     source.migrate_to(&destination);
     drop(source);
-    detach_source_of_stopped_device(&cluster);
+    cluster.run("disk detach vm --node n0");
     assert_eq!(destination.run("modprobe virtio_blk && head -n 1 /dev/vda"), "kept");
     destination.run("echo more | dd of=/dev/vda conv=fsync");
 }
 
-// Known issue: bug 360.
 #[test]
-#[should_panic(expected = "a running guest has missed its node's clean restart")]
 fn a_guest_that_was_paused_for_its_migration_outlives_a_restart_after_it_has_been_resumed() {
-    let (mut cluster, _sockets) = start("writethrough");
+    let (mut cluster, _sockets) = start();
     let source = busy_guest(&cluster, Vhost);
     source.command("stop", json!({}));
     let destination = Vm::await_migration(&format!("{} -S", Vhost.migrate(&cluster, 1)));
     source.migrate_to(&destination);
     drop(source);
-    detach_source_of_stopped_device(&cluster);
+    cluster.run("disk detach vm --node n0");
     destination.command("cont", json!({}));
     files::await_progress(&destination);
 
     cluster.stop(1);
     cluster.revive(&[1]);
-    let is_served =
-        files::progresses_unless(&destination, || cluster.run("disk show vm")["silent_at"] == "n1");
-    if !is_served {
-        destination.command("stop", json!({}));
-        destination.command("cont", json!({}));
-    }
     files::finish(&cluster, destination);
-    assert!(is_served, "a running guest has missed its node's clean restart");
 }
 
 /// What it reads stays in the guest's cache for as long as the disk is open.
 const CACHED_SUM: &str = "exec 3</dev/vda && head -c 8388608 /dev/vda | md5sum";
 
-/// Returns the source's QEMU, the destination's, and the sum of some random bytes that the guest hasn't cached.
+/// Returns the sum of some random bytes that the guest hasn't cached.
+fn fill_without_caching(vm: &Vm) -> String {
+    vm.run("dd if=/dev/urandom of=/dev/vda bs=1M count=8 iflag=fullblock conv=fsync status=none");
+    vm.run("dd if=/dev/vda bs=1M count=8 iflag=direct status=none | md5sum; echo 3 >/proc/sys/vm/drop_caches")
+}
+
+/// Returns the source's QEMU, the destination's, and that sum.
 fn prepare_to_suspend(cluster: &Cluster) -> (Vm, Vm, String) {
     let source = Vm::boot(&Vhost.attach(cluster, 0, ""));
-    source.run("dd if=/dev/urandom of=/dev/vda bs=1M count=8 iflag=fullblock conv=fsync status=none");
-    let sum = source.run("dd if=/dev/vda bs=1M count=8 iflag=direct status=none | md5sum");
-    source.run("echo 3 >/proc/sys/vm/drop_caches");
+    let sum = fill_without_caching(&source);
     (source, Vm::await_migration(&Vhost.migrate(cluster, 1)), sum)
 }
 
+const WRITE: &str = "dd if=/dev/zero of=/dev/vda count=1 conv=fsync status=none";
+
 #[test]
-fn a_guest_that_suspends_and_leaves_while_its_node_is_away_is_not_served() {
-    let (mut cluster, _sockets) = start("writethrough");
+fn a_guest_that_suspends_and_leaves_while_its_node_is_away_has_all_that_it_read() {
+    let (mut cluster, _sockets) = start();
     let (source, destination, sum) = prepare_to_suspend(&cluster);
     source.send_suspended(&destination, || {
         source.run(CACHED_SUM);
         cluster.kill(&[0]);
         source.suspend();
     });
-    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
-    give_up(&cluster, destination, 1);
-    cluster.revive(&[0]);
-    source.await_connection();
-    source.command("cont", json!({}));
-    source.await_waking();
-    assert_eq!(source.run(CACHED_SUM), sum);
-    source.run("dd if=/dev/zero of=/dev/vda count=1 conv=fsync status=none");
-}
-
-/// Returns the destination's QEMU. It is paused, since a guest that lacks pages may crash as soon as it runs.
-fn unbind_and_leave_without_the_node(cluster: &mut Cluster) -> Vm {
-    let source = Vm::boot(&Vhost.attach(cluster, 0, ""));
-    let destination = Vm::await_migration(&format!("{} -S", Vhost.migrate(cluster, 1)));
-    source.begin_migration(&destination);
-    source.run(&format!("{READ} >/dev/null"));
-    cluster.kill(&[0]);
-    source.run("rmmod virtio_blk");
-    source.finish_migration(&destination);
-    destination
-}
-
-// Known issue: bug 550.
-#[test]
-#[should_panic(expected = "the guest runs without its pages")]
-fn a_guest_that_unbinds_its_driver_and_leaves_while_its_node_is_away_does_not_run() {
-    let (mut cluster, _sockets) = start("writethrough");
-    let destination = unbind_and_leave_without_the_node(&mut cluster);
-    let is_held = || cluster.run("disk show vm")["stranded_at"] == "n1";
-    assert!(!destination.resumes_unless(is_held), "the guest runs without its pages");
+    destination.await_waking();
+    assert_eq!(destination.run(CACHED_SUM), sum);
+    destination.run(WRITE);
 }
 
 #[test]
-fn a_guest_that_has_left_without_its_driver_or_its_pages_is_blocked_once_its_source_is_detached() {
-    let (mut cluster, _sockets) = start("writethrough");
-    let destination = unbind_and_leave_without_the_node(&mut cluster);
-    cluster.run("disk detach vm --node n0 --force");
-    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
-    let began = Instant::now();
-    assert!(!destination.resumes_unless(|| began.elapsed() > Duration::from_secs(2)), "the guest runs");
-    drop(destination);
-    Vm::boot(&Vhost.attach(&cluster, 1, "--force")).run(&format!("{READ} >/dev/null"));
+fn a_guest_that_unbinds_its_driver_and_leaves_while_its_node_is_away_has_all_that_it_read() {
+    for is_source_detached in [false, true] {
+        let (mut cluster, _sockets) = start();
+        let (source, destination, sum) = prepare_to_suspend(&cluster);
+        source.begin_migration(&destination);
+        // The reader holds it in its own buffer until it is let go.
+        source.run(
+            "mkfifo /tmp/pipe /tmp/gate; (exec </tmp/pipe; read go </tmp/gate; md5sum >/tmp/sum) & \
+             dd if=/dev/vda bs=8M count=1 iflag=direct status=none >/tmp/pipe 3<&- &",
+        );
+        source.run("until [ $(awk '{print $3}' /sys/block/vda/stat) -ge 32768 ]; do usleep 50000; done");
+        cluster.kill(&[0]);
+        source.run("echo virtio0 >/sys/bus/virtio/drivers/virtio_blk/unbind");
+        source.finish_migration(&destination);
+        if is_source_detached {
+            cluster.run("disk detach vm --node n0 --force");
+        }
+        assert_eq!(destination.run("echo >/tmp/gate; wait; cat /tmp/sum"), sum);
+        destination.run(&format!("echo virtio0 >/sys/bus/virtio/drivers/virtio_blk/bind && {WRITE}"));
+    }
 }
 
 #[test]
 fn a_guest_that_suspends_while_it_migrates_wakes_at_the_destination_with_all_that_it_read() {
-    let (cluster, _sockets) = start("writethrough");
+    let (cluster, _sockets) = start();
     let (source, destination, sum) = prepare_to_suspend(&cluster);
-    source.migrate_and_wake(&destination, || {
+    source.send_suspended(&destination, || {
         source.run(CACHED_SUM);
         source.suspend();
     });
+    destination.await_waking();
     assert_eq!(destination.run(CACHED_SUM), sum);
-    destination.run("dd if=/dev/zero of=/dev/vda count=1 conv=fsync status=none");
-}
-
-fn a_node_sees_a_migration_through_before_it_stops(node: usize) {
-    let (mut cluster, _sockets) = start("writeback");
-    let source = busy_guest(&cluster, Vhost);
-    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
-    source.begin_migration(&destination);
-    cluster.ask_to_stop(node);
-    let has_heard = |log: &String| log.contains("putting off the stop") || log.contains("stopping, once");
-    until("the node to hear", || cluster.log(node), has_heard);
-    source.finish_migration(&destination);
-    assert_eq!(cluster.await_exit(node).code(), Some(0));
-    drop(source);
-    cluster.revive(&[node]);
-    files::finish(&cluster, destination);
+    destination.run(WRITE);
 }
 
 #[test]
-fn the_sources_node_sees_a_migration_over_vhost_through_before_it_stops() {
-    a_node_sees_a_migration_through_before_it_stops(0);
-}
-
-#[test]
-fn the_destinations_node_sees_a_migration_over_vhost_through_before_it_stops() {
-    a_node_sees_a_migration_through_before_it_stops(1);
+fn a_migration_over_vhost_finishes_while_either_node_stops() {
+    for node in [0, 1] {
+        let (mut cluster, _sockets) = start();
+        let (source, destination) = begin_over_vhost(&cluster);
+        cluster.ask_to_stop(node);
+        until("the node to hear", || cluster.log(node), |log| log.contains("stopping, once"));
+        source.hurry(Duration::from_secs(5));
+        assert_eq!(cluster.await_exit(node).code(), Some(0));
+        cluster.revive(&[node]);
+        arrive(&cluster, source, destination);
+    }
 }
 
 #[test]
 fn a_migration_that_never_ends_does_not_keep_its_node_from_stopping() {
-    let (mut cluster, _sockets) = start("writethrough");
+    let (mut cluster, _sockets) = start();
     let source = busy_guest(&cluster, Vhost);
     let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
     source.begin_migration(&destination);
     cluster.stop(0);
-    assert!(cluster.log(0).contains("stopping all the same"));
     cluster.revive(&[0]);
     files::await_progress(&source);
     source.finish_migration(&destination);
@@ -499,61 +381,46 @@ fn a_migration_that_never_ends_does_not_keep_its_node_from_stopping() {
     files::finish(&cluster, destination);
 }
 
-/// Returns the source's QEMU and the destination's. The source's node is left dead.
-fn strand(cluster: &mut Cluster) -> (Vm, Vm) {
-    let source = busy_guest(cluster, Vhost);
-    let destination = Vm::await_migration(&Vhost.migrate(cluster, 1));
+#[test]
+fn a_guest_that_has_left_while_its_node_was_away_carries_on_at_the_source_if_the_migration_is_called_off() {
+    let (mut cluster, _sockets) = start();
+    let source = busy_guest(&cluster, Vhost);
+    let destination = Vm::await_migration(&format!("{} -S", Vhost.migrate(&cluster, 1)));
     source.begin_migration(&destination);
     cluster.kill(&[0]);
-    source.finish_sending();
-    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n1");
-    (source, destination)
-}
-
-#[test]
-fn a_guest_that_leaves_over_vhost_while_its_node_is_away_is_not_served_and_carries_on_at_the_source() {
-    let (mut cluster, _sockets) = start("writethrough");
-    let (source, destination) = strand(&mut cluster);
+    source.hurry(Duration::from_secs(5));
+    std::thread::sleep(Duration::from_secs(3));
     cluster.revive(&[0]);
+    source.await_completion();
     source.command("cont", json!({}));
     files::await_progress(&source);
     assert_eq!(cluster.run("disk show vm")["attached_to"], "n0");
-    give_up(&cluster, destination, 1);
-    files::finish(&cluster, source);
-}
 
-fn a_stranded_guest_stays_held(end: fn(&mut Cluster, usize)) {
-    let (mut cluster, _sockets) = start("writethrough");
-    let (source, destination) = strand(&mut cluster);
-    end(&mut cluster, 1);
-    assert!(
-        !destination.runs_within(Duration::from_secs(3)),
-        "the stranded guest runs once its node has gone"
-    );
-    cluster.revive(&[0, 1]);
-    assert!(
-        !destination.runs_within(Duration::from_secs(3)),
-        "the stranded guest runs once its node is back"
-    );
-    assert_eq!(cluster.run("disk show vm")["stranded_at"], "n1");
+    // The copy is now behind its disk.
+    destination.command("cont", json!({}));
+    await_fault(&cluster, 1, "stale");
+    assert_eq!(cluster.metric(1, "guest_written_bytes_total"), 0);
     drop(destination);
     cluster.run("disk detach vm --node n1");
-    source.command("cont", json!({}));
     files::finish(&cluster, source);
 }
 
 #[test]
-fn a_stranded_guest_does_not_run_when_the_destinations_node_stops() {
-    a_stranded_guest_stays_held(Cluster::stop);
+fn a_guest_that_leaves_while_its_node_is_away_outlives_its_new_nodes_end_too() {
+    let ends: [fn(&mut Cluster, usize); 2] = [Cluster::stop, |cluster, node| cluster.kill(&[node])];
+    for end in ends {
+        let (mut cluster, _sockets) = start();
+        let (source, destination) = begin_over_vhost(&cluster);
+        cluster.kill(&[0]);
+        source.hurry(Duration::from_secs(5));
+        std::thread::sleep(Duration::from_secs(3));
+        end(&mut cluster, 1);
+        cluster.revive(&[0, 1]);
+        arrive(&cluster, source, destination);
+    }
 }
 
-#[test]
-fn a_stranded_guest_does_not_run_when_the_destinations_node_dies() {
-    a_stranded_guest_stays_held(|cluster, node| cluster.kill(&[node]));
-}
-
-/// The log has let the guest in at the destination, whose node then dies. Had that been a moment sooner, the log would
-/// be the same, and the destination's QEMU blocked for ever. Returns the source's, once the migration has been called off.
+/// The guest has arrived at the destination, whose node then dies. Returns the source's QEMU, once the migration has been called off.
 fn call_off_after_the_arrival(cluster: &mut Cluster, at_destination: &str) -> Vm {
     let source = Vm::boot(&Vhost.attach(cluster, 0, ""));
     source.run("echo kept | dd of=/dev/vda bs=4k seek=99999 conv=sync,fsync oflag=direct status=none");
@@ -571,7 +438,7 @@ const READ: &str = "dd if=/dev/vda bs=4k skip=99999 count=1 iflag=direct status=
 
 #[test]
 fn a_guest_that_has_arrived_and_written_nothing_carries_on_at_the_source_if_the_migration_is_called_off() {
-    let (mut cluster, _sockets) = start("writeback");
+    let (mut cluster, _sockets) = start();
     let source = call_off_after_the_arrival(&mut cluster, "true");
     assert_eq!(source.run(&format!("{READ} | head -1")), "kept");
     source.run("dd if=/dev/zero of=/dev/vda bs=4k seek=99999 count=1 conv=fsync oflag=direct");
@@ -581,16 +448,16 @@ fn a_guest_that_has_arrived_and_written_nothing_carries_on_at_the_source_if_the_
 
 #[test]
 fn a_guest_that_has_written_at_the_destination_gets_only_errors_at_the_source() {
-    let (mut cluster, _sockets) = start("writeback");
+    let (mut cluster, _sockets) = start();
     let write = "dd if=/dev/zero of=/dev/vda bs=4k seek=99999 count=1 oflag=direct";
     call_off_after_the_arrival(&mut cluster, write).run(&format!("! {READ} && ! {write}"));
 }
 
-/// Saves a guest that reads meanwhile, and restores it, paused. Its node is away at the end of each.
-fn save_and_restore_without_the_node(cluster: &mut Cluster, between: impl FnOnce(&Cluster)) -> Vm {
+/// Saves a guest that reads meanwhile, and whose node is away at the end. Returns its disk's arguments, and the sum of what it read.
+fn save_without_the_node(cluster: &mut Cluster) -> (String, String) {
     let (disk, saved) = (Vhost.attach(cluster, 0, ""), cluster.path("saved"));
     let source = Vm::boot(&disk);
-    files::start_load(&source);
+    let sum = fill_without_caching(&source);
     source.command("migrate-set-parameters", json!({"max-bandwidth": 100_000, "downtime-limit": 1}));
     source.command(
         "migrate",
@@ -601,49 +468,61 @@ fn save_and_restore_without_the_node(cluster: &mut Cluster, between: impl FnOnce
         || source.command("query-migrate", json!({})),
         |state| state["status"] == "active",
     );
-    source.run(&format!("{READ} >/dev/null"));
+    source.run(CACHED_SUM);
     cluster.kill(&[0]);
     source.finish_sending();
-    let mut saved = eventually("the save to end", || File::open(&saved));
+    eventually("the save to end", || File::open(&saved));
     drop(source);
-
     cluster.revive(&[0]);
-    between(cluster);
-    // A guest that lacks pages may crash as soon as it runs, and QEMU would end before it could be asked.
-    let restored = Vm::await_migration(&format!("{disk} -S"));
+    (disk, sum)
+}
+
+/// Its node is away at the end of that too.
+fn restore_without_the_node(cluster: &mut Cluster, disk: &str) -> Vm {
+    let restored = Vm::await_migration(disk);
     cluster.kill(&[0]);
     let address = restored.command("query-migrate", json!({}))["socket-address"][0]["path"].clone();
+    let mut saved = File::open(cluster.path("saved")).unwrap();
     // QEMU may hang up before the description of the devices, which comes last.
     let _ = std::io::copy(&mut saved, &mut UnixStream::connect(address.as_str().unwrap()).unwrap());
-    restored.await_completion();
+    restored.await_arrival();
+    cluster.revive(&[0]);
     restored
 }
 
 #[test]
-fn a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_does_not_run() {
-    let (mut cluster, _sockets) = start("writethrough");
-    let restored = save_and_restore_without_the_node(&mut cluster, |_| {});
-    let began = Instant::now();
-    assert!(!restored.resumes_unless(|| began.elapsed() > Duration::from_secs(2)), "the guest runs");
-    cluster.revive(&[0]);
-    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n0");
-    drop(restored);
-    Vm::boot(&Vhost.attach(&cluster, 0, "--force")).run(&format!("{READ} >/dev/null"));
+fn a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_has_all_that_it_read() {
+    for is_reserved_anew in [false, true] {
+        let (mut cluster, _sockets) = start();
+        let (disk, sum) = save_without_the_node(&mut cluster);
+        if is_reserved_anew {
+            Vhost.attach(&cluster, 0, "--force");
+        }
+        let restored = restore_without_the_node(&mut cluster, &disk);
+        assert_eq!(restored.run(CACHED_SUM), sum);
+        restored.run(WRITE);
+    }
 }
 
 #[test]
-fn a_guest_that_is_saved_without_its_pages_does_not_run_under_a_new_reservation() {
-    let (mut cluster, _sockets) = start("writethrough");
-    let restored = save_and_restore_without_the_node(&mut cluster, |cluster| {
-        Vhost.attach(cluster, 0, "--force");
-    });
-    let resumes = || {
-        let began = Instant::now();
-        restored.resumes_unless(|| began.elapsed() > Duration::from_secs(2))
-    };
-    assert!(!resumes(), "the guest runs, though its node was there neither to save it nor to restore it");
-    cluster.revive(&[0]);
-    until("it to be reported", || cluster.run("disk show vm"), |disk| disk["stranded_at"] == "n0");
-    // A QEMU that was only slow has had all this time.
-    assert!(!resumes(), "the guest runs, though it is reported as stranded");
+fn a_saved_guest_gets_only_errors_once_anybody_has_written_its_disk() {
+    for is_by_a_tool in [false, true] {
+        let (mut cluster, _sockets) = start();
+        let (disk, _) = save_without_the_node(&mut cluster);
+        if is_by_a_tool {
+            cluster.run("disk detach vm --node n0");
+            cluster.connect(2, "vm").write(0, &pattern(BLOCK)).unwrap();
+            eventually("the tool to have left", || {
+                let attach =
+                    format!("disk attach vm --node n0 --vhost {}", socket_path(&cluster, 0).display());
+                Some(cluster.try_run(&attach)).filter(|outcome| outcome.code == Some(0)).ok_or(())
+            });
+        } else {
+            restore_without_the_node(&mut cluster, &disk).run(WRITE);
+        }
+        restore_without_the_node(&mut cluster, &disk).run(&format!("! {READ} && ! {WRITE}"));
+        await_fault(&cluster, 0, "stale");
+        Vm::boot(&disk).run(WRITE);
+        assert!(cluster.run("disk show vm")["reservation"]["nodes"][0]["relay_fault"].is_null());
+    }
 }

@@ -1,20 +1,19 @@
 //! Linux guests on a real cluster, over both front ends, set up as docs/guests.md says.
-//!
-//! Those in this file open their disks by name, unless they need the cache, and the others have reservations.
 
 mod files;
 mod migration;
 mod random_faults;
+mod relays;
 mod reserved;
 mod vm;
 mod waiting;
 
-use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use tempfile::TempDir;
 
+use self::FrontEnd::Vhost;
 use self::vm::Vm;
 use crate::harness::*;
 
@@ -33,16 +32,16 @@ enum FrontEnd {
 fn plan(flags: &[(&'static str, &str)]) -> (Cluster, TempDir) {
     let (mut cluster, sockets) = (Cluster::plan(5, flags), tempfile::tempdir().unwrap());
     for node in [0, 1] {
-        cluster.set_flag(node, "vhost-dir", sockets.path().join(node.to_string()).display());
+        cluster.set_flag(node, "socket-dir", sockets.path().join(node.to_string()).display());
     }
     (cluster, sockets)
 }
 
 /// Five nodes and the disk `vm`.
-fn start(cache: &str) -> (Cluster, TempDir) {
+fn start() -> (Cluster, TempDir) {
     let (cluster, sockets) = plan(&[]);
     let cluster = cluster.launch();
-    files::create_disk(&cluster, cache);
+    files::create_disk(&cluster);
     (cluster, sockets)
 }
 
@@ -51,36 +50,26 @@ fn others(cluster: &Cluster) -> Vec<usize> {
 }
 
 fn socket_path(cluster: &Cluster, node: usize) -> PathBuf {
-    Path::new(cluster.flag(node, "vhost-dir")).join("vm.sock")
+    Path::new(cluster.flag(node, "socket-dir")).join("vm.sock")
+}
+
+#[track_caller]
+fn await_fault(cluster: &Cluster, node: usize, fault: &str) {
+    let is_reported = |disk: &serde_json::Value| {
+        let mut parts = disk["reservation"]["nodes"].as_array().unwrap().iter();
+        parts.any(|part| part["node"] == format!("n{node}") && part["relay_fault"] == fault)
+    };
+    until("its relay to be reported", || cluster.run("disk show vm"), is_reported);
 }
 
 /// Each method returns QEMU's arguments for the disk, through this node.
 impl FrontEnd {
-    /// By its bare name.
-    fn disk(self, cluster: &Cluster, node: usize) -> String {
-        if self == Self::Vhost {
-            let path = socket_path(cluster, node);
-            if !path.exists() {
-                std::fs::write(&path, "").unwrap();
-            }
-            until("a socket", || path.metadata().unwrap().file_type(), FileTypeExt::is_socket);
-        }
-        self.arguments(cluster, node, "vm")
-    }
-
     fn attach(self, cluster: &Cluster, node: usize, flags: &str) -> String {
         self.reserve(cluster, node, &format!("disk attach vm --node n{node} {flags}"))
     }
 
     fn migrate(self, cluster: &Cluster, node: usize) -> String {
         self.reserve(cluster, node, &format!("disk migrate vm --to n{node}"))
-    }
-
-    /// Ends a migration's source. One that was killed over NBD would look as if it were about to reconnect.
-    fn end_source(self, source: Vm) {
-        if self != Self::Vhost {
-            source.terminate();
-        }
     }
 
     fn reserve(self, cluster: &Cluster, node: usize, command: &str) -> String {
@@ -114,12 +103,9 @@ impl FrontEnd {
     }
 }
 
-fn outlives_storage_nodes(front_end: FrontEnd, cache: &str) {
-    let (mut cluster, _sockets) = start(cache);
-    let vm = Vm::boot(&match cache {
-        "writeback" => front_end.attach(&cluster, GATEWAY, ""),
-        _ => front_end.disk(&cluster, GATEWAY),
-    });
+fn outlives_storage_nodes(front_end: FrontEnd) {
+    let (mut cluster, _sockets) = start();
+    let vm = Vm::boot(&front_end.attach(&cluster, GATEWAY, ""));
     files::start_load(&vm);
 
     let mut snapshots = Vec::new();
@@ -152,17 +138,17 @@ fn outlives_storage_nodes(front_end: FrontEnd, cache: &str) {
 
 #[test]
 fn ext4_over_nbd_outlives_storage_nodes() {
-    outlives_storage_nodes(FrontEnd::Nbd, "writeback");
+    outlives_storage_nodes(FrontEnd::Nbd);
 }
 
 #[test]
 fn ext4_over_vhost_outlives_storage_nodes() {
-    outlives_storage_nodes(FrontEnd::Vhost, "writethrough");
+    outlives_storage_nodes(FrontEnd::Vhost);
 }
 
 fn outlives_its_gateway(front_end: FrontEnd) {
-    let (mut cluster, _sockets) = start("writethrough");
-    let vm = Vm::boot(&front_end.disk(&cluster, GATEWAY));
+    let (mut cluster, _sockets) = start();
+    let vm = Vm::boot(&front_end.attach(&cluster, GATEWAY, ""));
     files::start_load(&vm);
     for round in 0..3 {
         if round == 2 {
@@ -191,8 +177,8 @@ fn a_guest_over_vhost_only_pauses_when_its_gateway_dies() {
 }
 
 fn gets_errors_until_an_outage_is_over(restart: impl FnOnce(&mut Cluster)) {
-    let (mut cluster, _sockets) = start("writethrough");
-    let vm = Vm::boot(&FrontEnd::Vhost.disk(&cluster, GATEWAY));
+    let (mut cluster, _sockets) = start();
+    let vm = Vm::boot(&Vhost.attach(&cluster, GATEWAY, ""));
     let (read, facts) = (
         "dd if=/dev/vda of=/dev/null bs=4k count=1 iflag=direct",
         "cat /sys/block/vda/size /sys/block/vda/ro",
@@ -223,9 +209,9 @@ fn a_guest_whose_gateway_starts_on_an_empty_folder_in_an_outage_is_answered_too(
 }
 
 #[test]
-fn a_bare_names_guest_has_every_answered_write_after_a_crash_and_cannot_migrate() {
-    let (mut cluster, _sockets) = start("writeback");
-    let vm = Vm::boot(&FrontEnd::Vhost.disk(&cluster, GATEWAY));
+fn a_guest_has_every_answered_write_after_a_crash() {
+    let (mut cluster, _sockets) = start();
+    let vm = Vm::boot(&Vhost.attach(&cluster, GATEWAY, ""));
     files::start_load(&vm);
     cluster.stop(GATEWAY);
     cluster.revive(&[GATEWAY]);
@@ -247,20 +233,16 @@ fn a_bare_names_guest_has_every_answered_write_after_a_crash_and_cannot_migrate(
     cluster.thaw(&others);
     cluster.revive(&[GATEWAY]);
     vm.run("touch /tmp/enough; wait");
-
-    // Nothing could keep it from running at its destination without some of its pages.
-    let complaint = vm.command("human-monitor-command", json!({"command-line": "migrate -d unix:/dev/null"}));
-    assert!(complaint.as_str().unwrap().contains("Migration disabled"), "QEMU would migrate it: {complaint}");
     vm.run("sync /dev/vda && dd if=/dev/vda bs=1M count=8 iflag=direct status=none | cmp - /tmp/data");
 }
 
 #[test]
 fn a_busy_guest_migrates_between_gateways() {
-    let (cluster, _sockets) = start("writeback");
-    let mut vm = Vm::boot(&FrontEnd::Vhost.attach(&cluster, 0, ""));
+    let (cluster, _sockets) = start();
+    let mut vm = Vm::boot(&Vhost.attach(&cluster, 0, ""));
     files::start_load(&vm);
     for (from, to) in [(0, 1), (1, 0)] {
-        let destination = Vm::await_migration(&FrontEnd::Vhost.migrate(&cluster, to));
+        let destination = Vm::await_migration(&Vhost.migrate(&cluster, to));
         let assert_only_on = |gateway: usize| {
             assert_eq!(cluster.run("disk show vm")["attached_to"], format!("n{gateway}"));
             for node in [1 - gateway, 2] {
@@ -282,34 +264,12 @@ fn a_busy_guest_migrates_between_gateways() {
     files::finish(&cluster, vm);
 }
 
-// Known issue: bug 295.
 #[test]
-#[should_panic(expected = "Migration disabled: vhost lacks VHOST_F_LOG_ALL")]
-fn a_bare_names_guest_migrates() {
-    let (cluster, _sockets) = start("writethrough");
-    let source = Vm::boot(&FrontEnd::Vhost.disk(&cluster, 0));
-    files::start_load(&source);
-    let destination = Vm::await_migration(&FrontEnd::Vhost.disk(&cluster, 1));
-    source.migrate_to(&destination);
-    files::finish(&cluster, destination);
-}
-
-// Known issue: bug 113.
-#[test]
-#[should_panic(expected = "Migration disabled: vhost lacks VHOST_F_LOG_ALL")]
 fn a_guest_migrates_with_a_snapshot_of_a_disk_that_another_has_reserved() {
-    let (cluster, _sockets) = start("writethrough");
+    let (cluster, _sockets) = start();
     cluster.run("snapshot create vm@image");
     cluster.run("disk attach vm --node n2");
-    let snapshot = |node| {
-        let path = socket_path(&cluster, node).with_file_name("vm@image.sock");
-        std::fs::write(&path, "").unwrap();
-        until("a socket", || path.metadata().unwrap().file_type(), FileTypeExt::is_socket);
-        format!(
-            "-chardev socket,id=vm,path={},reconnect=1 -device vhost-user-blk-pci,chardev=vm",
-            path.display()
-        )
-    };
+    let snapshot = |node| Vhost.reserve(&cluster, node, &format!("disk attach vm@image --node n{node}"));
     let read = "dd if=/dev/vda bs=64k count=64 iflag=direct status=none | md5sum";
     let expected = cluster.shell("head -c 4194304 blank | md5sum").stdout;
     let source = Vm::boot(&snapshot(0));

@@ -6,7 +6,6 @@ use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use serde_json::json;
 
 use super::FrontEnd::{self, Nbd, NbdSocket, Vhost};
 use super::vm::Vm;
@@ -17,9 +16,9 @@ const MIGRATIONS_PER_SEED: usize = 10;
 /// About as long as the copying takes, so that some faults come after the end.
 const FAULT_WITHIN_MS: u64 = 500;
 const RETURN_WITHIN_MS: u64 = 500;
-/// Long enough for a node to be back, and for QEMU to reconnect, in mid-migration.
+/// Long enough for a node to be back in mid-migration.
 const SLOW_FOR_MAX_MS: u64 = 4000;
-/// Over NBD the source's QEMU can't end a migration without its node.
+/// The source's QEMU can't end a migration while it has requests that wait for its node.
 const AWAIT_END_FOR: Duration = Duration::from_secs(4);
 
 const MAKE_SAMPLES: &str = "for n in $(seq 48); do head -c 131072 /dev/urandom >/mnt/sample$n; done; \
@@ -83,11 +82,7 @@ impl Fault {
     }
 }
 
-fn is_reported(cluster: &Cluster, field: &str, node: usize) -> bool {
-    cluster.run("disk show vm")[field] == format!("n{node}")
-}
-
-/// Does nothing for the guest but what `disk show` advises. Returns the QEMU that has it in the end, and its node.
+/// It must finish, with no help. Returns the destination's QEMU, and its node.
 fn migrate(
     cluster: &mut Cluster,
     front_end: FrontEnd,
@@ -99,51 +94,28 @@ fn migrate(
     source.begin_migration(&destination);
     source.send_most_memory();
     source.run(START_READERS);
-    let (moment, destination) = scope(|threads| {
+    let moment = scope(|threads| {
         let source = &mut source;
         let sending = threads.spawn(move || {
             sleep(fault.slow_for);
             source.hurry(Duration::from_millis(300));
-            source.await_end_of_migration()
+            source.await_completion();
         });
-        let moment = fault.strike(cluster, || sending.is_finished());
-        if destination.arrives_unless(|| is_reported(cluster, "stranded_at", to)) {
-            return (moment, Some(destination));
-        }
-        assert!(front_end == Vhost, "the guest is stranded for no reason");
-        assert!(!destination.runs_within(Duration::from_secs(1)), "a stranded guest runs");
-        drop(destination);
-        (moment, None)
+        fault.strike(cluster, || sending.is_finished())
     });
-
-    let has_arrived = destination.is_some();
-    let (vm, stays) = if let Some(destination) = destination {
-        front_end.end_source(source);
-        (destination, to)
-    } else {
-        cluster.run(&format!("disk detach vm --node n{to}"));
-        source.await_connection();
-        source.command("cont", json!({}));
-        (source, from)
-    };
-    // Bug 54.
-    let is_served = files::progresses_unless(&vm, || is_reported(cluster, "silent_at", stays));
-    if !is_served {
-        vm.command("stop", json!({}));
-        vm.command("cont", json!({}));
-    }
-    cluster.run(&format!("disk detach vm --node n{}", 1 - stays));
-    vm.run(CHECK);
-    files::await_progress(&vm);
+    destination.await_arrival();
+    drop(source);
+    files::await_progress(&destination);
+    cluster.run(&format!("disk detach vm --node n{from}"));
+    destination.run(CHECK);
+    files::await_progress(&destination);
     println!(
-        "outcome: {} {} {} {moment} {}{}",
+        "outcome: {} {} {} {moment} finished",
         if front_end == Vhost { "vhost" } else { "nbd" },
         if fault.node == from { "source" } else { "destination" },
         if fault.is_kill { "killed" } else { "stopped" },
-        if has_arrived { "finished" } else { "stranded" },
-        if is_served { "" } else { " silent" },
     );
-    (vm, stays)
+    (destination, to)
 }
 
 /// `KELPIE_SEEDS=A..B` chooses the seeds. Each has a cluster and a guest of its own.
@@ -151,16 +123,15 @@ fn migrate_under_random_faults(front_ends: &[FrontEnd]) {
     let seeds = std::env::var("KELPIE_SEEDS").unwrap_or("0..10".into());
     let (first, end) = seeds.split_once("..").expect("KELPIE_SEEDS is A..B");
     for seed in first.parse::<usize>().unwrap()..end.parse().unwrap() {
-        let (cache, front_end) =
-            (["writethrough", "writeback"][seed % 2], front_ends[seed / 2 % front_ends.len()]);
-        let (mut cluster, _sockets) = start(cache);
+        let front_end = front_ends[seed / 2 % front_ends.len()];
+        let (mut cluster, _sockets) = start();
         let mut guest = (Vm::boot(&front_end.attach(&cluster, 0, "")), 0);
         files::start_load(&guest.0);
         guest.0.run(MAKE_SAMPLES);
         let mut random = Rng::with_seed(seed as u64);
         for _ in 0..MIGRATIONS_PER_SEED {
             let fault = Fault::choose(&mut random);
-            println!("seed {seed}, {cache}, from n{}: {fault:?}", guest.1);
+            println!("seed {seed}, from n{}: {fault:?}", guest.1);
             guest = migrate(&mut cluster, front_end, guest, &fault);
         }
         files::finish(&cluster, guest.0);

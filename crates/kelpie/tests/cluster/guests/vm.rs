@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -105,42 +105,25 @@ impl Vm {
         qmp
     }
 
-    /// Lets a paused guest run. QEMU doesn't answer for as long as its back end holds it.
-    #[track_caller]
-    pub fn resumes_unless(&self, is_held: impl Fn() -> bool) -> bool {
-        self.command_unless("cont", is_held).is_some()
-    }
-
     /// Waits for a guest that has been sent here to run.
     #[track_caller]
-    pub fn arrives_unless(&self, is_held: impl Fn() -> bool) -> bool {
-        let status = || self.command_unless("query-status", &is_held);
-        until("the guest to arrive", status, |state| {
-            state.as_ref().is_none_or(|state| state["running"] == true)
-        })
-        .is_some()
+    pub fn await_arrival(&self) {
+        until(
+            "the guest to arrive",
+            || self.command("query-status", json!({})),
+            |state| state["running"] == true,
+        );
     }
 
-    #[track_caller]
-    fn command_unless(&self, name: &str, is_held: impl Fn() -> bool) -> Option<Value> {
-        let qmp = self.send(name, json!({}));
-        let reply = std::thread::spawn(|| read_reply(qmp));
-        until("the guest to run", || reply.is_finished() || is_held(), |&is_settled| is_settled);
-        if !reply.is_finished() {
-            return None;
-        }
-        let reply = reply.join().unwrap().expect("QEMU has ended or is stuck");
-        Some(reply.get("return").unwrap_or_else(|| panic!("{name}: {reply}")).clone())
+    /// Whether QEMU answers the command within this time. One whose relay has died blocks.
+    pub fn obeys_within(&self, name: &str, arguments: Value, time: Duration) -> bool {
+        let qmp = self.send(name, arguments);
+        qmp.set_read_timeout(Some(time)).unwrap();
+        read_reply(qmp).is_some()
     }
 
-    /// To its disk's vhost-user socket.
-    #[track_caller]
-    pub fn await_connection(&self) {
-        let is_connected = |device: &Value| {
-            device["label"] == "vm" && !device["filename"].as_str().unwrap().starts_with("disconnected")
-        };
-        let devices = || self.command("query-chardev", json!({}));
-        until("QEMU to connect", devices, |devices| devices.as_array().unwrap().iter().any(is_connected));
+    pub fn has_ended(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_some()
     }
 
     fn migration_address(&self) -> Value {
@@ -187,12 +170,6 @@ impl Vm {
     pub fn hurry(&self, downtime: Duration) {
         let limits = json!({"max-bandwidth": 128 << 20, "downtime-limit": downtime.as_millis()});
         self.command("migrate-set-parameters", limits);
-    }
-
-    /// Says whether it has completed, and not failed.
-    #[track_caller]
-    pub fn await_end_of_migration(&self) -> bool {
-        self.await_migration_status(&["completed", "failed"])["status"] == "completed"
     }
 
     #[track_caller]
@@ -249,22 +226,8 @@ impl Vm {
     }
 
     #[track_caller]
-    pub fn migrate_and_wake(&self, destination: &Self, meanwhile: impl FnOnce()) {
-        self.send_suspended(destination, meanwhile);
-        destination.await_completion();
-        destination.await_waking();
-    }
-
-    #[track_caller]
     pub fn await_waking(&self) {
         self.read_until("<<done 0>>");
-    }
-
-    /// Ends QEMU as libvirt does, so that it says goodbye over NBD.
-    #[track_caller]
-    pub fn terminate(mut self) {
-        kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
-        until("QEMU to end", || self.child.try_wait().unwrap(), Option::is_some);
     }
 
     /// Resets the machine, in the same QEMU.

@@ -17,12 +17,12 @@ fn outage_length() -> Duration {
 }
 
 /// Meanwhile the others give the host up, and repair its data.
-fn waits_out_a_cut(front_end: FrontEnd, cache: &str, restarts_meanwhile: bool) {
+fn waits_out_a_cut(front_end: FrontEnd, restarts_meanwhile: bool) {
     in_namespaces(|| {
         let (mut cluster, _sockets) = plan(&[("repair-after", "10s")]);
         cluster.bridge();
         let mut cluster = cluster.launch();
-        files::create_disk(&cluster, cache);
+        files::create_disk(&cluster);
         let vm = Vm::boot(&front_end.attach(&cluster, GATEWAY, "--outage wait"));
         files::start_load(&vm);
 
@@ -45,20 +45,20 @@ fn waits_out_a_cut(front_end: FrontEnd, cache: &str, restarts_meanwhile: bool) {
 
 #[test]
 fn ext4_over_nbd_waits_out_a_cut() {
-    waits_out_a_cut(Nbd, "writeback", false);
+    waits_out_a_cut(Nbd, false);
 }
 
 #[test]
 fn ext4_over_vhost_waits_out_a_cut() {
-    waits_out_a_cut(Vhost, "writethrough", false);
+    waits_out_a_cut(Vhost, false);
 }
 
 #[test]
 fn ext4_over_nbd_waits_out_a_cut_in_which_its_node_restarts() {
-    waits_out_a_cut(NbdSocket, "writethrough", true);
+    waits_out_a_cut(NbdSocket, true);
 }
 
 #[test]
 fn ext4_over_vhost_waits_out_a_cut_in_which_its_node_restarts() {
-    waits_out_a_cut(Vhost, "writethrough", true);
+    waits_out_a_cut(Vhost, true);
 }

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, memfd_create};
-use rustix::net::{RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, recv, sendmsg};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use super::assert_may_fail;
 use crate::harness::*;
@@ -155,11 +155,5 @@ impl Qemu {
         if self.get(STATUS) != [0] {
             assert_may_fail(began);
         }
-    }
-
-    #[track_caller]
-    pub fn await_hang_up(&self) {
-        let look = || recv(&self.socket, &mut [0], RecvFlags::DONTWAIT).ok();
-        until("the node to hang up", look, |found| *found == Some((0, 0)));
     }
 }

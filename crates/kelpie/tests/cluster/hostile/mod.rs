@@ -50,11 +50,10 @@ const ON_DISKS: [(&str, &str, Attack); 10] = [
     ("crowd", "vhost", qemu::send_lingering_sockets_from_a_crowd),
 ];
 
-/// Node n0 has a folder for sockets, a vhost folder, and a port for VMs.
+/// Node n0 has a folder for sockets, and a port for VMs.
 fn start() -> (Cluster, TempDir) {
     let (mut cluster, top) = (Cluster::plan(5, &[]), tempfile::tempdir().unwrap());
     cluster.set_flag(0, "socket-dir", top.path().display());
-    cluster.set_flag(0, "vhost-dir", top.path().join("vhost").display());
     cluster.set_flag(0, "vm-nbd", fresh_address());
     (cluster.launch(), top)
 }
@@ -83,8 +82,8 @@ fn attacks(cluster: &Cluster, top: &Path) -> Vec<(&'static str, String, Attack)>
         .map(|(disk, flag, attack)| (disk, text(reserve(cluster, top, disk, DISK_SIZE, flag)), attack));
     cluster.run(&format!("disk create image --size {DISK_SIZE}"));
     cluster.run("snapshot create image@blank");
-    let snapshot = top.join("vhost/image@blank.sock");
-    fs::write(&snapshot, "").unwrap();
+    let snapshot = top.join("image");
+    cluster.attach("image@blank", 0, &format!("--vhost {}", snapshot.display()));
     let others: [(_, _, Attack); 5] = [
         ("holes", text(snapshot), guest::read_a_sparse_snapshot_at_one_go),
         ("names", cluster.flag(0, "vm-nbd").into(), stranger::ask_for_other_disks),
@@ -216,12 +215,14 @@ fn a_socket_that_many_living_processes_have_used_is_slow_to_accept() {
     children.into_iter().for_each(|child| _ = child.wait_with_output());
 }
 
-// Known issue: bug 175.
+/// A page is charged to whoever touches it first. That is now the relay, which is in its VM's control groups.
 #[test]
-#[should_panic(expected = "a QEMU had its node allocate memory beyond the node's bound")]
 fn a_qemu_cannot_have_its_node_allocate_memory_for_it() {
     let (cluster, top) = start();
     let path = reserve(&cluster, top.path(), "vm", DISK_SIZE, "vhost");
-    let allocated = qemu::have_the_node_fill_holes(&path, MEMORY_MAX + 32 * MIB);
-    assert!(allocated < MEMORY_MAX, "a QEMU had its node allocate memory beyond the node's bound");
+    let (_qemu, allocated) = qemu::have_holes_filled(&path, MEMORY_MAX + 32 * MIB);
+    assert!(allocated > MEMORY_MAX);
+    let mappings = fs::read_to_string(format!("/proc/{}/maps", cluster.pid(0))).unwrap();
+    assert!(!mappings.contains("memfd:guest"), "the node has mapped a guest's memory");
+    assert_within_memory(&cluster);
 }

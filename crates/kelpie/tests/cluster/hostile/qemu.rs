@@ -19,9 +19,8 @@ pub fn fill_the_interrupt_counter(path: &str) {
     // Starting the ring gave an interrupt. The eventfd is a blocking one.
     rustix::io::read(&qemu.call, &mut [0; 8]).unwrap();
     rustix::io::write(&qemu.call, &(u64::MAX - 1).to_ne_bytes()).unwrap();
-    for _ in 0..3 {
-        qemu.ask(READ, &[(DATA, BLOCK)], 1);
-    }
+    // Its own relay is stuck from then on.
+    qemu.ask(READ, &[(DATA, BLOCK)], 1);
 }
 
 pub fn take_memory_away(path: &str) {
@@ -29,16 +28,18 @@ pub fn take_memory_away(path: &str) {
         let mut qemu = Qemu::boot(path, MIB);
         qemu.memory.set_len(DATA as u64).unwrap();
         qemu.offer(kind, &[(DATA, BLOCK)], 1);
-        qemu.await_hang_up();
+        // Its relay dies without a hang-up.
+        std::thread::sleep(Duration::from_millis(500));
         assert_eq!(qemu.answered(), 0);
     }
 }
 
 /// Reads the disk into memory that it has never touched itself, and says how much of that there is then.
-pub fn have_the_node_fill_holes(path: &Path, size: usize) -> usize {
+pub fn have_holes_filled(path: &Path, size: usize) -> (Qemu, usize) {
     let mut qemu = Qemu::boot(path, DATA + size);
     qemu.ask(READ, &[(DATA, size)], 1);
-    qemu.memory.metadata().unwrap().blocks() as usize * SECTOR
+    let allocated = qemu.memory.metadata().unwrap().blocks() as usize * SECTOR;
+    (qemu, allocated)
 }
 
 /// Where sockets that linger are connected to. Closing one takes until this has gone.

@@ -1,0 +1,157 @@
+//! A relay that is killed. Its VM hangs and is reported, and no copy of it runs without pages that the relay wrote.
+
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use super::FrontEnd::Vhost;
+use super::vm::Vm;
+use super::{await_fault, files, start};
+use crate::harness::*;
+
+/// Several times as long as the rest of a migration takes.
+const WATCH_FOR: Duration = Duration::from_secs(6);
+
+/// The worker and then the anchor, of the one relay that this node has started.
+fn processes(cluster: &Cluster, node: usize) -> [Pid; 2] {
+    let folder = Path::new(cluster.flag(node, "socket-dir"));
+    let with_parent = |entry: std::fs::DirEntry| {
+        let line = std::fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        Path::new(line.strip_prefix("kelpie-relay\0")?).parent().filter(|parent| *parent == folder)?;
+        let status = std::fs::read_to_string(entry.path().join("status")).ok()?;
+        let parent =
+            status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse::<i32>().ok()?;
+        Some((entry.file_name().to_str()?.parse::<i32>().ok()?, parent))
+    };
+    let find = || Vec::from_iter(std::fs::read_dir("/proc").unwrap().flatten().filter_map(with_parent));
+    let found = until("one relay", find, |found| found.len() == 2);
+    let (worker, anchor) = if found[0].1 == found[1].0 { found[0] } else { found[1] };
+    [worker, anchor].map(|pid| Pid::from_raw(pid).unwrap())
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Killed {
+    Worker,
+    /// And its anchor.
+    Relay,
+    /// And its node, so that only QEMU holds its connection open.
+    Everything,
+}
+
+fn kill(cluster: &mut Cluster, node: usize, killed: Killed) {
+    let [worker, anchor] = processes(cluster, node);
+    if killed == Killed::Everything {
+        cluster.kill(&[node]);
+    }
+    if killed != Killed::Worker {
+        kill_process(anchor, Signal::KILL).unwrap();
+    }
+    kill_process(worker, Signal::KILL).unwrap();
+    if killed == Killed::Everything {
+        cluster.revive(&[node]);
+    }
+    await_fault(cluster, node, "died");
+}
+
+fn a_guest_cannot_leave_without_its_relay(killed: Killed) {
+    let (mut cluster, _sockets) = start();
+    let source = Vm::boot(&Vhost.attach(&cluster, 0, ""));
+    files::start_load(&source);
+    let disk = Vhost.migrate(&cluster, 1);
+    let mut destination = Vm::await_migration(&disk);
+    source.begin_migration(&destination);
+    source.send_most_memory();
+    files::await_progress(&source);
+    kill(&mut cluster, 0, killed);
+    let synced = files::synced(&source);
+    source.hurry(Duration::from_secs(5));
+    assert!(!destination.runs_within(WATCH_FOR), "the guest runs without its pages");
+    assert!(
+        !destination.has_ended() && destination.command("query-status", json!({}))["status"] == "inmigrate"
+    );
+    assert!(!source.obeys_within("query-status", json!({}), Duration::from_secs(1)), "it was only slow");
+
+    // As `disk show` advises.
+    drop((source, destination));
+    cluster.run("disk detach vm --node n0");
+    let booted = Vm::boot(&disk);
+    booted.run("mount -t ext4 /dev/vda /mnt && umount /mnt");
+    drop(booted);
+    cluster.run("disk detach vm --node n1");
+    files::assert_sound(&cluster, "vm", &synced);
+}
+
+#[test]
+fn a_guest_cannot_leave_once_its_relays_worker_has_been_killed() {
+    a_guest_cannot_leave_without_its_relay(Killed::Worker);
+}
+
+#[test]
+fn a_guest_cannot_leave_once_both_of_its_relays_processes_have_been_killed() {
+    a_guest_cannot_leave_without_its_relay(Killed::Relay);
+}
+
+#[test]
+fn a_guest_cannot_leave_once_its_relay_and_its_node_have_been_killed() {
+    a_guest_cannot_leave_without_its_relay(Killed::Everything);
+}
+
+#[test]
+fn a_guest_carries_on_at_its_source_if_the_destinations_relay_is_killed() {
+    let (mut cluster, _sockets) = start();
+    let source = Vm::boot(&Vhost.attach(&cluster, 0, ""));
+    files::start_load(&source);
+    let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+    source.begin_migration(&destination);
+    kill(&mut cluster, 1, Killed::Everything);
+    source.finish_sending();
+    assert!(!destination.runs_within(WATCH_FOR), "the guest runs without its disk");
+    drop(destination);
+    cluster.run("disk detach vm --node n1");
+    source.command("cont", json!({}));
+    files::finish(&cluster, source);
+}
+
+#[test]
+fn a_relay_has_no_rights_outlives_polite_signals_and_its_anchor_and_ends_with_its_qemu() {
+    let (cluster, _sockets) = start();
+    let vm = Vm::boot(&Vhost.attach(&cluster, 0, ""));
+    files::start_load(&vm);
+    let pids @ [_, anchor] = processes(&cluster, 0);
+    let status = |pid: Pid| std::fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
+    for pid in pids {
+        let status = status(pid).unwrap();
+        for line in ["Name:\tkelpie-relay\n", "CapPrm:\t0000000000000000\n", "NoNewPrivs:\t1\n"] {
+            assert!(status.contains(line), "{status}");
+        }
+        assert!(!status.contains("Uid:\t0\t"), "{status}");
+        [Signal::TERM, Signal::INT, Signal::HUP]
+            .into_iter()
+            .for_each(|signal| kill_process(pid, signal).unwrap());
+    }
+    files::await_progress(&vm);
+    kill_process(anchor, Signal::KILL).unwrap();
+    files::finish(&cluster, vm);
+    let has_ended = |pid| !status(pid).is_ok_and(|status| !status.contains("(zombie)"));
+    until("the relay to end", || pids.map(has_ended), |ended| *ended == [true; 2]);
+}
+
+#[test]
+fn disks_whose_names_begin_alike_have_different_serial_numbers() {
+    let (cluster, sockets) = start();
+    let devices = [0, 1].map(|number| {
+        let (disk, path) =
+            (format!("customer-4711-webserver-disk-{number}"), sockets.path().join(format!("0/{number}")));
+        cluster.run(&format!("disk create {disk} --size 1G"));
+        cluster.attach(&disk, 0, &format!("--vhost {}", path.display()));
+        format!(
+            "-chardev socket,id=d{number},path={} -device vhost-user-blk-pci,chardev=d{number}",
+            path.display()
+        )
+    });
+    let vm = Vm::boot(&devices.join(" "));
+    let [first, second] = ["vda", "vdb"].map(|disk| vm.run(&format!("cat /sys/block/{disk}/serial; echo")));
+    assert!(first != second && first.starts_with("custom"), "{first} and {second}");
+}

@@ -1,0 +1,341 @@
+//! The relay's work: one thread that serves the guest's rings through a `link`, and between turns obeys QEMU (`control`).
+//!
+//! It has no timer. While the node is away requests wait, and only a node that runs can say that they have waited enough.
+
+mod control;
+mod link;
+mod request;
+mod requests;
+
+use std::collections::VecDeque;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Instant;
+
+use rustix::event::epoll::{self, EventData, EventFlags};
+use rustix::io::Errno;
+use rustix::net::{SocketFlags, accept_with, sockopt};
+
+use self::link::{Broken, Event, Link};
+use self::request::{Failure, Request};
+use self::requests::{Cookie, Requests};
+use crate::memory::Memory;
+use crate::ring::Ring;
+use crate::stamp::{Lineage, Stale};
+use crate::wire::{Disk, Hello, REFUSAL_TIMEOUT, State, Verdict};
+use crate::{Fault, socket};
+
+/// Beyond this, a guest's requests wait in its own memory.
+const REQUESTS_MAX: usize = 4096;
+/// So that a few long writes fit. The kernel may allow less.
+const SEND_BUFFER_SIZE: usize = 2 << 20;
+const EVENTS_MAX: usize = 32;
+
+// What an event is about. Lower numbers are rings' kicks.
+const QEMU: u64 = u64::MAX;
+const LISTENER: u64 = QEMU - 1;
+const LINK: u64 = QEMU - 2;
+
+pub struct Device<'a> {
+    qemu: BorrowedFd<'a>,
+    /// Where the node connects.
+    listener: BorrowedFd<'a>,
+    read_only: bool,
+    events: OwnedFd,
+
+    features: u64,
+    protocol_features: u64,
+    /// The socket on which QEMU hears of changes to the config space, and the size that it last read there.
+    notices: Option<OwnedFd>,
+    size_told: Option<u64>,
+    is_tethered: bool,
+    has_started: bool,
+    memory: Memory,
+    rings: Vec<Ring>,
+    /// The rings that may have new requests, and those that have new answers.
+    kicked: VecDeque<usize>,
+    answered: Vec<usize>,
+
+    requests: Requests,
+    link: Option<Link>,
+    awaits_room: bool,
+    state: State,
+    /// As the last link that was opened described it.
+    disk: Option<Disk>,
+    is_overdue: bool,
+    lineage: Lineage,
+}
+
+impl<'a> Device<'a> {
+    /// Serves until QEMU leaves or can't be served. Returns what the node is to be told, and why.
+    pub fn serve(
+        qemu: BorrowedFd<'a>,
+        listener: BorrowedFd<'a>,
+        id: u64,
+        read_only: bool,
+    ) -> (State, String) {
+        let mut device = match Self::new(qemu, listener, id, read_only) {
+            Ok(device) => device,
+            Err(fault) => return (State::Refused, fault.to_string()),
+        };
+        let Err(fault) = device.run();
+        let state = match fault {
+            Fault::Left if device.is_running() => State::Left,
+            Fault::Left => State::Finished,
+            // Until then QEMU has nothing of this relay's to lose, and a hang-up makes it say that something is wrong.
+            _ if !device.has_started => State::Refused,
+            _ => State::Died,
+        };
+        (state, fault.to_string())
+    }
+
+    fn new(qemu: BorrowedFd<'a>, listener: BorrowedFd<'a>, id: u64, read_only: bool) -> Result<Self, Fault> {
+        let events = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        epoll::add(&events, qemu, EventData::new_u64(QEMU), EventFlags::IN)?;
+        epoll::add(&events, listener, EventData::new_u64(LISTENER), EventFlags::IN | EventFlags::ET)?;
+        Ok(Self {
+            qemu,
+            listener,
+            read_only,
+            events,
+            features: 0,
+            protocol_features: 0,
+            notices: None,
+            size_told: None,
+            is_tethered: false,
+            has_started: false,
+            memory: Memory::default(),
+            rings: Vec::new(),
+            kicked: VecDeque::new(),
+            answered: Vec::new(),
+            requests: Requests::default(),
+            link: None,
+            awaits_room: false,
+            state: State::Serving,
+            disk: None,
+            is_overdue: false,
+            lineage: Lineage::new(id),
+        })
+    }
+
+    fn run(&mut self) -> Result<std::convert::Infallible, Fault> {
+        loop {
+            if self.turn()? {
+                self.obey()?;
+            }
+        }
+    }
+
+    /// For a command that can't be answered yet. QEMU's later ones wait meanwhile.
+    fn serve_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Result<(), Fault> {
+        epoll::modify(&self.events, self.qemu, EventData::new_u64(QEMU), EventFlags::empty())?;
+        while !is_done(self) {
+            // A hang-up is reported whatever is asked for.
+            if self.turn()? {
+                return Err(Fault::Left);
+            }
+        }
+        Ok(epoll::modify(&self.events, self.qemu, EventData::new_u64(QEMU), EventFlags::IN)?)
+    }
+
+    fn is_running(&self) -> bool {
+        self.rings.iter().any(Ring::is_started)
+    }
+
+    /// Waits for something to happen, and does all that it can. Says whether QEMU needs attention.
+    fn turn(&mut self) -> Result<bool, Fault> {
+        let mut space = [MaybeUninit::uninit(); EVENTS_MAX];
+        let timeout = (self.may_take() && !self.kicked.is_empty()).then(Default::default);
+        let events = match epoll::wait(&self.events, &mut space, timeout.as_ref()) {
+            Err(Errno::INTR) => return Ok(false),
+            events => events?.0,
+        };
+        let mut has_message = false;
+        for &mut epoll::Event { data, flags, .. } in events {
+            match data.u64() {
+                QEMU => has_message = true,
+                LISTENER => self.accept()?,
+                LINK if flags == EventFlags::OUT => {}
+                LINK => self.using_link(Self::receive)?,
+                ring => self.note_kick(ring as usize),
+            }
+        }
+        // The guest can be at work on its answers while the next requests are sent.
+        self.tell_guest();
+        self.take_requests();
+        self.begin_requests();
+        self.using_link(Self::send)?;
+        self.tell_guest();
+        Ok(has_message)
+    }
+
+    fn note_kick(&mut self, ring: usize) {
+        if !self.kicked.contains(&ring) {
+            self.kicked.push_back(ring);
+        }
+    }
+
+    fn may_take(&self) -> bool {
+        self.requests.len() < REQUESTS_MAX && !self.memory.awaits_log()
+    }
+
+    /// Rings take turns, so that a busy one can't keep the others waiting.
+    fn take_requests(&mut self) {
+        let mut now = None;
+        while self.may_take()
+            && let Some(ring) = self.kicked.pop_front()
+        {
+            if let Some((head, chain)) = self.rings[ring].take(&self.memory) {
+                self.requests.park(Request::new(ring, head, chain, *now.get_or_insert_with(Instant::now)));
+                self.kicked.push_back(ring);
+            }
+        }
+    }
+
+    /// Even a flush waits for a link, since only that shows that the disk is still this guest's.
+    fn begin_requests(&mut self) {
+        if matches!(self.state, State::Ended | State::Stale) {
+            return self.fail_requests(|_| true);
+        }
+        let Some(disk) = self.disk.filter(|_| self.link.as_ref().is_some_and(Link::is_open)) else { return };
+        while let Some(cookie) = self.requests.unpark() {
+            match self.requests[cookie].begin(&self.memory, &disk) {
+                Ok(true) => {
+                    if self.requests[cookie].is_change() {
+                        self.lineage.note_write_sent();
+                    }
+                    self.requests.queue(cookie);
+                }
+                outcome => self.answer(cookie, outcome.map(drop)),
+            }
+        }
+    }
+
+    fn fail_requests(&mut self, is_due: impl Fn(&Request) -> bool) {
+        for cookie in self.requests.withdraw(is_due) {
+            self.answer(cookie, Err(Failure::Error));
+        }
+    }
+
+    fn answer(&mut self, cookie: Cookie, outcome: Result<(), Failure>) {
+        let request = self.requests.remove(cookie);
+        let written = request.finish(&self.memory, outcome);
+        if self.rings[request.ring].answer(&self.memory, request.head, written) {
+            self.answered.push(request.ring);
+        }
+    }
+
+    fn tell_guest(&mut self) {
+        self.answered.drain(..).for_each(|ring| self.rings[ring].tell_guest(&self.memory));
+    }
+
+    /// Takes the node's next connection, if there is one and no link.
+    fn accept(&mut self) -> Result<(), Fault> {
+        while self.link.is_none() {
+            let socket = match accept_with(self.listener, SocketFlags::CLOEXEC) {
+                Err(Errno::AGAIN) => return Ok(()),
+                socket => socket?,
+            };
+            let (state, writer) = (self.state, self.lineage.writer());
+            let hello = Hello { state, is_new: self.disk.is_none(), writer, cause: String::new() };
+            // It fails if the process that connected has gone since.
+            if socket::send(&socket, &hello.encode(), &[self.qemu]).is_ok() {
+                sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_SIZE)?;
+                epoll::add(&self.events, &socket, EventData::new_u64(LINK), EventFlags::IN)?;
+                self.link = Some(Link::new(socket, writer));
+            }
+        }
+        Ok(())
+    }
+
+    /// The node connects again, and is told how things stand by then.
+    fn close_link(&mut self) -> Result<(), Fault> {
+        (self.link, self.awaits_room, self.is_overdue) = (None, false, false);
+        self.requests.rewind();
+        self.accept()
+    }
+
+    fn using_link(&mut self, work: fn(&mut Self) -> Result<(), Broken>) -> Result<(), Fault> {
+        match work(self) {
+            Ok(()) => Ok(()),
+            Err(Broken::Link) => self.close_link(),
+            Err(Broken::Memory) => Err(Fault::MemoryLost),
+        }
+    }
+
+    fn send(&mut self) -> Result<(), Broken> {
+        let Some(link) = self.link.as_mut().filter(|link| link.is_open()) else { return Ok(()) };
+        let is_full = !link.send(&mut self.requests, &self.memory)?;
+        if std::mem::replace(&mut self.awaits_room, is_full) != is_full {
+            let flags = if is_full { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
+            epoll::modify(&self.events, link.socket.as_fd(), EventData::new_u64(LINK), flags)
+                .map_err(|_| Broken::Link)?;
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self) -> Result<(), Broken> {
+        let Some(link) = &mut self.link else { return Ok(()) };
+        link.receive(&self.requests, &self.memory)?;
+        let mut is_unsure = false;
+        let outcome = loop {
+            match self.link.as_mut().expect("it is still there").next_event(&self.requests, &self.memory) {
+                Ok(Some(Event::Reply { cookie, is_success: true })) => self.advance(cookie),
+                Ok(Some(Event::Reply { cookie, is_success: false })) => is_unsure |= self.fail(cookie),
+                Ok(Some(Event::Verdict(verdict))) => self.heed(verdict)?,
+                end => break end.map(drop),
+            }
+        };
+        self.requests.release();
+        // The next link tells whether that write landed, which a stamp must know.
+        if is_unsure && self.requests.len() == 0 { outcome.and(Err(Broken::Link)) } else { outcome }
+    }
+
+    fn advance(&mut self, cookie: Cookie) {
+        self.requests.note_reply(cookie);
+        if self.requests[cookie].is_change() {
+            self.lineage.note_write_saved();
+        }
+        if self.requests[cookie].advance(&self.memory) {
+            self.requests.queue(cookie);
+        } else {
+            self.answer(cookie, Ok(()));
+        }
+    }
+
+    /// Says whether that leaves the disk's last writer in doubt.
+    fn fail(&mut self, cookie: Cookie) -> bool {
+        self.requests.note_reply(cookie);
+        let (piece, is_change) = (self.requests[cookie].piece(), self.requests[cookie].is_change());
+        self.answer(cookie, Err(Failure::Error));
+        if is_change {
+            // Or in an outage each would begin its own wait only now, one after another.
+            for held in self.requests.withdraw_held_behind(&piece) {
+                self.answer(held, Err(Failure::Error));
+            }
+        }
+        is_change && !self.lineage.has_written()
+    }
+
+    fn heed(&mut self, verdict: Verdict) -> Result<(), Broken> {
+        match verdict {
+            Verdict::Opened(disk) => {
+                // A guest's serial number never changes under it.
+                self.disk = Some(Disk { serial: self.disk.unwrap_or(disk).serial, ..disk });
+                self.announce_size();
+                if let Err(Stale) = self.lineage.note_link(disk.last_writer) {
+                    self.state = State::Stale;
+                } else if !self.has_started {
+                    self.state = State::Idle;
+                }
+            }
+            Verdict::Overdue => {
+                self.is_overdue = true;
+                let now = Instant::now();
+                self.fail_requests(|request| now - request.taken_at >= REFUSAL_TIMEOUT);
+            }
+            Verdict::Ended => self.state = State::Ended,
+        }
+        if self.state == State::Serving { Ok(()) } else { Err(Broken::Link) }
+    }
+}
