@@ -1,8 +1,6 @@
 # Bug 381: a power cut just after a long partition ends leaves a disk needing `accept-loss`
 
-Status: partly fixed.
-
-Known issue: if the power fails just as a gateway returns from a partition that was long enough for it to be `out`, while its guest writes, and one of that disk's keepers also loses its folder, the disk can stop until `kelpie cluster accept-loss`, although no write is lost.
+Status: fixed.
 
 ## How it showed
 
@@ -19,9 +17,10 @@ A keeper refuses to begin a move whose destination has a node that its own, newe
 
 That only holds briefs back, as the network may, so the models are unchanged. A takeover's first roster and an evacuation are exempt, since their destinations can't be changed. Whether an evacuation can still be misdated is among the [leads](../leads.md).
 
-## What is left, and what was tried
+The gateway is a newcomer itself, and as far behind, so it stores the joint roster all the same, and a takeover that hears every member finds that. So a takeover passes over a joint roster that is known to be old, if the highest
+that its first set has is that set alone (`Answers::before_stillborn_move`). Any takeover that doesn't hear the newcomers does the same, so the models cover it. The newcomers are still heard, and a later roster of theirs still wins.
 
-The gateway is a newcomer itself, and as far behind, so it stores the joint roster. A takeover that hears every member finds that.
+## What was tried
 
 Briefing newcomers only once a seat of the first set has stored the move was built (`State::seats_to_brief`), and this case then passed. It costs every move a round of syncs, and so shifts every simulation.
 Three tests in `salvage::rejoining` then failed before any host had rejoined: a block that `blocks_after_rejoins_with` expects on the two survivors was unreadable after the other three were lost. That wasn't traced, so the rule wasn't kept.
@@ -33,8 +32,9 @@ After a refusal, writes may wait for the step's limit of 3 s. Protocol: one more
 ## Tests
 
 In `old_sets::dates`, `a_power_cut_just_after_a_long_cut_has_ended_stops_no_log` failed without the fix, as did the schedules of `keepers_do_not_store_a_move_that_was_begun_by_an_old_epoch`.
-`a_move_that_was_refused_is_made_once_its_writer_has_the_news` checks that the log still follows. `a_move_that_only_its_outdated_writer_has_stored_stops_no_log` is expected to fail.
+`a_move_that_was_refused_is_made_once_its_writer_has_the_news` checks that the log still follows. `a_move_that_only_its_outdated_writer_has_stored_stops_no_log` failed without the second rule.
+`a_move_onto_an_absentee_is_passed_over_only_if_no_seat_of_the_first_set_has_it` is its control, in `log/answers.rs`.
 
 ## Attack
 
-A review read it, and ran nothing. The refusal comes before the promise, the mark and the roster, so it stores nothing, as if the brief were lost. It needs an epoch newer than the set's date, and a writer that has that epoch dates its set anew, so it doesn't last.
+A review read the first rule, and ran nothing. The refusal comes before the promise, the mark and the roster, so it stores nothing, as if the brief were lost. It needs an epoch newer than the set's date, and a writer that has that epoch dates its set anew, so it doesn't last.

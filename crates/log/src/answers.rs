@@ -102,8 +102,23 @@ impl Answers {
         if !chosen.is_at_least(&heard) {
             leads.extend(heard.nodes());
         }
-        (self.branch, self.roster) = (branch, Some(chosen));
+        self.branch = branch;
+        self.roster = Some(self.before_stillborn_move(&chosen).unwrap_or(chosen));
         leads
+    }
+
+    /// The roster that the first set has, if this one only begins a move that none of them has stored, onto a node that
+    /// has been done without. A writer that was cut off stores such a roster on itself, and it would pass for an old one.
+    /// To go on from the first set's is what any takeover does that doesn't hear the newcomers.
+    fn before_stillborn_move(&self, joint: &Roster) -> Option<Roster> {
+        if joint.next.is_none() || !joint.is_known_to_be_old(&self.view) {
+            return None;
+        }
+        let standings = joint.seats.iter().filter_map(|&seat| self.standing_of(seat));
+        let highest = standings.filter_map(|it| it.roster.as_ref()).max_by_key(|roster| roster.stamp)?;
+        let is_before = highest.next.is_none() && highest.stamp < joint.stamp;
+        (is_before && (&highest.seats, &highest.ancestry) == (&joint.seats, &joint.ancestry))
+            .then(|| highest.clone())
     }
 
     /// The branch and the roster to go on from, by the answers that `counts` picks.
@@ -468,6 +483,22 @@ mod tests {
             let roster = answers.roster.as_mut().unwrap();
             (roster.next, (roster.epoch, roster.next_epoch)) = (Some(roster.seats.clone()), dates);
             assert_eq!(answers.verdict(), verdict, "{dates:?}");
+        }
+    }
+
+    #[test]
+    fn a_move_onto_an_absentee_is_passed_over_only_if_no_seat_of_the_first_set_has_it() {
+        let mut epoch = epoch_of(6);
+        epoch.losses.note_return(NodeId(5), 7);
+        for (holder, verdict) in [(NodeId(5), Weak), (NodeId(0), TooFew)] {
+            let mut answers = fence(&[Unproven; 5], epoch.clone());
+            let mut joint = answers.roster.clone().unwrap();
+            let newcomer = Seat { node: NodeId(5), incarnation: Incarnation(1), tenure: 15 };
+            (joint.stamp.serial, joint.next) = (1, Some([&joint.seats[1..], &[newcomer]].concat()));
+            answers.hear(NodeId(5), Standing { seat: Some(newcomer), ..Standing::default() });
+            let standing = answers.by_node.remove(&holder).unwrap();
+            answers.hear(holder, Standing { roster: Some(joint), ..standing });
+            assert_eq!(answers.verdict(), verdict, "{holder}");
         }
     }
 

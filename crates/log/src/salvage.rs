@@ -19,11 +19,10 @@ pub(crate) const LOST_TAIL_MAX: u64 = 1 << 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salvage {
     /// Higher than that of any earlier salvage of the log, even one that no keeper which is left has heard of.
-    /// One that only follows a restore has its predecessor's, since it stands for no accepted loss.
     pub number: u16,
-    /// How many times the cluster had been restored by then.
+    /// In format 9, how many times the cluster had been restored by then.
     restores: u16,
-    /// No keeper was given up. They may have been restored to an earlier moment than some holder, or only moved.
+    /// Format 9 counted a restore as a salvage, though no keeper was given up. It has its predecessor's number.
     pub only_follows_restore: bool,
     /// The mark that it began from. Lost records may have had any later position, even those of the records
     /// that it took up: the keepers that are left can't tell whether those were ever committed.
@@ -37,30 +36,10 @@ impl Salvage {
         let marks = answers.holdings().filter_map(|(_, holdings)| holdings.mark);
         Self {
             number: previous.max().unwrap_or(0).saturating_add(1).max(accepted),
-            restores: u16::try_from(answers.view.undone.len()).unwrap_or(u16::MAX),
+            restores: 0,
             only_follows_restore: false,
             intact_through: marks.max().unwrap_or_default(),
         }
-    }
-
-    /// What a weak takeover must count as, if it may be the log's first since its keepers were restored. A host
-    /// with a later backup than theirs has objects from records that they never heard of.
-    pub(crate) fn after_restore(answers: &Answers) -> Option<Self> {
-        let (roster, gap) = (answers.roster.as_ref()?, answers.view.undone.last()?);
-        let (salvage, previous) = (Self::of(answers), roster.salvages.last());
-        let has_gone_on =
-            roster.epoch >= gap.end || previous.is_some_and(|it| it.restores >= salvage.restores);
-        if has_gone_on || roster.survives(|seat| answers.trust(seat) != Trust::Trusted) {
-            return None;
-        }
-        // Only the last one is recorded, so it must stand for an earlier one that wasn't.
-        let hides_a_loss =
-            roster.is_salvage_unrecorded && previous.is_some_and(|it| !it.only_follows_restore);
-        Some(Self {
-            number: previous.map_or(0, |it| it.number),
-            only_follows_restore: !hides_a_loss,
-            ..salvage
-        })
     }
 
     /// The branch that a salvage of format 9 stands for. Every keeper that stored it must arrive at the same.

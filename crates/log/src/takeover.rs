@@ -391,10 +391,6 @@ pub(crate) fn restamp(
                 };
                 must_store.extend(Some(*seat).filter(|seat| !seat.is_vacant()));
             }
-            if let Some(salvage) = Salvage::after_restore(answers) {
-                roster.salvages.push(salvage);
-                roster.is_salvage_unrecorded = true;
-            }
         }
         // A salvage: those that have anything left of the log are the whole roster now.
         Verdict::TooFew => {

@@ -127,11 +127,6 @@ impl Writer {
         }
     }
 
-    /// The same as [`Self::record_branch`].
-    pub async fn record_salvage(&self, record: Payload, replay: &mut Replay) -> Result<(), Deposed> {
-        self.record_branch(record, replay).await
-    }
-
     /// Commits the user's record of a new branch, and adds it to `replay`. Only then does the roster stop asking for
     /// one, so whoever finishes a takeover that failed halfway is asked too. A tail may thus have several in a row.
     pub async fn record_branch(&self, record: Payload, replay: &mut Replay) -> Result<(), Deposed> {

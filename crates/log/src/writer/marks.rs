@@ -28,8 +28,7 @@ impl Writer {
         self.shared.state.borrow().tail.is_empty()
     }
 
-    /// Skips far ahead in a trimmed log. After a salvage, holders may have blocks from records that
-    /// were lost, and their positions must never be used again.
+    /// Skips far ahead in a trimmed log, to finish a salvage that format 9 began. Later ones branch instead.
     pub async fn leap(&self, distance: u64) -> Result<(), Deposed> {
         assert!(self.is_trimmed(), "a leap would drop records");
         let through = Position(self.last().0 + distance);

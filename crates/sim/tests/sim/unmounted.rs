@@ -309,3 +309,55 @@ fn a_disk_that_was_created_while_only_those_three_were_up_is_whole() {
         cluster.until_healthy(RECOVERY).await;
     });
 }
+
+#[test]
+fn a_deletion_that_only_the_unmounted_folders_have_stays_in_force() {
+    Cluster::simulate(0, Layout::of(8), async |cluster| {
+        let voters = cluster.server(0).status().await.unwrap().voters;
+        let (others, three): (Vec<_>, Vec<_>) =
+            cluster.nodes().partition(|&node| voters.contains(&cluster.member(node).name));
+        let disks = Vec::from_iter((0..200).map(|index| format!("disk{index}")));
+        for disk in &disks {
+            execute(&cluster, disk, DiskCommand::Create { size: SIZE }).await;
+        }
+        others.iter().for_each(|&node| cluster.machine(node).power_cut());
+        cluster.sleep(secs(10)).await;
+        let server = cluster.server(three[0]);
+        let deletions = disks.iter().map(async |disk| {
+            let deletion = server.execute(disk, DiskCommand::Delete { with_snapshots: true });
+            (cluster.rt().timeout(secs(20), deletion).await == Ok(Ok(()))).then_some(disk)
+        });
+        let deleted = Vec::from_iter(futures::future::join_all(deletions).await.into_iter().flatten());
+        assert!(!deleted.is_empty(), "no disk has its log and its shard on those three");
+        three.iter().for_each(|&node| cluster.machine(node).power_cut());
+        others.iter().for_each(|&node| cluster.start(node));
+        let folders = start_unmounted_beside_dead(&cluster, &three, 1).await;
+        mount_and_restart(&cluster, &folders).await;
+        cluster.until_healthy(RECOVERY).await;
+        for disk in deleted {
+            assert!(cluster.server(others[0]).open(disk).await.is_err(), "{disk} is back");
+        }
+    });
+}
+
+#[test]
+fn an_old_backup_in_the_place_of_an_emptied_folder_brings_nothing_back() {
+    for is_repaired in [false, true] {
+        Cluster::simulate(0, Layout::of(8), async |cluster| {
+            write_slots(&create(&cluster, "disk", 0).await, SLOTS, 1).await;
+            let keepers = locate(&cluster, "disk").await.0;
+            let backups =
+                Vec::from_iter(keepers[..2].iter().map(|&it| (it, cluster.machine(it).drive().copy())));
+            if is_repaired {
+                start_unmounted(&cluster, &keepers[..2]).await;
+                cluster.until_healthy(RECOVERY).await;
+            }
+            write_slots(&open(&cluster, "disk").await, SLOTS, 2).await;
+            cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+            cluster.nodes().filter(|node| !keepers[..2].contains(node)).for_each(|node| cluster.start(node));
+            start_unmounted(&cluster, &keepers[..2]).await;
+            mount_and_restart(&cluster, &backups).await;
+            expect_recovery(&cluster, 2).await;
+        });
+    }
+}

@@ -133,9 +133,7 @@ fn keepers_do_not_store_a_move_that_was_begun_by_an_old_epoch() {
 }
 
 /// With a keeper emptied, the takeover hears every member, and so the gateway too.
-// Known issue: bug 381.
 #[test]
-#[should_panic(expected = "the gateway's own roster stops the log")]
 fn a_move_that_only_its_outdated_writer_has_stored_stops_no_log() {
     Cluster::simulate(0, layout(10, 10), async |cluster| {
         let (_guest, keepers) = end_a_long_cut(&cluster, Write::BeforeTheCutEnds, false).await;
