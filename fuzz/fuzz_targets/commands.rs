@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use kelpie_front::{CacheMode, ClusterCommand, Control, DiskCommand, Error, Exports, Limits, Volume};
+use kelpie_front::{ClusterCommand, Control, DiskCommand, Error, Exports, Limits, Volume};
 use kelpie_fuzz::cluster::{Cluster, execute};
 use kelpie_node::{Handle, Node};
 
@@ -41,7 +41,7 @@ enum Step {
     Flush,
     Leave,
     Open(String),
-    Create(Number, bool),
+    Create(Number),
     Clone,
     Resize(Number),
     Limit(Option<Number>, Option<Number>, Number),
@@ -68,7 +68,7 @@ struct Guest {
 impl Guest {
     async fn volume(&mut self, node: &Node, disk: usize) -> Result<&Handle, Error> {
         if let Entry::Vacant(vacant) = self.volumes.entry(disk) {
-            vacant.insert(node.open(NAMES[disk]).await?);
+            vacant.insert(node.open_by_name(NAMES[disk]).await?);
         }
         Ok(&self.volumes[&disk])
     }
@@ -76,9 +76,8 @@ impl Guest {
     async fn take(&mut self, node: &Node, disk: usize, step: Step) -> Result<(), Error> {
         let snapshot = "s".to_owned();
         let command = match step {
-            Step::Create(size, back) => {
-                let cache = if back { CacheMode::Writeback } else { CacheMode::Writethrough };
-                execute(node, NAMES[disk], DiskCommand::Create { size: size.get(), cache }).await?;
+            Step::Create(size) => {
+                execute(node, NAMES[disk], DiskCommand::Create { size: size.get() }).await?;
                 self.given[disk].clear();
                 return Ok(());
             }
@@ -137,7 +136,10 @@ impl Guest {
             }
             Step::Flush => drop(self.volume(node, disk).await?.flush().await),
             Step::Leave => drop(self.volumes.remove(&disk)),
-            Step::Open(name) => drop(node.describe(&name).await),
+            Step::Open(name) => {
+                let export = node.url(&name, None).await.map_or(name, |given| given.export);
+                let _ = node.describe(&export).await;
+            }
             Step::Locate(offset) => drop(node.locate(NAMES[disk], offset.get()).await),
             Step::Rates(rate) => {
                 let rate = Some(rate.get());

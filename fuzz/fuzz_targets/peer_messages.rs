@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use arbitrary::Arbitrary;
 use bytes::Bytes;
 use kelpie_env::{MESSAGE_SIZE_MAX, Service};
-use kelpie_front::{Control, DiskCommand, Exports, Volume};
+use kelpie_front::{Control, DiskCommand, Volume};
 use kelpie_fuzz::Splice;
 use kelpie_fuzz::cluster::{Cluster, execute};
 use kelpie_peers::Kind;
@@ -27,11 +27,11 @@ struct Message {
 async fn work(cluster: &Cluster) {
     let [a, b, c] = &cluster.nodes[..] else { unreachable!() };
     execute(a, "a", DiskCommand::Create { size: 1 << 30 }).await.unwrap();
-    let volume = b.open("a").await.unwrap();
+    let volume = b.open_by_name("a").await.unwrap();
     volume.write(0, vec![1; 4096].into(), false).await.unwrap();
     execute(c, "a", DiskCommand::CreateSnapshot { snapshot: "s".into() }).await.unwrap();
     volume.write(0, vec![2; 4096].into(), false).await.unwrap();
-    c.open("a@s").await.unwrap().read(0, 4096).await.unwrap();
+    c.open_by_name("a@s").await.unwrap().read(0, 4096).await.unwrap();
     a.check_disk("a", Default::default()).await.unwrap();
     a.status().await;
 }

@@ -16,13 +16,15 @@ There was one kind of NBD listener, and it served bare names beside reserved exp
 the same refusal, whether or not there is such a disk. The guide and the packaged file send VMs there or to a socket of their own, and call `--nbd` and `--vhost-dir` the tools' ways in.
 `scripts/demo-vm` uses a socket of its own, for which `kelpie up` gives each node a `--socket-dir`. `--nbd` means what it did, so an operator who has VMs on it must move them.
 
+Since then bare names have [gone](../disk-urls.md), so every port is of that kind, and `--vm-nbd` is another name for `--nbd`.
+
 ## Cost
 
 One more flag. A VM gets a snapshot by way of a reserved clone.
 
 ## Tests
 
-`the_port_for_vms_lists_nothing_and_opens_only_reserved_exports`, which fails if that listener is given the tools' scope. The original case, pointed at the new port, lists, reads and writes nothing.
+`a_bare_name_is_refused_with_the_new_usage_at_every_port_and_none_is_listed`, which fails if that listener is given the tools' scope. The original case, pointed at the new port, lists, reads and writes nothing.
 
 ## Attack
 

@@ -28,7 +28,7 @@ pub enum Op {
         life: Life,
         /// The gateway's newest.
         epoch: u64,
-        /// Its part in the disk's reservation, unless it came by the bare name.
+        /// Its part in the disk's reservation, unless it came by a URL.
         part: Option<Position>,
     },
     /// A command, checked before it was appended.

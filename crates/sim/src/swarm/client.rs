@@ -32,7 +32,7 @@ pub enum Request {
     Flush,
 }
 
-/// What is owed to a client of a reserved export, where that differs from a bare name's.
+/// What is owed to a client of a reserved export, where that differs from a URL's.
 #[derive(Clone)]
 pub struct VmTerms {
     pub waits_out_outages: bool,

@@ -214,7 +214,7 @@ fn a_block_can_be_read_while_a_write_to_another_waits_for_room() {
     read_beside_a_refused_write(PIECE);
 }
 
-/// A bare name whose first blocks are saved, with two connections at n0, on drives that are full from now on.
+/// An unreserved disk whose first blocks are saved, with two connections at n0, on drives that are full from now on.
 async fn connect_twice(cluster: &Cluster) -> [Guest; 2] {
     let guest = create(cluster, "disk", 0).await;
     guest.write(0, block(1).repeat(PIECE as usize / BLOCK)).await.unwrap();

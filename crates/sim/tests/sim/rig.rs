@@ -108,7 +108,7 @@ pub async fn create_reserved(cluster: &Cluster, disk: &str, gateway: usize) -> G
     open_reserved(cluster, disk, gateway).await
 }
 
-/// Ends the reservation at `gateway`, so that the bare name opens again.
+/// Ends the reservation at `gateway`, so that URLs open again.
 pub async fn release(cluster: &Cluster, disk: &str, gateway: usize) {
     let (node, disk) = (cluster.member(gateway).name.clone(), disk.to_owned());
     let command = ReservationCommand::Detach { node, force: true };
