@@ -31,6 +31,8 @@ pub(crate) enum Command {
     Flatten,
     /// The one part of a description that a ticket needs. The whole grows with the snapshots.
     CountCommands,
+    /// The one part that a URL needs. Unlike a description, it doesn't wait to hear from a silent gateway.
+    FindLastRollback,
 }
 
 /// Whether a disk is to make a checkpoint before it is described.
@@ -55,6 +57,7 @@ pub(crate) enum Reply {
     Forgotten,
     Reservation(Box<ReservationOutcome>),
     Counted(u64),
+    RolledBackAt(Position),
 }
 
 /// A disk's reservation on either side of a command, which may have changed nothing.

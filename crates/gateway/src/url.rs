@@ -80,18 +80,21 @@ pub(crate) fn ended_if_gone(error: Error) -> Error {
 }
 
 impl Gateway {
-    /// Asks the disk's writer, and changes nothing.
+    /// It changes nothing in the disk's log.
     pub async fn make_url(
-        &self,
+        self: &Rc<Self>,
         disk: DiskId,
         name: &str,
         snapshot: Option<&str>,
         deadline: Instant,
     ) -> Result<Rc<Url>, Error> {
-        let meta = self.describe(disk, Settle::No, deadline).await?.meta;
         let target = match snapshot {
-            None => Target::Disk { rolled_back: meta.rolled_back },
+            None => {
+                let found = self.rt().deadline(deadline, self.disk(disk).find_last_rollback()).await;
+                Target::Disk { rolled_back: found.map_err(|_| Error::Unavailable)?? }
+            }
             Some(snapshot) => {
+                let meta = self.describe(disk, Settle::No, deadline).await?.meta;
                 let snapshot = meta.snapshot(snapshot).ok_or(Refusal::NoSuchSnapshot)?;
                 Target::Snapshot { name: snapshot.name.clone(), position: snapshot.position }
             }

@@ -58,6 +58,14 @@ impl Gateway {
                 Command::Act { ticket, seen, action, objection, .. } => {
                     disk.act(&session, ticket, seen, action, objection.map(|boxed| *boxed)).await
                 }
+                Command::FindLastRollback => {
+                    session.writer.confirm().await?;
+                    let reply = match &*session.head.borrow() {
+                        head if head.deleted => Reply::Refused(Refusal::NoSuchDisk),
+                        head => Reply::RolledBackAt(head.rolled_back),
+                    };
+                    session.commit_commands().await.map(|()| reply)
+                }
                 Command::Flatten => disk.flatten(&session).await.map(|()| Reply::Done),
             }
         };

@@ -41,6 +41,7 @@ mod sweep;
 pub(crate) mod tail_snapshot;
 mod takeover;
 mod trickle;
+mod url;
 mod write;
 
 use std::cell::{Cell, RefCell};

@@ -100,7 +100,7 @@ impl Disk {
     ) -> Option<Result<(), Reply>> {
         let writer = &stopped.writer;
         writer.confirm().await.ok()?;
-        if let Command::Describe(_) | Command::CountCommands = command {
+        if let Command::Describe(_) | Command::CountCommands | Command::FindLastRollback = command {
             return Some(Err(Reply::Stopped { refusal: refusal(stopped), seen: seen_now(stopped) }));
         }
         let through = writer.last();

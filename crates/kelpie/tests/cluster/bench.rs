@@ -5,10 +5,10 @@ use crate::harness::*;
 #[test]
 fn the_recorded_host_makes_clones_and_snapshots_its_disks_and_reads_what_it_wrote() {
     let cluster = Cluster::start(3);
-    let (api, nbd) = (cluster.flag(0, "api"), cluster.flag(0, "nbd"));
+    let api = cluster.flag(0, "api");
     let manage = format!("$KELPIE --api {api} --secret-file secret");
     let report = cluster.run(&format!(
-        "bench host 'nbd://{nbd}/{{}}' --manage '{manage}' --span 1M --speed 0.2 --duration 4s --at 2s --run true"
+        "bench host --manage '{manage}' --span 1M --speed 0.2 --duration 4s --at 2s --run true"
     ));
     assert!(report["void"].is_null());
     assert_eq!(number(&report["disks"]), 67);
@@ -16,7 +16,8 @@ fn the_recorded_host_makes_clones_and_snapshots_its_disks_and_reads_what_it_wrot
     assert_eq!(report["after"]["seconds"], 2.0);
     assert!(number(&report["after"]["worst_disk"]["durable_writes"]) > 0);
 
-    let later = cluster.run(&format!("bench nbd://{nbd}/bench-00 --after-host --mix mixed --requests 200"));
+    let url = cluster.url(0, "bench-00");
+    let later = cluster.run(&format!("bench {url} --after-host --mix mixed --requests 200"));
     assert_eq!(number(&later["totals"]["ios"]), 200);
 
     assert_eq!(cluster.names("disk list").len(), 67 + 3);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use kelpie_api::{Client, ClientError, Key};
 use kelpie_env::{Address, Bounds, Lane, Local, NetError, Network, Rt};
-use kelpie_front::{CacheMode, DiskCommand};
+use kelpie_front::DiskCommand;
 use kelpie_os::{PeerNetwork, Secret};
 use kelpie_types::{ClusterId, Coverage, DiskId, NodeId, ObjectId, Position, Slot, codec};
 
@@ -277,15 +277,15 @@ fn a_peer_that_sends_absurd_requests_aborts_no_node() {
     let image = cluster.fill("vm", MIB);
     let disk = number(&cluster.run("disk show vm")["id"]) as u64;
     let long = "x".repeat(100_000);
-    let summary = (&long, 0u64, 512u64, CacheMode::Writethrough, None::<()>, 0u64, Vec::<String>::new());
+    let summary = (&long, 0u64, 512u64, false, None::<()>, 0u64, Vec::<String>::new());
     // Enums are their variants' numbers: a change that reserves, and commands that snapshot and resize.
     let requests = [
         (CATALOG, codec::encode(&(0u64, 3u8, 0u8, summary))),
-        (DISK, codec::encode(&(disk, 1u8, 1u64, 0u64, 2u8, &long, 0u64, None::<()>))),
-        (DISK, codec::encode(&(disk, 1u8, 2u64, 0u64, 0u8, u64::MAX, None::<()>))),
-        (DISK, codec::encode(&(disk, 1u8, 4u64, u64::MAX, 2u8, "from the future", 0u64, None::<()>))),
+        (DISK, codec::encode(&(disk, 1u8, 1u64, 0u64, 2u8, &long, 0u64, None::<()>, false))),
+        (DISK, codec::encode(&(disk, 1u8, 2u64, 0u64, 0u8, u64::MAX, None::<()>, false))),
+        (DISK, codec::encode(&(disk, 1u8, 4u64, u64::MAX, 2u8, "from the future", 0u64, None::<()>, false))),
         // This one is sane, and shows that the others get as far as they are meant to.
-        (DISK, codec::encode(&(disk, 1u8, 3u64, 0u64, 2u8, "sane", 0u64, None::<()>))),
+        (DISK, codec::encode(&(disk, 1u8, 3u64, 0u64, 2u8, "sane", 0u64, None::<()>, false))),
     ];
     kelpie_os::run(async |rt| {
         let peer = Impostor::new(&rt, &cluster);

@@ -26,7 +26,7 @@ fn seconds(cluster: &Cluster, series: &str) -> f64 {
 fn writes_that_wait_for_a_frozen_keeper_are_put_down_to_it_in_few_lines() {
     const WRITES: usize = 100;
     let mut cluster = Cluster::plan(3, &[("slow-request", "500ms")]).launch();
-    cluster.run("disk create vm --size 16M --cache writethrough");
+    cluster.run("disk create vm --size 16M");
     let mut client = cluster.connect(0, "vm");
     client.write(0, &pattern(BLOCK)).unwrap();
 
