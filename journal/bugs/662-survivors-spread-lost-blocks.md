@@ -1,8 +1,6 @@
 # Bug 662: a block that could be read after `accept-loss` becomes an error when recovery catches up
 
-Status: open.
-
-Known issue: if recovery is paused or behind when `accept-loss` is run, or a survivor's drive stalls just then, a block that a given-up write had overwritten can read its earlier contents at first, and become an error later. No read is wrong. Copy such a disk out at once, and trust only a `kelpie check` that follows the end of recovery.
+Status: fixed.
 
 ## How it showed
 
@@ -34,7 +32,12 @@ Two other remedies were only thought through:
 - Moving a label on only when the salvages have ended closes the lead's gap, but not the control's, nor that of a drive which leaves a moment later.
 - Every survivor could screen its copies after a salvage. But a screening trusts the copies of nodes that aren't screening, and here there would be none.
 
+## Fix
+
+The likely reason was right: the model's shortest counterexample without block-by-block comparison is that drop. A fetch now never replaces a block, whether or not a loss has been accepted, so it asks no keeper.
+Copies of a salvaged disk's old objects are compared block by block before one is dropped, and a reader doesn't take one copy's *gone* for an answer ([the decision](../giving-up.md)).
+
 ## Tests
 
-`a_survivors_drive_that_leaves_as_a_loss_is_accepted_destroys_no_block`, `a_survivors_drive_that_serves_throughout_a_salvage_destroys_no_block` and `hosts_that_replace_the_lost_ones_before_recovery_catches_up_destroy_no_block` are expected to fail.
-The last fails with the guard too. All first check that no read gives a lost record's block.
+`a_survivors_drive_that_leaves_as_a_loss_is_accepted_destroys_no_block`, `a_survivors_drive_that_serves_throughout_a_salvage_destroys_no_block` and `hosts_that_replace_the_lost_ones_before_recovery_catches_up_destroy_no_block` were the expected failures.
+They took the moment of the loss from the drive's label, which no longer changes then, and now take it from the node's epoch. All first check that no read gives a lost record's block.

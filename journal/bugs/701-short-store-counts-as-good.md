@@ -1,8 +1,6 @@
 # Bug 701: Health is `ok` for a node whose data file is missing, cut short, or from a backup of a running node
 
-Status: partly fixed.
-
-Known issue: if a file-by-file backup of a running node's `--drive` is copied over that drive's files in place, and the node ran for less than ten minutes after the backup, or if the file system has no birth times, health is `ok` although some of its blocks are missing, until the scrubber reaches them. Two more losses can then lose saved data. Run `kelpie check --repair` after any restore.
+Status: fixed.
 
 ## How it showed
 
@@ -12,7 +10,7 @@ A tester stopped a node, and removed `store-data-0`, cut it to 1 MiB, or restore
 
 A store believes its log, and reads no block at its start. Recovery compares only what the logs say. So only the scrubber found the damage, which can take 14 days.
 
-## Fix
+## First fixes
 
 If a store's data files end before a page that isn't spare, or the node [starts on a copy](../../docs/epochs.md#folders-that-are-copies) of its data directory, each such drive reads all its copies once (`drives/src/unread.rs`). Damage is marked, and so repaired.
 Health isn't `ok` until then. The doubt is saved in `seen-damage` before the drive serves, so it outlasts a restart.
@@ -22,7 +20,7 @@ So a drive that is restored alone is read, however often its node restarts befor
 
 The tester's remedy was to list all copies as seen damaged. Those are read at 4 MiB/s, wait for `check --repair`, and count as damaged to other nodes, which after a restore of every host would leave no good copy of anything.
 
-## What is left
+## What those left
 
 The signs need birth times. A backup that is copied over a drive's files in place keeps theirs, so it is told only if `drive-origin` was made afresh after the backup. A backup from a release without that file isn't told either.
 The doubt is also lost if the node dies in the moment between opening a short store and saving it, or before the store in a restored data directory has opened but after its `origin` is renewed. Those two are only read.
@@ -31,20 +29,21 @@ The doubt is also lost if the node dies in the moment between opening a short st
 
 The two fixes above were built. The second fails for a backup that is copied back in place at once, as its test shows, and a shorter interval would only narrow that. Reading every drive at every start would close all, and keep health from `ok` for hours after each upgrade.
 
+## Fix
+
+A store notes its files' change times when it is at rest or closes, and a start that finds others reads all its copies ([the decision](../whole-stores.md)). That replaces both signs above, and needs no birth times.
+The doubt can't be lost any more, since it is the lack of a note, and none is made until the reading has ended.
+
 ## Cost
 
-After a restore, even of a stopped node, or a copying of its folder or of one drive, health isn't `ok` until its drives have been read, at up to 200 MiB/s each: six hours or more for 4 TiB. A restart begins that again. The node serves meanwhile.
-Each `--drive` has one small synced write every ten minutes.
-Format: another form of `seen-damage`, the file `drive-origin`, and plain bytes for the time in `origin`. Protocol: a flag in a node's report. Neither version was raised again.
+A store that is being written at a crash or a power cut is read too, and so is every store at the upgrade: six hours for 4 TiB, during which it serves and health isn't `ok`.
 
 ## Tests
 
-In `sim/unread_copies.rs`: `health_is_not_ok_until_a_data_file_that_was_lost_or_cut_short_is_made_good`, `health_is_not_ok_until_a_backup_of_a_running_node_is_made_good` and `a_restart_does_not_end_the_reading_of_a_restored_store`. All three fail without the fix, and the tester's cases pass with it.
-For a drive's own sign: `health_is_not_ok_until_a_backup_of_one_running_drive_is_made_good`, which was the expected failure, `health_is_not_ok_until_a_backup_that_was_copied_over_a_drive_is_made_good` and `a_restored_drive_is_read_although_its_node_restarts_before_it_opens`.
-`a_drive_is_not_read_after_a_crash_or_a_power_cut_nor_twice_after_a_restore` guards the other side. `health_is_not_ok_until_a_backup_that_was_copied_over_a_drive_at_once_is_made_good` is expected to fail.
-Bug 712's `a_drive_that_was_held_back_is_served_once_a_keeper_returns` had the placement of one seed written into it, which the new file's I/O changed. It now expects in each slot what it last saved there.
+In `sim/unread_copies.rs`, `health_is_not_ok_until_a_backup_that_was_copied_over_a_drive_at_once_is_made_good` was the expected failure. `no_crash_during_a_start_makes_a_restored_store_pass_for_whole` has the crashes that had only been read.
+`a_busy_store_is_read_after_a_crash_and_not_after_a_clean_stop` and `a_drive_at_rest_is_not_read_after_a_crash_or_a_power_cut_nor_twice_after_a_restore` guard the other side.
 
-## Attack
+## Attacks on the first fixes
 
 This was before drives had signs of their own. A tester killed two of five real nodes ten times under load, and no store was taken for short. A data file that was removed, one that was cut short, and a backup of a running node each began one reading, which two later restarts didn't repeat.
 Health became `ok` each time, `check` found nothing degraded or lost, and every block read well after two other hosts were emptied. Nothing was found.

@@ -1,8 +1,6 @@
 # Bug 772: `check` doesn't say which bytes are gone if every copy is damaged
 
-Status: open.
-
-Known issue: if every copy of an object has damaged blocks, as when a lost majority takes a large write that had yet to be written back, `check` names the object but not the bytes that are gone. Reads of those fail. The [runbook](docs/runbook.md) says which 4 MiB to copy out and zero.
+Status: fixed.
 
 ## How it showed
 
@@ -12,14 +10,14 @@ A tester followed the runbook's "A lost majority" under load. A saved write of 2
 
 The salvage writes the staged write back as damaged. `check` works out lost blocks only for objects that are absent or behind (`node/check.rs`), and a holder doesn't answer `Missed` for a damaged copy. By reading, rot in all three copies of a block does the same.
 
-## What was tried
+## Fix
 
-Nothing was built. `Missed` could count damaged entries, but a check without `--repair` leaves the rot that it finds unmarked, and a suspect page may yet read well. The operator overwrites what is named, so a list that is wrong is worse than none.
+The operator overwrites what is named, so a list that is wrong is worse than none. A holder therefore counts a damaged block as missed only once it has [proved that no node has it](773-damage-cannot-be-dismissed.md), and until then gives no answer.
+If any node that is up gives none, the finding says that the bytes can't be told yet. A plain check leaves rot unmarked, so that takes `check --repair`.
 
-## Cost
-
-None.
+The blocks that a lost record has replaced in every copy weren't named either, and now are. They are looked up twice, since a guest's write may rightly free one in between.
 
 ## Tests
 
-`a_check_names_the_bytes_of_a_large_write_that_was_lost` is expected to fail.
+In `losses`: `a_check_names_the_bytes_of_a_large_write_that_was_lost`, which was the expected failure; `a_block_that_has_rotted_in_every_copy_is_named_and_can_be_dismissed`, which had only been read;
+`blocks_that_have_rotted_in_different_copies_are_not_named_as_lost`; and the two `a_block_that_a_lost_write_replaced..._is_an_error_and_counts_as_lost`.

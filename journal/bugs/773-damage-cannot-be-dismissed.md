@@ -1,8 +1,6 @@
 # Bug 773: `dismiss-loss` can't make health `ok` if every copy is damaged
 
-Status: open.
-
-Known issue: if a block is damaged in every copy, as when a lost majority takes a large write, `cluster dismiss-loss` succeeds but health stays `degraded`, saying that damaged blocks are being replaced, and `recovery watch` doesn't end. Zero that object's 4 MiB, as the [runbook](docs/runbook.md) says.
+Status: fixed.
 
 ## How it showed
 
@@ -12,14 +10,17 @@ With [bug 772](772-damaged-bytes-are-not-named.md). After `dismiss-loss`, the te
 
 Health counts damaged copies, and the recovery that keeps trying to mend them, whether or not the loss has been dismissed (`status/problems.rs`).
 
-## What was tried
+## Fix
 
-Nothing was built. A holder reports only a count. To leave that out after a dismissal would also hide damage that can be mended, and health would be `ok` with two good copies. Holders would first have to prove, block by block, that no node has a good one.
+To leave the count out after a dismissal would also hide damage that can be mended. So a holder that can't mend a copy asks every member that isn't out whether it has any of those blocks intact (`holder/recovery/lost_blocks.rs`).
+If none has, the copy counts as a loss and not as work, until its damage changes. The holder reports that as it does a ruined copy, so three homes start a survey, even after an earlier dismissal.
+
+Such a home could never confirm a surplus copy, which kept recovery going too. It is now shown block by block to need nothing of that copy.
 
 ## Cost
 
-None.
+One call to every member for each such copy, again after each restart of its holder. Nothing is proved while a member is down.
 
 ## Tests
 
-`the_loss_of_a_large_write_can_be_dismissed` is expected to fail.
+In `losses`: `the_loss_of_a_large_write_can_be_dismissed`, which was the expected failure, and `a_block_that_has_rotted_in_every_copy_is_named_and_can_be_dismissed`, which goes on to add hosts, and to rot another block.

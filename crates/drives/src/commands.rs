@@ -26,8 +26,6 @@ pub enum CommandError {
     TooMany,
     #[error("it doesn't answer")]
     Silent,
-    #[error("it was away when `accept-loss` was run, and some of its disks' logs can't be asked about that")]
-    Unjudged,
     #[error(transparent)]
     Unusable(#[from] Unusable),
     #[error("the node's other drives have no room for its data; add one first, or drain the whole node")]
@@ -92,12 +90,6 @@ impl Drives {
         if let Some(other) = data_store.and_then(|(volume, ours)| volume.other_cluster(ours)) {
             return Err(Unusable::OtherCluster(other).into());
         }
-        if let Some(volume) = drive.volume().filter(|_| claimed.is_none()) {
-            let is_stray = self.is_stray(&volume, drive.entry().losses_seen);
-            if self.rt.timeout(ADD_TIMEOUT, is_stray).await.map_err(|_| CommandError::Unjudged)? {
-                return Err(Unusable::Stray.into());
-            }
-        }
         entry.mount_point = claimed.as_ref().map(|claimed| claimed.mount_point.clone());
         self.save_registry(&entry).await?;
         drive.set_entry(entry);
@@ -153,12 +145,10 @@ impl Drives {
         if !(force || is_drained || drive.is_given_up.get()) {
             return Err(CommandError::NotDrained);
         }
-        let losses_seen = if drive.state() == DriveState::Ok { self.losses_seen_after(0) } else { 0 };
-        let entry = Entry { mode: Mode::Removed, losses_seen, ..drive.entry() };
+        let entry = Entry { mode: Mode::Removed, ..drive.entry() };
         // The settings may have come to name it since they were read, and would bring it back at the next start.
         self.save_registry(&entry).await?;
         drive.task.take();
-        drive.will_be_screened.set(false);
         drive.set_entry(entry);
         self.close(drive, DriveState::Removed, None);
         Ok(())

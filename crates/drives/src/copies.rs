@@ -46,8 +46,10 @@ impl Drives {
         for volume in self.order(object) {
             match volume.attempt(volume.store.read(object, version, blocks)).await {
                 None | Some(Err(ReadError::Unknown)) => {}
-                Some(Err(error @ (ReadError::Behind | ReadError::Damaged))) => refusal = error,
-                Some(answer) => return answer,
+                // After a salvage, even a block that is gone from one copy may be in another.
+                Some(Err(error)) if refusal != ReadError::Gone => refusal = error,
+                Some(Err(_)) => {}
+                Some(Ok(blocks)) => return Ok(blocks),
             }
         }
         Err(refusal)
@@ -71,8 +73,13 @@ impl Drives {
         self.on_best(object, async |store| store.has_outrun(object, pins).await).await.unwrap_or(false)
     }
 
-    pub async fn missed(&self, object: ObjectId, pins: &[Pin]) -> Result<Vec<BlockMask>, ReadError> {
-        self.read_best(object, async |store| store.missed(object, pins).await).await
+    pub async fn missed(
+        &self,
+        object: ObjectId,
+        pins: &[Pin],
+        counts_gone: bool,
+    ) -> Result<Vec<BlockMask>, ReadError> {
+        self.read_best(object, async |store| store.missed(object, pins, counts_gone).await).await
     }
 
     pub async fn unwritten(
@@ -121,14 +128,6 @@ impl Drives {
         self.read_best(object, async |store| store.find_damage(object).await).await
     }
 
-    pub async fn has_any_intact(
-        &self,
-        object: ObjectId,
-        wanted: &BTreeSet<(u16, Position)>,
-    ) -> Result<bool, ReadError> {
-        self.read_best(object, async |store| store.has_any_intact(object, wanted).await).await
-    }
-
     /// In any of the copies: a write may be only in a patch that there is no room to unite with the best.
     pub async fn has_any_write_intact(
         &self,
@@ -148,20 +147,8 @@ impl Drives {
         outcome
     }
 
-    pub async fn evidence(&self, object: ObjectId, intact_through: Position) -> Result<Evidence, ReadError> {
-        self.read_best(object, async |store| store.evidence(object, intact_through).await).await
-    }
-
-    pub async fn lift_shadows(&self, object: ObjectId, evidence: Evidence) -> Result<bool, ReadError> {
-        self.read_best(object, async |store| store.lift_shadows(object, evidence).await).await
-    }
-
-    pub async fn export_as_of(
-        &self,
-        object: ObjectId,
-        wanted: &[(u16, Position)],
-    ) -> Result<Vec<Block>, ReadError> {
-        self.read_best(object, async |store| store.export_as_of(object, wanted).await).await
+    pub async fn evidence(&self, object: ObjectId) -> Result<Evidence, ReadError> {
+        self.read_best(object, async |store| store.evidence(object).await).await
     }
 
     /// Those that the best copy has nothing for come from the others.
@@ -367,9 +354,8 @@ mod tests {
         let (env, mounts) = (process.env(), Rc::new(process.clone()));
         let config = Config { data_path: "/data".into(), paths: paths.into(), repair_after: Duration::MAX };
         world.run(async {
-            let drives = Drives::open(env.rt.clone(), env.folder, mounts, config, false, Default::default())
-                .await
-                .unwrap();
+            let drives =
+                Drives::open(env.rt.clone(), env.folder, mounts, config, Default::default()).await.unwrap();
             drives.set_cluster(ClusterId(1));
             env.rt.sleep(Duration::from_secs(1)).await;
             // Behind the mover's back. Each drive has one write, to a block of its own.

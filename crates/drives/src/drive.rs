@@ -22,8 +22,6 @@ pub struct Drive {
     pub is_given_up: Cell<bool>,
     /// It can't be opened before the node has joined, so the start mustn't wait for it.
     pub awaits_cluster: Cell<bool>,
-    /// Its node is rejoining, and started with it. The screening waits for it until it has served or is removed.
-    pub will_be_screened: Cell<bool>,
     volume: RefCell<Option<Rc<Volume>>>,
     /// Opens it, and then watches it.
     pub task: RefCell<Option<Task>>,
@@ -33,11 +31,13 @@ pub struct Drive {
 pub struct Volume {
     pub store: Store,
     pub seen_damage: SeenDamage,
+    /// It isn't known to be whole, until its copies have been [read](crate::unread).
+    pub is_unread: Cell<bool>,
+    /// Held while its files' times are saved.
+    pub noting: tokio::sync::Mutex<()>,
     pub folder: Rc<Tracked<dyn Folder>>,
     pub scope: Rc<Scope>,
     pub share: Cell<Share>,
-    /// What its label is known to say, if it has one.
-    pub losses_seen: Cell<Option<u64>>,
     pub is_draining: Cell<bool>,
     pub fullness: Cell<Fullness>,
     /// When it last refused a write for want of room.
@@ -56,14 +56,14 @@ pub struct Volume {
 impl Drive {
     pub fn new(entry: Entry) -> Rc<Self> {
         let state = if entry.mode == Mode::Removed { DriveState::Removed } else { DriveState::Opening };
-        let (cause, is_given_up, awaits_cluster, will_be_screened, volume, task) = Default::default();
+        let (cause, is_given_up, awaits_cluster, volume, task) = Default::default();
         Rc::new(Self {
             entry: entry.into(),
             state: state.into(),
             cause,
             is_given_up,
             awaits_cluster,
-            will_be_screened,
+
             volume,
             task,
         })
@@ -132,16 +132,18 @@ impl Volume {
     pub fn new(
         store: Store,
         seen_damage: SeenDamage,
+        is_untouched: bool,
         folder: Rc<Tracked<dyn Folder>>,
         scope: Rc<Scope>,
     ) -> Rc<Self> {
         Rc::new(Self {
             share: Cell::new(Share::of(0, store.usage())),
+            is_unread: Cell::new(!is_untouched && store.usage().objects > 0),
+            noting: tokio::sync::Mutex::default(),
             store,
             seen_damage,
             folder,
             scope,
-            losses_seen: Cell::default(),
             is_draining: Cell::default(),
             fullness: Cell::default(),
             refused_at: Cell::default(),

@@ -12,7 +12,6 @@ use kelpie_front::DriveState;
 
 use crate::Drives;
 use crate::drive::{Drive, Volume};
-use crate::opening::Unusable;
 use crate::timeouts::{
     BATCH_MAX, LOOK_INTERVAL, OVERDUE, PROBE_INTERVAL_BUSY, PROBE_INTERVAL_IDLE, PROBES_TO_RETURN, STALL,
     STALLED_LOOKS,
@@ -150,12 +149,6 @@ impl Drives {
             // If all have stalled, the first to answer is better than none.
             let is_needed = self.serving().iter().all(|other| other.store.stall() >= STALL);
             if probes.good.get() >= if is_needed { 1 } else { PROBES_TO_RETURN } {
-                if let Some(losses_seen) = volume.losses_seen.get().filter(|_| !self.is_being_screened.get())
-                    && self.is_stray(volume, losses_seen).await
-                {
-                    volume.scope.halt(&Unusable::Stray.to_string());
-                    continue;
-                }
                 tracing::info!(drive = self.path_of(drive), "a drive works again");
                 self.set_state(drive, DriveState::Ok, None);
                 has_late_merges = !batch_time.is_zero();
@@ -211,9 +204,8 @@ mod tests {
         let (env, mounts) = (process.env(), Rc::new(process.clone()));
         let config = Config { data_path: "/data".into(), paths: paths.into(), repair_after: Duration::MAX };
         world.run(async {
-            let drives = Drives::open(env.rt.clone(), env.folder, mounts, config, false, Default::default())
-                .await
-                .unwrap();
+            let drives =
+                Drives::open(env.rt.clone(), env.folder, mounts, config, Default::default()).await.unwrap();
             drives.set_cluster(ClusterId(1));
             env.rt.sleep(Duration::from_secs(1)).await;
             slow.set_latency(Duration::from_secs(1)..=Duration::from_secs(1));

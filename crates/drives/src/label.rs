@@ -1,10 +1,10 @@
 //! What a drive or a data directory says of itself.
 //!
 //! Two clusters number their disks alike, so the objects of one would pass for the other's. Any node of the
-//! cluster may serve its copies, unless a loss has been accepted behind its back.
+//! cluster may serve its copies.
 
 use kelpie_env::{FileError, Folder};
-use kelpie_types::{ClusterId, NodeId};
+use kelpie_types::ClusterId;
 use serde::{Deserialize, Serialize};
 
 use crate::mirrored;
@@ -28,7 +28,7 @@ pub async fn label_data_directory(data_folder: &dyn Folder, cluster: ClusterId) 
 
 /// Whether the folder has any of a store's files.
 pub async fn has_store(folder: &dyn Folder) -> Result<bool, FileError> {
-    Ok(folder.list().await?.iter().any(|name| name.starts_with("store-")))
+    Ok(folder.list().await?.iter().any(|name| name.starts_with(kelpie_store::FILE_PREFIX)))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,10 +36,6 @@ pub struct Label {
     /// Unset on a drive that has never been served.
     pub cluster: Option<ClusterId>,
     pub share: Share,
-    /// How many losses its cluster had accepted when it was last served.
-    pub losses_seen: u64,
-    /// The node that last served it.
-    pub served_by: Option<NodeId>,
 }
 
 impl Label {

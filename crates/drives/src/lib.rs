@@ -18,12 +18,11 @@ mod progress;
 mod registry;
 mod scope;
 mod seen_damage;
-mod strays;
 mod timeouts;
 mod unread;
 mod writes;
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
@@ -34,11 +33,10 @@ use drive::{Drive, Volume};
 use kelpie_env::{FileError, Folder, Mounts, Rt, Signal};
 use kelpie_front::{DriveState, NodeDrives};
 pub use kelpie_store::{peek_cluster as peek_store_cluster, peek_epoch as peek_store_epoch};
-use kelpie_types::{ClusterId, History, NodeId, Partition};
+use kelpie_types::{ClusterId, History, Partition};
 pub use label::{cluster_of, has_store, label_data_directory};
 pub use opening::Unusable;
 pub use seen_damage::Finding;
-pub use strays::Salvages;
 pub use writes::Transfer;
 
 /// The most drives that one node may list.
@@ -87,15 +85,9 @@ pub struct Drives {
     config: Config,
     data_folder: Rc<dyn Folder>,
     mounts: Rc<dyn Mounts>,
-    /// The node started on a copy of its data directory, so its drives may be from a backup too.
-    is_on_copy: bool,
     /// No drive but the data directory is served until this is known, since it may be another cluster's.
     cluster: Cell<Option<ClusterId>>,
     history: RefCell<History>,
-    node: Cell<Option<NodeId>>,
-    losses_accepted: Cell<u64>,
-    salvages: OnceCell<Box<dyn Salvages>>,
-    is_being_screened: Cell<bool>,
     listed: RefCell<Vec<Rc<Drive>>>,
     /// The volumes of the listed drives that are serving. It is replaced whole, so it can be held across a wait.
     serving: RefCell<Rc<[Rc<Volume>]>>,
@@ -103,6 +95,7 @@ pub struct Drives {
     changed: Signal,
     changes: RefCell<Changes>,
     mover: mover::Mover,
+    filled: writes::Filled,
     last_finding: Cell<Finding>,
     /// Held while a command is carried out.
     commands: tokio::sync::Mutex<()>,
@@ -116,7 +109,6 @@ impl Drives {
         data_folder: Rc<dyn Folder>,
         mounts: Rc<dyn Mounts>,
         config: Config,
-        is_on_copy: bool,
         history: History,
     ) -> Result<Rc<Self>, StartError> {
         let entries = registry::load(&*data_folder, &config).await?;
@@ -127,18 +119,14 @@ impl Drives {
             config,
             data_folder,
             mounts,
-            is_on_copy,
             cluster: Cell::default(),
             history: history.into(),
-            node: Cell::default(),
-            losses_accepted: Cell::default(),
-            salvages: OnceCell::new(),
-            is_being_screened: Cell::default(),
             listed: RefCell::new(entries.into_iter().map(Drive::new).collect()),
             serving: RefCell::default(),
             changed: Signal::default(),
             changes: RefCell::default(),
             mover: mover::Mover::default(),
+            filled: writes::Filled::default(),
             last_finding: Cell::default(),
             commands: tokio::sync::Mutex::default(),
         });

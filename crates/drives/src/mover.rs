@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{Signal, yield_now};
-use kelpie_store::WriteError;
+use kelpie_store::{Reconciled, WriteError};
 use kelpie_types::{BLOCK_SIZE, Block, Content, Coverage, ObjectId, Position};
 
 use crate::Drives;
@@ -150,14 +150,23 @@ impl Drives {
             target.attempt(target.store.verify(object)).await;
         }
         let mut is_settled = !best.damaged;
-        let (mut has_come_back, mut pause) = (false, Duration::ZERO);
+        let (mut has_come_back, mut has_gained, mut pause) = (false, false, Duration::ZERO);
+        let had_copy = target.store.info(object).is_some() || sources.len() > 1;
         for source in &sources {
             pause += self.copy_between(source, &target, object).await.unwrap_or_default();
+            let reconciled = reconcile(source, &target, object).await;
+            has_gained |= reconciled.as_ref().is_some_and(|it| it.has_gained);
             // The holder may have dropped it meanwhile, and doesn't expect to have it again.
             has_come_back |= source.store.info(object).is_none();
-            is_settled &= drop_source(source, &target, object);
+            let serves_all = reconciled.is_some_and(|it| it.lacking.is_empty());
+            is_settled &= drop_source(source, &target, object, serves_all);
         }
-        if self.info(object).is_some_and(|now| has_come_back || now.coverage != best.coverage) {
+        if had_copy && !sources.is_empty() {
+            self.filled.add(object);
+        }
+        // A lesser copy may have had blocks that the best had replaced.
+        has_gained |= has_come_back || (had_copy && is_settled && !Rc::ptr_eq(&target, &current));
+        if self.info(object).is_some_and(|now| has_gained || now.coverage != best.coverage) {
             self.changes.borrow_mut().gained.insert(object.partition());
             self.changed.notify();
         }
@@ -192,7 +201,7 @@ impl Drives {
             let has_data = |block: &&Block| matches!(block.content, Content::Data(_));
             let bytes = chunk.blocks.iter().filter(has_data).count() * BLOCK_SIZE;
             let gained = if from.is_none() { wanted.clone() } else { Coverage::default() };
-            let stored = target.attempt(transfer.merge(gained, chunk.blocks)).await?;
+            let stored = target.attempt(transfer.fill(gained, chunk.blocks)).await?;
             if stored == Err(WriteError::Full) {
                 self.note_refusal(target);
             }
@@ -204,13 +213,26 @@ impl Drives {
     }
 }
 
+/// Has the target serve all that the source does, once it covers as much. Either may have a lost record's block in
+/// the place of one that the other has, and that a salvaged disk names.
+async fn reconcile(source: &Volume, target: &Volume, object: ObjectId) -> Option<Reconciled> {
+    target.store.info(object)?.coverage.includes(&source.store.info(object)?.coverage).then_some(())?;
+    let evidence = source.attempt(source.store.evidence(object)).await?.ok()?;
+    let fetch = async |wanted: &[_]| {
+        let blocks = source.attempt(source.store.export_blocks(object, wanted)).await;
+        blocks.and_then(Result::ok).unwrap_or_default()
+    };
+    target.attempt(target.store.reconcile(object, &evidence, fetch)).await?
+}
+
 /// Removes the source's copy if it has nothing that the target's lacks, and says whether it is gone.
 /// Nothing waits between the look and the removal, and a merge that is under way there is refused.
-fn drop_source(source: &Volume, target: &Volume, object: ObjectId) -> bool {
+fn drop_source(source: &Volume, target: &Volume, object: ObjectId, serves_all: bool) -> bool {
     let Some(old) = source.store.info(object) else { return true };
     let new = target.store.info(object).filter(|_| target.is_serving());
     let is_covered = new.is_some_and(|new| {
-        !new.damaged && (new.coverage.includes(&old.coverage) || broken(Rule::MoveDropsGrownCopy))
+        !new.damaged
+            && ((serves_all && new.coverage.includes(&old.coverage)) || broken(Rule::MoveDropsGrownCopy))
     });
     if is_covered {
         source.store.remove(object);
@@ -236,9 +258,8 @@ mod tests {
         let (env, mounts) = (process.env(), Rc::new(process.clone()));
         let config = Config { data_path: "/data".into(), paths: paths.into(), repair_after: Duration::MAX };
         world.run(async {
-            let drives = Drives::open(env.rt.clone(), env.folder, mounts, config, false, Default::default())
-                .await
-                .unwrap();
+            let drives =
+                Drives::open(env.rt.clone(), env.folder, mounts, config, Default::default()).await.unwrap();
             drives.set_cluster(ClusterId(1));
             env.rt.sleep(Duration::from_secs(1)).await;
             let (object, coverage) = (ObjectId::default(), Coverage::span(Position(4), Position(5)));

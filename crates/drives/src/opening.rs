@@ -9,7 +9,6 @@ use kelpie_front::DriveState;
 use kelpie_store::{OpenError, Options, Store};
 use kelpie_types::{ClusterId, EpochId};
 
-use crate::Drives;
 use crate::drive::{Drive, Volume};
 use crate::health::HANGS;
 use crate::label::{self, Label};
@@ -17,7 +16,9 @@ use crate::placement::Share;
 use crate::progress::Tracked;
 use crate::registry::Entry;
 use crate::scope::Scope;
+use crate::seen_damage::SeenDamage;
 use crate::timeouts::{OPEN_INTERVAL, START_GRACE, START_TIMEOUT};
+use crate::{Drives, unread};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Unusable {
@@ -35,14 +36,6 @@ pub enum Unusable {
         "it is of an era that this node hasn't heard of ({0}); if it is a drill's, or from after the backup that the cluster was restored to, empty it"
     )]
     OtherEra(EpochId),
-    #[error(
-        "it was away when `accept-loss` was run, and its copies could destroy what survived; to bring them back, remove it and start a new node with it, as the runbook says under \"Drives that missed a loss\", or else empty it"
-    )]
-    Stray,
-    #[error(
-        "it comes from a node that is gone, and has copies of a disk whose log can't be taken over, which could destroy what survives of that; bring the log's keepers back, or run `kelpie cluster accept-loss`"
-    )]
-    Premature,
     #[error("{0}")]
     Halted(String),
     #[error(transparent)]
@@ -86,10 +79,20 @@ impl Drives {
     /// store's label against its identity.
     pub(crate) async fn open_data_directory(&self, drive: &Drive) -> Result<(), OpenError> {
         let folder = Tracked::new(self.data_folder.clone());
-        let store = Store::open(self.rt.clone(), folder.clone(), self.options()).await?;
-        let seen_damage = self.load_seen_damage(folder.clone(), &store, self.is_on_copy).await;
-        drive.load(Volume::new(store, seen_damage, folder, Scope::new(&self.rt)));
+        drive.load(self.open_volume(self.rt.clone(), folder, Scope::new(&self.rt)).await?);
         Ok(())
+    }
+
+    async fn open_volume(
+        &self,
+        rt: Rt,
+        folder: Rc<Tracked<dyn Folder>>,
+        scope: Rc<Scope>,
+    ) -> Result<Rc<Volume>, OpenError> {
+        let is_untouched = unread::is_untouched(&*folder).await;
+        let store = Store::open(rt, folder.clone(), self.options()).await?;
+        let seen_damage = SeenDamage::load(folder.clone(), &store, self.new_finding()).await;
+        Ok(Volume::new(store, seen_damage, is_untouched, folder, scope))
     }
 
     pub(crate) fn serve_data_directory(self: &Rc<Self>, drive: &Rc<Drive>) {
@@ -98,7 +101,7 @@ impl Drives {
         drive.task.replace(Some(self.rt.task(async move {
             futures::join!(
                 this.label_store(&volume),
-                this.read_unread_copies(&volume),
+                this.keep_known_whole(&volume),
                 this.watch(&watched, &volume)
             );
         })));
@@ -171,28 +174,22 @@ impl Drives {
         let label = match label {
             Some(label) => label,
             None => {
-                let label = Label { cluster: None, share: Share::default(), losses_seen: 0, served_by: None };
+                let label = Label { cluster: None, share: Share::default() };
                 label.save(&*folder).await?;
                 label
             }
         };
         let folder = Tracked::new(folder);
-        let store = Store::open(Rt(scope.clone()), folder.clone(), self.options()).await?;
-        let is_copy = self.may_be_from_backup(&*folder).await;
-        let seen_damage = self.load_seen_damage(folder.clone(), &store, is_copy).await;
-        let volume = Volume::new(store, seen_damage, folder, scope.clone());
-        volume.losses_seen.set(Some(label.losses_seen));
+        let volume = self.open_volume(Rt(scope.clone()), folder, scope.clone()).await?;
         drive.load(volume.clone());
         self.changed.notify();
 
         let cluster = self.changed.until(|| self.cluster.get()).await;
         // A bad read may have hidden the store's epoch until now, and an era may begin while it is being adopted.
         self.check_epoch(volume.store.epoch())?;
-        let label = self.adopt(drive, &volume, label, cluster).await?;
+        let label = self.adopt(&volume, label, cluster).await?;
         self.check_epoch(volume.store.epoch())?;
-        drive.will_be_screened.set(false);
         volume.share.set(label.share);
-        volume.losses_seen.set(Some(label.losses_seen));
         self.set_state(drive, DriveState::Ok, None);
         tracing::info!(
             drive = self.path_of(drive),
@@ -206,7 +203,7 @@ impl Drives {
         futures::join!(
             keep_records,
             self.label_store(&volume),
-            self.read_and_note_origin(&volume),
+            self.keep_known_whole(&volume),
             self.watch(drive, &volume)
         );
         unreachable!("a drive is watched for as long as it is open")
@@ -214,28 +211,14 @@ impl Drives {
 
     async fn keep_label(&self, volume: &Volume, mut label: Label) {
         loop {
-            let current = || Label {
-                cluster: self.cluster.get(),
-                losses_seen: self.losses_seen_after(label.losses_seen),
-                served_by: self.served_by_after(label.served_by),
-                ..label
-            };
+            let current = || Label { cluster: self.cluster.get(), ..label };
             let next = self.changed.until(|| Some(current()).filter(|&current| current != label)).await;
-            // The old label tests the drive. If that hangs unnoticed, the new one would land when it returns.
-            if next.losses_seen != label.losses_seen
-                && volume.attempt(label.save(&*volume.folder)).await.is_none()
-            {
-                self.changed.until(|| volume.is_serving().then_some(())).await;
-                continue;
-            }
             if let Err(error) = next.save(&*volume.folder).await {
                 tracing::warn!(%error, "can't bring a drive's label up to date");
                 self.rt.sleep(OPEN_INTERVAL).await;
                 continue;
             }
             label = next;
-            volume.losses_seen.set(Some(label.losses_seen));
-            self.changed.notify();
         }
     }
 
@@ -281,30 +264,14 @@ impl Drives {
         Ok(Claimed { folder, label, mount_point })
     }
 
-    /// Labels the drive as this cluster's, unless it is already, or holds objects that mustn't be served.
-    async fn adopt(
-        &self,
-        drive: &Drive,
-        volume: &Volume,
-        old: Label,
-        cluster: ClusterId,
-    ) -> Result<Label, Unusable> {
+    /// Labels the drive as this cluster's, unless it is already, or holds another's objects.
+    async fn adopt(&self, volume: &Volume, old: Label, cluster: ClusterId) -> Result<Label, Unusable> {
         let usage = volume.store.usage();
         // The store may have been copied in beside a good label.
         if let Some(other) =
             old.other_cluster(cluster).or(volume.other_cluster(cluster)).filter(|_| usage.objects > 0)
         {
             return Err(Unusable::OtherCluster(other));
-        }
-        if !drive.will_be_screened.get() && self.is_premature(volume, old.served_by).await {
-            return Err(Unusable::Premature);
-        }
-        if !drive.will_be_screened.get() && self.is_stray(volume, old.losses_seen).await {
-            return Err(Unusable::Stray);
-        }
-        self.halt_strays_beside_newer_drives().await;
-        if volume.scope.is_halted() {
-            return Err(Unusable::Stray);
         }
         if volume.other_cluster(cluster).is_some() {
             volume.store.label(cluster).await?;
@@ -313,12 +280,7 @@ impl Drives {
         let is_twin = self.serving().iter().any(|other| other.share.get() == old.share);
         let share =
             if old.cluster.is_none() || is_twin { Share::of(self.rt.random(), usage) } else { old.share };
-        let label = Label {
-            cluster: Some(cluster),
-            share,
-            losses_seen: self.losses_seen_after(old.losses_seen),
-            served_by: self.served_by_after(old.served_by),
-        };
+        let label = Label { cluster: Some(cluster), share };
         if label != old {
             label.save(&*volume.folder).await?;
         }

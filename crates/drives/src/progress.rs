@@ -73,6 +73,10 @@ impl Folder for Tracked<dyn Folder> {
         self.inner.list()
     }
 
+    fn change_times(&self, prefix: &str) -> Outcome<Vec<(String, u64)>> {
+        self.inner.change_times(prefix)
+    }
+
     fn remove(&self, name: &str) -> Outcome<()> {
         self.change(self.inner.remove(name))
     }

@@ -18,8 +18,8 @@ pub struct Entry {
     pub is_configured: bool,
     /// Where its file system was mounted when it was last opened.
     pub mount_point: Option<String>,
-    /// What its label would have said when it was removed. The data directory's store has none.
-    pub losses_seen: u64,
+    /// Format 9 kept a count here, and the layout is the same.
+    pub unused: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub enum Mode {
 
 impl Entry {
     pub fn new(path: Option<String>, is_configured: bool) -> Self {
-        Self { path, mode: Mode::Active, is_configured, mount_point: None, losses_seen: 0 }
+        Self { path, mode: Mode::Active, is_configured, mount_point: None, unused: 0 }
     }
 }
 

@@ -30,7 +30,7 @@ enum Saved {
     These(Vec<ObjectId>),
     /// Too many to list, so any copy may be among them.
     Any,
-    /// These, and the drive's other copies are [yet to be read](crate::unread).
+    /// Only format 9 wrote this. Such a store is [read](crate::unread) in any case.
     Unread(Vec<ObjectId>),
 }
 
@@ -43,7 +43,6 @@ pub struct Finding(u64);
 pub(crate) struct SeenDamage {
     folder: Rc<dyn Folder>,
     copies: RefCell<BTreeMap<ObjectId, Finding>>,
-    is_unread: Cell<bool>,
     is_saved: Cell<bool>,
     saving: Mutex<()>,
 }
@@ -58,7 +57,6 @@ impl SeenDamage {
                 Saved::Any
             }
         };
-        let is_unread = matches!(saved, Saved::Unread(_));
         let (objects, is_saved) = match saved {
             Saved::These(objects) | Saved::Unread(objects) => (objects, true),
             Saved::Any => {
@@ -68,7 +66,6 @@ impl SeenDamage {
         Self {
             folder,
             copies: RefCell::new(objects.into_iter().map(|object| (object, finding)).collect()),
-            is_unread: Cell::new(is_unread),
             is_saved: Cell::new(is_saved),
             saving: Mutex::default(),
         }
@@ -76,16 +73,6 @@ impl SeenDamage {
 
     pub fn finding(&self, object: ObjectId) -> Option<Finding> {
         self.copies.borrow().get(&object).copied()
-    }
-
-    pub fn is_unread(&self) -> bool {
-        self.is_unread.get()
-    }
-
-    pub fn set_unread(&self, is_unread: bool) {
-        if self.is_unread.replace(is_unread) != is_unread {
-            self.is_saved.set(false);
-        }
     }
 
     pub fn add(&self, object: ObjectId, finding: Finding) {
@@ -105,7 +92,8 @@ impl SeenDamage {
         !self.copies.borrow().is_empty() || !self.is_saved.get()
     }
 
-    pub async fn save(&self) {
+    /// Says whether it is saved.
+    pub async fn save(&self) -> bool {
         let _saving = self.saving.lock().await;
         if !self.is_saved.replace(true)
             && let Err(error) = self.write().await
@@ -113,12 +101,12 @@ impl SeenDamage {
             tracing::warn!(%error, "can't save which copies were found damaged");
             self.is_saved.set(false);
         }
+        self.is_saved.get()
     }
 
     async fn write(&self) -> Result<(), FileError> {
         let count = self.copies.borrow().len();
         let saved = match count {
-            0..=LISTED_MAX if self.is_unread() => Saved::Unread(self.objects()),
             // Without a file there is none to rot, which would put every copy in doubt.
             0 if self.folder.list().await?.iter().any(|name| name == FILE) => {
                 return self.folder.remove(FILE).await;

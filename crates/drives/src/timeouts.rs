@@ -23,12 +23,12 @@ pub const PROBES_TO_RETURN: u32 = 3;
 /// A drive that has refused a write for want of room is taken for full this long.
 pub const FULL_MEMORY: Duration = Duration::from_secs(5);
 
-/// How often a drive's sign of its origin is made afresh. A backup that is older is told even if it is restored in place.
-pub const ORIGIN_INTERVAL: Duration = Duration::from_secs(600);
+/// A store whose files haven't changed for this long is at rest.
+pub const REST: Duration = Duration::from_secs(1);
+/// How long a node that stops waits for a store to close.
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Between tries at opening a drive.
 pub const OPEN_INTERVAL: Duration = Duration::from_secs(5);
-/// Between questions to a log's keepers about its salvages.
-pub const SALVAGES_RETRY: Duration = Duration::from_secs(1);
 /// Once one drive is loaded, a start waits as long again for the others, and at least this.
 pub const START_GRACE: Duration = Duration::from_secs(2);
 /// How long a start waits for the first, and health for any.

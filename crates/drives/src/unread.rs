@@ -1,76 +1,96 @@
-//! Reading a drive's copies once, when its files give cause to doubt that they are all there.
+//! A store counts towards health only once it is known to be whole.
 //!
-//! A store's log says which pages have its blocks. A data file that is missing or short doesn't have them, and nor may
-//! one that was backed up a moment before the log was. The scrubber would take days to find that, while health said
-//! that two more hosts could be lost. The copies serve meanwhile, since every read checks its blocks.
+//! Its log says which pages have its blocks, and a start believes that. But a data file may be missing or short, or
+//! come from a backup that took it a moment before the log. The scrubber would need days to find that, while health said
+//! that two more hosts could be lost. Nothing in the files can show it, since a backup has all that they had.
+//!
+//! Their change times do: the kernel sets those at every write, and no tool that copies can set them back. So a store
+//! that is whole notes them whenever it comes to rest, and as it closes. A start that finds other times, or no note,
+//! reads every copy once. They serve meanwhile, since every read checks its blocks.
 
-use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{Folder, Pacer, birthmark};
-use kelpie_store::Store;
-use kelpie_types::ObjectId;
+use futures::future::join_all;
+use kelpie_env::{Folder, Pacer, small_file};
+use kelpie_store::FILE_PREFIX;
+use kelpie_types::{ObjectId, codec};
 
 use crate::Drives;
 use crate::drive::Volume;
-use crate::seen_damage::{SeenDamage, is_gone_or_sound};
-use crate::timeouts::ORIGIN_INTERVAL;
+use crate::seen_damage::is_gone_or_sound;
+use crate::timeouts::{CLOSE_TIMEOUT, REST};
 
 /// For each drive.
 const BYTES_PER_SECOND: u64 = 200 << 20;
-/// Shows that a drive's files are copies. A data directory has a file of its own for that, which says more.
-const ORIGIN: &str = "drive-origin";
+const NOTE: &str = "change-times";
+
+async fn change_times(folder: &dyn Folder) -> Option<Vec<u8>> {
+    Some(codec::encode(&folder.change_times(FILE_PREFIX).await.ok()?).into())
+}
+
+/// Whether the folder's store is just as a process left it that knew it to be whole. Ask before it is opened.
+pub(crate) async fn is_untouched(folder: &dyn Folder) -> bool {
+    let Ok(Some(noted)) = small_file::load(folder, NOTE).await else { return false };
+    change_times(folder).await.is_some_and(|times| times == noted)
+}
+
+impl Volume {
+    /// Says whether the note is saved. A failure only costs the next start a reading.
+    async fn note_times(&self, times: &[u8]) -> bool {
+        let _noting = self.noting.lock().await;
+        // What the reading has found, and had no room to mark, would be forgotten otherwise.
+        self.seen_damage.save().await && small_file::save(&*self.folder, NOTE, times).await.is_ok()
+    }
+}
 
 impl Drives {
-    pub(crate) async fn may_be_from_backup(&self, drive_folder: &dyn Folder) -> bool {
-        self.is_on_copy || birthmark::is_copy(drive_folder, ORIGIN).await
-    }
-
-    /// Saves any new doubt at once, since its cause won't show at the next start.
-    pub(crate) async fn load_seen_damage(
-        &self,
-        folder: Rc<dyn Folder>,
-        store: &Store,
-        is_copy: bool,
-    ) -> SeenDamage {
-        let seen_damage = SeenDamage::load(folder, store, self.new_finding()).await;
-        if (is_copy || store.was_cut_short()) && store.usage().objects > 0 {
-            tracing::warn!("a store's files are copies or were cut short, so all its blocks will be read");
-            seen_damage.set_unread(true);
-            seen_damage.save().await;
-        }
-        seen_damage
-    }
-
     /// Whether a drive in service has copies that can't be counted on until they have been read.
     pub fn has_unread_copies(&self) -> bool {
-        self.serving().iter().any(|volume| volume.seen_damage.is_unread())
+        self.serving().iter().any(|volume| volume.is_unread.get())
     }
 
-    pub(crate) async fn read_unread_copies(&self, volume: &Volume) {
-        if !volume.seen_damage.is_unread() {
-            return;
+    /// Has the stores make no more changes, so that the next start needn't read them. The process should then end.
+    pub async fn close_stores(&self) {
+        let close = async |volume: &Volume| {
+            volume.store.close().await;
+            volume.note_times(&change_times(&*volume.folder).await?).await.then_some(())
+        };
+        let serving = self.serving();
+        let whole = serving.iter().filter(|volume| !volume.is_unread.get());
+        join_all(whole.map(|volume| self.rt.timeout(CLOSE_TIMEOUT, close(volume)))).await;
+    }
+
+    /// Reads the copies if it must, and from then on notes the files' times at each rest. It never returns.
+    pub(crate) async fn keep_known_whole(&self, volume: &Volume) {
+        if volume.is_unread.get() {
+            tracing::info!(
+                "a store wasn't at rest when it was last used, or has changed since, so it will be read"
+            );
+            self.read_all_copies(volume).await;
+            volume.is_unread.set(false);
+            self.changed.notify();
         }
+        let (mut earlier, mut noted) = (None, None);
+        loop {
+            self.changed.until(|| volume.is_serving().then_some(())).await;
+            let times = change_times(&*volume.folder).await;
+            if let Some(now) = times.as_ref().filter(|_| times == earlier && times != noted)
+                && volume.note_times(now).await
+            {
+                noted = times.clone();
+            }
+            earlier = times;
+            self.rt.sleep(REST).await;
+        }
+    }
+
+    async fn read_all_copies(&self, volume: &Volume) {
         let pacer = Pacer::new(self.rt.clone(), Duration::ZERO);
         let copies = volume.store.scan(ObjectId::default(), usize::MAX);
         for object in copies.into_iter().map(|copy| copy.object) {
             while volume.attempt(self.mark_any_damage(volume, object, &pacer)).await.is_none() {
                 self.changed.until(|| volume.is_serving().then_some(())).await;
             }
-        }
-        volume.seen_damage.set_unread(false);
-        self.changed.notify();
-    }
-
-    /// The sign of a copy stays until the copies have been read, so no crash before that can lose the doubt.
-    pub(crate) async fn read_and_note_origin(&self, volume: &Volume) {
-        self.read_unread_copies(volume).await;
-        loop {
-            self.changed.until(|| volume.is_serving().then_some(())).await;
-            if let Err(error) = birthmark::renew(&*volume.folder, ORIGIN).await {
-                tracing::debug!(%error, "can't note a drive's origin");
-            }
-            self.rt.sleep(ORIGIN_INTERVAL).await;
         }
     }
 

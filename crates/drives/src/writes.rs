@@ -1,9 +1,12 @@
 //! Changing and removing the node's copies, wherever they are.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use futures::future::join_all;
-use kelpie_store::{ReadError, Space, WriteError};
+use kelpie_env::Signal;
+use kelpie_store::{Evidence, ReadError, Reconciled, Space, WriteError};
 use kelpie_types::{Block, Change, Coverage, ObjectId, Pin, Position};
 use smallvec::SmallVec;
 
@@ -22,9 +25,31 @@ pub struct Transfer<'a> {
 
 impl Transfer<'_> {
     /// Fails, changing nothing, if the copy has been removed or moved since the guard was made.
-    pub async fn merge(&self, coverage: Coverage, blocks: Vec<Block>) -> Result<(), WriteError> {
+    pub async fn fill(&self, coverage: Coverage, blocks: Vec<Block>) -> Result<(), WriteError> {
         let (volume, transfer) = self.target.as_ref().ok_or(WriteError::Interrupted)?;
-        self.drives.write(volume, &[self.object], transfer.merge(coverage, blocks)).await
+        self.drives.write(volume, &[self.object], transfer.fill(coverage, blocks)).await?;
+        if !self.coverage.spans().is_empty() {
+            self.drives.filled.add(self.object);
+        }
+        Ok(())
+    }
+}
+
+/// Copies that have been filled from others. They keep the blocks that newer ones replace, until an audit frees those.
+#[derive(Default)]
+pub(crate) struct Filled {
+    objects: RefCell<BTreeSet<ObjectId>>,
+    added: Signal,
+}
+
+impl Filled {
+    /// Any more are left to the audit's slow round.
+    const MAX: usize = 1 << 20;
+
+    pub fn add(&self, object: ObjectId) {
+        if self.objects.borrow().len() < Self::MAX && self.objects.borrow_mut().insert(object) {
+            self.added.notify();
+        }
     }
 }
 
@@ -60,6 +85,28 @@ impl Drives {
         };
         let target = volume.map(|volume| (volume.clone(), volume.store.transfer(object)));
         Transfer { drives: self, object, target, coverage }
+    }
+
+    /// Waits until some copies have been filled from others, and gives them in order.
+    pub async fn next_filled(&self) -> Vec<ObjectId> {
+        let Filled { objects, added } = &self.filled;
+        added.until(|| (!objects.borrow().is_empty()).then_some(())).await;
+        objects.take().into_iter().collect()
+    }
+
+    /// It fails while the node has several copies, since the mover could drop the very one that has gained.
+    pub async fn reconcile(
+        &self,
+        object: ObjectId,
+        evidence: &Evidence,
+        fetch: impl AsyncFn(&[(u16, Position)]) -> Vec<Block>,
+    ) -> Option<Reconciled> {
+        let [volume] = &self.holding(object)[..] else { return None };
+        let outcome = volume.attempt(volume.store.reconcile(object, evidence, fetch)).await??;
+        if outcome.has_gained {
+            self.filled.add(object);
+        }
+        matches!(&self.holding(object)[..], [only] if Rc::ptr_eq(only, volume)).then_some(outcome)
     }
 
     async fn write(

@@ -59,6 +59,9 @@ pub trait Folder {
     fn open(&self, name: &str) -> Local<'static, Result<Rc<dyn File>, FileError>>;
     /// The names, sorted.
     fn list(&self) -> Local<'static, Result<Vec<String>, FileError>>;
+    /// The files whose names start with `prefix`, sorted, each with the time of its last change (`ctime`). Whoever
+    /// writes to a file changes that, and nobody can set it. It is only for comparing.
+    fn change_times(&self, prefix: &str) -> Local<'static, Result<Vec<(String, u64)>, FileError>>;
     fn remove(&self, name: &str) -> Local<'static, Result<(), FileError>>;
     /// Replaces `to` atomically.
     fn rename(&self, from: &str, to: &str) -> Local<'static, Result<(), FileError>>;

@@ -91,9 +91,11 @@ impl Device {
     }
 }
 
-/// A copy of a folder's files, as `cp` would have seen them, each with its birth time.
+/// A copy of a folder's files, as `cp` would have seen them, each with its times of birth and of change.
 #[derive(Clone, Default)]
-pub struct DriveImage(BTreeMap<String, (Contents, u64)>);
+pub struct DriveImage(BTreeMap<String, (Contents, Times)>);
+
+type Times = (u64, u64);
 
 /// A handle on a drive that holds one folder. It starts empty and healthy, with room for 1 TiB.
 #[derive(Clone)]
@@ -175,31 +177,39 @@ impl Drive {
     pub fn copy(&self) -> DriveImage {
         let directory = self.0.directory.borrow();
         let files = directory.cached.iter().map(|(name, inode)| (name.clone(), inode.borrow()));
-        DriveImage(files.map(|(name, inode)| (name, (inode.cached.clone(), inode.birth_time))).collect())
+        DriveImage(
+            files
+                .map(|(name, inode)| (name, (inode.cached.clone(), (inode.birth_time, inode.change_time))))
+                .collect(),
+        )
     }
 
     /// Replaces the folder, durably, and leaves no sign of it on the drive, like going back to a snapshot of the
     /// volume. Kill the process first.
     pub fn restore(&self, image: &DriveImage) {
-        self.replace_files(image, |_, birth_time| birth_time);
+        self.replace_files(image, |_, times| times);
     }
 
     /// The same by copying the files into an empty folder, so that they are born anew.
     pub fn restore_files(&self, image: &DriveImage) {
-        self.replace_files(image, |_, _| self.0.executor.serial());
+        self.replace_files(image, |_, _| (self.0.executor.serial(), self.0.executor.serial()));
     }
 
     /// The same by copying them over those that are there, which keep their own birth times.
     pub fn restore_files_in_place(&self, image: &DriveImage) {
         let present = self.copy().0;
         self.replace_files(image, |name, _| {
-            present.get(name).map_or_else(|| self.0.executor.serial(), |it| it.1)
+            let now = self.0.executor.serial();
+            (present.get(name).map_or(now, |&(_, (born, _))| born), now)
         });
     }
 
-    fn replace_files(&self, image: &DriveImage, birth_time: impl Fn(&str, u64) -> u64) {
-        let file = |(name, (contents, born)): (&String, &(Contents, u64))| {
-            (name.clone(), Inode::shared(contents.clone(), birth_time(name, *born)))
+    fn replace_files(&self, image: &DriveImage, times: impl Fn(&str, Times) -> Times) {
+        let file = |(name, (contents, old)): (&String, &(Contents, Times))| {
+            let (birth_time, change_time) = times(name, *old);
+            let inode = Inode::shared(contents.clone(), birth_time);
+            inode.borrow_mut().change_time = change_time;
+            (name.clone(), inode)
         };
         let names: Names = image.0.iter().map(file).collect();
         self.wipe();

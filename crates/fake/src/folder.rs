@@ -164,6 +164,14 @@ impl Folder for Mount {
         self.perform(0, |mount, _| Ok(mount.device.directory.borrow().cached.keys().cloned().collect()))
     }
 
+    /// Inodes are in memory, so it doesn't wait for the drive.
+    fn change_times(&self, prefix: &str) -> Outcome<Vec<(String, u64)>> {
+        let directory = self.device.directory.borrow();
+        let files = directory.cached.iter().filter(|(name, _)| name.starts_with(prefix));
+        let times = files.map(|(name, inode)| (name.clone(), inode.borrow().change_time)).collect();
+        Box::pin(std::future::ready(Ok(times)))
+    }
+
     fn remove(&self, name: &str) -> Outcome<()> {
         let name = name.to_owned();
         self.perform(0, move |mount, _| {

@@ -22,6 +22,7 @@ struct Pending {
 pub(crate) struct Inode {
     pub cached: Contents,
     pub birth_time: u64,
+    pub change_time: u64,
     /// Whether a test, and not the process, has removed or replaced it.
     pub is_unlinked: bool,
     durable: Contents,
@@ -38,6 +39,7 @@ impl Inode {
         let inode = Self {
             cached: contents.clone(),
             birth_time,
+            change_time: birth_time,
             is_unlinked: false,
             durable: contents,
             pending,
@@ -53,6 +55,7 @@ impl Inode {
             Edit::Reserve(_) => {}
         }
         self.cached.apply(&edit);
+        self.change_time = self.change_time.max(serial);
         self.pending.push_back(Pending { serial, edit, is_safe: false });
     }
 

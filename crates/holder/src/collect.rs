@@ -17,6 +17,8 @@ const DISK_COST: u64 = 20;
 const CHEAP_DISKS: u64 = 64;
 const LATER_DISK_COST: u64 = 100;
 const AUDIT_BATCH: usize = 128;
+/// The checkpoint that proves a block dead commits only after its successor has been stored.
+const AFTER_FILLING: Duration = Duration::from_millis(500);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(20);
 
 impl Holder {
@@ -33,6 +35,21 @@ impl Holder {
             };
             // A node that has been away starts again, since anything may have died meanwhile.
             race(returned, round).await;
+        }
+    }
+
+    /// A fetch replaces nothing, so a copy that has caught up has two of each block that was overwritten meanwhile.
+    pub(crate) async fn audit_filled_copies(self: Rc<Self>, auditor: Rc<dyn Auditor>) {
+        let rt = self.peers.rt();
+        let pacer = Pacer::new(rt.clone(), Duration::ZERO);
+        loop {
+            let objects = self.store.next_filled().await;
+            rt.sleep(AFTER_FILLING).await;
+            for of_one_disk in objects.chunk_by(|a, b| a.disk == b.disk).flat_map(|it| it.chunks(AUDIT_BATCH))
+            {
+                auditor.audit(of_one_disk.to_vec()).await;
+                pacer.pay(of_one_disk.len() as u64 + DISK_COST, AUDIT_RATE_AFTER_ABSENCE).await;
+            }
         }
     }
 

@@ -9,14 +9,12 @@ mod damage;
 mod lost_writes;
 mod messages;
 mod recovery;
-mod rejoining;
 mod scrub;
 mod serve;
 mod verify;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -27,13 +25,12 @@ pub use client::{
 use kelpie_drives::Drives;
 use kelpie_env::{Folder, Instant, Pacer, Signal};
 use kelpie_epoch::Usage;
-use kelpie_peers::{Call, Peers};
+use kelpie_peers::Peers;
 pub use kelpie_store::Space;
-use kelpie_types::{DiskId, NodeId, ObjectId, Partition, Position};
+use kelpie_types::{DiskId, ObjectId, Partition, Position};
 pub use lost_writes::LeftBehind;
 pub use messages::{Garbage, Reading};
 use recovery::{Cause, Pass};
-pub use rejoining::{is_rejoining, mark_as_rejoining};
 pub use scrub::ScrubReport;
 use serde::{Deserialize, Serialize};
 
@@ -47,8 +44,9 @@ pub trait Auditor {
     /// Frees whatever of these copies can be proved dead. It may do nothing if proof can't be had.
     fn audit(&self, objects: Vec<ObjectId>) -> kelpie_env::Local<'_, ()>;
 
-    /// The positions that records which salvages of the disk's log have lost may have had. `None` if it can't be told now.
-    fn lost_positions(&self, disk: DiskId) -> kelpie_env::Local<'_, Option<Vec<Range<Position>>>>;
+    /// The checkpoint from which the disk's log was last salvaged, or zero if it never was. `None` if it can't be told,
+    /// or the log may have a salvage beyond those of the first `losses_accepted` losses.
+    fn salvaged_at(&self, disk: DiskId, losses_accepted: u64) -> kelpie_env::Local<'_, Option<Position>>;
 }
 
 pub struct Holder {
@@ -74,7 +72,8 @@ pub struct Holder {
     returned: Signal,
     probed: Signal,
     write_time: Cell<Duration>,
-    rejoining: rejoining::Rejoining,
+    disputes: recovery::Disputes,
+    lost_blocks: recovery::LostBlocks,
     scrubber: scrub::Scrubber,
     verifier: verify::Verifier,
     ruined_copies: Cell<u64>,
@@ -85,8 +84,6 @@ pub struct HolderReport {
     /// On the drives that it can count on, which are all of them only if `all_drives_serve`.
     pub objects: u64,
     pub all_drives_serve: bool,
-    /// The data directory's path, if the store in it is stalled.
-    pub stalled_data_store: Option<String>,
     pub used_bytes: u64,
     pub free_bytes: u64,
     /// Partitions that are still to be compared with their homes.
@@ -98,15 +95,13 @@ pub struct HolderReport {
     /// Copies with damage that is being mended, and with damage that a check has only reported.
     pub damaged: u64,
     pub seen_damaged: u64,
-    /// Its files were restored or cut short, and it has yet to read them all.
+    /// Copies with no damage but blocks that no node has intact.
+    pub beyond_repair: u64,
+    /// Some store isn't known to be whole, and it has yet to read all of that.
     pub has_unread_copies: bool,
     pub bytes_copied: u64,
     pub scrub: ScrubReport,
     pub checked_bytes: u64,
-    /// It serves nothing until it has screened the copies that it brought back.
-    pub is_rejoining: bool,
-    /// The nodes that have yet to store or read back blocks of which it may have the last copies.
-    pub rejoin_awaits: BTreeSet<NodeId>,
 }
 
 impl HolderReport {
@@ -122,11 +117,7 @@ impl Holder {
         store: Rc<Drives>,
         folder: Rc<dyn Folder>,
         scrub_period: Duration,
-        is_rejoining: bool,
     ) -> Rc<Self> {
-        if is_rejoining {
-            store.begin_screening();
-        }
         let holder = Rc::new(Self {
             doubts: recovery::Doubts::default(),
             deferred: recovery::Deferred::default(),
@@ -141,7 +132,8 @@ impl Holder {
             returned: Signal::default(),
             probed: Signal::default(),
             write_time: Cell::default(),
-            rejoining: rejoining::Rejoining::new(folder.clone(), is_rejoining),
+            lost_blocks: recovery::LostBlocks::default(),
+            disputes: recovery::Disputes::default(),
             scrubber: scrub::Scrubber::new(scrub_period, folder),
             verifier: verify::Verifier::default(),
             ruined_copies: Cell::new(0),
@@ -150,56 +142,34 @@ impl Holder {
             unannounced: RefCell::default(),
         });
         holder.store.partitions().into_iter().for_each(|partition| holder.doubt(partition, Cause::Started));
-        peers.serve(&holder, Self::answer_screening);
         peers.serve(&holder, Self::export);
         peers.serve(&holder, Self::resend);
         peers.serve(&holder, Self::lacks_blocks);
         peers.serve(&holder, Self::fetch);
         peers.serve(&holder, Self::find_damage);
-        peers.serve(&holder, Self::lift_shadows);
-        holder.serve_copies();
+        peers.serve(&holder, Self::reconcile);
+        peers.serve(&holder, Self::dispute);
+        peers.serve(&holder, Self::read);
+        peers.serve(&holder, Self::merge);
+        peers.serve(&holder, Self::stage);
+        peers.serve(&holder, Self::probe_store);
+        peers.serve(&holder, Self::free);
+        peers.serve(&holder, Self::take_doubts);
+        peers.serve(&holder, Self::inspect);
+        peers.serve(&holder, Self::list_pieces);
+        peers.serve(&holder, Self::list_slot);
+        peers.serve(&holder, Self::verify);
+        peers.serve(&holder, Self::outrun);
+        peers.serve(&holder, Self::missed);
+        peers.serve(&holder, Self::unwritten);
+        peers.serve(&holder, Self::compare);
+        peers.serve(&holder, Self::consider_offer);
         holder
-    }
-
-    fn serve_copies(self: &Rc<Self>) {
-        self.serve_once_screened(Self::read);
-        self.serve_once_screened(Self::merge);
-        self.serve_once_screened(Self::stage);
-        self.serve_once_screened(Self::probe_store);
-        self.serve_once_screened(Self::free);
-        self.serve_once_screened(Self::take_doubts);
-        self.serve_once_screened(Self::inspect);
-        self.serve_once_screened(Self::list_pieces);
-        self.serve_once_screened(Self::list_slot);
-        self.serve_once_screened(Self::verify);
-        self.serve_once_screened(Self::outrun);
-        self.serve_once_screened(Self::missed);
-        self.serve_once_screened(Self::unwritten);
-        self.serve_once_screened(Self::compare);
-        self.serve_once_screened(Self::consider_offer);
-    }
-
-    fn serve_once_screened<C: Call, F: Future<Output = C::Reply> + 'static>(
-        self: &Rc<Self>,
-        handler: impl Fn(Rc<Self>, NodeId, C) -> F + 'static,
-    ) {
-        if self.rejoining.is_under_way.get() {
-            self.peers.decline::<C>()
-        } else {
-            self.peers.serve(self, handler)
-        }
     }
 
     /// Recovers, mends and scrubs for as long as the node lives. Call it once the node has an epoch.
     pub fn run(self: &Rc<Self>, auditor: Rc<dyn Auditor>) {
-        let (rt, this) = (self.peers.rt(), self.clone());
-        if self.rejoining.is_under_way.get() {
-            return rt.spawn(async move {
-                this.screen_copies(&*auditor).await;
-                this.serve_copies();
-                this.run(auditor);
-            });
-        }
+        let rt = self.peers.rt();
         rt.spawn(self.clone().follow_epochs());
         rt.spawn(self.clone().follow_drives());
         rt.spawn(self.clone().follow_fetches());
@@ -209,6 +179,7 @@ impl Holder {
         }
         rt.spawn(self.clone().mend(auditor.clone()));
         rt.spawn(self.clone().collect_garbage(auditor.clone()));
+        rt.spawn(self.clone().audit_filled_copies(auditor.clone()));
         rt.spawn(self.clone().scrub(auditor));
     }
 
@@ -245,22 +216,22 @@ impl Holder {
         let final_patches = self.final_patches.borrow();
         // A staged copy that write-back has just emptied covers nothing, and is about to go.
         let is_open_patch = |it: &&ObjectId| !it.is_staged() && !final_patches.contains(it);
+        let (lost, damaged): (Vec<_>, Vec<_>) =
+            self.store.damaged().into_iter().partition(|&it| self.lost_blocks.explain(it));
         HolderReport {
             objects: usage.objects,
             all_drives_serve: self.store.all_serve(),
-            stalled_data_store: self.store.stalled_data_store(),
             used_bytes: usage.used_bytes,
             free_bytes: usage.free_bytes,
             doubted_partitions: doubted_partitions + self.partitions_awaiting_drives(),
             objects_left,
             patches: self.store.incomplete().iter().filter(is_open_patch).count() as u64,
-            damaged: self.store.damaged().len() as u64,
+            damaged: damaged.len() as u64,
+            beyond_repair: lost.len() as u64,
             seen_damaged: self.store.count_unmarked_damage(),
             has_unread_copies: self.store.has_unread_copies(),
             bytes_copied: self.intake.bytes_copied(),
             scrub: self.scrubber.report(self.peers.rt().unix_time()),
-            is_rejoining: self.rejoining.is_under_way.get(),
-            rejoin_awaits: self.rejoining.awaited.borrow().values().flatten().copied().collect(),
             checked_bytes: self.verifier.bytes_read.get(),
         }
     }

@@ -225,11 +225,14 @@ pub(crate) struct Outrun {
 }
 call!(Outrun -> bool, Lane::Repair);
 
-/// Asks which of these blocks a copy can't vouch for. There is no answer without a copy whose map can be read.
+/// Asks which of these blocks a node can't serve. There is no answer unless it is sure: a block that is merely
+/// damaged may yet be mended.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Missed {
     pub object: ObjectId,
     pub pins: Vec<Pin>,
+    /// Whether those that were replaced or freed count. They always may have been, by the disk's own later writes.
+    pub counts_gone: bool,
 }
 call!(Missed -> Option<Vec<BlockMask>>, Lane::Repair);
 
@@ -283,6 +286,8 @@ pub(crate) enum Match {
     /// Its copy is undamaged and covers at least as much.
     Covered,
     Damaged,
+    /// It covers as much, and has no damage but blocks that no node had intact.
+    BeyondRepair,
     Behind,
     /// It has none of the object, or only a patch where the sender has more.
     Absent,
@@ -325,7 +330,7 @@ pub(crate) struct Export {
 call!(Export -> Result<(kelpie_store::Export, Duration), ReadError>, repair_lane());
 
 /// The most blocks that one [`Resend`] is answered for.
-pub(crate) const RESEND_BLOCKS: usize = 256;
+pub(crate) const RESEND_BLOCKS: usize = kelpie_store::BLOCKS_PER_REQUEST;
 
 /// Asks for good copies of particular blocks.
 #[derive(Serialize, Deserialize)]
@@ -344,20 +349,27 @@ pub(crate) struct LacksBlocks {
 }
 call!(LacksBlocks -> bool, Lane::Repair);
 
-/// Asks for a copy that a rejoining node's could disagree with.
+/// Has a node [reconcile](Reconcile) the object's homes with its copy.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Screen(pub ObjectId);
-call!(Screen -> Presence, Lane::Repair);
+pub(crate) struct Dispute(pub ObjectId);
+call!(Dispute -> (), Lane::Repair);
 
 pub(crate) const EVIDENCE_PER_MESSAGE: usize = 4096;
 
-/// From a node that rejoins. The answer says whether the copy shadowed anything that the sender's shows.
+/// Has a copy take in what the sender's shows, and fetch from it the blocks that it then lacks.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct LiftShadows(pub ObjectId, pub Evidence);
+pub(crate) struct Reconcile(pub ObjectId, pub Evidence);
 
-impl Call for LiftShadows {
-    const KIND: Kind = Kind::LiftShadows;
-    type Reply = Option<bool>;
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reconciled {
+    pub epoch: u64,
+    /// The sender's writes that it still has no good bytes of.
+    pub lacking: Vec<(u16, Position)>,
+}
+
+impl Call for Reconcile {
+    const KIND: Kind = Kind::Reconcile;
+    type Reply = Option<Reconciled>;
 
     fn lane(&self) -> Lane {
         Lane::Repair

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use kelpie_drives::Presence;
 use kelpie_env::{Instant, yield_now};
 use kelpie_peers::Call;
 use kelpie_store::{CopyDamage, Space, WriteError};
@@ -144,8 +145,16 @@ impl Holder {
     }
 
     pub(crate) async fn missed(self: Rc<Self>, _: NodeId, request: Missed) -> Option<Vec<BlockMask>> {
-        self.store.look_up(request.object).held().filter(|copy| !copy.damaged)?;
-        self.store.missed(request.object, &request.pins).await.ok()
+        let Missed { object, pins, counts_gone } = request;
+        match self.store.look_up(object) {
+            Presence::Absent => return Some(pins.into_iter().map(|pin| pin.blocks).collect()),
+            Presence::Unknown => return None,
+            Presence::Held(copy) if copy.damaged => {
+                (self.has_only_lost_blocks(object).await && self.is_beyond_repair(object)).then_some(())?
+            }
+            Presence::Held(_) => {}
+        }
+        self.store.missed(object, &pins, counts_gone).await.ok()
     }
 
     pub(crate) async fn unwritten(
@@ -166,7 +175,6 @@ impl Holder {
     }
 
     pub(crate) async fn find_damage(self: Rc<Self>, _: NodeId, request: FindDamage) -> Option<CopyDamage> {
-        self.rejoining.answers_for(request.0).then_some(())?;
         self.store.find_damage(request.0).await.ok()
     }
 

@@ -1,7 +1,5 @@
 //! What a log remembers of having lost committed records.
 
-use std::ops::Range;
-
 use kelpie_epoch::State;
 use kelpie_types::{COPIES, LogId, Position};
 use serde::{Deserialize, Serialize};
@@ -61,9 +59,8 @@ impl Salvage {
         u64::from(self.rank()) * LOST_TAIL_MAX
     }
 
-    pub fn lost_positions(self) -> Range<Position> {
-        let after = |distance| Position(self.intact_through.0.saturating_add(distance));
-        after(1)..after(self.leap())
+    pub fn intact_through(self) -> Position {
+        self.intact_through
     }
 }
 

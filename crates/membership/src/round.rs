@@ -192,7 +192,7 @@ impl Round {
     fn leap_if_restored(&self, mut delta: Delta) -> Delta {
         let mut votes = self.votes();
         if let Some((_, Request::AcceptLoss { .. })) = delta.receipt {
-            // Those that it gives up may have last copies, and are screened if they rejoin.
+            // Those that it gives up may have last copies, and bring those back if they rejoin.
             votes.retain(|&vote| vote != Vote::Gone);
         }
         if self.ledger.is_established && is_beyond_two_losses(&votes) {

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use kelpie_model::Search;
 use kelpie_model::suite::{
-    BRANCHES, EPOCHS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, STAGING, Suite,
+    BRANCHES, EPOCHS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, SALVAGES, STAGING, Suite,
 };
 
 /// Runs what the arguments select from this suite, and says of each run whether it held.
@@ -49,6 +49,7 @@ fn main() -> ExitCode {
         run(&POINTERS, &arguments),
         run(&READS, &arguments),
         run(&RESERVATIONS, &arguments),
+        run(&SALVAGES, &arguments),
         run(&STAGING, &arguments),
         run(&EPOCHS, &arguments),
     ]

@@ -1,7 +1,7 @@
 //! A model's scenarios and rules, in the one shape that the tests and the `deep` example run.
 
 use crate::check::{Report, Search};
-use crate::{branches, epochs, histories, log, objects, pointers, reads, reservations, staging};
+use crate::{branches, epochs, histories, log, objects, pointers, reads, reservations, salvages, staging};
 
 pub struct Suite<S: 'static, R: 'static> {
     /// Checked by the tests.
@@ -87,6 +87,16 @@ pub const POINTERS: Suite<pointers::scenarios::Scenario, pointers::Rule> = Suite
     hunt: Search::BreadthFirst,
     name: |scenario| scenario.name,
     explore: pointers::explore,
+};
+
+pub const SALVAGES: Suite<salvages::scenarios::Scenario, salvages::Rule> = Suite {
+    quick: salvages::scenarios::QUICK,
+    deep: salvages::scenarios::DEEP,
+    needed: salvages::scenarios::NEEDED,
+    harmless: &[],
+    hunt: Search::BreadthFirst,
+    name: |scenario| scenario.name,
+    explore: salvages::explore,
 };
 
 pub const STAGING: Suite<staging::scenarios::Scenario, staging::Rule> = Suite {

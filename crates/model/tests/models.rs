@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use kelpie_model::Search;
 use kelpie_model::suite::{
-    BRANCHES, EPOCHS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, STAGING, Suite,
+    BRANCHES, EPOCHS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, SALVAGES, STAGING, Suite,
 };
 
 /// Every quick scenario is safe and reaches what it is for, and stays so without a harmless rule.
@@ -96,6 +96,16 @@ fn objects_are_safe() {
 #[test]
 fn objects_need_their_rules() {
     needs_its_rules(OBJECTS);
+}
+
+#[test]
+fn salvages_are_safe() {
+    holds(SALVAGES);
+}
+
+#[test]
+fn salvages_need_their_rules() {
+    needs_its_rules(SALVAGES);
 }
 
 #[test]

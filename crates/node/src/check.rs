@@ -7,11 +7,11 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kelpie_epoch::{State, View};
 use kelpie_front::{CheckOptions, CheckReport, Error};
-use kelpie_holder::{Fault, Inspection, Reading};
+use kelpie_holder::{Fault, Inspection, Reading, Remains};
 use kelpie_inode::Region;
 use kelpie_membership::Request;
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{BLOCK_SIZE, BlockMask, COPIES, DiskId, NodeId, ObjectId};
+use kelpie_types::{BLOCK_SIZE, COPIES, DiskId, NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -110,32 +110,36 @@ impl Node {
         }
         report.objects = named.len() as u64;
         let has_clones = meta.snapshots.iter().any(|snapshot| !snapshot.holds.is_empty());
-        let (mut faulty, lost_blocks) = self.find_faulty(request, named, has_clones, &mut report).await?;
+        let (mut faulty, mut lost_blocks) = self.find_faulty(request, named, has_clones, &mut report).await?;
         if options.repair {
             let found = faulty.len();
-            faulty = self.recheck(request, faulty, &mut report, REPAIR_STALLS_MAX).await?;
+            faulty = self.recheck(request, faulty, &mut lost_blocks, &mut report, REPAIR_STALLS_MAX).await?;
             report.repaired = (found - faulty.len()) as u64;
         } else if faulty.values().all(may_be_catching_up) {
             // The check's own write-back may have gone round a late holder, whose stand-in is passing it on.
-            faulty = self.recheck(request, faulty, &mut report, CATCH_UP_STALLS_MAX).await?;
+            faulty =
+                self.recheck(request, faulty, &mut lost_blocks, &mut report, CATCH_UP_STALLS_MAX).await?;
         }
         // The page is well by now, but nothing that it or the others name has been looked at.
         if !is_whole && faulty.is_empty() {
             return Err(Error::Unavailable);
         }
-        let outrun = if meta.branches.may_have_gone_back() {
-            self.outrun(disk, region, true).await?
-        } else {
-            Vec::new()
+        let outrun = match (meta.branches.may_have_gone_back(), options.repair) {
+            (false, _) => Vec::new(),
+            (true, false) => self.outrun(disk, region, true).await?,
+            (true, true) => self.outrun_for_good(disk, region, true).await?,
         };
-        for object in &outrun {
-            faulty.remove(object);
+        let (left, view) = (self.remains_of_outrun(disk, region, &outrun).await?, self.peers.view());
+        let is_any_down = view.members.iter().any(|member| member.state == State::Down);
+        for &object in &outrun {
+            faulty.remove(&object);
             report.lost += 1;
+            let lost = left.get(&object).filter(|_| !is_any_down).map(|it| describe_lost(object, it));
+            let lost = lost.unwrap_or_default();
             note(&mut report, || {
-                format!("{name}: object {object} has blocks that went with the end of its log")
+                format!("{name}: object {object} has blocks that went with the end of its log{lost}")
             });
         }
-        let view = self.peers.view();
         let is_lost = faulty.values().any(|inspection| inspection.has_no_copy() && inspection.silent() == 0);
         if (is_lost || !outrun.is_empty()) && !view.losses.found {
             // So that health shows it. If the voters can't be had, health isn't ok anyway.
@@ -147,7 +151,7 @@ impl Node {
             let is_awaited = |&node| view.member(node).is_some_and(|member| member.state != State::Out);
             let is_gone = inspection.is_lacking_everywhere() && !inspection.unheard.iter().any(is_awaited);
             let lost = lost_blocks.get(&object).filter(|_| is_gone);
-            let lost = lost.map(|blocks| describe_lost(object, blocks)).unwrap_or_default();
+            let lost = lost.map(|remains| describe_lost(object, remains)).unwrap_or_default();
             note(&mut report, || {
                 format!("{name}: object {object} has {}{lost}", describe(&view, &inspection))
             });
@@ -163,7 +167,7 @@ impl Node {
         objects: Named,
         has_clones: bool,
         report: &mut CheckReport,
-    ) -> Result<(Faulty, BTreeMap<ObjectId, BlockMask>), Error> {
+    ) -> Result<(Faulty, BTreeMap<ObjectId, Remains>), Error> {
         let reading = (!options.quick).then(|| Reading {
             run: options.run.unwrap_or_else(|| self.rt().random()),
             unshared: (!has_clones).then_some(*disk),
@@ -224,12 +228,12 @@ impl Node {
         disk: DiskId,
         region: &Region,
         faulty: &mut Faulty,
-    ) -> Result<BTreeMap<ObjectId, BlockMask>, Error> {
+    ) -> Result<BTreeMap<ObjectId, Remains>, Error> {
         let is_partial = |inspection: &Inspection| {
             inspection.is_lacking_everywhere() || inspection.faults.iter().any(|(_, it)| *it == Fault::Behind)
         };
         let partial = faulty.iter().filter(|(_, inspection)| is_partial(inspection));
-        let remains = self.remains(disk, region, partial.map(|(&object, _)| object).collect()).await?;
+        let remains = self.remains(disk, region, partial.map(|(&object, _)| object).collect(), false).await?;
         faulty.retain(|object, inspection| {
             let suffices =
                 |node| remains.get(object).is_some_and(|remains| remains.sufficient.contains(node));
@@ -240,7 +244,7 @@ impl Node {
             inspection.good += excused.len();
             inspection.good < COPIES
         });
-        Ok(remains.into_iter().map(|(object, remains)| (object, remains.lost)).collect())
+        Ok(remains)
     }
 
     /// Looks again for as long as that helps, prompting recovery if it may repair. Returns what is still faulty.
@@ -248,6 +252,7 @@ impl Node {
         &self,
         request: &CheckRegion,
         mut faulty: Faulty,
+        lost_blocks: &mut BTreeMap<ObjectId, Remains>,
         report: &mut CheckReport,
         stalls_max: u32,
     ) -> Result<Faulty, Error> {
@@ -263,7 +268,7 @@ impl Node {
             self.rt().sleep(REPAIR_PAUSE).await;
             let before = faulty.len();
             let named = faulty.into_iter().map(|(object, inspection)| (object, inspection.version)).collect();
-            (faulty, _) = self.find_faulty(&again, named, false, report).await?;
+            (faulty, *lost_blocks) = self.find_faulty(&again, named, false, report).await?;
             stalls = if faulty.len() < before { 0 } else { stalls + 1 };
         }
         Ok(faulty)
@@ -299,7 +304,14 @@ fn describe(view: &View, inspection: &Inspection) -> String {
 }
 
 /// Exact, since an operator who overwrote the whole slot would destroy the blocks that are left.
-fn describe_lost(object: ObjectId, blocks: &BlockMask) -> String {
+fn describe_lost(object: ObjectId, remains: &Remains) -> String {
+    let blocks = &remains.lost;
+    if blocks.is_empty() && !remains.harms_snapshots {
+        return "; each block that is needed is left on some node".into();
+    }
+    if remains.is_unsure {
+        return "; which bytes are lost can't be told yet: run `kelpie check --repair`".into();
+    }
     let mut runs = blocks.runs().map(|run| {
         let offset = object.slot.block(run.start) * BLOCK_SIZE as u64;
         format!("{} bytes at {offset}", run.len() * BLOCK_SIZE)

@@ -143,15 +143,7 @@ impl Node {
                 (false, None) => {
                     format!("{} doesn't answer either; bring it back, or name it as lost too", member.name)
                 }
-                (false, Some(report)) => match report.holder.stalled_data_store {
-                    Some(path) => format!(
-                        "the store in {name}'s data directory is stalled, and its copies could later destroy what \
-                         survived; wait for it, or run `kelpie drive remove {name} {path} --force` through that node",
-                        name = member.name
-                    ),
-                    None => continue,
-                },
-                (true, None) => continue,
+                (false, Some(_)) | (true, None) => continue,
             };
             return Err(Refusal::Unsafe { why }.into());
         }

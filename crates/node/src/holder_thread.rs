@@ -6,27 +6,21 @@
 
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_catalog::Fate;
-use kelpie_drives::{Config, Drives, Salvages, StartError};
+use kelpie_drives::{Config, Drives, StartError};
 use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service, Thread};
 use kelpie_epoch::{Epoch, View, Views};
 use kelpie_front::DriveStatus;
 use kelpie_holder::{Auditor, Holder, HolderReport};
-use kelpie_log::Salvage;
 use kelpie_membership::Membership;
 use kelpie_peers::{Peers, Sent, Sibling};
 use kelpie_types::{DiskId, EpochId, History, NodeId, ObjectId, Position};
 use tokio::sync::{oneshot, watch};
 
 use crate::Node;
-
-/// Silence only keeps returning copies waiting for another try.
-const QUESTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Moved = BTreeMap<NodeId, Address>;
 
@@ -55,7 +49,6 @@ pub(crate) struct HolderState {
 struct Start {
     me: NodeId,
     epoch: Epoch,
-    is_on_copy: bool,
     history: History,
 }
 
@@ -92,37 +85,13 @@ impl Auditor for HolderThread {
         Box::pin(node.ask(async move |node| node.audit(objects).await))
     }
 
-    fn lost_positions(&self, disk: DiskId) -> Local<'_, Option<Vec<Range<Position>>>> {
+    fn salvaged_at(&self, disk: DiskId, losses_accepted: u64) -> Local<'_, Option<Position>> {
         let node = self.node.get().expect("it is told of the node before it runs");
         Box::pin(node.ask(async move |node| {
+            // In this order, so that a salvage which ends between the two is seen by the second.
+            (!node.logs.may_need_salvage(disk.into(), losses_accepted).await).then_some(())?;
             let salvages = node.logs.salvages(disk.into()).await.ok()?;
-            Some(salvages.into_iter().map(Salvage::lost_positions).collect())
-        }))
-    }
-}
-
-/// The disks' logs, as the drives see them.
-struct DiskLogs(Remote<Node>);
-
-impl Salvages for DiskLogs {
-    fn last(&self, disk: DiskId) -> Local<'_, Option<u64>> {
-        Box::pin(self.0.ask(async move |node| {
-            Some(node.logs.salvages(disk.into()).await.ok()?.last().map_or(0, |it| it.number.into()))
-        }))
-    }
-
-    fn may_be_due(&self, disk: DiskId, losses_accepted: u64) -> Local<'_, bool> {
-        Box::pin(self.0.ask(async move |node| {
-            // A deleted disk's log is nowhere, just as one is whose keepers are all away.
-            node.logs.may_need_salvage(disk.into(), losses_accepted).await
-                && node.catalog.fate(disk, node.rt().now() + QUESTION_TIMEOUT).await != Ok(Fate::Dead)
-        }))
-    }
-
-    fn is_survivor(&self, other: NodeId) -> Local<'_, bool> {
-        // With three voters dead, no epoch can say that they are down.
-        Box::pin(self.0.ask(async move |node| {
-            node.peers.view().is_up(other) && node.peers.ping(other, QUESTION_TIMEOUT).await
+            Some(salvages.last().map_or(Position::ZERO, |salvage| salvage.intact_through()))
         }))
     }
 }
@@ -137,7 +106,7 @@ impl HolderThread {
     ) -> Result<(Remote<Self>, Sibling), StartError> {
         let (me, mut views) = (membership.identity().node, membership.views());
         let epoch = Epoch::clone(&views.borrow_and_update());
-        let start = Start { me, epoch, is_on_copy: membership.is_on_copy(), history: membership.history() };
+        let start = Start { me, epoch, history: membership.history() };
         let membership = Remote::new(&env.rt, Rc::new(membership.clone()));
         let (sender, opened) = oneshot::channel();
         env.threads.spawn_holder(Box::new(move |thread| {
@@ -152,19 +121,17 @@ impl HolderThread {
 
     async fn open(
         Thread { rt, network, folder, mounts, serve }: Thread,
-        Start { me, epoch, is_on_copy, history }: Start,
+        Start { me, epoch, history }: Start,
         membership: Remote<Membership>,
         config: Config,
         scrub_period: Duration,
     ) -> Result<(Remote<Self>, Sibling), StartError> {
-        let store = Drives::open(rt.clone(), folder.clone(), mounts, config, is_on_copy, history).await?;
-        store.set_node(me);
-        let is_rejoining = kelpie_holder::is_rejoining(&*folder).await?;
+        let store = Drives::open(rt.clone(), folder.clone(), mounts, config, history).await?;
         let (views, receiver) = watch::channel(View::new(epoch));
         let moved = Rc::<RefCell<Moved>>::default();
         let peers =
             Peers::new(rt.clone(), me, network, receiver, Members { membership, moved: moved.clone() });
-        let holder = Holder::start(peers.clone(), store, folder.clone(), scrub_period, is_rejoining);
+        let holder = Holder::start(peers.clone(), store, folder.clone(), scrub_period);
         let sibling = peers.introduce();
         let this = Rc::new(Self { holder, folder, peers, views, moved, node: OnceCell::new() });
         serve(this.clone());
@@ -179,10 +146,6 @@ impl HolderThread {
     }
 
     fn adopt(&self, epoch: Epoch) {
-        // A node that hears of its own removal wasn't among those that the salvage saw.
-        if !epoch.is_former(self.peers.me()) {
-            self.holder.store().set_losses_accepted(epoch.losses_accepted);
-        }
         self.holder.store().set_cluster(epoch.cluster);
         self.views.send_replace(View::new(epoch));
     }
@@ -198,7 +161,6 @@ impl HolderThread {
     /// Starts the background work. `epoch` is the node's own, which may not have been passed on yet.
     pub fn run(self: &Rc<Self>, node: Remote<Node>, epoch: Epoch) {
         self.adopt(epoch);
-        self.holder.store().set_salvages(DiskLogs(node.clone()));
         self.node.get_or_init(|| node);
         self.holder.run(self.clone());
         self.rt().spawn(self.clone().time_drive());

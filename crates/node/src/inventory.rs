@@ -120,6 +120,22 @@ impl Node {
         }
     }
 
+    /// The same, once the copies have given each other what they can.
+    pub(crate) async fn outrun_for_good(
+        &self,
+        disk: DiskId,
+        region: &Region,
+        is_thorough: bool,
+    ) -> Result<Vec<ObjectId>, Error> {
+        let outrun = self.outrun(disk, region, is_thorough).await?;
+        if outrun.is_empty() {
+            return Ok(outrun);
+        }
+        let dispute = |object| self.gateway.objects().dispute(object);
+        stream::iter(outrun).for_each_concurrent(OBJECTS_AT_ONCE, dispute).await;
+        self.outrun(disk, region, is_thorough).await
+    }
+
     /// What is left, block by block, of data objects that some home has less than all of.
     ///
     /// An object whose older part is lost never becomes whole. It is sound all the same, once the inodes need
@@ -129,6 +145,7 @@ impl Node {
         disk: DiskId,
         region: &Region,
         mut objects: Vec<ObjectId>,
+        counts_gone: bool,
     ) -> Result<BTreeMap<ObjectId, Remains>, Error> {
         let mut found = BTreeMap::new();
         objects.retain(|object| !object.slot.is_inode());
@@ -141,7 +158,7 @@ impl Node {
                 let live = census.pins_on(object, [meta.inode.clone()].into_iter()).await.ok()?;
                 let snapshots = meta.snapshots.iter().map(|snapshot| Inode::stored(snapshot.root));
                 let snapshots = census.pins_on(object, snapshots).await.ok()?;
-                Some((object, self.gateway.objects().remains(object, &live, &snapshots).await))
+                Some((object, self.gateway.objects().remains(object, &live, &snapshots, counts_gone).await))
             });
             found.extend(
                 looks.buffer_unordered(OBJECTS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten(),
@@ -149,6 +166,23 @@ impl Node {
             objects.retain(|object| !found.contains_key(object));
         }
         Ok(found)
+    }
+
+    /// The same for objects that are [outrun](Self::outrun). A guest's write may rightly free a block during one look,
+    /// but the next then doesn't ask for it.
+    pub(crate) async fn remains_of_outrun(
+        &self,
+        disk: DiskId,
+        region: &Region,
+        objects: &[ObjectId],
+    ) -> Result<BTreeMap<ObjectId, Remains>, Error> {
+        let first = self.remains(disk, region, objects.to_vec(), true).await?;
+        let mut second = self.remains(disk, region, first.keys().copied().collect(), true).await?;
+        for (object, remains) in &mut second {
+            remains.lost.intersect(&first[object].lost);
+            remains.is_unsure |= first[object].is_unsure;
+        }
+        Ok(second)
     }
 
     /// The disk is live, so something that is missing may have been rightly freed since.

@@ -131,6 +131,8 @@ async fn leaks_in(
             Garbage::Blocks { object, after, as_of, pins } => {
                 match store.unpinned(*object, *after, *as_of, pins).await {
                     Ok(1..) => leaks.push(*object),
+                    // A damaged block that nothing needs takes no room, but no other copy will replace it.
+                    Ok(0) if store.info(*object).is_some_and(|copy| copy.damaged) => {}
                     _ => continue,
                 }
             }

@@ -128,7 +128,6 @@ impl StartError {
 
 /// Logs that are kept name their keeper, so the new identity can't take them for its own.
 async fn ready_for_new_id(env: &Env, logs: OldLogs) -> Result<(), kelpie_env::FileError> {
-    kelpie_holder::mark_as_rejoining(&*env.folder).await?;
     match logs {
         OldLogs::Erase => Wal::erase(&*env.folder).await,
         OldLogs::KeepForSalvage => Ok(()),
@@ -295,6 +294,7 @@ impl Node {
         self.gateway.shut_down().await;
         self.rt().sleep(LINGER).await;
         self.catalog.shut_down().await;
+        self.holder.ask(async |there| there.holder.store().close_stores().await).await;
     }
 
     fn rt(&self) -> &Rt {

@@ -161,7 +161,7 @@ impl Node {
             objects: holder.objects,
             used_bytes: holder.used_bytes,
             free_bytes: holder.free_bytes,
-            damaged_objects: holder.damaged + holder.seen_damaged,
+            damaged_objects: holder.damaged + holder.seen_damaged + holder.beyond_repair,
             drives,
             recovery_objects_left: holder.objects_left,
             recovery_bytes_copied: holder.bytes_copied,

@@ -181,7 +181,7 @@ impl Node {
         let Inventory { meta, named, is_whole, is_behind, lacks_room, .. } = inventory;
         let mut missing = self.gateway.objects().missing(named, &[]).await;
         self.drop_unnamed(disk, region, &mut missing).await?;
-        let remains = self.remains(disk, region, missing.keys().copied().collect()).await?;
+        let remains = self.remains(disk, region, missing.keys().copied().collect(), false).await?;
         missing.retain(|object, _| remains.get(object).is_none_or(|remains| remains.sufficient.is_empty()));
         if lacks_room && !missing.is_empty() {
             let later = self.inventory(disk, region).await?;
@@ -199,7 +199,9 @@ impl Node {
         // Every power cut makes a branch, and is followed by a survey.
         let is_thorough = meta.branches.was_salvaged || self.peers.view().losses.found;
         let may_be_outrun = meta.branches.may_have_gone_back();
-        if !has_copies || (may_be_outrun && !self.outrun(disk, region, is_thorough).await?.is_empty()) {
+        if !has_copies
+            || (may_be_outrun && !self.outrun_for_good(disk, region, is_thorough).await?.is_empty())
+        {
             return Ok(Verdict::Harmed);
         }
         Ok(if is_behind { Verdict::Unfinished } else { Verdict::Sound })

@@ -48,9 +48,9 @@ pub enum Kind {
     Missed = 46,
     FindDamage = 47,
     ListSlot = 48,
-    Screen = 49,
     Verify = 43,
-    LiftShadows = 42,
+    Reconcile = 42,
+    Dispute = 49,
     LacksBlocks = 90,
     ListPieces = 95,
 

@@ -94,13 +94,6 @@ impl Peers {
         self.0.handlers.0.borrow_mut().insert(C::KIND as u8, handler);
     }
 
-    /// Turns calls of type `C` away as busy, until they are [served](Self::serve).
-    pub fn decline<C: Call>(&self) {
-        let wire = Rc::new(|_, _| envelope::reject(Rejection::Busy));
-        let handler = Handler { typed: Box::new(()), wire, handling: C::HANDLING };
-        self.0.handlers.0.borrow_mut().insert(C::KIND as u8, handler);
-    }
-
     fn handling(&self, kind: u8) -> Handling {
         let own = self.0.handlers.0.borrow().get(&kind).map(|handler| handler.handling);
         own.or_else(|| self.sibling_for(kind).map(|sibling| sibling.kinds[&kind])).unwrap_or(Handling::Short)

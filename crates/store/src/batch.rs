@@ -1,6 +1,7 @@
 //! One commit in the making: planning callers' jobs into it. `commit.rs` writes it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -48,8 +49,16 @@ pub struct Batch<'a> {
     promise: Promise<'a>,
 }
 
-/// All that a batch brings for one copy, with its blocks sorted by index.
-pub type United = (ObjectId, (Coverage, Vec<Block>));
+/// All that a batch brings for one copy. Both lists are sorted by index.
+#[derive(Default)]
+pub struct United {
+    pub object: ObjectId,
+    coverage: Coverage,
+    /// From write-back.
+    pub blocks: Vec<Block>,
+    /// From other copies.
+    fills: Vec<Block>,
+}
 
 /// What is to become of one copy.
 pub struct Plan {
@@ -178,13 +187,16 @@ impl<'a> Batch<'a> {
     pub async fn merge(&mut self, merges: &mut [Merge], sources: Sources) {
         let (mut united, mut placing) = (self.unite(merges).await, Placing::default());
         for window in united.chunks_mut(MERGE_WINDOW) {
-            let wanted = window.iter().map(|(object, (_, blocks))| {
-                (*object, map::any_of(blocks, |it| it.index), (blocks.len() == 1).then(|| blocks[0].index))
+            let wanted = window.iter().map(|United { object, blocks, fills, .. }| {
+                let (for_blocks, for_fills) =
+                    (map::any_of(blocks, |it| it.index), map::any_of(fills, |it| it.index));
+                let only = (blocks.len() == 1 && fills.is_empty()).then(|| blocks[0].index);
+                (*object, move |leaf: &Range<u16>| for_blocks(leaf) || for_fills(leaf), only)
             });
             let maps = self.load_parts(wanted).await;
             self.copy_short_promotions(window, &maps, &sources).await;
-            for ((object, (coverage, blocks)), map) in window.iter_mut().zip(maps) {
-                let (old, blocks) = (self.shared.index.borrow().info(*object), std::mem::take(blocks));
+            for (United { object, coverage, blocks, fills }, map) in window.iter_mut().zip(maps) {
+                let (old, mut blocks) = (self.shared.index.borrow().info(*object), std::mem::take(blocks));
                 if self.shared.index.borrow().doomed.contains(object) {
                     continue;
                 }
@@ -193,10 +205,14 @@ impl<'a> Batch<'a> {
                     continue;
                 }
                 let mut new = old.clone().unwrap_or_else(|| CopyInfo::empty(*object));
+                let (map, has_fills) = (map.unwrap_or_else(Map::empty), !fills.is_empty());
+                if has_fills {
+                    blocks.extend(rules::fill::cut(&map, &new.coverage, std::mem::take(fills)));
+                    blocks.sort_by_key(|block| block.index);
+                }
                 new.coverage.merge(coverage);
-                let map = map.unwrap_or_else(Map::empty);
                 let staged = |block: &Block| sources.entry(*object, block.index, &block.content);
-                let difference = rules::merge(&map, &blocks, staged, &mut placing.arrivals);
+                let difference = rules::merge(&map, &blocks, has_fills, staged, &mut placing.arrivals);
                 self.breath.spend(2_000 + 400 * blocks.len()).await;
                 if let Some(plan) = Plan::new(old, new, &map, difference) {
                     self.place(plan, &map, &mut placing).await;
@@ -212,12 +228,14 @@ impl<'a> Batch<'a> {
     }
 
     async fn unite(&mut self, merges: &mut [Merge]) -> Vec<United> {
-        let mut united: BTreeMap<ObjectId, (Coverage, Vec<Block>)> = BTreeMap::new();
+        let mut united: BTreeMap<ObjectId, United> = BTreeMap::new();
         for merge in merges {
             for (mut change, watch) in std::mem::take(&mut merge.changes).into_iter().zip(&merge.watches) {
                 if !watch.is_interrupted() {
-                    let (coverage, blocks) = united.entry(change.object).or_default();
-                    coverage.merge(&change.coverage);
+                    let object = change.object;
+                    let all = united.entry(object).or_insert_with(|| United { object, ..United::default() });
+                    all.coverage.merge(&change.coverage);
+                    let blocks = if merge.is_fill { &mut all.fills } else { &mut all.blocks };
                     if blocks.is_empty() {
                         *blocks = change.blocks;
                     } else {
@@ -227,11 +245,11 @@ impl<'a> Batch<'a> {
                 self.breath.spend(300).await;
             }
         }
-        for (_, blocks) in united.values_mut() {
+        for blocks in united.values_mut().flat_map(|it| [&mut it.blocks, &mut it.fills]) {
             blocks.sort_by_key(|block| block.index);
             self.breath.spend(10 * blocks.len()).await;
         }
-        united.into_iter().collect()
+        united.into_values().collect()
     }
 
     /// Plans amendments, each to a different copy, and returns their answers.
@@ -252,7 +270,7 @@ impl<'a> Batch<'a> {
         let difference = match &amend.amendment {
             Amendment::Retain(retain) => retain.apply(&map, old.coverage.version(), &mut self.breath).await,
             Amendment::Judge(read) => rules::judge(&map, read),
-            Amendment::LiftShadows(evidence) => evidence.lift_shadows(&map),
+            Amendment::RuleOut(evidence) => evidence.apply(&map),
         };
         let freed = difference.count_emptied();
         if let Some(plan) = Plan::new(Some(old.clone()), old, &map, difference) {

@@ -12,7 +12,7 @@ use kelpie_types::{BlockData, ObjectId, Position};
 use crate::pages::PAGES_MAX;
 use crate::varint;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Kind {
     // Of two blocks with the same index and position, the later kind here wins.
     /// It arrived without its bytes.
@@ -35,7 +35,7 @@ impl Kind {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Entry {
     pub index: u16,
     pub position: Position,

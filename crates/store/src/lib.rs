@@ -36,10 +36,10 @@ mod pages;
 mod place;
 mod promote;
 mod read;
+mod reconcile;
 mod record;
 mod root;
 mod rules;
-mod shadows;
 mod shared;
 mod space;
 mod spare;
@@ -58,9 +58,14 @@ use serde::{Deserialize, Serialize};
 
 pub use head::{exists_in, peek_cluster, peek_epoch};
 pub use options::Options;
-pub use shadows::{Evidence, Served, Unwritten};
+pub use reconcile::{BLOCKS_PER_REQUEST, Reconciled};
+pub use rules::fill::Evidence;
+pub use rules::one_block::OneBlock;
 pub use store::{Store, Transfer};
 pub use verify::{CopyDamage, OnDamage, Verified, VerifyCursor};
+
+/// The names of all of a store's files start with this.
+pub const FILE_PREFIX: &str = "store-";
 
 /// What is known of a copy without reading the drive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

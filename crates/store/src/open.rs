@@ -46,7 +46,7 @@ pub async fn open(
     {
         log.assume_cluster(logged);
     }
-    let was_cut_short = data.missing_before(totals.frontier).any(|page| !spare.contains(page));
+
     // Whatever lies beyond belongs to a batch that was never committed.
     data.drop_from(totals.frontier).await.ok();
 
@@ -55,7 +55,7 @@ pub async fn open(
         cleaning: Cleaning::new(rt.clone(), &options),
         rt,
         data,
-        was_cut_short,
+        is_closed: Default::default(),
         log,
         appending: Default::default(),
         is_unverified: is_unverified.into(),

@@ -124,14 +124,6 @@ impl Pages {
         Ok(Self { rt, folder, prefix, pages_per_file, files: RefCell::new(files), unsynced })
     }
 
-    /// The pages before `end` that lie beyond the end of their file, or have none.
-    pub fn missing_before(&self, end: u64) -> impl Iterator<Item = u64> {
-        Run::between(0, end).split(self.pages_per_file).flat_map(|run| {
-            let size = self.files.borrow().get(&(run.start / self.pages_per_file)).map_or(0, |it| it.size());
-            run.start + size / PAGE..run.end()
-        })
-    }
-
     /// The given pages, in the given order, in few reads. One that is missing or unreadable comes back
     /// as zeros, for its checksum to reject.
     pub async fn read(&self, pages: &[u64], via: Via) -> Vec<Bytes> {

@@ -120,7 +120,9 @@ impl Batch<'_> {
         sources: &Sources,
     ) {
         let mut chosen: Vec<(ObjectId, &mut Block, Entry)> = Vec::new();
-        for ((object, (_, blocks)), map) in window.iter_mut().zip(maps).filter(|_| !sources.0.is_empty()) {
+        for (United { object, blocks, .. }, map) in
+            window.iter_mut().zip(maps).filter(|_| !sources.0.is_empty())
+        {
             let origins = map.as_ref().map(|map| fragmenting_origins(map, blocks)).unwrap_or_default();
             let is_chosen = |block: &Block| origin_of(block).is_some_and(|origin| origins.contains(&origin));
             let count = blocks.iter().filter(|block| is_chosen(block)).count() as u64;

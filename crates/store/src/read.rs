@@ -95,15 +95,24 @@ impl Store {
         false
     }
 
-    /// For each pin, the blocks that this copy can't vouch for, because of writes that it has missed.
-    pub async fn missed(&self, object: ObjectId, pins: &[Pin]) -> Result<Vec<BlockMask>, ReadError> {
+    /// For each pin, the blocks that this copy can't serve, because they are damaged or it has missed writes. Those
+    /// that it has replaced or freed are among them if it `counts_gone`.
+    pub async fn missed(
+        &self,
+        object: ObjectId,
+        pins: &[Pin],
+        counts_gone: bool,
+    ) -> Result<Vec<BlockMask>, ReadError> {
         let (info, map) = self.copy(object, &map::whole).await?;
         let (mut all, mut breath) = (Vec::with_capacity(pins.len()), Breath::default());
         for pin in pins {
             let (since, mut missed) = (info.coverage.unbroken_since(pin.version), BlockMask::default());
-            let unknown =
-                pin.blocks.iter().filter(|&index| !rules::knows(map.versions(index), since, pin.version));
-            unknown.for_each(|index| missed.insert(index..index + 1));
+            let is_missed = |&index: &u16| {
+                let versions = map.versions(index);
+                !rules::knows(versions, since, pin.version)
+                    || rules::visible(versions, pin.version).map_or(counts_gone, |it| it.kind.needs_repair())
+            };
+            pin.blocks.iter().filter(is_missed).for_each(|index| missed.insert(index..index + 1));
             all.push(missed);
             breath.spend(ENTRY_NANOSECONDS * map.len().max(BLOCKS_PER_OBJECT)).await;
         }
@@ -211,7 +220,7 @@ fn choose_export(
         let entry = if except.contains(entry.position) { entry.emptied(Kind::Damaged) } else { *entry };
         bytes += BLOCK_OVERHEAD + if entry.kind.has_page() { BLOCK_SIZE } else { 0 };
         if let Some(&Entry { index, position, .. }) = entries.last().filter(|_| bytes > bytes_max) {
-            // Not at this entry: if it is a shadow, it may leave a part of its stretch to a new one below it meanwhile.
+            // Not at this entry: if evidence comes, it may leave a part of its stretch to a new one below it meanwhile.
             return (entries, Some((index, Position(position.0.saturating_add(1)))));
         }
         entries.push(entry);

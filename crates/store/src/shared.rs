@@ -24,7 +24,8 @@ pub struct Shared {
     pub rt: Rt,
     pub options: Cell<Options>,
     pub data: Pages,
-    pub was_cut_short: bool,
+    /// No further batch begins.
+    pub is_closed: Cell<bool>,
     pub log: Log,
     /// Held by whoever changes the log.
     pub appending: Mutex<()>,
@@ -73,6 +74,8 @@ pub struct Merge {
     /// One for each change, and then one for each staged copy that they draw on.
     pub watches: Vec<Watch>,
     pub space: Space,
+    /// The blocks are from another copy, and so only [fill](crate::rules::fill).
+    pub is_fill: bool,
     pub reply: oneshot::Sender<Result<(), WriteError>>,
 }
 
@@ -108,7 +111,7 @@ pub enum Amendment {
     Retain(Retain),
     /// Entries with the kind that a read has just shown them to have.
     Judge(Vec<Entry>),
-    LiftShadows(crate::Evidence),
+    RuleOut(crate::Evidence),
 }
 
 impl Shared {

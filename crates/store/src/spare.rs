@@ -46,10 +46,6 @@ impl Spare {
         self.regions.len() as u64 * REGION_MEMORY
     }
 
-    pub fn contains(&self, page: u64) -> bool {
-        self.regions.get(&(page / REGION)).is_some_and(|it| it.next(page % REGION, true) == page % REGION)
-    }
-
     pub fn insert(&mut self, run: Run) {
         for piece in run.split(REGION) {
             self.change(piece.start / REGION, |region| {

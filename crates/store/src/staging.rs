@@ -39,6 +39,9 @@ pub async fn run(shared: Rc<Shared>, allocator: Rc<Allocator>) {
     let staging = &shared.staging;
     loop {
         staging.arrived.until(|| staging.queue.borrow().front().map(drop)).await;
+        if shared.is_closed.get() {
+            return;
+        }
         staging.busy_since.set(Some(shared.rt.now()));
         commit(&shared, &allocator).await;
         staging.busy_since.set(None);

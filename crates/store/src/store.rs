@@ -17,6 +17,8 @@ use crate::watch::Watch;
 use crate::writer::Writer;
 use crate::{CopyInfo, OpenError, Options, ReadError, Space, Usage, WriteError, map, rules};
 
+const CLOSE_POLL: Duration = Duration::from_millis(1);
+
 /// A holder's copies. Dropping the last clone stops it as a crash would.
 ///
 /// The methods that aren't async answer from memory, and show only merges that are durable.
@@ -33,13 +35,15 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// Takes from another copy's blocks what this one lacks, and replaces none that it covers.
+    ///
     /// Fails, changing nothing, if the copy has been removed or forgotten since the guard was made.
-    pub async fn merge(&self, coverage: Coverage, blocks: Vec<Block>) -> Result<(), WriteError> {
+    pub async fn fill(&self, coverage: Coverage, blocks: Vec<Block>) -> Result<(), WriteError> {
         if self.watch.is_interrupted() {
             return Err(WriteError::Interrupted);
         }
         let change = Change { object: self.watch.object, coverage, blocks };
-        self.store.merge_watched(vec![change], vec![self.watch.clone()], Space::Normal).await
+        self.store.merge_watched(vec![change], vec![self.watch.clone()], Space::Normal, true).await
     }
 }
 
@@ -52,9 +56,13 @@ impl Store {
         Ok(Self { shared, _tasks: Rc::new([writer, staging]) })
     }
 
-    /// Whether, when it was opened, its data files ended before some page that may be in use.
-    pub fn was_cut_short(&self) -> bool {
-        self.shared.was_cut_short
+    /// Lets the batches that are under way end, and begins no more. Later changes are never answered.
+    pub async fn close(&self) {
+        let shared = &self.shared;
+        shared.is_closed.set(true);
+        while shared.busy_since.get().or(shared.staging.busy_since.get()).is_some() {
+            shared.rt.sleep(CLOSE_POLL).await;
+        }
     }
 
     /// The cluster whose objects it has, once it has been labelled.
@@ -87,7 +95,7 @@ impl Store {
     pub async fn merge(&self, changes: Vec<Change>, space: Space) -> Result<(), WriteError> {
         let objects = changes.iter().map(|change| change.object).chain(crate::promote::named_by(&changes));
         let watches = objects.map(|object| self.shared.watches.watch(object)).collect();
-        self.merge_watched(changes, watches, space).await
+        self.merge_watched(changes, watches, space, false).await
     }
 
     async fn merge_watched(
@@ -95,6 +103,7 @@ impl Store {
         changes: Vec<Change>,
         watches: Vec<Watch>,
         space: Space,
+        is_fill: bool,
     ) -> Result<(), WriteError> {
         let mut breath = Breath::default();
         for change in &changes {
@@ -111,7 +120,7 @@ impl Store {
                 breath.spend(400).await;
             }
         }
-        self.shared.submit(|reply| Job::Merge(Merge { changes, watches, space, reply })).await
+        self.shared.submit(|reply| Job::Merge(Merge { changes, watches, space, is_fill, reply })).await
     }
 
     pub fn set_base_memory(&self, base_memory: u64) {

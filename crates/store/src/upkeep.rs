@@ -107,7 +107,7 @@ fn compacted(root: Root) -> Vec<u8> {
     };
     let (mut entries, mut bytes) = (Vec::new(), Root { edits: &[], ..root }.encode());
     entry::apply(&mut entries, &edits);
-    // Lifting a shadow raises floors and removes entries. What those edits took out of a leaf mustn't come back.
+    // Another copy's evidence raises floors and removes entries. What those edits took out of a leaf mustn't come back.
     let is_replaced = |edit: &Entry| {
         let versions = &entries[entry::range_of(&entries, edit.index)];
         rules::standing_for(versions, edit.position).is_some_and(|it| it.floor <= edit.floor)

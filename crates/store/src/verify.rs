@@ -13,7 +13,6 @@ use crate::entry::{Entry, Kind};
 use crate::fetch::Prefetched;
 use crate::load::Loader;
 use crate::pages::{MIB, Via};
-use crate::shadows::entry_as_of;
 use crate::{CopyInfo, ReadError, Store, map};
 
 const BLOCKS_PER_STEP: usize = MIB as usize;
@@ -71,25 +70,9 @@ impl Store {
         Ok(damage)
     }
 
-    /// Whether [`export_as_of`](Self::export_as_of) can give any of these blocks.
+    /// Whether it has good bytes for any of the writes at exactly these positions.
     ///
     /// A copy may be dropped on a no, and a failed read proves nothing. So it fails if the drive can't be believed.
-    pub async fn has_any_intact(
-        &self,
-        object: ObjectId,
-        wanted: &BTreeSet<(u16, Position)>,
-    ) -> Result<bool, ReadError> {
-        if wanted.is_empty() {
-            return Ok(false);
-        }
-        let (info, map) = self.copy(object, &map::whole).await?;
-        let entries = wanted.iter().filter_map(|&key| entry_as_of(&map, &info.coverage, key)).collect();
-        drop(map);
-        self.is_any_intact(object, entries).await
-    }
-
-    /// The same for the writes at exactly these positions. A pointer that never committed may name some that no
-    /// copy had, and an earlier write is no use to it.
     pub async fn has_any_write_intact(
         &self,
         object: ObjectId,

@@ -43,7 +43,7 @@ impl Writer {
 
     pub async fn run(mut self) {
         let shared = self.shared.clone();
-        loop {
+        while !shared.is_closed.get() {
             let woken = shared.work.notified();
             shared.busy_since.set(Some(shared.rt.now()));
             self.allocator.settle().await;
@@ -70,6 +70,7 @@ impl Writer {
                 shared.rt.deadline(next_look, woken).await.ok();
             }
         }
+        shared.busy_since.set(None);
     }
 
     fn has_chores(&self, is_quiet: bool) -> bool {

@@ -95,10 +95,13 @@ impl Inspection {
         self.good == 0 && self.elsewhere.is_empty()
     }
 
-    /// Whether every home has said that it lacks the object, or a part of it, and no other node has it.
+    /// Whether every home has said that it lacks the object, or a part of it, or has it damaged, and no other node has it.
     pub fn is_lacking_everywhere(&self) -> bool {
         self.has_no_copy()
-            && self.faults.iter().all(|(_, fault)| matches!(fault, Fault::Absent | Fault::Behind))
+            && self
+                .faults
+                .iter()
+                .all(|(_, fault)| matches!(fault, Fault::Absent | Fault::Behind | Fault::Damaged))
     }
 
     /// How many homes didn't answer.

@@ -10,7 +10,7 @@ use kelpie_types::{BlockMask, COPIES, NodeId, ObjectId, Pin, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
 use crate::NEAR_NODES;
-use crate::messages::{Doubt, INSPECTIONS_PER_MESSAGE, Inspect, Missed, Outrun};
+use crate::messages::{Dispute, Doubt, INSPECTIONS_PER_MESSAGE, Inspect, Missed, Outrun};
 
 pub(super) const CALLS_AT_ONCE: usize = 16;
 
@@ -24,6 +24,10 @@ pub struct Remains {
     pub sufficient: Vec<NodeId>,
     /// The blocks that the live disk needs and no node can serve.
     pub lost: BlockMask,
+    /// Whether the same goes for any block that a snapshot needs.
+    pub harms_snapshots: bool,
+    /// Some node that is up couldn't say, and may have those blocks.
+    pub is_unsure: bool,
 }
 
 impl Objects {
@@ -81,21 +85,33 @@ impl Objects {
     }
 
     /// Asks the homes about each block that the live disk or a snapshot needs, and the other nodes before it
-    /// calls any lost.
-    pub async fn remains(&self, object: ObjectId, live: &[Pin], snapshots: &[Pin]) -> Remains {
+    /// calls any lost. A block that a later one has replaced counts as lost only if it `counts_gone`.
+    pub async fn remains(
+        &self,
+        object: ObjectId,
+        live: &[Pin],
+        snapshots: &[Pin],
+        counts_gone: bool,
+    ) -> Remains {
         let pins = [live, snapshots].concat();
         let view = self.peers.view();
         let homes = view.homes(object.partition()).to_vec();
         let up = view.members.iter().filter(|member| member.state == State::Up).map(|member| member.id);
         let others: Vec<_> = up.filter(|node| !homes.contains(node)).collect();
         let ask = |&node| {
-            self.peers.call_while_alive(node, Missed { object, pins: pins.clone() }, PATIENCE, SILENCE)
+            self.peers.call_while_alive(
+                node,
+                Missed { object, pins: pins.clone(), counts_gone },
+                PATIENCE,
+                SILENCE,
+            )
         };
-        let mut lost: Vec<_> = live.iter().map(|pin| pin.blocks.clone()).collect();
+        let mut lost: Vec<_> = pins.iter().map(|pin| pin.blocks.clone()).collect();
         let mut remains = Remains::default();
         for nodes in [&homes, &others] {
             for (&node, reply) in nodes.iter().zip(join_all(nodes.iter().map(ask)).await) {
                 let Some(missed) = reply.ok().flatten().filter(|missed| missed.len() == pins.len()) else {
+                    remains.is_unsure = true;
                     continue;
                 };
                 let suffices = homes.contains(&node) && missed.iter().all(BlockMask::is_empty);
@@ -106,7 +122,9 @@ impl Objects {
                 break;
             }
         }
-        lost.iter().for_each(|blocks| remains.lost.add(blocks));
+        let (of_disk, of_snapshots) = lost.split_at(live.len());
+        of_disk.iter().for_each(|blocks| remains.lost.add(blocks));
+        remains.harms_snapshots = !of_snapshots.iter().all(BlockMask::is_empty);
         remains
     }
 
@@ -116,6 +134,13 @@ impl Objects {
             self.peers.call_while_alive(home, Outrun { object, pins: pins.to_vec() }, PATIENCE, SILENCE)
         });
         join_all(calls).await.into_iter().flatten().max()
+    }
+
+    /// Has the nodes that are likely to have copies give the homes every block that those have replaced.
+    pub async fn dispute(&self, object: ObjectId) {
+        let nodes = self.peers.view().first_up(object.partition(), NEAR_NODES);
+        let ask = |node| self.peers.call_while_alive(node, Dispute(object), PATIENCE, SILENCE);
+        join_all(nodes.into_iter().map(ask)).await;
     }
 
     /// Has the object's holders, and the nodes next in line, make sure that its homes have all they have.

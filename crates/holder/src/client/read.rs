@@ -33,7 +33,8 @@ impl Objects {
         let wanted = || Wanted { object, version, blocks: blocks.clone() };
         match self.reader.read(wanted(), Sources::Holders).await {
             // Boxed, or every read would carry the search's state around.
-            Err(ReadError::Unavailable) => Box::pin(self.search(wanted())).await,
+            // Even a block that is gone from one copy may be in another, if the record that replaced it was lost.
+            Err(refusal) => Box::pin(self.search(wanted())).await.map_err(|_| refusal),
             result => result,
         }
     }
@@ -46,7 +47,7 @@ impl Objects {
         let (mut copies, answered) = self.copies(object, &near).await;
         if joined(&copies).version() >= wanted.version {
             let outcome = self.read_from(wanted.clone(), &mut copies).await;
-            if outcome != Err(ReadError::Unavailable) {
+            if outcome.is_ok() {
                 return outcome;
             }
         }
@@ -67,11 +68,11 @@ impl Objects {
         let since = |coverage: &Coverage| coverage.unbroken_since(wanted.version);
         let current = Sources::InOrder(covering(copies, wanted.version));
         let outcome = self.reader.read(wanted.clone(), current).await;
-        // A copy that claims all that is wanted, and hasn't served it, is damaged or on a drive that hangs.
+        // A copy that claims all that is wanted, and hasn't served it, is damaged, outrun or on a drive that hangs.
         // Its claim mustn't keep the others from being joined.
         copies.retain(|(_, coverage)| coverage.version() < wanted.version);
         let joining_helps = copies.first().is_some_and(|(_, best)| since(&joined(copies)) < since(best));
-        if outcome != Err(ReadError::Unavailable) || !joining_helps {
+        if outcome.is_ok() || !joining_helps {
             return outcome;
         }
         match self.join_and_read(wanted.clone(), copies.clone()).await {

@@ -54,6 +54,8 @@ struct Request {
     untried: RefCell<Sources>,
     /// How many calls have it and are unanswered.
     calls: Cell<u8>,
+    /// It has been refused already, and goes on to the next node whatever each says.
+    is_search: bool,
     is_settled: Cell<bool>,
     outcome: Cell<Option<Outcome>>,
     caller: Cell<Option<Waker>>,
@@ -85,6 +87,7 @@ impl Reader {
             reader: self.clone(),
             blocks: wanted.blocks.len(),
             wanted,
+            is_search: matches!(sources, Sources::InOrder(_)),
             untried: RefCell::new(sources),
             calls: Cell::new(0),
             is_settled: Cell::new(false),
@@ -184,7 +187,9 @@ impl Reader {
         let Some(request) = request.upgrade().filter(|request| !request.is_settled.get()) else { return };
         match answer {
             Some(Ok(data)) if request.is_answered_by(&data).await => request.settle(Ok(data)),
-            Some(Err(kelpie_store::ReadError::Gone)) => request.settle(Err(ReadError::Gone)),
+            Some(Err(kelpie_store::ReadError::Gone)) if !request.is_search => {
+                request.settle(Err(ReadError::Gone))
+            }
             _ => self.enqueue(&request),
         }
         request.calls.update(|count| count - 1);

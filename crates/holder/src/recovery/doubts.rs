@@ -62,10 +62,14 @@ impl Doubts {
     }
 
     pub(super) fn settle(&self, claim: Claim) {
-        let mut open = self.open.borrow_mut();
-        if open.get(&claim.partition).is_some_and(|doubt| doubt.serial == claim.serial) {
-            open.remove(&claim.partition);
+        if self.is_current(claim) {
+            self.open.borrow_mut().remove(&claim.partition);
         }
+    }
+
+    /// Whether it is still open, and hasn't been raised again.
+    pub(super) fn is_current(&self, claim: Claim) -> bool {
+        self.open.borrow().get(&claim.partition).is_some_and(|doubt| doubt.serial == claim.serial)
     }
 
     pub(super) fn postpone(&self, partition: Partition, until: Instant) {

@@ -88,10 +88,6 @@ impl Intake {
         self.bytes_copied.get()
     }
 
-    pub fn is_fetching(&self, object: ObjectId) -> bool {
-        self.busy.borrow().contains(&object)
-    }
-
     /// The partitions with a fetch under way, or waiting for its turn.
     pub(super) fn busy_partitions(&self) -> Set<Partition> {
         self.busy.borrow().iter().map(ObjectId::partition).collect()
@@ -195,6 +191,7 @@ impl Holder {
                 Match::Absent
             }
             Some(mine) if !mine.coverage.includes(coverage) => Match::Behind,
+            Some(mine) if mine.damaged && self.lost_blocks.explain(object) => Match::BeyondRepair,
             Some(mine) if mine.damaged => Match::Damaged,
             Some(_) => Match::Covered,
         }
@@ -203,7 +200,6 @@ impl Holder {
     /// Dropping this ends a fetch that is still waiting. One that has begun goes on, because a copy gains
     /// nothing until its last chunk: were it slower than its caller is patient, it would never arrive.
     pub(crate) async fn fetch(self: Rc<Self>, _: NodeId, fetch: Fetch) -> Option<u64> {
-        self.rejoining.answers_for(fetch.object).then_some(())?;
         let (mut reply, answer) = oneshot::channel();
         self.peers.rt().clone().spawn(async move {
             let abandoned = async {
@@ -233,7 +229,7 @@ impl Holder {
             Match::Absent if self.intake.turns.available_permits() == 0 => {
                 self.intake.filling.note_backlog(self.peers.rt().now());
             }
-            Match::Absent | Match::Behind | Match::Damaged => {}
+            Match::Absent | Match::Behind | Match::Damaged | Match::BeyondRepair => {}
         }
         let turns = if fetch.urgent { &self.intake.urgent_turns } else { &self.intake.turns };
         match self.fill_rate().is_some_and(|rate| rate >= QUICK_FILL_RATE) {
@@ -259,7 +255,7 @@ impl Holder {
                 }
                 self.mend_from(fetch.source, fetch.object).await
             }
-            Match::Damaged | Match::Covered => {}
+            Match::Damaged | Match::BeyondRepair | Match::Covered => {}
         }
     }
 
@@ -269,7 +265,7 @@ impl Holder {
         let transfer = self.store.transfer(object);
         let except = transfer.coverage.clone();
         let (mut from, mut promised, mut blocks) = ((0, Position::ZERO), None::<Coverage>, Vec::new());
-        let store = |coverage, blocks| self.intake.time_storing(transfer.merge(coverage, blocks));
+        let store = |coverage, blocks| self.intake.time_storing(transfer.fill(coverage, blocks));
         loop {
             let (speed, fill_rate) = (self.intake.speed(), self.fill_rate());
             let settings = self.peers.view().settings.clone();

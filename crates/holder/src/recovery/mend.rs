@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_types::{COPIES, Coverage, NodeId, ObjectId, Partition};
+use kelpie_types::{Block, COPIES, Content, Coverage, NodeId, ObjectId, Partition, Position};
 
 use super::pace::data_bytes;
 use crate::messages::{Doubt, FindDamage, Inspect, Inspected, RESEND_BLOCKS, Resend};
@@ -44,25 +44,34 @@ impl Holder {
                     stubborn.push(object);
                 }
             }
+            self.review_lost_blocks().await;
             for object in self.store.stalled_on_bad_sectors() {
                 if self.drop_if_unreadable(object).await {
                     wanted.insert(object.partition());
                 }
             }
             if round % PATCH_INTERVALS == 0 {
-                let lasting = self.lasting_patches(&mut old_patches);
+                let (lasting, damaged) = (self.lasting_patches(&mut old_patches), stubborn.clone());
                 stubborn.extend(self.set_final_patches_aside(lasting).await);
                 // Nobody can complete a copy of something that has been freed.
                 stubborn.sort();
                 auditor.audit(stubborn.clone()).await;
+                self.prove_blocks_lost(damaged).await;
                 // Asking for one that was just dropped would only fetch it back from a home that has yet to.
-                stubborn.retain(|&object| self.store.info(object).is_some());
+                stubborn
+                    .retain(|&object| self.store.info(object).is_some() && !self.is_beyond_repair(object));
                 wanted.extend(stubborn.iter().map(ObjectId::partition));
             }
             if !wanted.is_empty() && self.ask_for(&wanted, COPIES).await {
                 wanted.clear();
             }
         }
+    }
+
+    /// Whether no comparison with the other homes could do the copy any good.
+    pub(crate) fn is_beyond_repair(&self, object: ObjectId) -> bool {
+        let is_complete = self.store.info(object).is_some_and(|copy| copy.coverage.is_whole());
+        self.lost_blocks.explain(object) && (is_complete || self.final_patches.borrow().contains(&object))
     }
 
     /// Some of the patches that this node is a home of, and that were already among the `old` ones. Those
@@ -124,17 +133,31 @@ impl Holder {
 
     pub(super) async fn mend_from(&self, source: NodeId, object: ObjectId) {
         let transfer = self.store.transfer(object);
-        for blocks in self.store.damaged_blocks(object).await.chunks(RESEND_BLOCKS) {
-            let resend = Resend { object, blocks: blocks.to_vec() };
-            let Ok(blocks) = self.peers.call(source, resend, PATIENCE).await else { break };
+        for wanted in self.store.damaged_blocks(object).await.chunks(RESEND_BLOCKS) {
+            let Some(mut blocks) = self.blocks_from(source, object, wanted).await else { break };
+            // One that has replaced the damaged block is no proof that nothing needs that.
+            blocks.retain(|block| {
+                matches!(block.content, Content::Data(_)) && wanted.contains(&(block.index, block.position))
+            });
             if blocks.is_empty() {
                 continue;
             }
-            self.intake.count(data_bytes(&blocks));
-            if transfer.merge(Coverage::default(), blocks).await.is_ok() {
+            if transfer.fill(Coverage::default(), blocks).await.is_ok() {
                 tracing::info!(%object, "replaced damaged blocks from another copy");
             }
         }
+    }
+
+    pub(super) async fn blocks_from(
+        &self,
+        source: NodeId,
+        object: ObjectId,
+        wanted: &[(u16, Position)],
+    ) -> Option<Vec<Block>> {
+        let blocks =
+            self.peers.call(source, Resend { object, blocks: wanted.to_vec() }, PATIENCE).await.ok()?;
+        self.intake.count(data_bytes(&blocks));
+        Some(blocks)
     }
 
     /// Gives up a copy whose map is on bad sectors, once another holder has read all of it from its

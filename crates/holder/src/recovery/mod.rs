@@ -3,6 +3,7 @@
 //! Progress lives in the stores, not in a plan, so a new epoch changes only the destinations.
 
 mod ceiling;
+mod disputes;
 mod doubts;
 mod drives;
 mod fetched;
@@ -10,6 +11,7 @@ mod filling;
 mod gauge;
 mod headroom;
 mod intake;
+mod lost_blocks;
 mod mend;
 mod offer;
 mod pace;
@@ -21,12 +23,14 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+pub(crate) use disputes::Disputes;
 pub(crate) use doubts::Doubts;
 pub(crate) use fetched::Fetched;
 pub(crate) use intake::Intake;
 use kelpie_env::yield_now;
 use kelpie_epoch::{Nodes, View};
 use kelpie_types::{COPIES, NodeId, Partition};
+pub(crate) use lost_blocks::LostBlocks;
 pub(crate) use pace::BURST;
 pub(crate) use summary::{Cause, Summary};
 
@@ -90,7 +94,8 @@ fn circumstances(view: &View, partition: Partition) -> impl PartialEq + use<> {
     let near = view.first_up(partition, STAGING_NODES);
     let stores: Vec<_> = near.iter().map(|&node| (node, view.store_version(node))).collect();
     let suspended = view.mass_failure && homes != holders;
-    (homes, holders, stores, suspended)
+    // A salvage puts copies in dispute.
+    (homes, holders, stores, suspended, view.losses_accepted)
 }
 
 impl Holder {

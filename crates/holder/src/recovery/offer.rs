@@ -58,7 +58,7 @@ pub(super) struct Batch<'a> {
     pass: Pass,
     doubts: &'a Doubts,
     pub view: &'a View,
-    auditor: &'a dyn Auditor,
+    pub auditor: &'a dyn Auditor,
     fetches: Semaphore,
     /// The partitions in which some target isn't known to have all that this node has.
     unconfirmed: RefCell<Set<Partition>>,
@@ -73,6 +73,10 @@ pub(super) struct Batch<'a> {
 impl Batch<'_> {
     pub fn fail(&self, job: &Job) {
         self.unconfirmed.borrow_mut().insert(job.claim.partition);
+    }
+
+    pub fn is_outdated(&self, job: &Job) -> bool {
+        !self.doubts.is_current(job.claim)
     }
 
     /// Takes in that `target`, in its epoch `epoch`, has all of a copy undamaged. Says whether that counts.
@@ -155,6 +159,8 @@ impl Holder {
         }
         if !(broken(Rule::DropSurplusUnconfirmed) && jobs.iter().any(|job| job.duty.surplus)) {
             join_all(by_target.iter().map(|(&target, jobs)| self.supply(batch, target, jobs))).await;
+            let is_due = |job: &&Job| !batch.deferred.borrow().contains(&job.claim.partition);
+            self.settle_disputes(batch, jobs.iter().filter(is_due).collect()).await;
         }
     }
 
@@ -283,7 +289,12 @@ impl Holder {
                 Match::Behind | Match::Absent => lacking.push((job, copy, found)),
                 // This may be the last good copy, on a node that the home wouldn't think of asking.
                 Match::Damaged if job.duty.surplus => lacking.push((job, copy, found)),
-                Match::Damaged => {}
+                // No mending will let it confirm, so it is shown block by block to need nothing of this copy.
+                Match::BeyondRepair if job.duty.surplus => match self.vouch(target, copy.object).await {
+                    Some(epoch) if epoch == reply.epoch => _ = batch.confirm(job, copy, target, epoch),
+                    _ => batch.fail(job),
+                },
+                Match::Damaged | Match::BeyondRepair => {}
                 Match::Covered => _ = batch.confirm(job, copy, target, reply.epoch),
             }
         }

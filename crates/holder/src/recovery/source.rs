@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kelpie_drives::Presence;
 use kelpie_store::ReadError;
-use kelpie_types::{BLOCK_SIZE, Block, Content, Coverage, NodeId};
+use kelpie_types::{BLOCK_SIZE, Block, Content, NodeId};
 
 use super::pace::{Pace, RATE_MIN, data_bytes};
 use crate::Holder;
@@ -22,7 +22,7 @@ impl Holder {
         let pace = if export.urgent { Pace::FLAT_OUT } else { self.pace_of_fetch(speed, export.fill_rate) };
         // With room for the blocks' headers, or a chunk of two would be a chunk of one.
         let bytes_max = pace.chunk_bytes.min(export.bytes_max.into()) as usize + BLOCK_SIZE / 2;
-        let reply = self.read_out(&export, bytes_max).await?;
+        let reply = self.store.export(export.object, &export.except, export.from, bytes_max).await?;
         let rt = self.peers.rt();
         let ready = rt.now();
         if !export.urgent {
@@ -38,25 +38,8 @@ impl Holder {
         Ok((reply, rt.now() - ready))
     }
 
-    async fn read_out(&self, export: &Export, bytes_max: usize) -> Result<kelpie_store::Export, ReadError> {
-        if !self.rejoining.is_under_way.get() {
-            return self.store.export(export.object, &export.except, export.from, bytes_max).await;
-        }
-        let part = self.rejoining.part_of(export.object).ok_or(ReadError::Unknown)?;
-        // Nothing is left out yet: a block at a position that the target covers may have replaced one in a hole.
-        let mut chunk =
-            self.store.export(export.object, &Coverage::default(), export.from, bytes_max).await?;
-        part.cut(&mut chunk);
-        Ok(chunk)
-    }
-
     pub(crate) async fn resend(self: Rc<Self>, _: NodeId, resend: Resend) -> Vec<Block> {
         let wanted = &resend.blocks[..resend.blocks.len().min(RESEND_BLOCKS)];
-        if self.rejoining.is_under_way.get() {
-            let Some(part) = self.rejoining.part_of(resend.object) else { return Vec::new() };
-            let wanted: Vec<_> = wanted.iter().copied().filter(|&(_, position)| part.has(position)).collect();
-            return self.store.export_as_of(resend.object, &wanted).await.unwrap_or_default();
-        }
         let mut blocks = self.store.export_blocks(resend.object, wanted).await.unwrap_or_default();
         blocks.retain(|block| block.content != Content::Damaged);
         blocks

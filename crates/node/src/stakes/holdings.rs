@@ -105,7 +105,7 @@ impl Node {
             in_use: self.gateway.disks_in_use(),
             may_have_lost_copies: has_unreported_restart
                 || !holder.all_drives_serve
-                || holder.damaged + holder.seen_damaged > 0
+                || holder.damaged + holder.seen_damaged + holder.beyond_repair > 0
                 || holder.has_unread_copies
                 || self.is_unreported(ruined_copies),
             is_on_copy: self.membership.is_on_copy(),

@@ -221,20 +221,6 @@ impl RollCall<'_> {
             )
         }),
         those(&|r| r.epoch != view.number).map(|names| format!("not yet on epoch {}: {names}", view.number)),
-        those(&|r| r.holder.is_rejoining).map(|names| {
-            format!(
-                "rejoining, and serving no objects until those of salvaged disks are screened: {names}; that waits \
-                 for nodes that are down or out, and for drives that are out of use, to return or be removed, and for \
-                 logs that have lost three keepers to get them back or go through `kelpie cluster accept-loss`"
-            )
-        }),
-        name_some(view.members.iter().filter(|it| self.answers().any(|r| r.holder.rejoin_awaits.contains(&it.id))))
-            .map(|names| {
-                format!(
-                    "a rejoin keeps what may be the last copies of some blocks, and waits for {names} to store or \
-                     read them; make room there, or replace a drive that is failing"
-                )
-            }),
         total(|r| r.holder.doubted_partitions).map(|count| {
             format!(
                 "recovery has {count} partitions to compare, and up to {objects_left} objects to copy{paused}"
@@ -244,10 +230,13 @@ impl RollCall<'_> {
             .map(|count| format!("{count} copies hold only recent writes, and wait to be completed")),
         total(|r| r.holder.damaged)
             .map(|count| format!("{count} copies have damaged blocks, which are being replaced")),
+        total(|r| r.holder.beyond_repair).filter(|_| !view.losses.dismissed).map(|count| {
+            format!("{count} copies have damaged blocks that no node has intact; `kelpie check` names them")
+        }),
         those(&|r| r.holder.seen_damaged > 0)
             .map(|names| format!("a check has found damaged copies on: {names}; run `kelpie check --repair`")),
         those(&|r| r.holder.has_unread_copies)
-            .map(|names| format!("files that were restored or cut short are being read for damage on: {names}")),
+            .map(|names| format!("stores that were not closed, or have been changed since, are being read for damage on: {names}")),
         those(&|r| r.has_unreported_damage).map(|names| format!("copies have been found ruined on: {names}")),
         total(|r| r.keeper.unsettled).map(|count| {
             format!("{count} keeper seats wait for their log to be moved, replayed or re-trusted")

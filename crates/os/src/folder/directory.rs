@@ -134,6 +134,14 @@ impl Directory {
         Ok(names)
     }
 
+    pub fn change_times(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
+        let with_time = |name: String| {
+            let stat = rustix::fs::statat(&self.handle, name.as_str(), rustix::fs::AtFlags::empty())?;
+            Ok((name, (stat.st_ctime as u64).wrapping_mul(1_000_000_000).wrapping_add(stat.st_ctime_nsec)))
+        };
+        self.list()?.into_iter().filter(|name| name.starts_with(prefix)).map(with_time).collect()
+    }
+
     pub fn free_space(&self) -> io::Result<u64> {
         let drive = rustix::fs::fstatvfs(&self.handle)?;
         Ok(drive.f_bavail.saturating_mul(drive.f_frsize))

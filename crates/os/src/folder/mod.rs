@@ -191,6 +191,11 @@ impl Folder for DataFolder {
         self.run(Directory::list)
     }
 
+    fn change_times(&self, prefix: &str) -> Local<'static, Result<Vec<(String, u64)>, FileError>> {
+        let prefix = prefix.to_owned();
+        self.run(move |directory| directory.change_times(&prefix))
+    }
+
     fn remove(&self, name: &str) -> Local<'static, Result<(), FileError>> {
         let name = name.to_owned();
         self.run(move |directory| directory.remove(&name))

@@ -115,7 +115,7 @@ fn a_disk_that_has_lost_a_list_of_its_snapshots_is_stopped_and_can_be_deleted() 
         cluster.sleep(RECOVERY).await;
         let refusal = cluster.any_server().await.open("disk").await.err();
         assert!(matches!(refusal, Some(Error::Refused(Refusal::Stopped { .. }))), "{refusal:?}");
-        execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: true }).await;
+        execute(&cluster, "disk", DiskCommand::ForceDelete { with_snapshots: true }).await;
         cluster.until_empty(RECOVERY).await;
     });
 }
@@ -275,8 +275,15 @@ enum Checkpointed {
     TheSavedWrite,
 }
 
+fn store_files(cluster: &Cluster, node: usize) -> Vec<(String, Vec<u8>)> {
+    let drive = cluster.machine(node).drive();
+    let names = drive.files().into_iter().filter(|name| name.starts_with("store-"));
+    names.map(|name| (name.clone(), drive.read_file(&name).unwrap().to_vec())).collect()
+}
+
 /// Block 1 is saved, and then block 0 by a record that is lost. A snapshot keeps the older inode alive.
-async fn lose_a_write_that_was_written_back(cluster: &Cluster, checkpointed: Checkpointed) {
+/// Some holder misses the lost write. Unless it `is_spared`, its store goes back to the snapshot too.
+async fn lose_a_write_that_was_written_back(cluster: &Cluster, checkpointed: Checkpointed, is_spared: bool) {
     let guest = create(cluster, "disk", 0).await;
     guest.write(0, block(1)).await.unwrap();
     let mut keepers = draw_log(cluster, "disk", &guest, 2 * BLOCK as u64).await;
@@ -284,6 +291,9 @@ async fn lose_a_write_that_was_written_back(cluster: &Cluster, checkpointed: Che
     let (_, holders) = locate(cluster, "disk").await;
     keepers.sort_by_key(|&keeper| (keeper != 0, holders.contains(&keeper)));
     let (doomed, unaware) = keepers.split_at(3);
+    let behind = Vec::from_iter(unaware.iter().copied().filter(|node| holders.contains(node)));
+    assert!(!behind.is_empty(), "every holder gets the lost write");
+    let earlier = Vec::from_iter(behind.iter().map(|&node| store_files(cluster, node)));
     if checkpointed == Checkpointed::AnEarlierWrite {
         write_block(&guest, 3 * BLOCK as u64, 2).await;
     }
@@ -297,17 +307,40 @@ async fn lose_a_write_that_was_written_back(cluster: &Cluster, checkpointed: Che
     cluster.sleep(QUIET).await;
     cluster.machine(doomed[0]).kill();
     cluster.world.heal();
+    if !is_spared {
+        for (&node, files) in behind.iter().zip(earlier) {
+            cluster.machine(node).kill();
+            files
+                .into_iter()
+                .for_each(|(name, bytes)| cluster.machine(node).drive().write_file(&name, bytes));
+        }
+    }
     lose(cluster, doomed).await;
 }
 
+/// The block is lost only if every copy that is left has had the lost write.
 fn expect_an_error_that_counts_as_lost(checkpointed: Checkpointed) {
+    [true, false].into_iter().for_each(|is_spared| read_a_replaced_block(checkpointed, is_spared));
+}
+
+fn read_a_replaced_block(checkpointed: Checkpointed, is_spared: bool) {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
-        lose_a_write_that_was_written_back(&cluster, checkpointed).await;
+        lose_a_write_that_was_written_back(&cluster, checkpointed, is_spared).await;
         // In the same object, this would make the lost write look like part of the disk.
         write_and_settle(&cluster, BLOCK as u64, 3).await;
-        assert!(open(&cluster, "disk").await.read(0, BLOCK).await.is_err());
-        expect_named_as_harmed(&cluster).await;
-        assert_eq!(check(&cluster).await.lost, 1);
+        let read = open(&cluster, "disk").await.read(0, BLOCK).await;
+        if is_spared {
+            assert!(read == Ok(block(1)), "the holder that missed the lost write has lost the block");
+            cluster.until_healthy(RECOVERY).await;
+            expect_three_copies(&cluster, "disk").await;
+        } else {
+            assert!(read.is_err(), "wrong answer");
+            expect_named_as_harmed(&cluster).await;
+            let report = check(&cluster).await;
+            assert_eq!(report.lost, 1);
+            let is_named = |finding: &String| finding.ends_with("the disk has lost 4096 bytes at 0");
+            assert!(report.findings.iter().any(is_named), "{:?}", report.findings);
+        }
 
         write_and_settle(&cluster, 0, 4).await;
         cluster.until_healthy(RECOVERY).await;
@@ -331,7 +364,7 @@ fn a_block_that_a_lost_write_replaced_just_after_a_checkpoint_is_an_error_and_co
 #[test]
 fn a_block_that_a_snapshot_kept_from_a_lost_write_reads_as_before_it() {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
-        lose_a_write_that_was_written_back(&cluster, Checkpointed::Nothing).await;
+        lose_a_write_that_was_written_back(&cluster, Checkpointed::Nothing, true).await;
         expect_slots(&open(&cluster, "disk").await, 1, 1).await;
         assert_eq!(read_number(&open(&cluster, "disk").await, BLOCK as u64).await, 2);
         write_and_settle(&cluster, BLOCK as u64, 3).await;
@@ -625,9 +658,7 @@ async fn lose_a_large_write(cluster: &Cluster) {
     cluster.sleep(RECOVERY).await;
 }
 
-// Known issue: bug 772.
 #[test]
-#[should_panic(expected = "the lost bytes aren't named")]
 fn a_check_names_the_bytes_of_a_large_write_that_was_lost() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         lose_a_large_write(&cluster).await;
@@ -638,13 +669,76 @@ fn a_check_names_the_bytes_of_a_large_write_that_was_lost() {
     });
 }
 
-// Known issue: bug 773.
 #[test]
-#[should_panic(expected = "copies have damaged blocks, which are being replaced")]
 fn the_loss_of_a_large_write_can_be_dismissed() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         lose_a_large_write(&cluster).await;
         administer(&cluster, ClusterCommand::DismissLoss).await;
         cluster.until_healthy(RECOVERY).await;
+    });
+}
+
+async fn check_and_repair(cluster: &Cluster) -> CheckReport {
+    let options = CheckOptions { repair: true, ..CheckOptions::PLAIN };
+    cluster.server(0).call(async move |node| node.check_disk("disk", options).await).await.unwrap().unwrap()
+}
+
+/// The first three blocks hold 1, 2 and 3. Gives their holders.
+async fn write_three_blocks(cluster: &Cluster) -> Vec<usize> {
+    administer(cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+    create(cluster, "disk", 0).await.write(0, [1, 2, 3].map(block).concat()).await.unwrap();
+    cluster.sleep(2 * QUIET).await;
+    holders(cluster, 0).await
+}
+
+#[test]
+fn a_block_that_has_rotted_in_every_copy_is_named_and_can_be_dismissed() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        let first = write_three_blocks(&cluster).await;
+        first.iter().for_each(|&node| rot_block(&cluster, node, 2));
+        let findings = check(&cluster).await.findings;
+        assert!(findings[0].ends_with("run `kelpie check --repair`"), "{findings:?}");
+        let findings = check_and_repair(&cluster).await.findings;
+        assert!(findings[0].ends_with("the disk has lost 4096 bytes at 4096"), "{findings:?}");
+        expect_named_as_harmed(&cluster).await;
+        administer(&cluster, ClusterCommand::DismissLoss).await;
+        cluster.until_healthy(RECOVERY).await;
+
+        // The object moves, damage and all, and its former homes are rid of it.
+        while holders(&cluster, 0).await == first {
+            cluster.start(cluster.add(cluster.size()));
+            cluster.sleep(secs(10)).await;
+        }
+        cluster.sleep(RECOVERY).await;
+        if cluster.server(0).status().await.unwrap().health != Health::Ok {
+            administer(&cluster, ClusterCommand::DismissLoss).await;
+        }
+        cluster.until_healthy(RECOVERY).await;
+
+        // The dismissal doesn't cover the next loss, which only a guest finds.
+        holders(&cluster, 0).await.iter().for_each(|&node| rot_block(&cluster, node, 3));
+        let guest = cluster.server(cluster.size() - 1).open("disk").await.unwrap();
+        assert!(guest.read(2 * BLOCK as u64, BLOCK).await.is_err());
+        expect_named_as_harmed(&cluster).await;
+        guest.zero(BLOCK as u64, 2 * BLOCK as u64).await.unwrap();
+        cluster.until_healthy(RECOVERY).await;
+        assert_eq!(read_number(&guest, 0).await, 1);
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+#[test]
+fn blocks_that_have_rotted_in_different_copies_are_not_named_as_lost() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        for (node, number) in write_three_blocks(&cluster).await.into_iter().zip(1..) {
+            rot_block(&cluster, node, number);
+        }
+        let findings = check(&cluster).await.findings;
+        assert!(findings.len() == 1 && !findings[0].contains("has lost"), "{findings:?}");
+        assert_eq!(check_and_repair(&cluster).await.findings, [""; 0]);
+        cluster.until_healthy(RECOVERY).await;
+        assert!(
+            open(&cluster, "disk").await.read(0, 3 * BLOCK).await.unwrap() == [1, 2, 3].map(block).concat()
+        );
     });
 }

@@ -110,7 +110,8 @@ fn a_restart_does_not_end_the_reading_of_a_restored_store() {
         store.set_bandwidth(1 << 30);
         expect_three_good_copies_once_healthy(&cluster).await;
         cluster.sleep(QUIET).await;
-        assert!(!store.files().contains(&"seen-damage".into()), "it would all be read again");
+        cluster.machine(NODE).kill();
+        assert!(!is_read_at_start(&cluster).await, "it is all read again");
     });
 }
 
@@ -161,16 +162,22 @@ fn health_is_not_ok_until_a_backup_that_was_copied_over_a_drive_is_made_good() {
     restore_a_drive_in_place(secs(600));
 }
 
-// Known issue: bug 701.
 #[test]
-#[should_panic(expected = "health was ok with damaged copies")]
 fn health_is_not_ok_until_a_backup_that_was_copied_over_a_drive_at_once_is_made_good() {
     restore_a_drive_in_place(Duration::ZERO);
 }
 
-/// The drive is so slow that a reading would be seen.
+/// Starts the node, and says whether it reads as much as it holds of one disk.
+async fn is_read_at_start(cluster: &Cluster) -> bool {
+    let store = store_of(cluster);
+    let before = store.counters().bytes_read;
+    cluster.start(NODE);
+    cluster.sleep(secs(30)).await;
+    store.counters().bytes_read - before >= SLOTS * SLOT
+}
+
 #[test]
-fn a_drive_is_not_read_after_a_crash_or_a_power_cut_nor_twice_after_a_restore() {
+fn a_drive_at_rest_is_not_read_after_a_crash_or_a_power_cut_nor_twice_after_a_restore() {
     Cluster::simulate(1, with_a_drive(), async |cluster| {
         let (store, machine) = (store_of(&cluster), cluster.machine(NODE));
         restore_torn_backup(&store, begin(&cluster, &store).await);
@@ -183,11 +190,41 @@ fn a_drive_is_not_read_after_a_crash_or_a_power_cut_nor_twice_after_a_restore() 
             } else {
                 machine.kill()
             }
-            cluster.start(NODE);
-            for _ in 0..200 {
-                cluster.sleep(Duration::from_millis(100)).await;
-                assert!(!store.files().contains(&"seen-damage".into()), "it is taken for a copy");
-            }
+            assert!(!is_read_at_start(&cluster).await, "it is taken for a copy");
         }
     });
+}
+
+#[test]
+fn a_busy_store_is_read_after_a_crash_and_not_after_a_clean_stop() {
+    for (layout, is_clean) in [Layout::of(3), with_a_drive()].iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        Cluster::simulate(1, layout.clone(), async |cluster| {
+            write_twice(&cluster, &store_of(&cluster)).await;
+            let guest = cluster.server(0).open("disk").await.unwrap();
+            guest.write(0, block(3).repeat(64)).await.unwrap();
+            if is_clean {
+                cluster.server(NODE).call(async |node| node.shutdown().await).await.unwrap();
+            }
+            cluster.machine(NODE).power_cut();
+            assert_eq!(is_read_at_start(&cluster).await, !is_clean);
+        });
+    }
+}
+
+/// The start that finds the torn files dies at any moment, and so leaves files that it has itself written to.
+#[test]
+fn no_crash_during_a_start_makes_a_restored_store_pass_for_whole() {
+    for (layout, micros) in
+        [Layout::of(3), with_a_drive()].iter().flat_map(|it| (7..22).map(move |at| (it, 1 << at)))
+    {
+        Cluster::simulate(1, layout.clone(), async |cluster| {
+            let store = store_of(&cluster);
+            restore_torn_backup(&store, begin(&cluster, &store).await);
+            cluster.start(NODE);
+            cluster.sleep(Duration::from_micros(micros)).await;
+            cluster.machine(NODE).kill();
+            expect_three_good_copies_once_healthy(&cluster).await;
+        });
+    }
 }

@@ -88,6 +88,9 @@ impl Folder for StandIn<Rc<dyn Folder>> {
     fn list(&self) -> Done<Vec<String>> {
         self.real.list()
     }
+    fn change_times(&self, prefix: &str) -> Done<Vec<(String, u64)>> {
+        self.real.change_times(prefix)
+    }
     fn remove(&self, name: &str) -> Done {
         self.real.remove(name)
     }

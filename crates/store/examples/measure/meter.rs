@@ -123,6 +123,9 @@ impl Folder for Metered<Rc<dyn Folder>> {
     fn list(&self) -> Done<Vec<String>> {
         self.0.list()
     }
+    fn change_times(&self, prefix: &str) -> Done<Vec<(String, u64)>> {
+        self.0.change_times(prefix)
+    }
     fn remove(&self, name: &str) -> Done {
         self.resizing(self.0.remove(name))
     }

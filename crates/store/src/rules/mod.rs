@@ -3,6 +3,9 @@
 //! After any merge, the stretches `(floor, position]` of one index's entries don't overlap. A slice called
 //! `versions` holds the entries of one index, oldest first.
 
+pub mod fill;
+pub mod one_block;
+
 use std::cmp::Reverse;
 
 use bytes::Bytes;
@@ -53,9 +56,12 @@ impl Difference {
 }
 
 /// Merges `blocks`, which are sorted by index. Edits that bring data name their place in `arrivals`.
+///
+/// If they `revive`, as another copy's do, their bytes win over a discarded block with the same position.
 pub fn merge(
     map: &Map,
     blocks: &[Block],
+    revive: bool,
     staged: impl Fn(&Block) -> Option<Entry>,
     arrivals: &mut Vec<Bytes>,
 ) -> Difference {
@@ -68,6 +74,13 @@ pub fn merge(
         let before = &before[before.partition_point(|old| old.position <= lowest_floor)..];
         versions.clear();
         versions.extend_from_slice(before);
+        for block in group.iter().filter(|block| revive && matches!(block.content, Content::Data(_))) {
+            if let Ok(at) = versions.binary_search_by_key(&block.position, |old| old.position)
+                && versions[at].kind == Kind::Discarded
+            {
+                versions[at].kind = Kind::Damaged;
+            }
+        }
         versions.extend(group.iter().zip(0..).map(|(block, nth)| entry_for(block, nth, &staged)));
         drop_replaced(&mut versions);
         for entry in versions.iter_mut().filter(|entry| entry.page & INCOMING != 0) {

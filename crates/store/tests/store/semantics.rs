@@ -48,13 +48,13 @@ fn a_removal_interrupts_merges_at_every_stage() {
 fn a_transfer_cannot_claim_coverage_for_blocks_that_were_removed() {
     let (rig, a) = (Rig::new(0), object(0));
     let transfer = rig.store.transfer(a);
-    rig.run(transfer.merge(Coverage::default(), vec![block(a, 0, 1, 0)])).unwrap();
+    rig.run(transfer.fill(Coverage::default(), vec![block(a, 0, 1, 0)])).unwrap();
     assert_eq!(rig.store.incomplete(), [a]);
     rig.store.remove(a);
     rig.merge(write(a, [5], 1, 0)).unwrap();
-    assert_eq!(rig.run(transfer.merge(Coverage::up_to(Position(9)), vec![])), Err(WriteError::Interrupted));
+    assert_eq!(rig.run(transfer.fill(Coverage::up_to(Position(9)), vec![])), Err(WriteError::Interrupted));
     assert_eq!(rig.store.info(a).unwrap().coverage.version(), Position(1));
-    assert_eq!(rig.run(rig.store.transfer(a).merge(Coverage::up_to(Position(9)), vec![])), Ok(()));
+    assert_eq!(rig.run(rig.store.transfer(a).fill(Coverage::up_to(Position(9)), vec![])), Ok(()));
 }
 
 #[test]

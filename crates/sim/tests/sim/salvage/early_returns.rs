@@ -44,10 +44,18 @@ async fn lose_three_keepers(cluster: &Cluster) -> (Vec<usize>, usize, Saved) {
 async fn lose_three_of_five_keepers(cluster: &Cluster) -> (Vec<usize>, usize, Saved, Vec<usize>) {
     let voters = cluster.server(0).status().await.unwrap().voters;
     let creation = DiskCommand::Create { size: DISK_SLOTS * SLOT };
-    execute(cluster, "disk", creation).await;
-    drop(cluster.server(0).open("disk").await.unwrap());
-    let mut lost = locate(cluster, "disk").await.0;
-    lost.sort_by_key(|&node| voters.contains(&cluster.member(node).name));
+    let is_voter = |&node: &usize| voters.contains(&cluster.member(node).name);
+    let mut lost = loop {
+        execute(cluster, "disk", creation.clone()).await;
+        drop(cluster.server(0).open("disk").await.unwrap());
+        let keepers = locate(cluster, "disk").await.0;
+        // Where there is a choice, agreement must outlive the three. Each new id has other keepers.
+        if voters.len() == cluster.size() || !keepers.iter().all(is_voter) {
+            break keepers;
+        }
+        execute(cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+    };
+    lost.sort_by_key(is_voter);
     let spared = lost.split_off(3);
     let chosen = choose_slots(cluster, &lost).await;
     let guest = cluster.server(lost[0]).open("disk").await.unwrap();
@@ -104,7 +112,7 @@ fn hosts_that_rejoin_before_the_loss_is_accepted_destroy_no_block() {
             let problems = cluster.server(survivor).status().await.unwrap().problems;
             administer(&cluster, accept_loss(&cluster, &[])).await;
             expect_nothing_destroyed(&cluster, survivor, &saved).await;
-            assert!(problems.iter().any(|it| it.starts_with("rejoining") && it.contains("accept-loss")));
+            assert!(problems.iter().any(|it| it.contains("accept-loss")), "{problems:?}");
         });
     }
 }
@@ -120,10 +128,11 @@ fn a_new_node_that_has_a_lost_hosts_drive_before_the_loss_is_accepted_destroys_n
         administer(&cluster, accept_loss(&cluster, &lost)).await;
         cluster.sleep(secs(30)).await;
 
-        // Its drive opened only once it had joined, and so is a stray by now.
-        let nodes = cluster.server(survivor).status().await.unwrap().nodes;
-        let mut causes = nodes.into_iter().flat_map(|node| node.drives).filter_map(|drive| drive.cause);
-        assert!(causes.any(|cause| cause.contains("start a new node with it")), "it is served");
+        assert_eq!(
+            slots(&cluster, survivor, &saved).await,
+            vec![Some(1); saved.len()],
+            "blocks were destroyed"
+        );
         let next = cluster.add(cluster.size());
         cluster.machine(newcomer).kill();
         move_drive(&cluster, (newcomer, PATH), (next, PATH));
@@ -164,29 +173,24 @@ fn a_lost_hosts_drive_that_is_added_before_the_loss_is_accepted_destroys_no_bloc
         move_drive(&cluster, (survivor, SPARE), (newcomer, PATH));
         cluster.start(newcomer);
         expect_nothing_destroyed(&cluster, survivor, &saved).await;
-        assert!(before.is_some_and(|cause| cause.contains("run `kelpie cluster accept-loss`")));
-        assert!(after.is_some_and(|cause| cause.contains("start a new node with it")));
+        assert_eq!((before, after), (None, None), "it is held back");
     });
 }
 
-/// Health doesn't count on such a drive, which is tried every 5 s. The keepers return at several points between two tries.
+/// The keepers return at several moments.
 #[test]
-fn a_drive_that_was_held_back_is_served_once_a_keeper_returns() {
+fn a_lost_hosts_drive_that_is_added_early_costs_nothing_if_the_keepers_return() {
     for phase in [0, 2, 4, 6] {
         Cluster::simulate(1, layout(1), async |cluster| {
             let (lost, survivor, saved) = lose_three_keepers(&cluster).await;
-            assert!(add_lost_drive(&cluster, lost[0], survivor).await.is_some());
+            assert_eq!(add_lost_drive(&cluster, lost[0], survivor).await, None);
             cluster.sleep(secs(phase)).await;
             cluster.destroy(lost[0]);
             cluster.machine(lost[0]).mount_new(PATH);
             lost.iter().for_each(|&node| cluster.start(node));
             cluster.until_healthy(RECOVERY).await;
-            let next_try = cluster.rt().now() + secs(5);
             expect_three_copies(&cluster, "disk").await;
-            while let Some(cause) = cause(&cluster, survivor).await {
-                assert!(cluster.rt().now() < next_try, "phase {phase}: {cause}");
-                cluster.sleep(secs(1) / 10).await;
-            }
+            assert_eq!(cause(&cluster, survivor).await, None, "phase {phase}");
             let expected = Vec::from_iter(saved.values().copied().map(Some));
             assert_eq!(slots(&cluster, survivor, &saved).await, expected);
         });
@@ -218,7 +222,7 @@ fn a_deleted_disks_copies_hold_no_drive_back_while_a_host_is_away() {
 }
 
 #[test]
-fn a_dead_voters_drive_is_held_back_although_no_epoch_can_say_that_it_is_down() {
+fn a_dead_voters_drive_destroys_no_block_although_no_epoch_can_say_that_it_is_down() {
     Cluster::simulate(1, Layout { drives: 1, ..Layout::of(5) }, async |cluster| {
         let (lost, survivor, saved) = lose_three_keepers(&cluster).await;
         cluster.start(cluster.add(cluster.size()));

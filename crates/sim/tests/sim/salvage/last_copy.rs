@@ -115,7 +115,9 @@ fn expect_the_good_copy_to_be_kept(case: Case) {
         administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
         cluster.sleep(RECOVERY).await;
         if case.is_everywhere {
-            return assert!(!problems.contains("rejoin"), "it waited for a block that it lacks: {problems}");
+            administer(&cluster, ClusterCommand::DismissLoss).await;
+            cluster.until_healthy(RECOVERY).await;
+            return;
         }
         let found = image(&cluster, 1, "disk", &[slot * SLOT, slot * SLOT + BLOCK as u64]).await;
         assert_eq!(
@@ -123,8 +125,12 @@ fn expect_the_good_copy_to_be_kept(case: Case) {
             [Some(7), Some(if case.has_hole { 8 } else { 0 })],
             "the last good copies were dropped"
         );
-        let names_survivor = problems.contains(&format!("waits for n{survivor} to store"));
-        assert_eq!(names_survivor, case.is_full || case.loses_blocks, "{problems}");
+        let is_stuck = case.is_known && (case.is_full || case.loses_blocks);
+        assert!(
+            !is_stuck || problems.contains("damaged blocks") || problems.contains("down: "),
+            "{problems}"
+        );
+        assert!(!problems.contains("no node has intact"), "it was written off: {problems}");
         cluster.until_healthy(RECOVERY).await;
     });
 }

@@ -19,6 +19,12 @@ mod unfinished;
 use kelpie_front::{ClusterCommand, Control, Stakes};
 use kelpie_sim::Cluster;
 
+/// Which nodes get a record or a write-back is a matter of timing. `run` gives `None` if its seed hasn't led to the
+/// case that it is for.
+fn with_a_seed_that_fits<T>(run: impl FnMut(u64) -> Option<T>) -> T {
+    (1..=20).find_map(run).expect("no seed leads to the case")
+}
+
 fn names(cluster: &Cluster, nodes: &[usize]) -> Vec<String> {
     nodes.iter().map(|&index| cluster.member(index).name.clone()).collect()
 }

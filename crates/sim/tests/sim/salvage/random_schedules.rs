@@ -244,7 +244,10 @@ async fn rejoin_with_interruptions(cluster: &Cluster, group: &[usize]) {
     }
     cluster.sleep(RECOVERY).await;
     let problems = cluster.any_server().await.status().await.unwrap().problems;
-    assert!(problems.iter().all(|it| !it.contains("rejoin")), "the rejoin never ends: {problems:?}");
+    assert!(
+        problems.iter().all(|it| !it.contains("partitions to compare")),
+        "the rejoin never ends: {problems:?}"
+    );
 }
 
 fn run(seed: u64) {

@@ -6,7 +6,7 @@ use kelpie_front::{ClusterCommand, Control, DiskCommand};
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Layout};
 
-use super::{accept_loss, cut_off};
+use super::{accept_loss, cut_off, with_a_seed_that_fits};
 use crate::rig::*;
 
 const BLOCKS: u64 = 8;
@@ -331,8 +331,13 @@ fn hosts_that_rejoin_replace_no_block_whose_only_copy_is_on_a_node_that_is_out()
         cluster.nodes().for_each(|node| cluster.start(node));
         cluster.sleep(RECOVERY).await;
         assert_eq!(image(&cluster, 1, "disk", &offsets).await, before, "blocks were destroyed");
-        assert!(problems.contains("waits for nodes that are down or out"), "{problems}");
+        assert!(!problems.contains("no node has intact"), "{problems}");
     });
+}
+
+fn has_stored(cluster: &Cluster, node: usize, number: u64) -> bool {
+    let data = cluster.machine(node).drive().read_file("store-data-0").unwrap_or_default();
+    data.chunks(BLOCK).any(|page| page == block(number))
 }
 
 /// The survivors have only a slot's third block. The three have its first two, and then the lost records overwrite the
@@ -347,7 +352,16 @@ fn blocks_after_rejoins_with(
     is_written_back: bool,
     missed: Option<u64>,
 ) -> Vec<Option<u64>> {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
+    with_a_seed_that_fits(|seed| try_rejoins(seed, groups, is_written_back, missed))
+}
+
+fn try_rejoins(
+    seed: u64,
+    groups: &[&[usize]],
+    is_written_back: bool,
+    missed: Option<u64>,
+) -> Option<Vec<Option<u64>>> {
+    Cluster::simulate(seed, Layout::of(5), async |cluster| {
         let (spared, lost) = ([0, 1], [2, 3, 4]);
         let guest = create(&cluster, "disk", lost[0]).await;
         let mut slot = 0;
@@ -370,6 +384,8 @@ fn blocks_after_rejoins_with(
         if is_written_back {
             cluster.sleep(4 * QUIET).await;
         }
+        // The write-back may have found a way round the cuts instead.
+        let has_stood_in = !is_written_back || spared.iter().any(|&node| has_stored(&cluster, node, 2));
         spared.iter().for_each(|&index| cluster.machine(index).kill());
         cluster.world.heal();
         let earlier = earliest.unwrap_or_else(|| cluster.machine(BEHIND).drive().copy());
@@ -385,7 +401,11 @@ fn blocks_after_rejoins_with(
         assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &lost)).await, Some(Ok(())));
         administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
         cluster.sleep(secs(30)).await;
-        assert_eq!(image(&cluster, 0, "disk", &offsets).await, [None, None, Some(2), Some(0)]);
+        let before = image(&cluster, 0, "disk", &offsets).await;
+        if !has_stood_in {
+            return None;
+        }
+        assert_eq!(before, [None, None, Some(2), Some(0)]);
 
         for group in groups {
             rejoin(&cluster, group).await;
@@ -396,7 +416,7 @@ fn blocks_after_rejoins_with(
         }
         cluster.until_healthy(RECOVERY).await;
         expect_three_copies(&cluster, "disk").await;
-        found
+        Some(found)
     })
 }
 

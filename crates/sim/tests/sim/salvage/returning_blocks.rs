@@ -5,8 +5,8 @@ use kelpie_front::DiskCommand;
 use kelpie_node::StagingPolicy;
 use kelpie_sim::{Cluster, Layout};
 
-use super::accept_loss;
 use super::rejoining::{holders_of, image, rejoin};
+use super::{accept_loss, with_a_seed_that_fits};
 use crate::rig::*;
 
 const SPARED: [usize; 2] = [0, 1];
@@ -125,8 +125,12 @@ fn a_snapshot_whose_deletion_was_lost_is_whole_if_one_of_the_hosts_that_rejoin_m
 /// The record that points to a staged write survives. The three hosts had written it back, and that checkpoint is lost.
 /// If one `is_behind`, it comes back without the write.
 fn expect_a_write_that_was_written_back(groups: &[&[usize]], is_behind: bool) {
+    with_a_seed_that_fits(|seed| try_a_write_that_was_written_back(seed, groups, is_behind));
+}
+
+fn try_a_write_that_was_written_back(seed: u64, groups: &[&[usize]], is_behind: bool) -> Option<()> {
     let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
-    Cluster::simulate(1, Layout { staging, ..Layout::of(5) }, async |cluster| {
+    Cluster::simulate(seed, Layout { staging, ..Layout::of(5) }, async |cluster| {
         let guest = create(&cluster, "disk", LOST[0]).await;
         let offset = doomed_offset(&cluster).await;
         write_block(&guest, offset, 1).await;
@@ -138,7 +142,11 @@ fn expect_a_write_that_was_written_back(groups: &[&[usize]], is_behind: bool) {
         let earlier = is_behind.then(|| cluster.machine(BEHIND).drive().copy());
         guest.write(offset, block(2).repeat(32)).await.unwrap();
         lose_records(&cluster, earlier, cluster.sleep(4 * QUIET)).await;
-        assert_eq!(image(&cluster, 0, "disk", &[offset + BLOCK as u64]).await, [None], "the record was lost");
+        if let [Some(found)] = image(&cluster, 0, "disk", &[offset + BLOCK as u64]).await[..] {
+            assert_eq!(found, 0, "wrong answer");
+            // The record was lost too.
+            return None;
+        }
 
         for group in groups {
             rejoin(&cluster, group).await;
@@ -148,7 +156,8 @@ fn expect_a_write_that_was_written_back(groups: &[&[usize]], is_behind: bool) {
         let read = read.expect("a write that its hosts had written back stays lost");
         assert!(read == block(2).repeat(32), "wrong answer");
         cluster.until_healthy(RECOVERY).await;
-    });
+        Some(())
+    })
 }
 
 #[test]

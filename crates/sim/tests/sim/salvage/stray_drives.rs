@@ -1,4 +1,4 @@
-//! A drive that a salvage didn't see brings its copies back only through a node that screens them.
+//! A drive that a salvage didn't see brings back what it has, on whichever node, and destroys nothing.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
 use super::accept_loss;
-use super::rejoining::{holders_of, image};
+use super::rejoining::{holders_of, image, rejoin};
 use crate::rig::*;
 
 const SLOTS: u64 = 20;
@@ -16,6 +16,8 @@ const PATH: &str = "/drives/0";
 const SPARE: &str = "/spare";
 const SPARED: [usize; 2] = [0, 1];
 const LOST: [usize; 3] = [2, 3, 4];
+/// Any one of the lost hosts has all that the survivors lack.
+const WHOLE: [Option<u64>; SLOTS as usize] = [Some(1); SLOTS as usize];
 
 fn layout() -> Layout {
     Layout { drives: 1, ..Layout::of(5) }
@@ -81,19 +83,19 @@ async fn expect_a_new_node_to_bring_everything_back(cluster: &Cluster, drive: (u
     let newcomer = cluster.add(cluster.size());
     move_drive(cluster, drive, (newcomer, PATH));
     cluster.start(newcomer);
-    assert_eq!(slots(cluster).await, [Some(1); SLOTS as usize]);
+    assert_eq!(slots(cluster).await, WHOLE);
 }
 
 #[test]
-fn a_lost_hosts_drive_is_not_served_after_a_salvage_but_a_new_node_can_take_it() {
+fn a_lost_hosts_drive_destroys_no_block_on_a_survivor_or_on_a_new_node() {
     Cluster::simulate(1, layout(), async |cluster| {
-        let left = salvage(&cluster).await;
+        salvage(&cluster).await;
         move_drive(&cluster, (LOST[0], PATH), (0, SPARE));
         command(&cluster, 0, SPARE, DriveAction::Add).await.unwrap();
-        assert_eq!(slots(&cluster).await, left, "blocks were destroyed");
-        expect_to_be_set_aside(&cluster, SPARE).await;
+        assert_eq!(slots(&cluster).await, WHOLE, "blocks were destroyed");
+        expect_to_be_served(&cluster, SPARE).await;
 
-        command(&cluster, 0, SPARE, DriveAction::Remove { force: false }).await.unwrap();
+        command(&cluster, 0, SPARE, DriveAction::Remove { force: true }).await.unwrap();
         expect_a_new_node_to_bring_everything_back(&cluster, (0, SPARE)).await;
         cluster.until_healthy(RECOVERY).await;
         expect_three_copies(&cluster, "disk").await;
@@ -101,17 +103,15 @@ fn a_lost_hosts_drive_is_not_served_after_a_salvage_but_a_new_node_can_take_it()
 }
 
 #[test]
-fn a_lost_hosts_drive_is_not_served_in_the_place_of_a_survivors_own() {
+fn a_lost_hosts_drive_destroys_no_block_in_the_place_of_a_survivors_own() {
     Cluster::simulate(1, layout(), async |cluster| {
-        let left = salvage(&cluster).await;
+        salvage(&cluster).await;
         cluster.machine(0).kill();
         move_drive(&cluster, (0, PATH), (0, SPARE));
         move_drive(&cluster, (LOST[0], PATH), (0, PATH));
         cluster.start(0);
-        assert_eq!(slots(&cluster).await, left, "blocks were destroyed");
-        let drive = cluster.server(1).status().await.unwrap().nodes.remove(0).drives.remove(0);
-        assert_eq!(drive.state, DriveState::Missing);
-        assert!(drive.cause.is_some_and(|cause| cause.contains("start a new node with it")));
+        assert_eq!(slots(&cluster).await, WHOLE, "blocks were destroyed");
+        expect_to_be_served(&cluster, PATH).await;
 
         cluster.machine(0).kill();
         move_drive(&cluster, (0, PATH), (LOST[0], PATH));
@@ -152,11 +152,10 @@ pub(super) async fn command(
     cluster.server(index).call(change).await.unwrap()
 }
 
-async fn expect_to_be_set_aside(cluster: &Cluster, path: &str) {
+async fn expect_to_be_served(cluster: &Cluster, path: &str) {
     let drives = cluster.server(1).status().await.unwrap().nodes.remove(0).drives;
     let drive = drives.into_iter().find(|drive| drive.path == path).unwrap();
-    assert!(drive.given_up && drive.state != DriveState::Ok, "{drive:?}");
-    assert!(drive.cause.is_some_and(|cause| cause.contains("start a new node with it")));
+    assert!(!drive.given_up && drive.state == DriveState::Ok, "{drive:?}");
 }
 
 #[derive(PartialEq)]
@@ -219,9 +218,9 @@ fn miss_the_salvage(absence: Absence) {
             machine.mount(SPARE, drive);
             cluster.start(0);
         }
-        assert_eq!(slots(&cluster).await, left, "blocks were destroyed");
-        expect_to_be_set_aside(&cluster, SPARE).await;
-        command(&cluster, 0, SPARE, DriveAction::Remove { force: false }).await.unwrap();
+        assert_eq!(slots(&cluster).await, WHOLE, "blocks were destroyed");
+        expect_to_be_served(&cluster, SPARE).await;
+        command(&cluster, 0, SPARE, DriveAction::Remove { force: true }).await.unwrap();
         expect_a_new_node_to_bring_everything_back(&cluster, (0, SPARE)).await;
         cluster.until_healthy(RECOVERY).await;
         expect_three_copies(&cluster, "disk").await;
@@ -229,27 +228,27 @@ fn miss_the_salvage(absence: Absence) {
 }
 
 #[test]
-fn a_survivors_drive_that_was_missing_during_a_salvage_is_refused() {
+fn a_survivors_drive_that_was_missing_during_a_salvage_destroys_no_block() {
     miss_the_salvage(Absence::Missing);
 }
 
 #[test]
-fn a_survivors_drive_that_another_stood_in_for_during_a_salvage_is_refused() {
+fn a_survivors_drive_that_another_stood_in_for_during_a_salvage_destroys_no_block() {
     miss_the_salvage(Absence::Replaced);
 }
 
 #[test]
-fn a_survivors_drive_that_was_stalled_during_a_salvage_is_refused() {
+fn a_survivors_drive_that_was_stalled_during_a_salvage_destroys_no_block() {
     miss_the_salvage(Absence::Stalled);
 }
 
 #[test]
-fn a_survivors_drive_that_hung_just_before_a_salvage_is_refused() {
+fn a_survivors_drive_that_hung_just_before_a_salvage_destroys_no_block() {
     miss_the_salvage(Absence::Hanging);
 }
 
 #[test]
-fn a_data_directorys_store_that_missed_a_loss_is_not_added_again() {
+fn a_data_directorys_store_that_missed_a_loss_destroys_no_block_when_it_is_added_again() {
     Cluster::simulate(1, layout(), async |cluster| {
         let fill_and_remove = async |node| {
             command(&cluster, node, "/data", DriveAction::Add).await.unwrap();
@@ -260,8 +259,8 @@ fn a_data_directorys_store_that_missed_a_loss_is_not_added_again() {
         let left = lose_three_hosts(&cluster, async || fill_and_remove(0).await).await;
         assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &LOST)).await, Some(Ok(())));
         assert_eq!(slots(&cluster).await, left);
-        let outcome = command(&cluster, 0, "/data", DriveAction::Add).await;
-        assert!(outcome.is_err_and(|it| it.to_string().contains("start a new node with it")), "it was added");
+        command(&cluster, 0, "/data", DriveAction::Add).await.unwrap();
+        assert_eq!(slots(&cluster).await, left, "blocks were destroyed");
 
         // The control has copies too, and has missed nothing.
         fill_and_remove(1).await;
@@ -270,7 +269,7 @@ fn a_data_directorys_store_that_missed_a_loss_is_not_added_again() {
 }
 
 #[test]
-fn a_new_node_that_is_killed_as_its_screening_ends_still_serves_its_drive() {
+fn a_new_node_that_is_killed_as_it_passes_a_lost_hosts_blocks_on_still_brings_them_back() {
     Cluster::simulate(1, layout(), async |cluster| {
         salvage(&cluster).await;
         let newcomer = cluster.add(cluster.size());
@@ -278,15 +277,14 @@ fn a_new_node_that_is_killed_as_its_screening_ends_still_serves_its_drive() {
         move_drive(&cluster, (LOST[0], PATH), (newcomer, PATH));
         machine.mounted(PATH).unwrap().set_latency(secs(1) / 20..=secs(1) / 20);
         cluster.start(newcomer);
-        for is_marked in [true, false] {
-            let began = cluster.rt().now();
-            while machine.drive().files().iter().any(|name| name == "rejoining") != is_marked {
-                assert!(cluster.rt().now() - began < RECOVERY);
-                cluster.sleep(secs(1) / 1000).await;
-            }
+        let began = cluster.rt().now();
+        let objects = async || cluster.server(0).status().await.map_or(0, |it| it.recovery.objects_left);
+        while objects().await == 0 {
+            assert!(cluster.rt().now() - began < RECOVERY);
+            cluster.sleep(secs(1) / 1000).await;
         }
         cluster.start(newcomer);
-        assert_eq!(slots(&cluster).await, [Some(1); SLOTS as usize]);
+        assert_eq!(slots(&cluster).await, WHOLE);
         cluster.until_healthy(RECOVERY).await;
     });
 }
@@ -320,7 +318,7 @@ async fn lose_three_hosts_and_clear_a_survivor(cluster: &Cluster) -> Vec<Option<
 }
 
 #[test]
-fn a_loss_is_not_accepted_while_a_data_directorys_store_is_stalled() {
+fn a_data_directorys_store_that_is_stalled_during_a_salvage_destroys_no_block() {
     Cluster::simulate(1, layout(), async |cluster| {
         let left = lose_three_hosts_and_clear_a_survivor(&cluster).await;
         let (lost, data) = (cluster.machine(LOST[0]).mounted(PATH).unwrap(), cluster.machine(0).drive());
@@ -334,21 +332,16 @@ fn a_loss_is_not_accepted_while_a_data_directorys_store_is_stalled() {
         data.fail_reads(1.0);
         cluster.sleep(secs(10)).await;
 
-        let mut outcome = cluster.server(1).administer(accept_loss(&cluster, &LOST)).await.unwrap();
-        if outcome.as_ref().is_err_and(|it| it.to_string().contains("kelpie drive remove")) {
-            command(&cluster, 0, "/data", DriveAction::Remove { force: true }).await.unwrap();
-            outcome = cluster.server(1).administer(accept_loss(&cluster, &LOST)).await.unwrap();
-        }
-        outcome.unwrap();
+        assert_eq!(cluster.server(1).administer(accept_loss(&cluster, &LOST)).await, Some(Ok(())));
         administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
         cluster.sleep(secs(30)).await;
         let offsets = Vec::from_iter((0..SLOTS).map(|slot| slot * SLOT));
         assert_eq!(image(&cluster, 1, "disk", &offsets).await, left);
 
         data.mend();
-        assert_eq!(slots(&cluster).await, left, "blocks were destroyed");
-        let outcome = command(&cluster, 0, "/data", DriveAction::Add).await;
-        assert!(outcome.is_err_and(|it| it.to_string().contains("start a new node with it")), "it was added");
+        assert_eq!(slots(&cluster).await, WHOLE, "blocks were destroyed");
+        command(&cluster, 0, "/data", DriveAction::Add).await.unwrap();
+        assert_eq!(slots(&cluster).await, WHOLE, "blocks were destroyed");
     });
 }
 
@@ -364,9 +357,12 @@ fn keep_blocks_beside_a_drive_that_saw_the_loss(leaves: bool, new_hosts: usize) 
         command(&cluster, 0, SPARE, DriveAction::Add).await.unwrap();
         cluster.sleep(secs(10)).await;
 
-        let (server, label) = (cluster.server(0), drive.read_file("label-b"));
+        // With three voters lost, the next epoch is the one that accepts that.
+        let server = cluster.server(0);
+        let epoch = async || server.call(async |node| node.metrics().await.epoch).await;
+        let last_epoch = epoch().await;
         let leave = async {
-            while drive.read_file("label-b") == label {
+            while epoch().await == last_epoch {
                 cluster.sleep(secs(1) / 10_000).await;
             }
             leaves.then(|| drive.freeze());
@@ -389,24 +385,18 @@ fn keep_blocks_beside_a_drive_that_saw_the_loss(leaves: bool, new_hosts: usize) 
     });
 }
 
-// Known issue: bug 662.
 #[test]
-#[should_panic(expected = "blocks were destroyed")]
 fn a_survivors_drive_that_leaves_as_a_loss_is_accepted_destroys_no_block() {
     keep_blocks_beside_a_drive_that_saw_the_loss(true, 0);
 }
 
-// Known issue: bug 662.
 #[test]
-#[should_panic(expected = "blocks were destroyed")]
 fn a_survivors_drive_that_serves_throughout_a_salvage_destroys_no_block() {
     keep_blocks_beside_a_drive_that_saw_the_loss(false, 0);
 }
 
 /// The only good copy may then be a surplus one.
-// Known issue: bug 662.
 #[test]
-#[should_panic(expected = "blocks were destroyed")]
 fn hosts_that_replace_the_lost_ones_before_recovery_catches_up_destroy_no_block() {
     keep_blocks_beside_a_drive_that_saw_the_loss(false, LOST.len());
 }
@@ -438,14 +428,14 @@ fn start_beside_a_stray(stray_delay: Duration, survivor_delay: Duration) {
         for &node in &newcomers {
             cluster.machine(node).drives().iter().for_each(|drive| drive.mend());
             let drives = cluster.server(0).status().await.unwrap().nodes.remove(node - LOST.len()).drives;
-            if drives[1].cause.as_ref().is_some_and(|cause| cause.contains("start a new node with it")) {
-                command(&cluster, node, SECOND, DriveAction::Remove { force: false }).await.unwrap();
-            }
+            assert!(drives.iter().all(|drive| !drive.given_up), "{drives:?}");
         }
         administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
         let after = slots(&cluster).await;
         assert!(has_kept(&left, &after), "blocks were destroyed: {after:?}");
+        assert_eq!(after, WHOLE);
 
+        command(&cluster, newcomers[0], SECOND, DriveAction::Remove { force: true }).await.unwrap();
         expect_a_new_node_to_bring_everything_back(&cluster, (newcomers[0], SECOND)).await;
     });
 }
@@ -454,23 +444,21 @@ const PROMPT: Duration = Duration::from_micros(100);
 const SLOW: Duration = Duration::from_millis(150);
 
 #[test]
-fn a_new_node_does_not_serve_a_stray_beside_a_survivors_drive() {
+fn a_stray_beside_a_survivors_drive_destroys_no_block() {
     start_beside_a_stray(PROMPT, PROMPT);
 }
 
 #[test]
-fn a_new_node_does_not_serve_a_stray_that_opens_after_a_survivors_drive() {
+fn a_stray_that_opens_after_a_survivors_drive_destroys_no_block() {
     start_beside_a_stray(SLOW, PROMPT);
 }
 
 #[test]
-fn a_new_node_stops_serving_a_stray_when_a_survivors_drive_opens() {
+fn a_stray_that_opens_before_a_survivors_drive_destroys_no_block() {
     start_beside_a_stray(PROMPT, SLOW);
 }
 
-// Known issue: bug 660.
 #[test]
-#[should_panic(expected = "blocks were destroyed")]
 fn a_stray_that_is_screened_while_the_survivors_drives_are_away_destroys_no_block() {
     Cluster::simulate(1, Layout { drives: 2, ..layout() }, async |cluster| {
         const SECOND: &str = "/drives/1";
@@ -496,5 +484,31 @@ fn a_stray_that_is_screened_while_the_survivors_drives_are_away_destroys_no_bloc
         let after = slots(&cluster).await;
         assert!(!after.contains(&Some(2)), "a lost record's block was read: {after:?}");
         assert!(has_kept(&left, &after), "blocks were destroyed: {after:?}");
+    });
+}
+
+/// The lost hosts have their objects in their data directories, and the survivors' drives have the only good copies.
+#[test]
+fn a_lost_host_that_rejoins_with_a_survivors_drive_destroys_no_block() {
+    Cluster::simulate(1, layout(), async |cluster| {
+        for node in LOST {
+            command(&cluster, node, "/data", DriveAction::Add).await.unwrap();
+            command(&cluster, node, PATH, DriveAction::Drain { on: true }).await.unwrap();
+        }
+        let left = lose_three_hosts(&cluster, async || pause_recovery(&cluster).await).await;
+        assert_eq!(cluster.server(0).administer(accept_loss(&cluster, &LOST)).await, Some(Ok(())));
+        assert_eq!(slots(&cluster).await, left);
+
+        for (survivor, lost) in SPARED.into_iter().zip(LOST) {
+            command(&cluster, survivor, "/data", DriveAction::Add).await.unwrap();
+            command(&cluster, survivor, PATH, DriveAction::Remove { force: true }).await.unwrap();
+            move_drive(&cluster, (survivor, PATH), (lost, PATH));
+        }
+        rejoin(&cluster, &LOST[..2]).await;
+        assert_eq!(slots(&cluster).await, WHOLE, "blocks were destroyed");
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        assert_eq!(slots(&cluster).await, WHOLE, "blocks were destroyed");
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
     });
 }

@@ -1,6 +1,9 @@
-//! Lifting shadows, on copies with random parts of one history.
+//! Filling and reconciling, on copies with random parts of one history.
+
+use std::cell::Cell;
 
 use kelpie_fake::Random;
+use kelpie_store::Evidence;
 use kelpie_types::{Block, BlockData, BlockMask, Change, Content, Coverage, ObjectId, Pin, Position};
 
 use crate::rig::{Rig, block, data, object};
@@ -46,7 +49,7 @@ fn reads(rig: &Rig, object: ObjectId) -> Vec<((u16, u64), Option<BlockData>)> {
 }
 
 #[test]
-fn a_copy_whose_shadows_are_lifted_loses_no_block_and_serves_no_wrong_one() {
+fn a_copy_that_is_given_evidence_loses_no_block_and_serves_no_wrong_one() {
     let (mut ours, theirs, random, mut regained) = (Rig::new(1), Rig::new(0), Random::new(1), 0);
     for object in (0..600).map(object) {
         let history = history(&random, object);
@@ -54,16 +57,11 @@ fn a_copy_whose_shadows_are_lifted_loses_no_block_and_serves_no_wrong_one() {
         merge_some(&theirs, &random, object, &history, false);
         let before = reads(&ours, object);
 
-        let evidence = theirs.run(theirs.store.evidence(object, Position(INTACT))).unwrap();
-        ours.run(ours.store.lift_shadows(object, evidence.clone())).unwrap();
+        vouch_for(object, &theirs, &ours);
         if random.chance(0.05) {
             ours.power_cycle();
         }
-        let damaged = ours.run(ours.store.damaged_blocks(object));
-        let blocks = theirs.run(theirs.store.export_as_of(object, &damaged)).unwrap();
-        assert_eq!(blocks.len(), damaged.len(), "some block can't be mended");
-        ours.merge(Change { object, coverage: Coverage::default(), blocks }).unwrap();
-        assert_eq!(ours.run(ours.store.lift_shadows(object, evidence)), Ok(false));
+        assert!(!vouch_for(object, &theirs, &ours), "it gains twice");
 
         for (((index, version), now), (_, before)) in reads(&ours, object).into_iter().zip(before) {
             let last = history[..version as usize].iter().rfind(|block| block.index == index);
@@ -96,13 +94,10 @@ fn a_copy_that_several_others_vouch_for_serves_no_wrong_block_and_passes_none_on
         ours.merge(Change { object, coverage: whole, blocks: history.clone() }).unwrap();
         for theirs in &senders {
             merge_some(theirs, &random, object, &history, false);
-            let evidence = theirs.run(theirs.store.evidence(object, Position(INTACT))).unwrap();
+            let evidence = theirs.run(theirs.store.evidence(object)).unwrap();
             for piece in evidence.pieces(4096) {
-                let (before, is_of_patch) = (readable(), piece.blocks.is_empty());
-                ours.run(ours.store.lift_shadows(object, piece)).unwrap();
-                let damaged = ours.run(ours.store.damaged_blocks(object));
-                let blocks = theirs.run(theirs.store.export_as_of(object, &damaged)).unwrap();
-                ours.merge(Change { object, coverage: Coverage::default(), blocks }).unwrap();
+                let before = readable();
+                let is_of_patch = !reconcile(object, theirs, &ours, &piece).1;
                 expect_no_wrong_block(&ours);
                 let gain = readable().checked_sub(before).expect("a block was lost");
                 regained += if is_of_patch { gain } else { 0 };
@@ -112,8 +107,11 @@ fn a_copy_that_several_others_vouch_for_serves_no_wrong_block_and_passes_none_on
         merge_some(&target, &random, object, &history, false);
         let except = target.store.info(object).unwrap().coverage;
         let export = ours.run(ours.store.export(object, &except, Default::default(), 1 << 20)).unwrap();
-        target.merge(Change { object, coverage: export.coverage, blocks: export.blocks }).unwrap();
+        let before = reads(&target, object);
+        fill(&target, object, export.coverage, export.blocks);
         expect_no_wrong_block(&target);
+        let is_kept = |(before, now): (&(_, Option<_>), _)| before.1.is_none() || *before == now;
+        assert!(before.iter().zip(reads(&target, object)).all(is_kept), "a fetch has cost {object} a block");
     }
     assert!(regained > 20, "only {regained} reads have gained anything from a patch");
 }
@@ -126,8 +124,31 @@ fn merge_stretch(rig: &Rig, (from, to): (u64, u64), writes: &[(u64, u64)]) {
 }
 
 fn vouch(theirs: &Rig, ours: &Rig) {
-    let evidence = theirs.run(theirs.store.evidence(object(0), Position(INTACT))).unwrap();
-    ours.run(ours.store.lift_shadows(object(0), evidence)).unwrap();
+    vouch_for(object(0), theirs, ours);
+}
+
+/// Says whether `ours` has gained anything.
+fn vouch_for(object: ObjectId, theirs: &Rig, ours: &Rig) -> bool {
+    reconcile(object, theirs, ours, &theirs.run(theirs.store.evidence(object)).unwrap()).0
+}
+
+/// Also says whether it asked for any bytes.
+fn reconcile(object: ObjectId, theirs: &Rig, ours: &Rig, evidence: &Evidence) -> (bool, bool) {
+    // Each rig is a world of its own, so the one can't wait for the other.
+    let all =
+        theirs.run(theirs.store.export(object, &Coverage::default(), Default::default(), 1 << 20)).unwrap();
+    let has_asked = Cell::new(false);
+    let fetch = async |wanted: &[(u16, Position)]| {
+        has_asked.set(true);
+        Vec::from_iter(all.blocks.iter().filter(|it| wanted.contains(&(it.index, it.position))).cloned())
+    };
+    let outcome = ours.run(ours.store.reconcile(object, evidence, fetch)).unwrap();
+    assert_eq!(outcome.lacking, [], "some block wasn't taken");
+    (outcome.has_gained, has_asked.get())
+}
+
+fn fill(rig: &Rig, object: ObjectId, coverage: Coverage, blocks: Vec<Block>) {
+    rig.run(rig.store.transfer(object).fill(coverage, blocks)).unwrap();
 }
 
 fn audit(rig: &Rig) {
@@ -151,12 +172,12 @@ fn a_patch_hides_no_replaced_write_from_a_copy_that_fetches_the_rest() {
     vouch(&theirs, &ours);
     let except = target.store.info(object(0)).unwrap().coverage;
     let export = ours.run(ours.store.export(object(0), &except, Default::default(), 1 << 20)).unwrap();
-    target.merge(Change { object: object(0), coverage: export.coverage, blocks: export.blocks }).unwrap();
+    fill(&target, object(0), export.coverage, export.blocks);
     assert!(last_intact_read(&target).is_none(), "an overwritten block is served");
 }
 
 #[test]
-fn a_fetch_that_is_under_way_when_a_shadow_is_lifted_brings_back_no_overwritten_block() {
+fn a_fetch_that_is_under_way_when_evidence_comes_brings_back_no_overwritten_block() {
     let [ours, theirs, target] = [0, 1, 2].map(Rig::new);
     merge_stretch(&ours, (0, LAST), &[(1, 0), (3, 2), (10, 2)]);
     merge_stretch(&theirs, (0, INTACT), &[(1, 0), (3, 2)]);
@@ -165,7 +186,7 @@ fn a_fetch_that_is_under_way_when_a_shadow_is_lifted_brings_back_no_overwritten_
         let export = ours.run(ours.store.export(object(0), &Coverage::default(), from, 1)).unwrap();
         next = export.next;
         let coverage = if next.is_none() { export.coverage } else { Coverage::default() };
-        target.merge(Change { object: object(0), coverage, blocks: export.blocks }).unwrap();
+        fill(&target, object(0), coverage, export.blocks);
         vouch(&theirs, &ours);
     }
     let read = last_intact_read(&target);
@@ -182,9 +203,6 @@ fn expect_the_block_to_return_after_a_patch(is_audited: bool) {
         audit(&ours);
     }
     vouch(&behind, &ours);
-    let damaged = ours.run(ours.store.damaged_blocks(object(0)));
-    let blocks = behind.run(behind.store.export_as_of(object(0), &damaged)).unwrap();
-    ours.merge(Change { object: object(0), coverage: Coverage::default(), blocks }).unwrap();
     let read = last_intact_read(&ours).expect("a block that two copies vouch for stays lost");
     assert!(read == data(object(0), 0, 3));
 }
@@ -236,12 +254,8 @@ fn whatever_several_copies_vouch_for_together_is_served_in_the_end_and_nothing_w
         ours.merge(Change { object, coverage: Coverage::up_to(Position(LAST)), blocks }).unwrap();
         for theirs in &senders {
             merge_some(theirs, &random, object, &history, false);
-            let evidence = theirs.run(theirs.store.evidence(object, Position(INTACT))).unwrap();
-            ours.run(ours.store.lift_shadows(object, evidence.clone())).unwrap();
-            let damaged = ours.run(ours.store.damaged_blocks(object));
-            let blocks = theirs.run(theirs.store.export_as_of(object, &damaged)).unwrap();
-            ours.merge(Change { object, coverage: Coverage::default(), blocks }).unwrap();
-            assert_eq!(ours.run(ours.store.lift_shadows(object, evidence)), Ok(false));
+            vouch_for(object, theirs, &ours);
+            assert!(!vouch_for(object, theirs, &ours), "it gains twice");
         }
         if random.chance(0.05) {
             ours.power_cycle();

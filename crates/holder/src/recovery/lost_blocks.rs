@@ -1,0 +1,104 @@
+//! Telling damage that will be mended from damage that no node can mend.
+//!
+//! The first is work, and health waits for it. The second is a loss, which `check` names and an operator may dismiss.
+//! Only a proof makes it that: every member has said, of each damaged block, that it has no good copy, and has a
+//! drive that can be believed. Mending goes on all the same, since a node may yet return with one.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_drives::Finding;
+use kelpie_epoch::State;
+use kelpie_types::{NodeId, ObjectId, Position};
+
+use crate::messages::LacksBlocks;
+use crate::{Holder, NEAR_NODES};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// So that the mending of other copies doesn't wait for all the proofs.
+const PROOFS_PER_ROUND: usize = 64;
+
+/// The copies that have no damage but what every node lacks.
+#[derive(Default)]
+pub(crate) struct LostBlocks(RefCell<BTreeMap<ObjectId, Proof>>);
+
+struct Proof {
+    blocks: BTreeSet<(u16, Position)>,
+    /// A later one is of damage that isn't marked, and so isn't among the blocks.
+    finding: Option<Finding>,
+}
+
+impl LostBlocks {
+    pub fn explain(&self, object: ObjectId) -> bool {
+        self.0.borrow().contains_key(&object)
+    }
+}
+
+impl Holder {
+    /// Whether all the copy's damage, as it is now, has been proved to be a loss. If not, its proof is dropped.
+    pub(crate) async fn has_only_lost_blocks(&self, object: ObjectId) -> bool {
+        if !self.lost_blocks.explain(object) {
+            return false;
+        }
+        let damaged = self.store.damaged_blocks(object).await;
+        let mut proofs = self.lost_blocks.0.borrow_mut();
+        let holds = proofs.get(&object).is_some_and(|proof| {
+            !damaged.is_empty()
+                && damaged.iter().all(|block| proof.blocks.contains(block))
+                && proof.finding == self.store.finding(object)
+        });
+        if !holds {
+            proofs.remove(&object);
+        }
+        holds
+    }
+
+    /// Drops the proofs that no longer hold.
+    pub(super) async fn review_lost_blocks(&self) {
+        let objects: Vec<_> = self.lost_blocks.0.borrow().keys().copied().collect();
+        for object in objects {
+            self.has_only_lost_blocks(object).await;
+        }
+    }
+
+    /// Tries for some of the damaged copies that have no proof.
+    pub(super) async fn prove_blocks_lost(&self, mut objects: Vec<ObjectId>) {
+        objects.retain(|&object| !self.lost_blocks.explain(object));
+        if objects.len() > PROOFS_PER_ROUND {
+            let start = self.peers.rt().random() as usize % objects.len();
+            objects.rotate_left(start);
+        }
+        for object in objects.into_iter().take(PROOFS_PER_ROUND) {
+            if let Some(proof) = self.proof_of_loss(object).await {
+                tracing::warn!(%object, blocks = proof.blocks.len(), "no node has a good copy of damaged blocks");
+                self.lost_blocks.0.borrow_mut().insert(object, proof);
+                // The three homes' reports have the disks looked over, even after an earlier loss was dismissed.
+                self.ruined_copies.update(|count| count + 1);
+            }
+        }
+    }
+
+    async fn proof_of_loss(&self, object: ObjectId) -> Option<Proof> {
+        let (view, finding) = (self.peers.view(), self.store.finding(object));
+        view.members.iter().all(|member| member.state != State::Down).then_some(())?;
+        let mut blocks = BTreeSet::from_iter(self.store.damaged_blocks(object).await);
+        if finding.is_some() {
+            blocks = self.store.find_damage(object).await.ok()?.blocks;
+        }
+        (!blocks.is_empty()).then_some(())?;
+        let lacks = async |&node: &NodeId| {
+            let request = LacksBlocks { object, blocks: blocks.iter().copied().collect() };
+            self.peers.call_while_alive(node, request, CALL_TIMEOUT, SILENCE_TIMEOUT).await == Ok(true)
+        };
+        // This node is among them. The likely ones come first, to spare the rest.
+        let near = view.first_up(object.partition(), NEAR_NODES).into_vec();
+        let far = view.members.iter().filter(|it| it.state == State::Up && !near.contains(&it.id));
+        for nodes in [&near, &far.map(|member| member.id).collect()] {
+            (!join_all(nodes.iter().map(lacks)).await.contains(&false)).then_some(())?;
+        }
+        Some(Proof { blocks, finding })
+    }
+}
