@@ -4,6 +4,8 @@ Status: partly fixed.
 
 Known issue: removed hosts that are started again can still bring an old cluster back in one rare case, which is bug 136: three folders are lost, and one of them goes back to a snapshot of its volume.
 
+What is left is the limit that [the fault model](../../docs/fault-model.md#ghosts) calls ghosts.
+
 ## How it showed
 
 Of three hosts, n2 died and was removed, and two more joined. After a power cut n0 and n1 came back empty, the old n2 booted, and the other two were late. n2 admitted the empty nodes. Every disk read as on the day

@@ -4,6 +4,8 @@ Status: partly fixed.
 
 Known issue: If a host is restored from a backup and left switched off, and later starts together with two more restored hosts and two that have been off since those backups, while no other host answers, a disk that those five once kept can be served as of the backups, if three of the five were voters then, and one of the three backups is a snapshot of the volume or the file system has no birth times. Restore by copying files, and start a restored host at once, or empty it.
 
+What is left is the limit that [the fault model](../../docs/fault-model.md#ghosts) calls ghosts.
+
 ## How it showed
 
 In a review of the fix of bug 1. Two of five keepers slept through a move. A third was restored, left off, and went `out`, and health returned to `ok`. Later the last two were restored, and all five

@@ -4,6 +4,8 @@ Status: partly fixed.
 
 Known issue: If two of five voters are restored from old backups, of which one is a snapshot of the volume or is on a file system with no birth times, and two others have been off since then, and no newer host answers, `status` can advise removing a node that was removed long ago. Doing so needs no `--yes`, and disks then read as of the backups. With three or four voters, two such snapshots are enough. Check first that `status` lists every host that has joined.
 
+What is left is the limit that [the fault model](../../docs/fault-model.md#ghosts) calls ghosts.
+
 ## How it showed
 
 In a review of the fix of bug 1. Five nodes became eight. Two of the five slept from then on, and a third died and was removed. After a power cut the other two were restored, and the sleepers switched on, while the three newcomers were late.

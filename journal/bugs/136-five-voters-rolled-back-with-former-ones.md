@@ -4,6 +4,8 @@ Status: partly fixed.
 
 Known issue: if two hosts go back to an old backup and reach only the other three voters of that time, of which one was removed later and starts on a backup too or on an empty folder, they bring the old cluster back, if one of those backups is a snapshot of the volume or the file system has no birth times. Restore by copying files, wipe removed hosts, and give new ones new names.
 
+What is left is the limit that [the fault model](../../docs/fault-model.md#ghosts) calls ghosts.
+
 ## How it showed
 
 In a review of the fix for [bug 2](02-removed-voter-forks.md). n3 and n4 were switched off and removed, n2 later on, and three others joined. Then n0 and n1 were rolled back, the three that had left were started, and the present

@@ -13,24 +13,17 @@ Bug 700's fix made a node stop as soon as any one peer had an epoch whose gap he
 
 ## Fix
 
-A node that meets such an epoch doesn't take it on, and logs the peer once. It stops only if three of its own epoch's voters each answer with such an epoch (`spread.rs`). Two losses can't make three, and a node that was removed or replaced is no voter.
+A node that meets another history doesn't take it on, and logs the peer once. It stops only if three of its own voters are of another history (`membership/src/eras.rs`). Two losses can't make three.
 The message names those voters, and says what to check before anything is erased.
 
-A stray may now run on, so nothing is taken from a node whose epoch is a leap away, in either direction (`is_leap_apart`):
+A stray may run on, so nothing is taken from it. Its calls, answers, wishes and reports are refused, and its heartbeats don't count, so it is marked down. As a voter it counts as silent.
+Each era is fetched on a timer of its own, so that a stray can't hide real news.
 
-- Its calls are refused (`peers`), and so are its wishes and reports. Its address isn't noted.
-- Its heartbeats don't count, so it is marked down, and health says so.
-- As a voter it counts as silent. Otherwise its higher number would end every round.
-- Its epoch is fetched on a timer of its own, and a census looks past it, so that it can't hide real news.
-
-A node that has merely missed its own cluster's leap fetches that epoch, and is then heard as before.
+The fix first went by the distance between epochs' numbers, and the attack below was on that. [Eras](../eras.md) have replaced it, and also keep out a drill of a cluster that has had no epoch since its backup.
 
 ## Cost
 
-No format or message changed. A node that is yet to get its cluster's leap turns calls away as busy until it has.
-A stray that fewer than three of its voters contradict, or whose leap is the longer, keeps running, refused, until somebody stops it. That is always so in a cluster of three. While it runs, each node that it calls fetches its epoch and asks the voters, up to three times a second.
-
-A node whose epoch is no later than the backup's can't tell a drill from its own future, and still follows it, as it did before either fix. That is left under bug 700.
+A stray that fewer than three of its voters contradict keeps running, refused, until somebody stops it. That is always so in a cluster of three. Each node that it calls fetches its epoch and asks the voters, every two seconds.
 
 ## Tests
 

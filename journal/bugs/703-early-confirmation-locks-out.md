@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: if a whole cluster is restored from backups that were made one host at a time, and `confirm-voter` is run before every host has started, those whose backups are later than the voters' refuse to start, and disks may not open. Restore them all again, and start every host before you confirm, as they say. That undoes whatever has been saved since.
+Known issue: if a whole cluster is restored from backups that were made one host at a time, and its voters go on before every host has started, those whose backups are an epoch later refuse to start, and disks may not open. Name them in `kelpie cluster accept-loss` and start them with `--rejoin`, as they say, which keeps their copies and what has been saved since.
 
 ## How it showed
 
@@ -10,11 +10,11 @@ An attack on [bug 702](702-a-stray-stops-the-cluster.md#attack)'s fix found it, 
 
 ## Cause
 
-[Bug 700](700-later-files-after-a-restore.md)'s leap undoes every epoch after the voters' backup. A host that was restored with them, from a later backup, looks just like one that wasn't restored.
+The [era](../eras.md) that the voters begin undoes every epoch after their backup. A host that was restored with them, from a later backup, has the very bits of one that wasn't restored, so the refusal is [a stated limit](../../docs/fault-model.md#late-hosts-after-a-restore).
 
 ## Fix
 
-The refusal now says that such a host may have last copies, and how to bring them all back (`membership/start.rs`).
+There is a way back that undoes nothing. A node whose loss an operator has accepted takes the cluster's era on, rejoins as a new node, and serves the stores of its own undone epoch (`History::given_up_in`). The refusal says so.
 
 ## What was tried
 
@@ -22,14 +22,17 @@ Nothing was built for the refusal itself. `confirm-voter` could refuse while a m
 
 ## Cost
 
-None.
+Snapshots of volumes start an era too, and need no `confirm-voter`, so the refusal now also meets their late hosts. Before, those were taken in, and could overwrite saved writes.
 
 ## Tests
 
 `hosts_that_an_early_confirmation_has_locked_out_give_advice_that_loses_nothing` fails without the fix. It follows the advice, and reads every slot.
+`hosts_that_an_early_confirmation_has_locked_out_rejoin_with_their_copies_once_they_are_given_up` takes the other way, and reads every slot and a disk that was written meanwhile.
 `hosts_that_were_restored_with_their_cluster_may_start_after_its_confirmation` is expected to fail.
 
 ## Attack
+
+This was before eras.
 
 A tester ran the first case again, twice. Four hosts stopped with the new advice, and following it brought back 64 objects of 64. With one or two hosts locked out, no disk opened either. With one, following the advice or emptying that host lost nothing.
 

@@ -8,7 +8,6 @@ mod racks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::ops::Range;
 use std::rc::Rc;
 
 pub use adoption::{Evidence, begins_era, witnesses_needed};
@@ -198,13 +197,9 @@ pub struct Epoch {
     /// their calls are refused. So are those of a removed node whose name another has since taken. Any other that is
     /// removed may still save its guests' writes as it stops.
     pub barred: BTreeSet<NodeId>,
-    /// The numbers that were skipped each time that the cluster went on from copies of its voters' folders.
-    pub undone: Vec<Range<u64>>,
+    /// Which history this is. Two that part at a backup hand out the same numbers, but in different eras.
     pub eras: Eras,
 }
-
-/// An epoch that skips this many numbers or more undoes any that have them. A forced one skips fewer.
-pub const RESTORE_LEAP: u64 = 1_000_000;
 
 impl Epoch {
     pub fn id(&self) -> EpochId {

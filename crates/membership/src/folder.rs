@@ -275,6 +275,33 @@ mod tests {
     }
 
     #[test]
+    fn a_record_of_format_9_is_converted_although_the_power_fails() {
+        let old = frame(format_9::FORMAT, &format_9::tests::sample(5, &[], 6).0);
+        let interruptions = (0..100).filter(|&seed| {
+            let world = kelpie_fake::World::new(seed);
+            let machine = world.machine("a:1");
+            NAMES.iter().for_each(|name| machine.drive().write_file(name, old.to_vec()));
+            let convert = || {
+                let process = machine.boot();
+                process.clone().spawn(async move {
+                    let (saver, record) = Saver::open(&process.env()).await.expect("it opens");
+                    let found = (record.node, record.ledger.number, record.acceptor.accepted.is_some());
+                    saver.write(record).await.map(|()| found)
+                })
+            };
+            let formats = || NAMES.map(|name| Some(unframe(&machine.drive().read_file(name)?)?.0));
+            drop(convert());
+            world.run_for(Duration::from_micros(seed * seed / 2));
+            machine.power_cut();
+            let was_halfway = formats()[0] != formats()[1];
+            assert_eq!(world.run(convert()), Some(Ok((NodeId(3), 5, true))), "seed {seed}");
+            assert_eq!(formats(), [Some(FORMAT); 2], "seed {seed}");
+            was_halfway
+        });
+        assert!(interruptions.count() > 0, "no cut came between the two copies");
+    }
+
+    #[test]
     fn every_flipped_bit_is_noticed() {
         let good = frame(FORMAT, b"record");
         assert_eq!(unframe(&good), Some((FORMAT, b"record".as_slice())));

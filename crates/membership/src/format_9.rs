@@ -86,7 +86,6 @@ impl From<EpochV9> for Epoch {
             losses_accepted: old.losses_accepted,
             given_up: old.given_up,
             barred: old.barred,
-            undone: old.gaps,
             eras,
         }
     }
@@ -132,4 +131,57 @@ pub fn decode(payload: &[u8]) -> Option<(u64, Record)> {
         given_up_in: None,
     };
     Some((old.serial, record))
+}
+
+#[cfg(test)]
+pub mod tests {
+    use kelpie_types::{EpochId, Lineage};
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+    use crate::draft::Draft;
+
+    const GAP: Range<u64> = 6..3_000_006;
+    const BALLOT: Ballot = Ballot { round: 4, nonce: 5 };
+
+    /// What a voter would have stored in an epoch with this number, having accepted a proposal for the `next`.
+    pub fn sample(number: u64, gaps: &[Range<u64>], next: u64) -> (Vec<u8>, u64) {
+        let ledger = Ledger::sample(5, 1);
+        let mut delta = Draft::new(&ledger).finish(|_| false);
+        (delta.parent.number, delta.number) = (number, next);
+        let Delta { parent, members, gone, removed, voters, settings, losses, receipt, .. } = &delta;
+        let delta = (parent, next, members, gone, removed, voters, false, settings, losses, receipt);
+        // Postcard writes an empty list, a zero and a `None` alike.
+        let epoch =
+            (ledger.cluster, number, &ledger.members, voters, false, settings, losses, [0u8; 5], gaps);
+        let stored =
+            (7u64, NodeId(3), epoch, parent.hash, true, [0u8; 3], BALLOT, Some((BALLOT, delta)), 0u8);
+        (codec::encode(&stored).to_vec(), xxh3_64(&codec::encode(&delta)))
+    }
+
+    fn record(number: u64, gaps: &[Range<u64>], next: u64) -> Record {
+        decode(&sample(number, gaps, next).0).expect("it is possible").1
+    }
+
+    #[test]
+    fn the_strays_of_a_past_restore_stay_refused() {
+        let restored = record(GAP.end, &[GAP], GAP.end + 1).ledger;
+        let lineage = |number, gaps: &[_]| restored.lineage(record(number, gaps, number + 1).ledger.id());
+        assert_eq!((lineage(5, &[]), lineage(6, &[])), (Lineage::Ancestor, Lineage::Undone));
+        assert_eq!(lineage(GAP.end + 9, &[GAP]), Lineage::Ahead);
+        for end in [1_000_006, 9_000_006] {
+            let other_restore = GAP.start..end;
+            assert_eq!(lineage(end, &[other_restore]), Lineage::Unknown);
+        }
+    }
+
+    #[test]
+    fn an_accepted_proposal_makes_the_epoch_that_another_node_made_of_it_before_the_conversion() {
+        for (number, era) in [(6, 0), (GAP.end, GAP.end)] {
+            let Record { ledger, acceptor, .. } = record(5, &[], number);
+            let next = ledger.apply(&acceptor.accepted.expect("it is kept").delta);
+            assert_eq!(next.id(), EpochId { number, era: EraId(era) });
+            assert_eq!(next.stamp().hash, sample(5, &[], number).1);
+        }
+    }
 }

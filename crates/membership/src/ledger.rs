@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use kelpie_epoch::{Epoch, Losses, Member, RESTORE_LEAP, Settings, View};
+use kelpie_epoch::{Epoch, Losses, Member, Settings, View};
 use kelpie_types::{COPIES, ClusterId, Era, EraId, NodeId, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -227,8 +227,6 @@ impl Ledger {
         let mut eras = self.eras.clone();
         let is_forced = delta.number == self.number + 1 + FORCED_LEAP;
         delta.era.inspect(|&id| eras.begin(Era { id, follows: self.number, is_forced }));
-        let mut undone = self.undone.clone();
-        undone.extend((delta.number - self.number > RESTORE_LEAP).then_some(self.number + 1..delta.number));
         let is_establishing = next.is_established && !self.is_established;
         next.view = View::new(Epoch {
             cluster: if is_establishing { self.cluster.established_by(next.hash) } else { self.cluster },
@@ -243,7 +241,6 @@ impl Ledger {
             losses_accepted,
             given_up,
             barred,
-            undone,
             eras,
         });
         next

@@ -42,7 +42,7 @@ pub fn could_be_quorum(votes: &[Vote]) -> bool {
 }
 
 /// Whether three have evidently forgotten what they knew, and so may be all who stored a decision.
-pub fn is_beyond_two_losses(votes: &[Vote]) -> bool {
+fn is_beyond_two_losses(votes: &[Vote]) -> bool {
     count(votes, Vote::Copied) + count(votes, Vote::Gone) >= QUORUM
 }
 

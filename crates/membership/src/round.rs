@@ -10,14 +10,14 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, race};
-use kelpie_epoch::{Member, RESTORE_LEAP, begins_era};
+use kelpie_epoch::{Member, begins_era};
 use kelpie_types::{EraId, Incarnation, Lineage, NodeId};
 
 use crate::Request;
 use crate::acceptor::{Acceptor, Ballot, Proposal, Step};
 use crate::ledger::{Delta, Ledger};
 use crate::node::{CALL_LIMIT, Node};
-use crate::quorum::{Vote, could_be_quorum, is_beyond_two_losses, is_outnumbered, is_quorum};
+use crate::quorum::{Vote, could_be_quorum, is_outnumbered, is_quorum};
 use crate::wire::{Answer, Ask, Envelope};
 
 /// For calls that wait for a sync.
@@ -25,8 +25,6 @@ pub const SYNC_TIMEOUT: Duration = Duration::from_secs(4);
 /// How often a step is sent to a voter that doesn't answer. All the copies fit in the shortest step.
 const COPIES_MAX: u32 = 4;
 const RESEND_INTERVAL: Duration = CALL_LIMIT.checked_div(COPIES_MAX).unwrap();
-/// A restore skips a random multiple of its leap, up to this, so that two restores of one backup differ.
-const RESTORE_LEAPS_MAX: u64 = 1000;
 
 /// The voters without whom no epoch can be decided.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -166,8 +164,7 @@ impl Round {
         let delta = match self.highest_accepted.take() {
             Some(earlier) => earlier.delta,
             None => {
-                let delta =
-                    self.leap_if_restored(Delta { era: self.new_era(), ..draft(&self.incarnations()) });
+                let delta = Delta { era: self.new_era(), ..draft(&self.incarnations()) };
                 if !self.node.invite_witnesses(&self.ledger, &delta).await {
                     return Err(RoundError::NoWitnesses);
                 }
@@ -185,20 +182,6 @@ impl Round {
         let proven = self.voters.iter().filter(|voter| voter.vote == Vote::Seated).count();
         let is_due = self.ledger.is_established && begins_era(self.voters.len(), proven);
         is_due.then(|| EraId::drawn_from(self.node.env.rt.random()))
-    }
-
-    /// Voters that go on from backups may have forgotten later epochs. Their next one skips those numbers, which
-    /// outranks such epochs, and tells which folders have had one.
-    fn leap_if_restored(&self, mut delta: Delta) -> Delta {
-        let mut votes = self.votes();
-        if let Some((_, Request::AcceptLoss { .. })) = delta.receipt {
-            // Those that it gives up may have last copies, and bring those back if they rejoin.
-            votes.retain(|&vote| vote != Vote::Gone);
-        }
-        if self.ledger.is_established && is_beyond_two_losses(&votes) {
-            delta.number += RESTORE_LEAP * (1 + self.node.env.rt.random() % RESTORE_LEAPS_MAX);
-        }
-        delta
     }
 
     fn incarnations(&self) -> Vec<(NodeId, Incarnation)> {

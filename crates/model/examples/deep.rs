@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use kelpie_model::Search;
 use kelpie_model::suite::{
-    BRANCHES, EPOCHS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, SALVAGES, STAGING, Suite,
+    BRANCHES, EPOCHS, ERAS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, SALVAGES, STAGING, Suite,
 };
 
 /// Runs what the arguments select from this suite, and says of each run whether it held.
@@ -52,6 +52,7 @@ fn main() -> ExitCode {
         run(&SALVAGES, &arguments),
         run(&STAGING, &arguments),
         run(&EPOCHS, &arguments),
+        run(&ERAS, &arguments),
     ]
     .concat();
     if held.is_empty() {

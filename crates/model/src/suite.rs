@@ -118,3 +118,13 @@ pub const EPOCHS: Suite<epochs::scenarios::Scenario, epochs::Rule> = Suite {
     name: |scenario| scenario.name,
     explore: epochs::explore,
 };
+
+pub const ERAS: Suite<epochs::eras::Scenario, epochs::eras::Rule> = Suite {
+    quick: epochs::eras::QUICK,
+    deep: epochs::eras::DEEP,
+    needed: epochs::eras::NEEDED,
+    harmless: &[],
+    hunt: Search::BreadthFirst,
+    name: |scenario| scenario.name,
+    explore: epochs::eras::explore,
+};

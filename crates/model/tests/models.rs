@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use kelpie_model::Search;
 use kelpie_model::suite::{
-    BRANCHES, EPOCHS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, SALVAGES, STAGING, Suite,
+    BRANCHES, EPOCHS, ERAS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, SALVAGES, STAGING, Suite,
 };
 
 /// Every quick scenario is safe and reaches what it is for, and stays so without a harmless rule.
@@ -126,4 +126,14 @@ fn epochs_are_safe() {
 #[test]
 fn epochs_need_their_rules() {
     needs_its_rules(EPOCHS);
+}
+
+#[test]
+fn eras_are_safe() {
+    holds(ERAS);
+}
+
+#[test]
+fn eras_need_their_rules() {
+    needs_its_rules(ERAS);
 }

@@ -11,6 +11,7 @@
 //! A round's probe is one step, which notes the incarnations that exist at that moment. A real probe
 //! hears them at different times, but only those that last until it has ended can go on to vote.
 
+pub mod eras;
 mod rules;
 pub mod scenarios;
 mod steps;

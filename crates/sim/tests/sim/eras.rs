@@ -139,9 +139,7 @@ fn the_drives_of_a_drill_are_refused_and_left_as_they_are() {
 }
 
 /// No label can tell these, so it is the objects' names that keep the two histories apart.
-// Known issue: bug 700.
 #[test]
-#[should_panic(expected = "unreadable")]
 fn later_drives_of_the_very_epoch_that_was_restored_overwrite_nothing() {
     for how in WAYS {
         Cluster::simulate(1, with_drives(), async |cluster| {

@@ -2,6 +2,7 @@
 
 mod costs;
 mod damage;
+mod eras;
 mod faults;
 mod hiccups;
 mod model;

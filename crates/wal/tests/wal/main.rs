@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod eras;
 mod hiccups;
 mod incarnations;
 mod rereading;

@@ -1,0 +1,370 @@
+//! Eras, as `docs/epochs.md` has them. This model calls the shipping rules: `Eras::lineage`, `begins_era` and `Evidence`.
+//!
+//! A decision is one step, since the parent module checks Paxos. It leaves the epoch with its voters as an accepted
+//! proposal, and any host may be the only one to hear of it before the power fails. A host stores an epoch some time
+//! after it has heard of it, and labels its drive at any time.
+//!
+//! Epoch 0 is that of a backup. The strays are made beforehand: a later epoch that a restore has undone, and the era of
+//! a drill. Two hosts at most turn up with those.
+
+use std::hash::{Hash, Hasher};
+
+use kelpie_epoch::{Evidence, begins_era};
+use kelpie_types::{COPIES, EpochId, Era, EraId, Eras, Lineage};
+use stateright::{Model, Property};
+
+use crate::check::{Narrate, check};
+use crate::{Report, Search};
+
+/// The first few vote. The last never does, and may be late for everything.
+const HOSTS: usize = 6;
+const STRAYS_MAX: usize = 2;
+const DRILL: EraId = EraId(u64::MAX);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// Voters that can't prove their memory go on in the same era.
+    UnprovenVotersBeginAnEra,
+    /// They begin one even if an earlier proposal may have been decided.
+    EarlierProposalStands,
+    /// Any epoch of an era in a host's history counts, however late.
+    AnEraEnds,
+    /// A host takes on any era that descends from its epoch.
+    ThreeMustVouch,
+    /// A voter that has accepted an era counts for no more than any other host.
+    VotersAreWitnesses,
+    /// A host that was rebooted takes a later epoch of its own era from anybody, without asking its voters.
+    AskVotersFirst,
+    /// A drive is labelled with the newest epoch that its host has heard of.
+    LabelOnlyWhatIsStored,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Strays {
+    None,
+    /// The cluster was never restored, but its backup was tried out.
+    Drill,
+    /// Every host starts on the backup. Later folders, and a drill's, turn up once the voters have stored an epoch.
+    Restore,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    pub name: &'static str,
+    voters: usize,
+    decisions: usize,
+    strays: Strays,
+}
+
+const POWER_CUTS: Scenario = Scenario { name: "power_cuts", voters: 5, decisions: 3, strays: Strays::None };
+const THREE_VOTERS: Scenario = Scenario { name: "power_cuts_of_three_voters", voters: 3, ..POWER_CUTS };
+const A_DRILL: Scenario = Scenario { name: "drill", strays: Strays::Drill, ..POWER_CUTS };
+const A_RESTORE: Scenario = Scenario { name: "restore", strays: Strays::Restore, ..POWER_CUTS };
+
+pub const QUICK: &[Scenario] = &[POWER_CUTS, THREE_VOTERS, A_DRILL, A_RESTORE];
+pub const DEEP: &[Scenario] = &[Scenario { name: "five_decisions", decisions: 5, ..POWER_CUTS }];
+pub const NEEDED: &[(Rule, Scenario)] = &[
+    (Rule::UnprovenVotersBeginAnEra, A_RESTORE),
+    (Rule::EarlierProposalStands, POWER_CUTS),
+    (Rule::AnEraEnds, A_RESTORE),
+    (Rule::ThreeMustVouch, A_DRILL),
+    (Rule::VotersAreWitnesses, POWER_CUTS),
+    (Rule::AskVotersFirst, A_RESTORE),
+    (Rule::LabelOnlyWhatIsStored, POWER_CUTS),
+];
+
+pub fn explore(scenario: Scenario, without: Option<Rule>, search: Search) -> Report {
+    check(Histories { scenario, without }, search)
+}
+
+struct Histories {
+    scenario: Scenario,
+    without: Option<Rule>,
+}
+
+/// An index into the epochs of all histories.
+type Index = u8;
+const BACKUP: Index = 0;
+const LATER: Index = 1;
+const DRILLED: Index = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Epoch {
+    number: u64,
+    eras: Eras,
+    parent: Index,
+}
+
+impl Epoch {
+    fn id(&self) -> EpochId {
+        EpochId { number: self.number, era: self.eras.current() }
+    }
+
+    fn next(&self, index: Index, era: Option<EraId>) -> Self {
+        let mut eras = self.eras.clone();
+        era.inspect(|&id| eras.begin(Era { id, follows: self.number, is_forced: false }));
+        Self { number: self.number + 1, eras, parent: index }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Host {
+    is_voter: bool,
+    heard: Index,
+    stored: Index,
+    /// Only the last host has a drive, since each is judged by its own host alone.
+    label: Index,
+    /// The last proposal that it has accepted.
+    accepted: Option<Index>,
+    is_proven: bool,
+    is_stray: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct State {
+    hosts: [Host; HOSTS],
+    epochs: Vec<Epoch>,
+    /// The real cluster's newest.
+    newest: Index,
+}
+
+/// Nothing refers to a host by its index.
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let mut hosts = self.hosts;
+        hosts.sort_unstable();
+        (hosts, &self.epochs, self.newest).hash(hasher);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    /// Every voter that has the epoch takes part, and `proposer` hears of the decision.
+    Decide {
+        proposer: usize,
+    },
+    Hear {
+        host: usize,
+        from: usize,
+    },
+    Store {
+        host: usize,
+    },
+    Label,
+    PowerCut,
+    TurnUp {
+        host: usize,
+        epoch: Index,
+    },
+}
+
+impl State {
+    fn epoch(&self, index: Index) -> &Epoch {
+        &self.epochs[usize::from(index)]
+    }
+
+    fn rightful(&self) -> impl Iterator<Item = &Host> {
+        self.hosts.iter().filter(|host| !host.is_stray)
+    }
+
+    fn descends(&self, index: Index, from: Index) -> bool {
+        index == from || (index != BACKUP && self.descends(self.epoch(index).parent, from))
+    }
+
+    fn has_recovered(&self) -> bool {
+        self.rightful().all(|host| !host.is_voter || host.stored != BACKUP)
+    }
+}
+
+impl Histories {
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn lineage(&self, state: &State, own: Index, other: Index) -> Lineage {
+        match state.epoch(own).eras.lineage(state.epoch(own).number, state.epoch(other).id()) {
+            Lineage::Undone if !self.keeps(Rule::AnEraEnds) => Lineage::Ancestor,
+            lineage => lineage,
+        }
+    }
+
+    fn decide(&self, state: &mut State, proposer: usize) -> Option<()> {
+        let Host { heard: base, is_voter: true, is_stray: false, .. } = state.hosts[proposer] else {
+            return None;
+        };
+        let takes_part = |host: &Host| host.is_voter && !host.is_stray && host.heard == base;
+        let voters: Vec<_> = state.hosts.iter().copied().filter(takes_part).collect();
+        let proven = voters.iter().filter(|voter| voter.is_proven).count();
+        (proven >= COPIES || voters.len() == self.scenario.voters).then_some(())?;
+        let era = (begins_era(self.scenario.voters, proven) && self.keeps(Rule::UnprovenVotersBeginAnEra))
+            .then_some(EraId(state.epochs.len() as u64));
+        let earlier = voters.iter().filter_map(|it| it.accepted).find(|&it| state.epoch(it).parent == base);
+        let earlier = earlier.filter(|_| era.is_none() || self.keeps(Rule::EarlierProposalStands));
+        if earlier.is_none() {
+            (state.epochs.len() <= usize::from(DRILLED) + self.scenario.decisions).then_some(())?;
+            state.newest = state.epochs.len() as Index;
+            state.epochs.push(state.epoch(base).next(base, era));
+        }
+        let decided = earlier.unwrap_or(state.newest);
+        for voter in state.hosts.iter_mut().filter(|host| takes_part(host)) {
+            (voter.stored, voter.accepted) = (base, Some(decided));
+            // An earlier proposal seats no incarnation that began after it was made.
+            voter.is_proven |= earlier.is_none();
+        }
+        state.hosts[proposer].heard = decided;
+        Some(())
+    }
+
+    fn is_witness(&self, state: &State, host: &Host, epoch: Index) -> bool {
+        let era = state.epoch(epoch).eras.current();
+        self.keeps(Rule::VotersAreWitnesses)
+            && host.accepted.is_some_and(|it| state.epoch(it).eras.current() == era)
+    }
+
+    /// Whether the host would take the epoch on, if every other host answered it.
+    fn would_adopt(&self, state: &State, me: usize, theirs: Index) -> bool {
+        let host = &state.hosts[me];
+        let others = || (0..HOSTS).filter(|&other| other != me).map(|other| &state.hosts[other]);
+        match self.lineage(state, host.heard, theirs) {
+            Lineage::Ahead => {
+                let objects =
+                    |it: &&Host| it.is_voter && self.lineage(state, it.heard, theirs) == Lineage::Undone;
+                host.is_proven
+                    || !self.keeps(Rule::AskVotersFirst)
+                    || others().filter(objects).count() < COPIES
+            }
+            Lineage::Unknown if self.lineage(state, theirs, host.heard) == Lineage::Ancestor => {
+                let vouches = |it: &&Host| {
+                    self.is_witness(state, it, theirs)
+                        || self.lineage(state, it.heard, theirs).is_same_history()
+                };
+                let evidence = Evidence {
+                    is_witness: self.is_witness(state, host, theirs),
+                    other_voters: others().filter(|it| it.is_voter).count(),
+                    vouchers: others().filter(vouches).count(),
+                    vouching_voters: others().filter(vouches).filter(|it| it.is_voter).count(),
+                    is_contradicted: false,
+                };
+                evidence.suffices() || !self.keeps(Rule::ThreeMustVouch)
+            }
+            _ => false,
+        }
+    }
+
+    fn apply(&self, state: &mut State, action: Action) -> Option<()> {
+        match action {
+            Action::Decide { proposer } => self.decide(state, proposer)?,
+            Action::Hear { host, from } => {
+                let theirs = state.hosts[from].heard;
+                (!state.hosts[host].is_stray && self.would_adopt(state, host, theirs)).then_some(())?;
+                state.hosts[host].heard = theirs;
+            }
+            Action::Store { host } => state.hosts[host].stored = state.hosts[host].heard,
+            Action::Label => {
+                let host = &mut state.hosts[HOSTS - 1];
+                host.label = if self.keeps(Rule::LabelOnlyWhatIsStored) { host.stored } else { host.heard };
+            }
+            Action::PowerCut => {
+                state.hosts.iter_mut().for_each(|host| (host.heard, host.is_proven) = (host.stored, false))
+            }
+            Action::TurnUp { host, epoch } => {
+                (state.rightful().count() > HOSTS - STRAYS_MAX).then_some(())?;
+                let (is_voter, is_stray) = (state.hosts[host].is_voter, true);
+                state.hosts[host] =
+                    Host { is_voter, is_stray, heard: epoch, stored: epoch, label: epoch, ..Host::default() };
+            }
+        }
+        Some(())
+    }
+
+    fn has_one_history(&self, state: &State) -> bool {
+        state.rightful().all(|host| state.descends(state.newest, host.heard))
+    }
+
+    /// A late host that still has the backup's epoch can't tell a later folder from news. Names carry their history for that.
+    fn refuses_strays(&self, state: &State) -> bool {
+        let mut strays = state.hosts.iter().filter(|host| host.is_stray);
+        strays.all(|stray| {
+            let refuses = |host: &Host| !self.lineage(state, host.heard, stray.heard).is_same_history();
+            state.rightful().all(|host| refuses(host) || (host.heard, stray.heard) == (BACKUP, LATER))
+        })
+    }
+
+    /// A host that is behind can catch up with every epoch that has been heard of, unless strays have cost it that.
+    fn locks_nobody_out(&self, state: &State) -> bool {
+        let is_refused = |host: &Host| self.lineage(state, state.newest, host.heard) != Lineage::Ancestor;
+        let refuses_drive = |host: &Host| self.lineage(state, host.stored, host.label) != Lineage::Ancestor;
+        let is_stuck =
+            |me: usize| state.hosts[me].heard != state.newest && !self.would_adopt(state, me, state.newest);
+        let is_news = state.hosts.iter().any(|host| host.heard == state.newest);
+        let is_one_stuck = self.scenario.strays == Strays::None && is_news && (0..HOSTS).any(is_stuck);
+        !is_one_stuck && state.rightful().all(|host| !is_refused(host) && !refuses_drive(host))
+    }
+}
+
+impl Model for Histories {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let backup = Epoch { number: 1, eras: Eras::default(), parent: BACKUP };
+        let epochs = vec![backup.clone(), backup.next(BACKUP, None), backup.next(BACKUP, Some(DRILL))];
+        let host = |index: usize| {
+            let is_voter = index < self.scenario.voters;
+            Host {
+                is_voter,
+                is_proven: is_voter && self.scenario.strays != Strays::Restore,
+                ..Host::default()
+            }
+        };
+        vec![State { hosts: std::array::from_fn(host), epochs, newest: BACKUP }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        let strays: &[Index] = match self.scenario.strays {
+            Strays::Drill => &[DRILLED],
+            Strays::Restore if state.has_recovered() => &[LATER, DRILLED],
+            Strays::Restore | Strays::None => &[],
+        };
+        actions.push(Action::PowerCut);
+        actions.extend((self.scenario.strays == Strays::None).then_some(Action::Label));
+        for host in 0..HOSTS {
+            actions.extend([Action::Decide { proposer: host }, Action::Store { host }]);
+            actions.extend((0..HOSTS).map(|from| Action::Hear { host, from }));
+            actions.extend(strays.iter().map(|&epoch| Action::TurnUp { host, epoch }));
+        }
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut state = before.clone();
+        self.apply(&mut state, action)?;
+        (state != *before).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("every rightful host has the real history", Self::has_one_history),
+            Property::always("strays are refused", Self::refuses_strays),
+            Property::always("no rightful host or drive is locked out", Self::locks_nobody_out),
+            Property::sometimes("a late host takes on a second era", |_, state: &State| {
+                let era_of = |index| state.epoch(index).eras.current();
+                let late = state.hosts[HOSTS - 1];
+                let first = era_of(state.epoch(late.heard).parent);
+                !late.is_stray && first != EraId::default() && first != era_of(late.heard)
+            }),
+            Property::sometimes("two strays turn up", |model: &Self, state: &State| {
+                model.scenario.strays == Strays::None || state.rightful().count() == HOSTS - STRAYS_MAX
+            }),
+        ]
+    }
+}
+
+impl Narrate for Histories {
+    fn setting(&self, _: &State) -> String {
+        format!("{} of {HOSTS} hosts vote; the strays are {:?}", self.scenario.voters, self.scenario.strays)
+    }
+
+    fn step(&self, _: &State, action: &Action) -> String {
+        format!("{action:?}")
+    }
+}
