@@ -8,16 +8,6 @@ use crate::{
     ReservationCommand, SnapshotInfo, Stakes, Status,
 };
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum CacheMode {
-    /// A write is answered once it is saved.
-    #[default]
-    Writethrough,
-    /// Only folder format 9 has it, and it now means the same.
-    Writeback,
-}
-
 // Caps keep a busy disk from slowing its neighbours; by how much wasn't measured. Off because they also hold
 // a guest back while there is capacity to spare. Set them for a disk that is sold at a rate, or that disturbs
 // others. See `journal/smaller-choices.md`.
@@ -174,15 +164,6 @@ pub enum Refusal {
         "that export has been ended, or is another node's; `kelpie disk attach` and `kelpie disk migrate` give each node its own"
     )]
     ExportEnded,
-    #[error("another QEMU has been served since this one was; stop this one")]
-    DeviceReplaced,
-    #[error(
-        "the node that the guest left has not handed it over, so it may have arrived without pages or answers; \
-         kill this QEMU, and resume the guest at its source once the node there is running"
-    )]
-    NotHandedOver,
-    #[error("the guest has lost cached writes; boot it again in a new QEMU")]
-    ArrivedWithLoss,
     #[error("node {node} does not answer, and its VM may still be running; if it is not, add --force")]
     NodeSilent { node: String },
     #[error(

@@ -5,7 +5,6 @@
 #![allow(async_fn_in_trait, reason = "the futures never leave their thread")]
 
 mod control;
-mod device;
 mod drives;
 mod names;
 mod reports;
@@ -14,12 +13,7 @@ mod stakes;
 mod url;
 mod volume;
 
-pub use control::{
-    CacheMode, CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket,
-};
-pub use device::{
-    DeviceChange, DeviceRecord, DeviceRun, DeviceState, Origin, Parting, SILENT_QEMU, STRANDED_GUEST,
-};
+pub use control::{CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
 pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;

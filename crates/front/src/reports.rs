@@ -42,10 +42,6 @@ pub struct DiskDetails {
     /// The node that has a client on it.
     pub attached_to: Option<String>,
     pub reservation: Option<ReservationInfo>,
-    /// The node at which a vhost-user guest arrived without a hand-over from its source, and so was served nothing.
-    pub stranded_at: Option<String>,
-    /// The node at which a vhost-user QEMU has missed a restart. Its guest is served once it has been paused and resumed.
-    pub silent_at: Option<String>,
     pub snapshots: u64,
     pub limits: Limits,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{CacheMode, DeviceChange, Error, OutagePolicy, RelayFault};
+use crate::{Error, OutagePolicy, RelayFault};
 
 /// Disk sizes are multiples of this. Requests may have any alignment.
 pub const SECTOR_SIZE: u64 = 512;
@@ -24,9 +24,6 @@ pub enum IoError {
     /// Final: every later request on this volume fails too.
     #[error("the disk was detached, attached elsewhere, or deleted")]
     Fenced,
-    /// Final too.
-    #[error("writes that were answered but not flushed may have been lost")]
-    WritesLost,
     #[error("the cluster has no space left")]
     NoSpace,
     #[error("the disk did not serve it in time, because too few nodes answer or because of overload")]
@@ -70,10 +67,6 @@ pub trait Volume: 'static {
     fn snapshot_id(&self) -> Option<u64> {
         None
     }
-    /// Whether an answered write is saved already.
-    fn cache(&self) -> CacheMode {
-        CacheMode::Writethrough
-    }
     /// Whether a vhost-user guest had the disk in folder format 9, and so knows it by the first 20 bytes of its name.
     fn keeps_old_serial(&self) -> bool {
         false
@@ -106,17 +99,12 @@ pub trait Volume: 'static {
     fn note_queued(&self, _time: Duration) {}
     /// The parts add up to `length`.
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError>;
-    /// `data` is kept until write-back, so it should not be a slice of a much larger buffer.
+    /// It is saved once it is answered. `data` is kept until write-back, so it should not be a slice of a much larger buffer.
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError>;
     /// Both trim and write-zeroes.
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError>;
     /// Every answered write is saved already, so this only fails if the client is known to have been replaced.
     async fn flush(&self) -> Result<(), IoError>;
-    /// The flush that a front end makes once its client has gone. The disk's limits don't hold it back, since the
-    /// next client is waiting, so there must be no more than one for each volume.
-    async fn last_flush(&self) -> Result<(), IoError> {
-        self.flush().await
-    }
     /// The [`Relay::writer`] that had last changed the disk when this was opened. After anybody else's write, a
     /// rollback or a salvage, and in a new disk, it is a number that no relay has had.
     fn last_writer(&self) -> u64 {
@@ -153,20 +141,5 @@ pub trait Exports: 'static {
     /// Tells the operator what has become of a relay, if the log still names it.
     async fn report_relay(&self, _export: &str, _relay: u64, _fault: RelayFault) -> Result<(), Error> {
         Ok(())
-    }
-    /// Like `open`, for a vhost-user device, which the disk's log tells from an old one by itself.
-    ///
-    /// If it `is_flushed`, it is known to be waiting on no unflushed write from an earlier connection. It can't be
-    /// deceived by the loss of one, so a reservation that has lost some serves again.
-    async fn open_for_device(&self, export: &str, _is_flushed: bool) -> Result<Self::Volume, Error> {
-        self.open(export).await
-    }
-    /// Whether the export is reserved, and a migration may bring its guest here, or may have brought one that lacks pages.
-    async fn awaits_guest(&self, _export: &str) -> Result<bool, Error> {
-        Ok(false)
-    }
-    /// Commits a change to which vhost-user device a disk serves. It needs no volume. Without a log, nothing is let in.
-    async fn change_device(&self, _export: &str, _change: DeviceChange) -> Result<(), Error> {
-        Err(Error::Unavailable)
     }
 }

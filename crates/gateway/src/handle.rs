@@ -116,26 +116,6 @@ impl Gateway {
         self.pass_for(export, None, &meta).map(|_| VolumeInfo { size: meta.size, read_only: false })
     }
 
-    /// See [`kelpie_front::Exports::awaits_guest`].
-    pub async fn awaits_guest(&self, export: ReservedExport, deadline: Instant) -> Result<bool, Error> {
-        let meta = self.look_up(export, deadline).await?;
-        let own = self.pass_for(export, None, &meta)?.part;
-        let part = meta.reservation.as_ref().and_then(|held| held.part(own));
-        // Its QEMU must stay tethered after the source has been detached.
-        if part.is_some_and(|part| meta.device.doubts_guest_at(&part.node)) {
-            return Ok(true);
-        }
-        // Or a saved state that the operator has kept would run unasked, if this node were away when it arrived.
-        if meta.device.may_be_restored {
-            return Ok(true);
-        }
-        let [source, destination] = meta.reservation.as_ref().map_or(&[][..], |held| &held.parts) else {
-            return Ok(false);
-        };
-        // However its device stands now, a guest may start it before it leaves. It may also be sent back.
-        Ok(destination.id == own || (source.id == own && meta.device.is_at(&destination.node)))
-    }
-
     fn handle(self: &Rc<Self>, disk: DiskId, name: &str, export: Export) -> Handle {
         Handle {
             gateway: self.clone(),
@@ -242,6 +222,10 @@ impl Volume for Handle {
 
     fn dispel_doubt(&self, doubt: u64) {
         with_volume!(self, |volume| volume.dispel_doubt(doubt));
+    }
+
+    fn keeps_old_serial(&self) -> bool {
+        with_volume!(self, |volume| volume.keeps_old_serial())
     }
 
     fn last_writer(&self) -> u64 {

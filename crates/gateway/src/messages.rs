@@ -74,7 +74,7 @@ impl Call for Request {
     type Reply = Option<Reply>;
 
     fn is_well_formed(&self) -> bool {
-        !matches!(&self.command, Command::Act { action, .. } if !action.is_well_formed())
+        !matches!(&self.command, Command::Act { action, .. } if !action.is_well_formed() || action.is_of_format_9())
     }
 }
 

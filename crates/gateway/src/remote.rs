@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kelpie_catalog::Fate;
 use kelpie_env::Instant;
-use kelpie_front::{DeviceChange, DeviceRecord, Error, Refusal, ReservedExport, Ticket};
+use kelpie_front::{Error, Refusal, Ticket};
 use kelpie_inode::{Action, Meta, ReservationChange, Snapshot};
 use kelpie_types::DiskId;
 
@@ -189,31 +189,6 @@ impl Gateway {
             Reply::Done => Ok(None),
             _ => Err(Error::Unknown),
         }
-    }
-
-    /// `export` is what the device's socket serves, unless that is the bare name.
-    pub async fn change_device(
-        &self,
-        disk: DiskId,
-        export: Option<ReservedExport>,
-        change: DeviceChange,
-        deadline: Instant,
-    ) -> Result<(), Error> {
-        let node = self.peers.view().member(self.peers.me()).ok_or(Error::Unavailable)?.name.clone();
-        let mut seen = None;
-        // A hand-over names its run, and is still good if its node has been detached meanwhile.
-        if !matches!(change, DeviceChange::HandOver(..)) {
-            let meta = self.describe(disk, Settle::No, deadline).await?.meta;
-            match (export, &meta.reservation) {
-                (Some(export), _) => drop(self.pass_for(export, None, &meta)?),
-                (None, Some(reservation)) => return Err(reservation.refusal().into()),
-                // Only a reservation has a destination to warn.
-                (None, None) if matches!(change, DeviceChange::Copy(..)) => return Ok(()),
-                (None, None) => {}
-            }
-            seen = meta.device.run();
-        }
-        self.act(disk, 0, 0, Action::Device(DeviceRecord { change, node, seen }), deadline).await
     }
 
     /// One step of copying in what a clone inherits.

@@ -24,7 +24,6 @@ impl Action {
                 check_name(name).is_ok()
             }
             Self::Reservation(change) => change.is_well_formed(),
-            Self::Device(record) => check_name(&record.node).is_ok(),
             Self::Refused { intent } => intent.len() <= INTENT_SIZE_MAX,
             Self::Salvaged { leap, .. } => *leap <= LEAP_MAX,
             _ => true,
@@ -50,7 +49,6 @@ impl Meta {
             Action::Reservation(change) => change.vet(self.reservation.as_ref()) == Ok(Verdict::Append),
             Action::ReservationV9(change) => change.fits(self.reservation.as_ref()),
             Action::Relay(record) => self.vet_relay(record) == Ok(Verdict::Append),
-            Action::Device(record) => self.device.vet(record) == Ok(true),
             Action::Hold { snapshot, .. } => self.visible_snapshots().any(|held| held.position == *snapshot),
             _ => true,
         }

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_front::{DeviceChange, DeviceRecord, DeviceState, Limits, Refusal};
+use kelpie_front::{Limits, Refusal};
 use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Promoted, Recent, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::reservation::format_9;
+use crate::reservation::format_9::{self, OldDevices};
 use crate::{Action, Ancestry, Branches, Guests, Inode, Leap, LostHolds, Op, Reservation, SnapshotList};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,9 +41,8 @@ pub struct Meta {
     pub attached: Option<Attached>,
     #[serde(with = "format_9")]
     pub reservation: Option<Reservation>,
-    /// It outlasts a reservation, so that a saved VM can be restored on another host.
-    pub device: DeviceState,
-    /// The last reservation ended after its vhost-user guest may have lost writes, or a salvage may have lost the records
+    pub old_devices: OldDevices,
+    /// In folder format 9, the last reservation ended after its vhost-user guest may have lost writes, or a salvage may have lost the records
     /// of one that did, or it was saved without some pages. If it were restored, it would look like one that boots.
     /// So only a forced `attach` makes another.
     pub has_unconfirmed_loss: bool,
@@ -159,7 +158,7 @@ impl Meta {
             snapshot_lists: Vec::new(),
             attached: None,
             reservation: None,
-            device: DeviceState::default(),
+            old_devices: OldDevices::default(),
             has_unconfirmed_loss: false,
             recent: Recent::default(),
             deleted: false,
@@ -280,12 +279,6 @@ impl Meta {
                 return Ok(Verdict::AlreadyDone);
             }
             Action::Relay(record) => return self.vet_relay(record),
-            Action::Device(DeviceRecord { change: DeviceChange::Copy(..), node, .. })
-                if self.reservation.as_ref().is_none_or(|held| held.part_at(node).is_none()) =>
-            {
-                return Err(Refusal::ExportEnded);
-            }
-            Action::Device(record) if !self.device.vet(record)? => return Ok(Verdict::AlreadyDone),
             Action::Resize { size } if *size < self.size => {
                 return Err(Refusal::WouldShrink { size: self.size });
             }
@@ -401,7 +394,6 @@ impl Meta {
                 (self.root, self.size, self.inherits) = (snapshot.root, snapshot.size, snapshot.inherits);
                 self.ancestry = ancestry;
                 (self.rolled_back, self.attached) = (position, None);
-                self.device.note_rollback();
                 self.outdate_guests(position);
             }
             Action::Delete { .. } => {
@@ -440,12 +432,7 @@ impl Meta {
             Action::Reservation(change) => self.change_reservation(change, position),
             Action::ReservationV9(change) => self.change_reservation_v9(change, position),
             Action::Relay(record) => self.change_relay(record),
-            Action::Device(record) => {
-                self.device.apply(record, self.reservation.as_ref().is_some_and(Reservation::is_migrating));
-                if let DeviceChange::Start(..) = record.change {
-                    self.note_device_start();
-                }
-            }
+            Action::DeviceV9(record) => self.change_device_v9(record),
             Action::Refused { .. } | Action::Stopped | Action::StoreInode => {}
             Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
         }

@@ -1,11 +1,11 @@
 //! The records of a disk's log.
 
 use bytes::Bytes;
-use kelpie_front::{DeviceRecord, Limits};
+use kelpie_front::Limits;
 use kelpie_types::{BLOCK_SIZE, Branch, DiskId, Life, NodeId, ObjectId, Origin, Position, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::reservation::format_9::ChangeV9;
+use crate::reservation::format_9::{ChangeV9, DeviceRecordV9};
 use crate::{RelayRecord, ReservationChange};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,7 +119,7 @@ pub enum Action {
     ReservationV9(ChangeV9),
     /// The live inode's patches become stored pages.
     StoreInode,
-    Device(DeviceRecord),
+    DeviceV9(DeviceRecordV9),
     Reservation(ReservationChange),
     Relay(RelayRecord),
     /// The log may have lost its end. All that follows the last checkpoint before this goes into objects of `branch`.
@@ -190,6 +190,11 @@ impl Op {
 }
 
 impl Action {
+    /// Whether it is only ever replayed. Nothing vets it, so no command may bring one.
+    pub fn is_of_format_9(&self) -> bool {
+        matches!(self, Self::ReservationV9(_) | Self::DeviceV9(_))
+    }
+
     /// The record of this action's refusal. It stops the same command only, and not all with its subject,
     /// or a stranger who kept being refused an `attach` could keep the operator's `detach` from ever landing.
     pub fn refusal(&self) -> Self {
@@ -226,7 +231,7 @@ impl Action {
             | Self::RecoverHold { .. }
             | Self::HoldsRecovered
             | Self::StoreInode
-            | Self::Device(_)
+            | Self::DeviceV9(_)
             | Self::Relay(_) => None,
         }
     }

@@ -2,8 +2,8 @@
 
 use kelpie_env::Instant;
 use kelpie_front::{
-    CheckOptions, CheckReport, ClusterCommand, Control, DeviceChange, DiskCommand, DiskDetails, DiskSummary,
-    DiskUrl, DriveCommand, Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal, Relay,
+    CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, DiskUrl,
+    DriveCommand, Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal, Relay,
     RelayFault, ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status, Ticket, VolumeInfo,
     check_name, check_size, is_reserved, is_url,
 };
@@ -162,8 +162,6 @@ impl Control for Node {
                 shared: bytes(allocation.inherited),
                 attached_to: description.attached_to.map(|node| self.peers.view().name_of(node)),
                 reservation: meta.reservation_info(),
-                stranded_at: meta.device.stranded_at.clone(),
-                silent_at: meta.device.silent_at.clone(),
                 snapshots: meta.visible_snapshots().count() as u64,
                 limits: meta.limits,
             });
@@ -267,21 +265,5 @@ impl Exports for Node {
 
     async fn report_relay(&self, export: &str, relay: u64, fault: RelayFault) -> Result<(), Error> {
         self.gateway.report_relay(parse_reserved(export)?, relay, fault, self.deadline()).await
-    }
-
-    async fn awaits_guest(&self, export: &str) -> Result<bool, Error> {
-        let Some(export) = ReservedExport::parse(export) else { return Ok(false) };
-        self.gateway.awaits_guest(export, self.deadline()).await
-    }
-
-    async fn change_device(&self, export: &str, change: DeviceChange) -> Result<(), Error> {
-        let deadline = self.deadline();
-        if is_reserved(export) {
-            let export = parse_reserved(export)?;
-            return self.gateway.change_device(export.disk, Some(export), change, deadline).await;
-        }
-        let name = export.split_once('@').map_or(export, |(disk, _snapshot)| disk);
-        let disk = DiskId(self.find(name, deadline).await?.id);
-        self.gateway.change_device(disk, None, change, deadline).await
     }
 }

@@ -78,8 +78,6 @@ impl Control for Pretend {
                 shared,
                 attached_to: (disk.clients > 0).then(|| "n0".into()),
                 reservation: None,
-                stranded_at: None,
-                silent_at: None,
                 snapshots: disk.snapshots.len() as u64,
                 limits: disk.limits,
             }

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_front::{
-    BLOCK_SIZE, CacheMode, DeviceChange, DeviceRecord, DeviceState, Error, Exports, Extent, IoError,
-    OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Relay, Volume, VolumeInfo,
+    BLOCK_SIZE, Error, Exports, Extent, IoError, OutagePolicy, PATIENCE, REQUEST_SIZE_MAX, Refusal, Relay,
+    Volume, VolumeInfo,
 };
 use tokio::sync::watch;
 
@@ -76,27 +76,6 @@ impl Exports for RamDisks {
         volume.3.own = relay.writer;
         Ok(volume)
     }
-
-    async fn open_for_device(&self, export: &str, is_flushed: bool) -> Result<RamVolume, Error> {
-        let volume = self.open(export).await?;
-        volume.0.failure.borrow_mut().take_if(|(_, error)| is_flushed && *error == IoError::WritesLost);
-        Ok(volume)
-    }
-
-    async fn awaits_guest(&self, export: &str) -> Result<bool, Error> {
-        Ok(self.find(export)?.awaits_guest.get())
-    }
-
-    async fn change_device(&self, export: &str, change: DeviceChange) -> Result<(), Error> {
-        self.describe(export).await?;
-        let disk = self.find(export)?;
-        let mut device = disk.device.borrow_mut();
-        let record = DeviceRecord { change, node: format!("ram{}", disk.moves.get()), seen: device.run() };
-        if device.vet(&record)? {
-            device.apply(&record, disk.awaits_guest.get());
-        }
-        Ok(())
-    }
 }
 
 #[derive(Default)]
@@ -104,16 +83,11 @@ pub struct RamDisk {
     id: u64,
     size: Cell<u64>,
     read_only: bool,
-    writeback: Cell<bool>,
     throttled: Cell<bool>,
-    awaits_guest: Cell<bool>,
-    /// Names the node that its device is at.
-    moves: Cell<u32>,
     outage: Cell<OutagePolicy>,
     blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
     clients: watch::Sender<usize>,
     most_clients: Cell<usize>,
-    last_flushes: Cell<usize>,
     other_clients: Cell<u64>,
     /// How many volumes are holding other clients back.
     holds: watch::Sender<usize>,
@@ -121,7 +95,6 @@ pub struct RamDisk {
     held: watch::Sender<Range<u64>>,
     failure: RefCell<Option<(Range<u64>, IoError)>>,
     refusal: RefCell<Option<Error>>,
-    device: RefCell<DeviceState>,
     is_out: Cell<bool>,
     is_yielding: Cell<bool>,
     /// Set while it behaves like a gateway.
@@ -148,28 +121,8 @@ impl AsRef<[u8]> for Lent {
 }
 
 impl RamDisk {
-    /// As at a migration's destination.
-    pub fn await_guest(&self) {
-        self.awaits_guest.set(true);
-    }
-
-    /// From now on its device is at another node.
-    pub fn move_on(&self) {
-        self.moves.set(self.moves.get() + 1);
-    }
-
-    /// Only its log hears of it: the data stays.
-    pub fn claim_rollback(&self) {
-        self.device.borrow_mut().note_rollback();
-    }
-
     pub fn resize(&self, size: u64) {
         self.size.set(size);
-    }
-
-    /// Only what it says of itself changes: it never loses a write.
-    pub fn claim_writeback(&self) {
-        self.writeback.set(true);
     }
 
     /// Only what it says of itself changes: [`Self::hold`] stands for the limits.
@@ -187,7 +140,7 @@ impl RamDisk {
         self.held.send_replace(offsets);
     }
 
-    /// Requests that start in `offsets` fail. [`IoError::WritesLost`] lasts until the disk is opened as flushed.
+    /// Requests that start in `offsets` fail.
     pub fn fail(&self, offsets: Range<u64>, error: IoError) {
         self.failure.replace(Some((offsets, error)));
     }
@@ -232,16 +185,6 @@ impl RamDisk {
         Arc::strong_count(&self.loans) - 1
     }
 
-    /// Whether a vhost-user guest has arrived without a hand-over.
-    pub fn has_stranded_guest(&self) -> bool {
-        self.device.borrow().stranded_at.is_some()
-    }
-
-    /// Whether a QEMU is reported to have missed its node's restart.
-    pub fn has_silent_qemu(&self) -> bool {
-        self.device.borrow().silent_at.is_some()
-    }
-
     pub fn clients(&self) -> usize {
         *self.clients.borrow()
     }
@@ -249,11 +192,6 @@ impl RamDisk {
     /// The most that there have ever been at once.
     pub fn most_clients(&self) -> usize {
         self.most_clients.get()
-    }
-
-    /// How many flushes have been made by [`Volume::last_flush`], which a disk's limits wouldn't have held back.
-    pub fn last_flushes(&self) -> usize {
-        self.last_flushes.get()
     }
 
     pub async fn until_clients(&self, count: usize) {
@@ -374,10 +312,6 @@ impl Volume for RamVolume {
         self.0.read_only.then_some(self.0.id)
     }
 
-    fn cache(&self) -> CacheMode {
-        if self.0.writeback.get() { CacheMode::Writeback } else { CacheMode::Writethrough }
-    }
-
     fn is_throttled(&self) -> bool {
         self.0.throttled.get()
     }
@@ -443,11 +377,6 @@ impl Volume for RamVolume {
 
     async fn flush(&self) -> Result<(), IoError> {
         self.admit(Call::Flush, 0, 0).await
-    }
-
-    async fn last_flush(&self) -> Result<(), IoError> {
-        self.0.last_flushes.update(|count| count + 1);
-        self.flush().await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {

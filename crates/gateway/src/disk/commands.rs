@@ -230,8 +230,8 @@ impl Session {
         action: &Action,
         verdict: Result<Verdict, Refusal>,
     ) -> Result<Verdict, Refusal> {
-        // It has no ticket, and an arrival that is refused is meant to get in once its hand-over has.
-        if matches!(action, Action::Device(_) | Action::Relay(_)) {
+        // It has no ticket, and its reasons never pass.
+        if matches!(action, Action::Relay(_)) {
             return verdict;
         }
         let was_refused = self.head.borrow().has_refused(ticket, seen, action);

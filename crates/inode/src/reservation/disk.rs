@@ -21,7 +21,7 @@ pub struct Guests {
 impl Meta {
     /// The part that the token opens, unless it has ended.
     pub fn part_for(&self, token: Token) -> Option<&Part> {
-        let held = self.reservation.as_ref().filter(|_| !self.may_lack_answered_writes())?;
+        let held = self.reservation.as_ref().filter(|_| !self.has_spent_reservation())?;
         held.live_parts().find(|part| part.token == token)
     }
 
@@ -41,12 +41,11 @@ impl Meta {
 
     pub fn reservation_info(&self) -> Option<ReservationInfo> {
         let mut info = self.reservation.as_ref()?.info();
-        info.nodes.iter_mut().for_each(|node| node.is_ended |= self.may_lack_answered_writes());
+        info.nodes.iter_mut().for_each(|node| node.is_ended |= self.has_spent_reservation());
         Some(info)
     }
 
     pub(crate) fn note_guest_write(&mut self, serial: u64, position: Position) {
-        self.device.note_write();
         let Some(attached) = &mut self.attached else { return };
         (attached.serial, attached.position) = (serial, position);
         self.guests.last_writer = Some(self.guests.writer.unwrap_or_else(|| mix(attached.id ^ mix(serial))));
@@ -63,9 +62,9 @@ impl Meta {
     pub(crate) fn vet_reservation(&self, change: &ReservationChange) -> Result<Verdict, Refusal> {
         let may_deceive = match change {
             ReservationChange::Attach(application) => {
-                !application.force && (self.has_unconfirmed_loss || self.may_lack_answered_writes())
+                !application.force && (self.has_unconfirmed_loss || self.has_spent_reservation())
             }
-            ReservationChange::Migrate { .. } => self.may_lack_answered_writes(),
+            ReservationChange::Migrate { .. } => self.has_spent_reservation(),
             ReservationChange::Detach { .. } => false,
         };
         if may_deceive { Err(Refusal::UnconfirmedLoss) } else { change.vet(self.reservation.as_ref()) }
@@ -75,7 +74,7 @@ impl Meta {
         // The writer of a stopped disk logs a forced detach without knowing the state.
         if change.vet(self.reservation.as_ref()) == Ok(Verdict::Append) {
             let after = change.apply(self.reservation.clone(), position, self.outage());
-            self.take_reservation(after, matches!(change, ReservationChange::Detach { .. }));
+            self.take_reservation(after);
             // A salvage that keeps this record loses none that format 9 wrote.
             self.was_writeback = false;
         }
@@ -86,10 +85,9 @@ impl Meta {
     }
 
     /// Takes up what a command has made of the reservation.
-    pub(super) fn take_reservation(&mut self, reservation: Option<Reservation>, is_detach: bool) {
+    pub(super) fn take_reservation(&mut self, reservation: Option<Reservation>) {
         self.has_unconfirmed_loss = reservation.is_none() && self.may_deceive_guest();
         self.set_reservation(reservation);
-        self.device.note_parts(&self.reserved_at(), is_detach);
     }
 
     /// Ends the attachment unless it has the right to the disk under `reservation`.
@@ -98,7 +96,7 @@ impl Meta {
         if id(&reservation) != id(&self.reservation) {
             // Whatever it may have lost is no concern of the next VM's.
             self.attached = None;
-            self.device.note_end_of_reservation(reservation.is_some() && self.reservation.is_some());
+            self.old_devices.note_end_of_reservation();
         }
         // Also after a salvage, whose lost records may have been another URL's.
         self.last_url = None;

@@ -70,7 +70,14 @@ fn a_history_ends_the_same_whichever_checkpoint_it_is_replayed_from() {
             let marks = |it: &kelpie_inode::Snapshot| (Rc::clone(&it.name), it.has_unconfirmed_loss);
             let parts = meta.reservation.as_ref().map(|held| held.parts.clone());
             let snapshots: Vec<_> = meta.snapshots.iter().map(marks).collect();
-            (meta.reservation_info(), parts, meta.has_unconfirmed_loss, meta.attached, snapshots)
+            (
+                meta.reservation_info(),
+                parts,
+                meta.has_unconfirmed_loss,
+                meta.attached,
+                meta.old_devices,
+                snapshots,
+            )
         };
         let last = outcome(history.len() - 1);
         (0..history.len())
@@ -136,6 +143,12 @@ fn a_vm_that_may_believe_in_lost_writes_is_refused_until_it_is_replaced() {
 
 #[test]
 fn a_save_that_may_lack_pages_still_needs_force() {
+    let (_, history) = histories().into_iter().find(|(name, _)| name.ends_with("copy a, force a")).unwrap();
+    let reserved = replay(&history[..history.len() - 1].to_vec(), 0);
+    assert!(reserved.old_devices.has_served() && !after("attach a, write a").old_devices.has_served());
+    assert_eq!(node_for(&reserved, TOKEN), None);
+    assert_eq!(node_for(&command(&reserved, attach(true)).unwrap(), NEW_TOKEN), Some("a"));
+
     let meta = after("attach a, boot a, copy a, force a");
     assert_eq!(command(&meta, attach(false)).err(), Some(Refusal::UnconfirmedLoss));
     command(&meta, attach(true)).unwrap();

@@ -4,10 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use kelpie_api::Client;
-use kelpie_front::{
-    DiskCommand, DiskDetails, DiskSummary, NodeState, NodeStatus, Parent, SILENT_QEMU, STRANDED_GUEST,
-    check_size,
-};
+use kelpie_front::{DiskCommand, DiskDetails, DiskSummary, NodeState, NodeStatus, Parent, check_size};
 use kelpie_types::COPIES;
 
 use super::removed::Cache;
@@ -234,10 +231,7 @@ fn show(disk: &DiskDetails) -> String {
         ("Snapshots", disk.snapshots.to_string()),
         ("Limits", limit::describe(&disk.limits)),
     ];
-    let stranded = disk.stranded_at.as_ref();
-    let stranded = stranded.map(|node| ("Not served", format!("a guest at {node}: {STRANDED_GUEST}")));
-    let silent = disk.silent_at.as_ref().map(|node| ("Not served", format!("at {node}, {SILENT_QEMU}")));
-    table(rows.into_iter().chain(stranded).chain(silent).map(|(label, value)| [label.into(), value]))
+    table(rows.into_iter().map(|(label, value)| [label.into(), value]))
 }
 
 fn parent(parent: &Option<Parent>) -> String {

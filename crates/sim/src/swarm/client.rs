@@ -229,7 +229,7 @@ impl Client {
             IoError::TimedOut | IoError::NoSpace if may_wait => false,
             IoError::Fenced | IoError::ShuttingDown => true,
             IoError::TimedOut | IoError::NoSpace => took >= ERROR_AFTER,
-            IoError::OutOfRange | IoError::ReadOnly | IoError::WritesLost => false,
+            IoError::OutOfRange | IoError::ReadOnly => false,
         };
         let has_cause = self.superseded.get() || !self.is_healthy() || is_doomed;
         assert!(is_excused && has_cause, "needless error: {name}: {request:?} gave {error:?} after {took:?}");

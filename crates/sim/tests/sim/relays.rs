@@ -1,12 +1,14 @@
 //! What a disk's log does for vhost-user relays: it names each part's latest, and knows who last wrote.
 
-use kelpie_front::{Control, DiskCommand, Error, Exports, IoError, OutagePolicy, Refusal, Relay, RelayFault};
+use kelpie_front::{
+    ClusterCommand, Control, DiskCommand, Error, Exports, IoError, OutagePolicy, Refusal, Relay, RelayFault,
+};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::reservations::{ENDED, attach, detach, migrate_to, reserve, restart, start_vm};
 use crate::rig::*;
 
-fn new_relay(id: u64) -> Relay {
+pub fn new_relay(id: u64) -> Relay {
     Relay { id, is_new: true, writer: 100 + id }
 }
 
@@ -14,7 +16,7 @@ fn known_relay(id: u64) -> Relay {
     Relay { is_new: false, ..new_relay(id) }
 }
 
-async fn link(cluster: &Cluster, node: usize, export: &str, relay: Relay) -> Result<Guest, Error> {
+pub async fn link(cluster: &Cluster, node: usize, export: &str, relay: Relay) -> Result<Guest, Error> {
     cluster.server(node).open_for_relay(export, relay).await
 }
 
@@ -161,5 +163,86 @@ fn only_the_latest_relays_fault_is_shown_and_only_until_the_next() {
         assert_eq!(shown_after_death_of(1).await, Some(RelayFault::Died));
         link(&cluster, 0, &export, new_relay(2)).await.unwrap();
         assert_eq!(shown_after_death_of(1).await, None);
+    });
+}
+
+/// A clone's guest arrives, and its migration is called off. Says whether the guest may carry on at the source.
+fn resumes_at_the_source(meanwhile: impl AsyncFnOnce(&Cluster, &Guest)) -> bool {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        write_slots(&create(&cluster, "image", 0).await, 1, 1).await;
+        snapshot(&cluster, "image", "base").await;
+        execute(&cluster, "vm", DiskCommand::Clone { parent: "image".into(), snapshot: "base".into() }).await;
+        let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Fail, None)).await.unwrap();
+        let mark = link(&cluster, 0, &export, new_relay(1)).await.unwrap().last_writer().await;
+        let destination = link(&cluster, 1, &migrate_to(&cluster, 1).await, new_relay(2)).await.unwrap();
+        meanwhile(&cluster, &destination).await;
+        reserve(&cluster, "vm", detach(1)).await.unwrap();
+        let Ok(source) = link(&cluster, 0, &export, known_relay(1)).await else { return false };
+        assert_eq!(source.last_writer().await, mark);
+        true
+    })
+}
+
+#[test]
+fn a_flatten_does_not_keep_a_guest_from_going_back_to_its_source() {
+    assert!(resumes_at_the_source(async |_, _| ()));
+    assert!(resumes_at_the_source(async |cluster, _| execute(cluster, "vm", DiskCommand::Flatten).await));
+}
+
+#[test]
+fn a_write_or_a_trim_at_the_destination_keeps_a_guest_from_going_back_to_its_source() {
+    assert!(!resumes_at_the_source(async |_, guest| write_block(guest, 0, 2).await));
+    assert!(!resumes_at_the_source(async |_, guest| guest.zero(0, BLOCK as u64).await.unwrap()));
+}
+
+/// The source's node restarts once it has given data to a guest that is being copied, which costs its relay nothing.
+#[test]
+fn a_guest_runs_on_with_no_force_though_its_node_restarted_while_it_was_migrated_or_saved() {
+    for is_migrating in [true, false] {
+        Cluster::simulate(1, Layout::of(7), async |cluster| {
+            let (_, guest) = boot(&cluster).await;
+            if is_migrating {
+                migrate_to(&cluster, 1).await;
+            }
+            assert_eq!(read_number(&guest, 0).await, 2);
+            restart(&cluster, 0).await;
+            snapshot(&cluster, "vm", "saved").await;
+            let export = migrate_to(&cluster, 1).await;
+            reserve(&cluster, "vm", detach(0)).await.unwrap();
+            cluster.nodes().for_each(|node| cluster.start(node));
+            cluster.sleep(secs(120)).await;
+
+            let guest = link(&cluster, 1, &export, new_relay(2)).await.unwrap();
+            assert_eq!((guest.last_writer().await, read_number(&guest, 0).await), (new_relay(1).writer, 2));
+            execute(&cluster, "copy", DiskCommand::Clone { parent: "vm".into(), snapshot: "saved".into() })
+                .await;
+            reserve(&cluster, "copy", attach(1, OutagePolicy::Fail, None)).await.unwrap();
+        });
+    }
+}
+
+// Known issue: bug 840.
+#[test]
+#[should_panic(expected = "a guest that is newer than its disk still fits it")]
+fn a_guest_that_was_saved_after_the_backups_does_not_fit_the_restored_disk() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (export, guest) = boot(&cluster).await;
+        let backups: Vec<_> = cluster.nodes().map(|node| cluster.machine(node).drive().copy()).collect();
+        write_block(&guest, 0, 3).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        for node in cluster.nodes() {
+            cluster.machine(node).drive().restore_files(&backups[node]);
+            cluster.start(node);
+        }
+        cluster.sleep(secs(10)).await;
+        administer(&cluster, ClusterCommand::ConfirmVoter).await;
+        cluster.until_healthy(RECOVERY).await;
+        let guest = link(&cluster, 0, &export, new_relay(2)).await.unwrap();
+        assert_eq!(read_number(&guest, 0).await, 2);
+        assert_ne!(
+            guest.last_writer().await,
+            new_relay(1).writer,
+            "a guest that is newer than its disk still fits it"
+        );
     });
 }

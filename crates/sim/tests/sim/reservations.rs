@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_front::{
-    ClusterCommand, Control, DeviceChange, DeviceRun, DiskCommand, Error, Exports, GuestSocket, IoError,
-    Limits, Listeners, Origin, OutagePolicy, Parting, Protocol, Refusal, ReservationCommand, Volume,
+    ClusterCommand, Control, DiskCommand, Error, Exports, GuestSocket, IoError, Limits, Listeners,
+    OutagePolicy, Protocol, Refusal, ReservationCommand, Volume,
 };
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -175,21 +175,10 @@ fn however_a_vm_ends_its_answered_writes_are_kept_and_its_disk_needs_no_force() 
     }
 }
 
-async fn boot_device(cluster: &Cluster, export: String) {
-    let boot = DeviceChange::Start(DeviceRun { device: 1, number: 1 }, Origin::Boot);
-    cluster.server(0).call(async move |node| node.change_device(&export, boot).await).await.unwrap().unwrap();
-}
-
-#[test]
-fn a_device_with_a_bare_name_may_read_while_its_pages_are_logged() {
-    Cluster::simulate(1, Layout::of(7), async |cluster| {
-        start_vm(&cluster, OutagePolicy::Fail).await;
-        reserve(&cluster, "vm", detach(0)).await.unwrap();
-        boot_device(&cluster, "vm".into()).await;
-        let copy = DeviceChange::Copy(DeviceRun { device: 1, number: 1 }, 1);
-        let outcome = cluster.server(0).call(async move |node| node.change_device("vm", copy).await).await;
-        assert_eq!(outcome, Some(Ok(())));
-    });
+/// Puts a vhost-user guest's relay in the place of n0's client.
+async fn boot_device(cluster: &Cluster, export: &str, client: Guest) -> Guest {
+    drop(client);
+    crate::relays::link(cluster, 0, export, crate::relays::new_relay(1)).await.unwrap()
 }
 
 #[test]
@@ -214,148 +203,9 @@ fn a_snapshots_id_is_the_same_at_every_node_and_differs_from_its_namesakes() {
     });
 }
 
-#[test]
-fn a_device_does_not_resume_after_a_rollback() {
-    Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let start = async |node, device, number, origin| {
-            let change = DeviceChange::Start(DeviceRun { device, number }, origin);
-            cluster.server(node).call(async move |node| node.change_device("vm", change).await).await.unwrap()
-        };
-        create(&cluster, "vm", 0).await;
-        snapshot(&cluster, "vm", "before").await;
-        boot_device(&cluster, "vm".into()).await;
-        assert_eq!(start(0, 1, 2, Origin::Resume).await, Ok(()));
-
-        execute(&cluster, "vm", DiskCommand::Rollback { snapshot: "before".into() }).await;
-        let refused = Err(Refusal::DeviceReplaced.into());
-        for number in [2, 3] {
-            assert_eq!(start(0, 1, number, Origin::Resume).await, refused);
-        }
-        assert_eq!(start(1, 3, 1, Origin::Reset).await, refused, "a stale guest has woken at another node");
-        assert_eq!(start(0, 5, 1, Origin::Reset).await, Ok(()));
-    });
-}
-
-/// A clone's guest arrives, and its migration is called off. Says whether the guest may carry on at the source.
-fn resumes_at_the_source(meanwhile: impl AsyncFnOnce(&Cluster, &str)) -> bool {
-    Cluster::simulate(1, Layout::of(7), async |cluster| {
-        write_slots(&create(&cluster, "image", 0).await, 1, 1).await;
-        snapshot(&cluster, "image", "base").await;
-        let clone = DiskCommand::Clone { parent: "image".into(), snapshot: "base".into() };
-        execute(&cluster, "vm", clone).await;
-        let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Fail, None)).await.unwrap();
-        boot_device(&cluster, export.clone()).await;
-        let exports = [export, migrate_to(&cluster, 1).await];
-        let change = async |node: usize, change| {
-            let (server, export) = (cluster.server(node), exports[node].clone());
-            server.call(async move |node| node.change_device(&export, change).await).await.unwrap()
-        };
-        let run = |device, number| DeviceRun { device, number };
-        let parting = Parting { rings: 7, has_lost_writes: false, is_copied: true };
-        change(0, DeviceChange::HandOver(run(1, 1), parting)).await.unwrap();
-        change(1, DeviceChange::Start(run(2, 1), Origin::Arrival { rings: 7 })).await.unwrap();
-        meanwhile(&cluster, &exports[1]).await;
-        reserve(&cluster, "vm", detach(1)).await.unwrap();
-        change(0, DeviceChange::Start(run(1, 2), Origin::Resume)).await.is_ok()
-    })
-}
-
-#[test]
-fn a_flatten_does_not_keep_a_guest_from_going_back_to_its_source() {
-    assert!(resumes_at_the_source(async |_, _| ()));
-    assert!(resumes_at_the_source(async |cluster, _| execute(cluster, "vm", DiskCommand::Flatten).await));
-}
-
-#[test]
-fn a_write_or_a_trim_at_the_destination_keeps_a_guest_from_going_back_to_its_source() {
-    for is_trim in [false, true] {
-        assert!(!resumes_at_the_source(async |cluster, export| {
-            let guest = cluster.server(1).open(export).await.unwrap();
-            if is_trim { guest.zero(0, BLOCK as u64).await } else { guest.write(0, block(2)).await }.unwrap();
-        }));
-    }
-}
-
-/// The source's node dies once it has given data to a guest that is being copied.
-#[test]
-fn a_guest_that_may_lack_pages_is_held_after_its_source_is_detached_until_it_is_replaced() {
-    for is_migrating in [true, false] {
-        Cluster::simulate(1, Layout::of(7), async |cluster| {
-            let change = async |node, export: &str, change| {
-                let (server, export) = (cluster.server(node), export.to_owned());
-                server.call(async move |node| node.change_device(&export, change).await).await.unwrap()
-            };
-            let (export, _guest) = start_vm(&cluster, OutagePolicy::Fail).await;
-            boot_device(&cluster, export.clone()).await;
-            // Otherwise the VM is only being saved.
-            if is_migrating {
-                reserve(&cluster, "vm", migrate(1)).await.unwrap();
-            }
-            change(0, &export, DeviceChange::Copy(DeviceRun { device: 1, number: 1 }, 1)).await.unwrap();
-            restart(&cluster, 0).await;
-            let export = migrate_to(&cluster, 1).await;
-            reserve(&cluster, "vm", detach(0)).await.unwrap();
-            cluster.nodes().for_each(|node| cluster.start(node));
-            cluster.sleep(secs(120)).await;
-
-            let (server, name) = (cluster.server(1), export.clone());
-            let is_tethered = server.call(async move |node| node.awaits_guest(&name).await).await.unwrap();
-            assert_eq!(is_tethered, Ok(true));
-            let boot = |device| DeviceChange::Start(DeviceRun { device, number: 1 }, Origin::Boot);
-            for first in [DeviceChange::Wake, boot(2)] {
-                assert_eq!(change(1, &export, first).await, Err(Refusal::NotHandedOver.into()));
-            }
-
-            let (node, owner, socket, outage) = ("n1".into(), None, None, None);
-            let replace = ReservationCommand::Attach { node, owner, socket, outage, force: true };
-            let export = reserve(&cluster, "vm", replace).await.unwrap();
-            change(1, &export, boot(3)).await.unwrap();
-            let guest = cluster.server(1).open(&export).await.unwrap();
-            assert_eq!(guest.read(0, block(1).len()).await.unwrap(), block(1));
-        });
-    }
-}
-
-#[test]
-fn after_a_save_that_may_lack_pages_only_a_forced_attach_reserves_the_disk_or_its_clone() {
-    for is_seen_through in [true, false] {
-        Cluster::simulate(1, Layout::of(7), async |cluster| {
-            let (export, guest) = start_vm(&cluster, OutagePolicy::Fail).await;
-            boot_device(&cluster, export.clone()).await;
-            let run = DeviceRun { device: 1, number: 1 };
-            let parting = Parting { rings: 0, has_lost_writes: false, is_copied: true };
-            let hand_over = is_seen_through.then_some(DeviceChange::HandOver(run, parting));
-            for change in [DeviceChange::Copy(run, 1)].into_iter().chain(hand_over) {
-                let (server, export) = (cluster.server(0), export.clone());
-                server
-                    .call(async move |node| node.change_device(&export, change).await)
-                    .await
-                    .unwrap()
-                    .unwrap();
-            }
-            drop(guest);
-            execute(&cluster, "vm", DiskCommand::CreateSnapshot { snapshot: "saved".into() }).await;
-            let clone = DiskCommand::Clone { parent: "vm".into(), snapshot: "saved".into() };
-            execute(&cluster, "copy", clone).await;
-            reserve(&cluster, "vm", detach(0)).await.unwrap();
-
-            for disk in ["vm", "copy"] {
-                let refusal = reserve(&cluster, disk, attach(1, OutagePolicy::Fail, None)).await.err();
-                assert_eq!(refusal, (!is_seen_through).then_some(Refusal::UnconfirmedLoss.into()), "{disk}");
-                let (node, owner, socket, outage) = ("n1".into(), None, None, None);
-                let replace = ReservationCommand::Attach { node, owner, socket, outage, force: true };
-                let export = reserve(&cluster, disk, replace).await.unwrap();
-                assert_eq!(read_number(&cluster.server(1).open(&export).await.unwrap(), 0).await, 1);
-            }
-        });
-    }
-}
-
 async fn end_vm_and_attach(cluster: &Cluster, ending: Ending, is_vhost: bool) {
     let (export, guest) = start_vm(cluster, OutagePolicy::Wait).await;
-    if is_vhost {
-        boot_device(cluster, export.clone()).await;
-    }
+    let guest = if is_vhost { boot_device(cluster, &export, guest).await } else { guest };
     guest.write(SLOT, block(1)).await.unwrap();
     if ending == Ending::Clean {
         drop(guest);
@@ -383,7 +233,7 @@ fn a_forced_detach_of_a_vhost_guest_whose_writes_are_saved_leaves_its_disk_free(
     for (has_flushed, is_node_dead) in [(true, true), (true, false), (false, true), (false, false)] {
         Cluster::simulate(1, Layout::of(7), async |cluster| {
             let (export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
-            boot_device(&cluster, export).await;
+            let guest = boot_device(&cluster, &export, guest).await;
             write_block(&guest, 0, 2).await;
             if has_flushed {
                 guest.flush().await.unwrap();
@@ -402,7 +252,7 @@ fn a_forced_detach_of_a_vhost_guest_whose_writes_are_saved_leaves_its_disk_free(
 /// The node of a vhost-user guest has crashed with a write under way.
 async fn crash_under_a_device(cluster: &Cluster) {
     let (export, guest) = start_vm(cluster, OutagePolicy::Wait).await;
-    boot_device(cluster, export.clone()).await;
+    let guest = boot_device(cluster, &export, guest).await;
     snapshot(cluster, "vm", "before").await;
     guest.write(SLOT, block(1)).await.unwrap();
     drop(isolate_during(cluster, 0, write_block(&guest, 0, 2)).await);
@@ -462,7 +312,7 @@ fn a_crash_under_a_vhost_guest_needs_no_force_after_a_salvage_that_loses_the_new
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (lost, spared) = ([0, 1, 3], [2, 4]);
         let (export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
-        boot_device(&cluster, export).await;
+        let guest = boot_device(&cluster, &export, guest).await;
         cluster.sleep(4 * QUIET).await;
         spared.iter().for_each(|&node| cluster.machine(node).kill());
         guest.write(SLOT, block(1)).await.unwrap();
@@ -494,7 +344,7 @@ fn a_crash_under_a_vhost_guest_needs_no_force_after_a_salvage_that_loses_every_s
                 export = reserve(&cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap();
             }
             let guest = cluster.server(0).open(&export).await.unwrap();
-            boot_device(&cluster, export).await;
+            let guest = boot_device(&cluster, &export, guest).await;
             guest.write(SLOT, block(1)).await.unwrap();
             drop(isolate_during(&cluster, 0, write_block(&guest, 0, 2)).await);
             lost.iter().for_each(|&node| cluster.destroy(node));
@@ -512,7 +362,7 @@ fn a_crash_under_a_vhost_guest_needs_no_force_after_a_salvage_that_loses_every_s
 fn no_clone_needs_force_after_a_crash_under_a_vhost_guest() {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         let (export, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
-        boot_device(&cluster, export).await;
+        let guest = boot_device(&cluster, &export, guest).await;
         guest.write(SLOT, block(1)).await.unwrap();
         snapshot(&cluster, "vm", "before").await;
         drop(isolate_during(&cluster, 0, write_block(&guest, 0, 2)).await);
@@ -975,7 +825,7 @@ fn a_crash_is_only_a_pause_for_a_vm_that_flushed_on_two_queues_at_once() {
             let (name, machine) = (export.clone(), cluster.machine(0));
             let rt = cluster.rt().clone();
             let work = async move |node: Rc<kelpie_node::Node>| {
-                let disk = node.open_by_name(&name).await.unwrap();
+                let disk = node.open(&name).await.unwrap();
                 for number in 2..=4 {
                     disk.write(0, block(number).into(), false).await.unwrap();
                 }
@@ -1751,61 +1601,5 @@ fn a_dead_clients_flush_does_not_wait_for_the_limits_and_its_successors_read_doe
         let (next, began) = (cluster.server(0).open(&export).await.unwrap(), cluster.rt().now());
         assert_eq!(read_number(&next, 0).await, 2);
         assert!(cluster.rt().now() - began > secs(30), "dying has got a guest round its limits");
-    });
-}
-
-/// A guest at n0 reads during a save that nobody sees through.
-async fn save_without_pages(cluster: &Cluster) {
-    let (export, _guest) = start_vm(cluster, OutagePolicy::Fail).await;
-    boot_device(cluster, export.clone()).await;
-    let copy = DeviceChange::Copy(DeviceRun { device: 1, number: 1 }, 1);
-    change_device_at_n0(cluster, &export, copy).await.unwrap();
-}
-
-async fn change_device_at_n0(cluster: &Cluster, export: &str, change: DeviceChange) -> Result<(), Error> {
-    let export = export.to_owned();
-    cluster.server(0).call(async move |node| node.change_device(&export, change).await).await.unwrap()
-}
-
-async fn replace_vm_at_n0(cluster: &Cluster) -> String {
-    let (node, owner, socket, outage) = ("n0".into(), None, None, None);
-    let replace = ReservationCommand::Attach { node, owner, socket, outage, force: true };
-    reserve(cluster, "vm", replace).await.unwrap()
-}
-
-#[test]
-fn after_a_save_that_may_lack_pages_qemus_are_tethered_until_one_boots_or_attach_is_forced_again() {
-    for (is_detached, boots) in [(false, true), (true, true), (false, false)] {
-        Cluster::simulate(1, Layout::of(5), async |cluster| {
-            let is_tethered = async |export: &str| {
-                let (server, export) = (cluster.server(0), export.to_owned());
-                server.call(async move |node| node.awaits_guest(&export).await).await.unwrap().unwrap()
-            };
-            save_without_pages(&cluster).await;
-            if is_detached {
-                reserve(&cluster, "vm", detach(0)).await.unwrap();
-            }
-            let mut export = replace_vm_at_n0(&cluster).await;
-            assert!(is_tethered(&export).await, "a restored guest could run without its node being asked");
-            if boots {
-                let boot = DeviceChange::Start(DeviceRun { device: 2, number: 1 }, Origin::Boot);
-                change_device_at_n0(&cluster, &export, boot).await.unwrap();
-            } else {
-                export = replace_vm_at_n0(&cluster).await;
-            }
-            assert!(!is_tethered(&export).await);
-        });
-    }
-}
-
-// Known issue: bug 25.
-#[test]
-#[should_panic(expected = "a guest that had suspended wakes without its pages")]
-fn a_suspended_guest_that_was_saved_without_its_pages_does_not_wake_under_a_new_reservation() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
-        save_without_pages(&cluster).await;
-        let export = replace_vm_at_n0(&cluster).await;
-        let waking = change_device_at_n0(&cluster, &export, DeviceChange::Wake).await;
-        assert!(waking.is_err(), "a guest that had suspended wakes without its pages");
     });
 }

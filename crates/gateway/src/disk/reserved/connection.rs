@@ -19,6 +19,7 @@ use crate::disk::{Data, Disk};
 /// Dropping it is the client leaving. Its requests borrow it, so none of them is still on its way then.
 pub(crate) struct Connection {
     router: Rc<Router>,
+    keeps_old_serial: bool,
 }
 
 impl Connection {
@@ -29,7 +30,7 @@ impl Connection {
         );
         let router = Rc::new(Router::new(disk.clone(), pass, meta));
         disk.connections.borrow_mut().push(Rc::downgrade(&router));
-        Self { router }
+        Self { router, keeps_old_serial: meta.old_devices.has_served() }
     }
 
     /// Takes the log now, so that the first request needn't wait for it. But a migration's destination
@@ -139,6 +140,10 @@ impl Volume for Connection {
 
     fn dispel_doubt(&self, doubt: u64) {
         self.router.doubts.dispel(doubt);
+    }
+
+    fn keeps_old_serial(&self) -> bool {
+        self.keeps_old_serial
     }
 
     fn last_writer(&self) -> u64 {

@@ -275,11 +275,15 @@ mod stopped {
     fn a_part_that_was_detached_while_its_disk_was_stopped_stays_ended() {
         Cluster::simulate(1, Layout::of(5), async |cluster| {
             let export = migrating_disk(&cluster).await;
+            let destinations =
+                crate::reservations::reserve(&cluster, "disk", crate::reservations::migrate(1))
+                    .await
+                    .unwrap();
             change_release(&cluster, false).await;
             detach(&cluster, "n0", true).await.unwrap();
             change_release(&cluster, true).await;
             assert_eq!(cluster.server(0).open(&export).await.err(), Some(Refusal::ExportEnded.into()));
-            expect_slots(&cluster.server(1).open(&export).await.unwrap(), 1, 1).await;
+            expect_slots(&cluster.server(1).open(&destinations).await.unwrap(), 1, 1).await;
             let listed = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
             assert_eq!(listed[0].reserved_at, ["n1"]);
         });

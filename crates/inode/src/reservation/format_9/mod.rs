@@ -9,9 +9,13 @@
 //! | two parts                                   | the last to write keeps it, or else the source; the other is ended |
 //! | a part that was detached by force           | its QEMU has the token too, so the others get another        |
 //! | answered writes that may have been lost     | every part is refused, until `attach --force` or `detach`    |
+//! | a saved vhost-user VM that may lack pages   | the same                                                     |
+
+mod devices;
 
 use std::collections::BTreeMap;
 
+pub use devices::{DeviceRecordV9, OldDevices};
 use kelpie_front::Token;
 use kelpie_types::{Life, Position};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -193,9 +197,8 @@ impl ChangeV9 {
 
 impl Meta {
     pub(crate) fn change_reservation_v9(&mut self, change: &ChangeV9, position: Position) {
-        let is_detach = matches!(change, ChangeV9::Detach { .. });
         if !matches!(change, ChangeV9::Detach { node, .. } if !self.reserved_at().contains(node)) {
-            self.take_reservation(change.apply(self.reservation.clone(), position), is_detach);
+            self.take_reservation(change.apply(self.reservation.clone(), position));
         }
     }
 
@@ -204,21 +207,26 @@ impl Meta {
     }
 
     /// Whether its VM may believe in writes that are lost. No process that had them outlives the upgrade.
-    pub(crate) fn may_lack_answered_writes(&self) -> bool {
+    fn may_lack_answered_writes(&self) -> bool {
         self.reservation.as_ref().is_some_and(|held| held.legacy.writes_lost || self.may_owe_writes())
+    }
+
+    /// Whether the reservation's VM must be replaced, since it may believe in lost writes or lack pages.
+    pub(super) fn has_spent_reservation(&self) -> bool {
+        self.may_lack_answered_writes() || self.old_devices.doubts_saved_guest()
     }
 
     /// Whether a vhost-user guest might be left believing in lost writes or lost pages, if the reservation ended now.
     pub(crate) fn may_deceive_guest(&self) -> bool {
         let has_served_device = self.reservation.as_ref().is_some_and(|held| held.legacy.has_served_device);
-        (has_served_device && self.may_lack_answered_writes()) || self.device.doubts_saved_guest()
+        (has_served_device && self.may_lack_answered_writes()) || self.old_devices.doubts_saved_guest()
     }
 
     /// The same for a guest that is restored on a clone of a snapshot that is taken now.
     pub(crate) fn may_deceive_clones_guest(&self) -> bool {
         let has_lost = |held: &Reservation| held.legacy.has_served_device && held.legacy.writes_lost;
         self.has_unconfirmed_loss
-            || self.device.doubts_saved_guest()
+            || self.old_devices.doubts_saved_guest()
             || self.reservation.as_ref().is_some_and(has_lost)
     }
 
@@ -231,7 +239,8 @@ impl Meta {
         self.reservation.iter_mut().for_each(|held| held.legacy.writes_lost = are_lost);
     }
 
-    pub(crate) fn note_device_start(&mut self) {
-        self.reservation.iter_mut().for_each(|held| held.legacy.has_served_device = true);
+    pub(crate) fn change_device_v9(&mut self, record: &DeviceRecordV9) {
+        self.old_devices.apply(record, self.reservation.as_ref().is_some_and(Reservation::is_migrating));
+        self.reservation.iter_mut().for_each(|held| held.legacy.has_served_device |= record.is_start());
     }
 }
