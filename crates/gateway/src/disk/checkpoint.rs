@@ -276,8 +276,11 @@ impl Session {
         };
         folded.store_snapshots(&base.meta, through, self.rt.bounds().snapshots_per_object);
         gateway.cache.inodes.keep(&folded).await;
+        // A write over an earlier branch's block takes new room, and gives the old back.
+        let has_replaced = folded.suspects.iter().any(|it| it.object.branch != folded.meta.branch());
         // The drives' reserves are for checkpoints that give back more than they take.
         let frees = !folded.retired.is_empty()
+            || (has_replaced && folded.room_taken <= 0)
             || steps.iter().any(|step| {
                 matches!(step.op.action(), Some(Action::DeleteSnapshot { .. } | Action::Release { .. }))
             })
@@ -300,8 +303,6 @@ impl Session {
             tracing::warn!(disk = %base.meta.disk, "write-back has stopped: too few hosts have room");
             gateway.budget.freed.notify();
         }
-        // A write over an earlier branch's block takes new room, and gives the old back.
-        let has_replaced = folded.suspects.iter().any(|it| it.object.branch != folded.meta.branch());
         if frees || has_replaced {
             free_early(gateway, folded, steps, through).await;
         }

@@ -16,13 +16,15 @@ use crate::Gateway;
 use crate::image::BLOCK;
 
 /// Bytes a second, for all of a node's disks.
-const RATE: u64 = 16 << 20;
+const RATE: u64 = 8 << 20;
 const BLOCKS_PER_READ: usize = 64;
 /// This much is written back before more is copied, so it is all the room that merging borrows.
 const BATCH_BYTES: u64 = 4 << 20;
 /// A batch begins only if the keepers have this much room.
 const ROOM_MIN: u64 = 4 * BATCH_BYTES;
-const PAUSE: Duration = Duration::from_secs(20);
+/// It doubles while nothing is copied, since a block may be lost for good.
+const PAUSE_MIN: Duration = Duration::from_secs(10);
+const PAUSE_MAX: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(super) struct Merger {
@@ -67,7 +69,7 @@ impl Merger {
 impl Session {
     /// It never returns.
     pub async fn merge_layers(&self, gateway: &Gateway) {
-        let merger = &self.merger;
+        let (merger, mut pause) = (&self.merger, PAUSE_MIN);
         loop {
             // Until then the branch isn't in a checkpoint, or nothing that is copied would be freed.
             let is_due = || {
@@ -76,11 +78,13 @@ impl Session {
             };
             self.checkpointed.until(|| is_due().then_some(())).await;
             merger.is_working.set(true);
+            let last_copy = merger.last_copy.get();
             let outcome = self.merge_pages(gateway).await;
             merger.is_working.set(false);
             if outcome.is_err() {
                 merger.is_paused.set(true);
-                self.rt.sleep(self.rt.jitter(PAUSE)).await;
+                pause = if merger.last_copy.get() > last_copy { PAUSE_MIN } else { PAUSE_MAX.min(2 * pause) };
+                self.rt.sleep(self.rt.jitter(pause)).await;
                 merger.is_paused.set(false);
             }
         }

@@ -59,6 +59,8 @@ pub struct Effects {
     pub growth: Allocation,
     /// The disk's objects that have lost blocks which no snapshot is known to have.
     pub shrunk: Vec<ObjectId>,
+    /// As in [`Folded::room_taken`](super::Folded::room_taken).
+    pub room_taken: i64,
     /// The slots that have layers to merge.
     pub crowded: Vec<Slot>,
 }
@@ -178,6 +180,7 @@ impl<'a> SlotDraft<'a> {
             }
             if is_writable && !is_trim {
                 effects.growth.add(indices.len() as i64 - had, 0);
+                effects.room_taken += indices.len() as i64 - had;
                 layer.blocks.insert(indices.clone());
                 layer.version = position;
                 self.writes.push(write.clone());
@@ -199,6 +202,7 @@ impl<'a> SlotDraft<'a> {
             if is_writable && !lives_on {
                 self.writes.clear();
             }
+            effects.room_taken -= if is_own && layer.object.birth > meta.ancestry.since { had } else { 0 };
             effects.growth.add(-had, if is_own { 0 } else { -had });
             layer.blocks.remove(indices.clone());
         }

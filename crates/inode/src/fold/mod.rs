@@ -40,6 +40,8 @@ pub struct Folded {
     pub retired: Vec<Retired>,
     /// The slots that were written, and have [layers to merge](Meta::layers_to_merge).
     pub crowded: Vec<Slot>,
+    /// How many blocks objects have gained, less those that they have lost and no snapshot can have.
+    pub room_taken: i64,
 }
 
 /// Lets other tasks run about every 100 µs. Work is counted in steps of under a microsecond, such as a checksum.
@@ -65,6 +67,7 @@ struct Folder<'a, P> {
     suspects: Vec<Suspect>,
     retired: Vec<Retired>,
     crowded: Vec<Slot>,
+    room_taken: i64,
     budget: YieldBudget,
 }
 
@@ -90,6 +93,7 @@ async fn fold_once(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Fo
         suspects: Vec::new(),
         retired: Vec::new(),
         crowded: Vec::new(),
+        room_taken: 0,
         budget: YieldBudget::default(),
     };
     let mut last = Position::ZERO;
@@ -122,11 +126,12 @@ async fn fold_once(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Fo
         suspects,
         retired,
         crowded,
+        room_taken,
         ..
     } = folder;
     let is_possible = steps.last().is_none_or(|last| meta.is_possible_at(last.position));
     assert!(is_possible, "the records of {} lead to an impossible state", meta.disk);
-    Ok(Folded { meta, data, inode, pages, directories, suspects, retired, crowded })
+    Ok(Folded { meta, data, inode, pages, directories, suspects, retired, crowded, room_taken })
 }
 
 impl<'a, P: Pages> Folder<'a, P> {
@@ -241,6 +246,7 @@ impl<'a, P: Pages> Folder<'a, P> {
         inode.growth.add(effects.growth.mapped, effects.growth.inherited);
         self.meta.inode = inode;
         self.data.append(&mut effects.data);
+        self.room_taken += effects.room_taken;
         self.crowded.append(&mut effects.crowded);
         let span = Span { after: self.meta.ancestry.since, until: last_write };
         self.suspects.extend(effects.shrunk.into_iter().map(|object| Suspect { object, span }));

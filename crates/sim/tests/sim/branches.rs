@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_fake::DriveImage;
+use kelpie_fake::{DriveImage, Random};
 use kelpie_front::{CheckOptions, CheckReport, Control, DiskCommand};
 use kelpie_sim::{Cluster, Guest, Layout};
 
@@ -235,4 +235,125 @@ fn a_clone_that_only_the_later_backups_have_keeps_its_parent_s_blocks() {
         })
     });
     assert!(outcomes.filter(|&was_readable| was_readable).count() >= 3);
+}
+
+/// What a disk costs.
+#[derive(Debug)]
+struct Wear {
+    /// To read it all in requests of 1 MiB, and to read single blocks at random.
+    times: [Duration; 2],
+    copies: u64,
+    bytes: u64,
+}
+
+impl Wear {
+    async fn measure(cluster: &Cluster, expected: &[u64]) -> Self {
+        cluster.sleep(AUDITED).await;
+        let ((copies, bytes), guest) = (stored(cluster).await, cluster.server(1).open("disk").await.unwrap());
+        let (began, random) = (cluster.rt().now(), Random::new(1));
+        for (nth, numbers) in (0..).zip(expected.chunks(256)).cycle().take(160) {
+            let bytes = guest.read(nth << 20, 1 << 20).await.unwrap();
+            assert!(bytes.chunks(BLOCK).zip(numbers).all(|(read, &it)| read == block(it)), "wrong answer");
+        }
+        let halfway = cluster.rt().now();
+        for index in (0..500).map(|_| random.below(expected.len() as u64)) {
+            assert_eq!(read_number(&guest, index * BLOCK as u64).await, expected[index as usize]);
+        }
+        Self { times: [halfway - began, cluster.rt().now() - halfway], copies, bytes }
+    }
+
+    fn assert_like(&self, plain: &Self) {
+        let is_as_quick = self.times.iter().zip(plain.times).all(|(&time, plain)| time <= plain.mul_f64(1.2));
+        let is_as_small = self.copies <= plain.copies + 9 && self.bytes <= plain.bytes + plain.bytes / 20;
+        assert!(is_as_quick && is_as_small, "{self:?} against {plain:?}");
+    }
+}
+
+/// Fills a disk, and then overwrites 2% of it at random, fifty times. Measures it with its last snapshots, and without.
+fn wear(has_power_cuts: bool, snapshots_kept: u64) -> [Wear; 2] {
+    const BLOCKS: u64 = 4096;
+    const ROUNDS: std::ops::Range<u64> = 10..60;
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, BLOCKS / 256, OLD).await;
+        let (random, mut expected) = (Random::new(7), vec![OLD; BLOCKS as usize]);
+        let delete =
+            |round| execute(&cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: format!("s{round}") });
+        for round in ROUNDS {
+            if has_power_cuts {
+                cut_power(&cluster);
+            }
+            let guest = open(&cluster, "disk").await;
+            for index in (0..BLOCKS / 50).map(|_| random.below(BLOCKS)) {
+                write_block(&guest, index * BLOCK as u64, round).await;
+                expected[index as usize] = round;
+            }
+            // Too short for merging to end, so each branch inherits some.
+            cluster.sleep(secs(3)).await;
+            if snapshots_kept > 0 {
+                snapshot(&cluster, "disk", &format!("s{round}")).await;
+            }
+            if snapshots_kept > 0 && round >= ROUNDS.start + snapshots_kept {
+                delete(round - snapshots_kept).await;
+            }
+        }
+        let with_snapshots = Wear::measure(&cluster, &expected).await;
+        for round in ROUNDS.end - snapshots_kept..ROUNDS.end {
+            delete(round).await;
+        }
+        let wear = [with_snapshots, Wear::measure(&cluster, &expected).await];
+        println!("power cuts: {has_power_cuts}; {wear:?}");
+        wear
+    })
+}
+
+#[test]
+fn fifty_power_cuts_leave_a_disk_as_quick_and_as_small() {
+    wear(true, 0)[0].assert_like(&wear(false, 0)[0]);
+}
+
+#[test]
+fn layers_that_snapshots_keep_take_little_room_and_are_merged_when_those_are_deleted() {
+    let (cut, plain) = (wear(true, 7), wear(false, 7));
+    assert!(cut[0].bytes <= plain[0].bytes + plain[0].bytes / 4 && cut[0].copies <= 3 * plain[0].copies);
+    cut[1].assert_like(&plain[1]);
+}
+
+#[test]
+fn merging_undoes_no_write_that_overtakes_it() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, 16, OLD).await;
+        let before = stored(&cluster).await.0;
+        cut_power(&cluster);
+        let (guest, random, mut expected) = (open(&cluster, "disk").await, Random::new(1), vec![OLD; 4096]);
+        cluster.nodes().for_each(|node| cluster.machine(node).drive().set_latency(secs(0)..=secs(1) / 200));
+        for number in 10..2000 {
+            let (index, number) = (random.below(4096), if number % 4 == 0 { 0 } else { number });
+            match number {
+                0 => guest.zero(index * BLOCK as u64, BLOCK as u64).await.unwrap(),
+                _ => write_block(&guest, index * BLOCK as u64, number).await,
+            }
+            expected[index as usize] = number;
+            cluster.sleep(secs(1) / 100).await;
+        }
+        drop(guest);
+        assert!(Wear::measure(&cluster, &expected).await.copies <= before + 9, "it wasn't merged");
+    });
+}
+
+#[test]
+fn a_full_cluster_takes_overwrites_after_a_power_cut() {
+    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
+        fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, 64, OLD).await;
+        let drives = Vec::from_iter(cluster.nodes().map(|node| cluster.machine(node).drive()));
+        drives.iter().for_each(|drive| drive.set_capacity(drive.used_space() + (12 << 20)));
+        cut_power(&cluster);
+        let guest = open(&cluster, "disk").await;
+        for nth in 0..64 {
+            assert_eq!(guest.write(nth << 20, block(NEW).repeat(256)).await, Ok(()), "at MiB {nth}");
+            cluster.sleep(secs(1)).await;
+        }
+        cluster.sleep(2 * QUIET).await;
+        expect_blocks(&guest, 63 << 20, 256, NEW).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
 }
