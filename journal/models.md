@@ -190,6 +190,21 @@ One cost stays. If the gateway dies while all three holders of a staged write ar
 and if they are lost for good it never resumes. Storing the blocks as damaged was thought about, but the checkpoint would then free the
 staged object, and with it data that might have come back.
 
+## Branches
+
+One slot of two blocks, one holder, and a log that goes back to a backup with or without it. The undone files may be merged in at any time, and audits go by the last checkpoint, the one before, or an undone one.
+Without any one of eight rules it finds a wrong read, a lost write or garbage that is never freed. [The journal of branches](branches.md) has the reasons.
+
+| Scenario | Writes | Power cuts | Restores | States |
+|---|--:|--:|--:|--:|
+| branch_restore | 4 | 0 | 1 | 66,359 |
+| branch_salvage | 3, one of them never committed | 0 | 1 | 12,994 |
+| branch_two_restores | 3 | 0 | 2 | 45,250 |
+| branch_staged_cuts | 3, staged | 3 | 0 | 68,621 |
+| branch_staged_restore | 3, staged | 1 | 1 | 564,488 |
+
+It has no snapshots or clones. `inode`'s flat model has those, with power cuts that leave a write-back behind.
+
 ## Not covered
 
 - No one scenario has everything: concurrent writers meet marks and retirement only with three keepers. These were stopped

@@ -1,8 +1,6 @@
 # Bug 750: After a restore from backups made one host at a time, new writes read as old data, or as another disk's
 
-Status: partly fixed.
-
-Known issue: if a whole cluster goes back to snapshots of its hosts' volumes that were made one at a time, writes that are saved afterwards can read as data from before the restore, and a new disk can read another customer's blocks. Back a cluster up only with every node stopped at once, and restore it by copying files.
+Status: fixed.
 
 ## How it showed
 
@@ -16,23 +14,32 @@ A shard of the catalog hands the same disk ids out again likewise. [Bug 700](700
 
 ## Fix
 
+A takeover in which three keepers can't prove their memory starts a random [branch](../branches.md), which is part of every new object's id, and a shard draws a random prefix for new disk ids. Neither needs to notice the restore.
+
+The expected failure, `a_new_disk_reads_nothing_of_one_that_only_the_last_snapshot_of_a_volume_has`, passes unchanged. `sim/branches.rs` has the cases that had no test: a holder with a later snapshot of its volume, and a later drive
+after a move or a salvage between the two backups. `snapshots_of_volumes_that_were_made_in_turn_bring_back_nothing_undone` runs both of the tester's cases on real processes.
+
+The rest of this page is about an earlier fix, which has been taken out.
+
+## The first fix
+
 A log's first weak takeover after a restore's leap counts as a salvage, unless fewer than three of a set can have forgotten anything (`Salvage::after_restore`). So a disk freezes its objects and skips positions, and a shard skips ids.
 `check` and the survey then name the disks in which a later backup has replaced blocks. It keeps the seats and the disk's reservation, since a mere move of the folders looks the same. A cluster that has never been restored or moved has no leap, and is not affected.
 
 A restore that makes no leap, as by snapshots of the volumes, is not helped. That is left under bug 700, with its test. Read from the code: nor is a log that was salvaged between two of the backups, if its restored keepers know nothing of that, since both may skip as far.
 
-## Cost
+### Cost
 
 Format and protocol: a salvage, and a disk's record of it, have new fields. Neither version was raised again.
 After a restore, or a move of three of a log's keepers and three voters at once, a disk bears what a salvage costs. Its next writes go to new objects, as after a snapshot. It can't be written until it has made a checkpoint, which takes room,
 and it frees nothing that it had until every member has answered. A disk that was being created just then may come back as `recovered-*`.
 
-## Tests
+### Tests
 
 In `sim/staggered.rs`: `a_holder_with_a_later_backup_than_the_keepers_overwrites_no_new_write` and `a_new_disk_reads_nothing_of_one_that_only_the_last_backup_has`. Both read the undone data without the fix.
 `a_move_of_every_folder_keeps_reservations_and_snapshots` is the control. Bug 700's `later_files_of_the_very_epoch_that_was_restored_overwrite_nothing` is no longer expected to fail. The tester's three cases passed on real processes, once each, and `check` named 15 of the 24 disks in two of them.
 
-## Attack
+### Attack
 
 A tester ran these on real processes, and compared with the programs from before the fix. Verdict: keep it, but the README must say more than it did when the fix was made.
 
@@ -58,4 +65,4 @@ A host that stays away from a move stops every disk until it is removed, with th
 **The changed test.** Taking `should_panic` off `later_files_of_the_very_epoch_that_was_restored_overwrite_nothing` was right: its body is unchanged, and on real processes the disk that it models read its new writes with the fix, and old data without.
 But it covers only a disk that was in the backup, so its name says too much, and none of the tests that were left to fail covers the last two cases.
 
-So the bug is left for snapshots of volumes, which no node can tell from a power cut. `a_new_disk_reads_nothing_of_one_that_only_the_last_snapshot_of_a_volume_has` is expected to fail. The refused trim is [bug 751](751-trim-after-a-move.md).
+So the bug was left for snapshots of volumes, which no node can tell from a power cut. The refused trim was [bug 751](751-trim-after-a-move.md).

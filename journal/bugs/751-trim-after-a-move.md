@@ -1,8 +1,6 @@
 # Bug 751: after a restore or a move of all folders, a full cluster refuses trims
 
-Status: open.
-
-Known issue: if a cluster's drives are full when all its folders are restored or moved, a trim gets `ENOSPC` until room has been made in another way. Delete a disk, or add room. Nothing is lost.
+Status: fixed.
 
 ## How it showed
 
@@ -10,12 +8,12 @@ An attack on [bug 750](750-backups-made-in-turn.md#attack)'s fix found it, on re
 
 ## Cause
 
-By reading: a disk takes no change until it has skipped the positions that may have been used (`gateway/disk/brake.rs`). That takes a checkpoint, for which there is no room.
+A disk took no change until it had skipped the positions that may have been used. That took a checkpoint, for which there was no room.
 
-## What was tried
+## Fix
 
-Nothing was built. A trim that went ahead would take one of those positions, and a later backup's block could then win over it. The fix is kept, since the bug that it ends gave wrong data.
+No positions are skipped any more. A [branch](../branches.md) is one record, and keeps the trim and everything else from a later backup's blocks. The trim then frees its blocks ahead of its checkpoint, as in any full cluster.
 
 ## Tests
 
-`a_full_cluster_takes_a_trim_after_its_folders_have_been_moved` is expected to fail. Without the move its trim succeeds.
+`a_full_cluster_takes_a_trim_after_its_folders_have_been_moved` passes unchanged. `a_full_cluster_takes_overwrites_after_a_power_cut` is for what branches would otherwise cost there.

@@ -24,10 +24,15 @@ fn write_on_three() -> (Cluster, Image) {
 }
 
 /// Into the same inodes, as when a volume is restored.
-fn roll_back_in_place(cluster: &Cluster) {
-    let is_newer = |path: &std::path::Path| !cluster.path("n0.old").join(path.file_name().unwrap()).exists();
-    cluster.files(0, "").iter().filter(|path| is_newer(path)).for_each(|path| fs::remove_file(path).unwrap());
-    cluster.shell("cp n0.old/* n0/");
+fn roll_back_in_place(cluster: &Cluster, node: usize) {
+    let old = cluster.path(&format!("n{node}.old"));
+    let is_newer = |path: &std::path::Path| !old.join(path.file_name().unwrap()).exists();
+    cluster
+        .files(node, "")
+        .iter()
+        .filter(|path| is_newer(path))
+        .for_each(|path| fs::remove_file(path).unwrap());
+    cluster.shell(&format!("cp n{node}.old/* n{node}/"));
 }
 
 /// With n1 and n2 away, nobody who answers has the write.
@@ -47,7 +52,7 @@ fn assert_waits_for_the_other_two(mut cluster: Cluster, image: &Image) {
 fn after_a_power_cut_one_rollback_and_two_late_nodes_lose_nothing() {
     let (mut cluster, image) = write_on_three();
     cluster.cut_power(&[0, 1, 2]);
-    roll_back_in_place(&cluster);
+    roll_back_in_place(&cluster, 0);
     assert_waits_for_the_other_two(cluster, &image);
 }
 
@@ -55,7 +60,7 @@ fn after_a_power_cut_one_rollback_and_two_late_nodes_lose_nothing() {
 fn a_node_that_is_rolled_back_without_a_reboot_knows_it() {
     let (mut cluster, image) = write_on_three();
     cluster.kill(&[0, 1, 2]);
-    roll_back_in_place(&cluster);
+    roll_back_in_place(&cluster, 0);
     cluster.revive(&[0]);
     assert!(cluster.log(0).contains("older than what the last process had synced"));
     cluster.kill(&[0]);
@@ -88,4 +93,45 @@ fn after_a_power_cut_one_command_gives_up_the_hosts_that_never_return() {
     cluster.await_status("advice", |status| status["problems"].as_array().unwrap().iter().any(names_them));
     cluster.run("member remove n0 n1 --yes");
     cluster.assert_heals(&[("vm", &image)]);
+}
+
+/// The last host's snapshot is the later one. It has objects of disks, and at positions, that nobody else knows of.
+#[test]
+fn snapshots_of_volumes_that_were_made_in_turn_bring_back_nothing_undone() {
+    const SLOTS: usize = 8;
+    let save = |cluster: &Cluster, disk: &str, offsets: &[usize]| {
+        let mut client = eventually("the disk to open", || cluster.try_connect(0, disk));
+        let mut image = Image::zeros(SLOTS * OBJECT);
+        for offset in offsets {
+            (0..SLOTS).for_each(|slot| image.scribble(&mut client, slot * OBJECT + offset, BLOCK));
+        }
+        image
+    };
+    let create =
+        |cluster: &Cluster, disk: &str| cluster.run(&format!("disk create {disk} --size {}", SLOTS * OBJECT));
+    let names = |prefix: &'static str| (0..8).map(move |nth| format!("{prefix}{nth}"));
+    let mut cluster = Cluster::start(8);
+    for disk in names("old") {
+        create(&cluster, &disk);
+        save(&cluster, &disk, &[0]);
+    }
+    cluster.await_checkpoints();
+    let (all, earlier) = (cluster.all(), Vec::from_iter(0..7));
+    cluster.freeze(&all);
+    earlier.iter().for_each(|node| drop(cluster.shell(&format!("cp -a n{node} n{node}.old"))));
+    cluster.thaw(&all);
+    names("secret").for_each(|disk| drop(create(&cluster, &disk)));
+    names("old").chain(names("secret")).for_each(|disk| drop(save(&cluster, &disk, &[0; 5])));
+    cluster.await_checkpoints();
+
+    cluster.cut_power(&all);
+    earlier.iter().for_each(|&node| roll_back_in_place(&cluster, node));
+    cluster.revive(&all);
+    names("new").for_each(|disk| drop(create(&cluster, &disk)));
+    // Until each log has passed every position that was undone.
+    let offsets = [&[0][..], &[BLOCK; 8]].concat();
+    let saved =
+        Vec::from_iter(names("old").chain(names("new")).map(|disk| (save(&cluster, &disk, &offsets), disk)));
+    cluster.await_checkpoints();
+    saved.iter().for_each(|(image, disk)| cluster.assert_holds(7, disk, image));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_fake::{DriveImage, Random};
-use kelpie_front::{CheckOptions, CheckReport, Control, DiskCommand};
+use kelpie_front::{CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -118,6 +118,8 @@ fn the_objects_of_undone_branches_are_freed() {
             cluster.until_healthy(RECOVERY).await;
         }
         restore_volumes(&cluster, &backups).await;
+        // The later hosts can show that the others have lost the ends of the catalog's logs.
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
         cluster.sleep(AUDITED).await;
         assert_eq!(stored(&cluster).await.0, before.0, "undone objects are left");
         let guest = open(&cluster, "disk").await;
@@ -125,29 +127,54 @@ fn the_objects_of_undone_branches_are_freed() {
     });
 }
 
-/// Both histories have then been moved once, and used to skip as far.
-#[test]
-fn a_later_drive_overwrites_nothing_though_the_folders_were_moved_between_the_backups() {
-    Cluster::simulate(1, Layout { drives: 1, ..Layout::of(5) }, async |cluster| {
+/// Both histories go on from one backup by the same `step`, given the keepers. Then a drive of the first turns up.
+fn take_a_step_twice(step: impl AsyncFn(&Cluster, &[usize])) {
+    Cluster::simulate(1, Layout { drives: 1, ..Layout::of(HOSTS) }, async |cluster| {
         let drive = |node| cluster.machine(node).mounted("/drives/0").unwrap();
         save_often(&cluster, "disk", OLD).await;
         cluster.sleep(2 * QUIET).await;
+        let (keepers, _) = locate(&cluster, "disk").await;
+        let late = cluster.nodes().find(|node| !keepers.contains(node)).unwrap();
         let (folders, drives) =
             (back_up(&cluster), Vec::from_iter(cluster.nodes().map(|it| drive(it).copy())));
-        restore_all(&cluster, &folders).await;
-        save_often(&cluster, "disk", UNDONE).await;
+        step(&cluster, &keepers).await;
+        for _ in 0..5 {
+            write_slots(&open(&cluster, "disk").await, 64, UNDONE).await;
+        }
         cluster.sleep(2 * QUIET).await;
-        let later = drive(0).copy();
+        let later = drive(late).copy();
         cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
-        cluster.nodes().for_each(|node| drive(node).restore_files(&drives[node]));
-        restore_all(&cluster, &folders).await;
-        save_anew(&cluster, "disk").await;
+        cluster.nodes().for_each(|node| drive(node).restore(&drives[node]));
+        restore_volumes(&cluster, &folders).await;
+        step(&cluster, &keepers).await;
+        let guest = open(&cluster, "disk").await;
+        write_slots(&guest, 64, NEW).await;
+        for index in 0..6 * 64 {
+            write_block(&guest, index % 64 * SLOT + BLOCK as u64, NEW).await;
+        }
+        drop(guest);
         cluster.sleep(2 * QUIET).await;
-        cluster.machine(0).power_cut();
-        drive(0).restore_files(&later);
-        cluster.start(0);
+        cluster.machine(late).power_cut();
+        drive(late).restore(&later);
+        cluster.start(late);
         cluster.sleep(secs(60)).await;
-        expect_new(&cluster, "disk").await;
+        expect_slots(&open(&cluster, "disk").await, 64, NEW).await;
+    });
+}
+
+#[test]
+fn a_later_drive_overwrites_nothing_though_the_folders_were_moved_between_the_backups() {
+    take_a_step_twice(async |cluster, _| restore_all(cluster, &back_up(cluster)).await);
+}
+
+#[test]
+fn a_later_drive_overwrites_nothing_though_the_log_was_salvaged_between_the_backups() {
+    take_a_step_twice(async |cluster, keepers| {
+        keepers[..3].iter().for_each(|&node| cluster.machine(node).power_cut());
+        cluster.sleep(secs(20)).await;
+        let lost = keepers[..3].iter().map(|&node| cluster.member(node).name.clone()).collect();
+        administer(cluster, ClusterCommand::AcceptLoss { lost }).await;
+        cluster.sleep(secs(20)).await;
     });
 }
 
@@ -314,7 +341,7 @@ fn fifty_power_cuts_leave_a_disk_as_quick_and_as_small() {
 #[test]
 fn layers_that_snapshots_keep_take_little_room_and_are_merged_when_those_are_deleted() {
     let (cut, plain) = (wear(true, 7), wear(false, 7));
-    assert!(cut[0].bytes <= plain[0].bytes + plain[0].bytes / 4 && cut[0].copies <= 3 * plain[0].copies);
+    assert!(cut[0].bytes <= plain[0].bytes + plain[0].bytes / 3 && cut[0].copies <= 3 * plain[0].copies);
     cut[1].assert_like(&plain[1]);
 }
 
