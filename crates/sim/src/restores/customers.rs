@@ -1,6 +1,7 @@
 //! Random commands and writes on a few names, which every history uses again, and the reads that judge them.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use futures::future::join_all;
 use kelpie_front::{CheckOptions, Control, DiskCommand, Error, Refusal};
 
 use super::Tally;
-use super::ledger::{Expected, Ledger, Stamp, WATCHED, ZEROS};
+use super::ledger::{Expected, Ledger, Stamp, WATCHED, ZEROS, disk_of};
 use crate::{Cluster, Guest, Server};
 
 const BLOCK: u64 = 4096;
@@ -43,6 +44,10 @@ pub struct Customers {
     pub history: String,
     /// The hosts that run on files of another history. No customer is sent there.
     pub strays: Vec<usize>,
+    /// Every state that this cluster's disks have been in, in any of its histories.
+    lived: Ledger,
+    /// Disks that wouldn't open. Each attempt takes 25 s, so they are left alone until the cluster has changed.
+    pub stranded: BTreeSet<String>,
 }
 
 fn offset_of(block: usize) -> u64 {
@@ -56,7 +61,8 @@ fn contents(stamp: Stamp, offset: u64) -> Vec<u8> {
 
 impl Customers {
     pub fn new(cluster: Rc<Cluster>, record: Rc<RefCell<Record>>, history: String) -> Self {
-        Self { cluster, record, ledger: Ledger::default(), history, strays: Vec::new() }
+        let (ledger, lived, strays, stranded) = Default::default();
+        Self { cluster, record, ledger, history, strays, lived, stranded }
     }
 
     /// # Panics
@@ -74,6 +80,9 @@ impl Customers {
         let cluster = self.cluster.clone();
         let random = cluster.random();
         let disk = format!("d{}", random.below(DISKS));
+        if self.stranded.contains(&disk) {
+            return;
+        }
         let snapshot = random.pick(&SNAPSHOTS).to_string();
         let (export, mut after) = (format!("{disk}@{snapshot}"), self.ledger.clone());
         let command = if !after.entry(&disk).may_exist() {
@@ -101,6 +110,12 @@ impl Customers {
         let is_new = matches!(command, DiskCommand::Create { .. } | DiskCommand::Clone { .. });
         let outcome = self.server().execute(&disk, command.clone()).await;
         tracing::info!("{}: {disk}: {command:?} gave {outcome:?}", self.history);
+        // A stray that is shunned is silent, and may have had the disk's last client.
+        if let Err(Error::Refused(Refusal::MayBeInUse { node })) = &outcome
+            && self.strays.contains(&cluster.index_of(node))
+        {
+            return;
+        }
         self.conclude(&disk, after, outcome.map_err(|error| format!("{command:?} gave {error:?}")), window);
         if is_new && random.chance(0.8) {
             self.visit(&disk, window).await;
@@ -130,6 +145,7 @@ impl Customers {
         }
         self.ledger = after;
         window.widen(&self.ledger);
+        self.lived.widen(&self.ledger);
     }
 
     async fn visit(&mut self, disk: &str, window: &mut Ledger) {
@@ -203,6 +219,9 @@ impl Customers {
     }
 
     async fn open(&mut self, export: &str) -> Option<Guest> {
+        if self.stranded.contains(disk_of(export)) {
+            return None;
+        }
         let outcome = self.server().open(export).await;
         let expected = self.ledger.entry(export);
         match outcome {
@@ -220,6 +239,12 @@ impl Customers {
                 assert!(is_damaged, "a disk is gone or won't open: {export}: {error:?}");
                 self.record.borrow_mut().tally.unopened += 1;
                 self.expect_named_by_check(export).await;
+                if disk_of(export) == export {
+                    self.stranded.insert(export.into());
+                    if self.ledger.entry(export).awaits_recovery {
+                        self.ledger.note_stranded(export, &self.lived);
+                    }
+                }
             }
         }
         None
@@ -274,8 +299,4 @@ impl Customers {
             assert!(is_named, "`check` doesn't name what can't be read: {export}: {report:?}");
         }
     }
-}
-
-fn disk_of(export: &str) -> &str {
-    export.split_once('@').map_or(export, |(disk, _)| disk)
 }

@@ -34,6 +34,7 @@ pub struct Tally {
     pub staggered_restores: u64,
     pub volume_restores: u64,
     pub drills: u64,
+    pub salvages: u64,
     pub stray_folders: u64,
     pub stray_drives: u64,
     pub writes: u64,
@@ -240,11 +241,26 @@ impl Site {
         let undone_names = std::mem::replace(&mut self.customers.ledger, backup.ledger.clone()).names();
         undone_names.iter().for_each(|name| _ = self.customers.ledger.entry(name));
         self.may_have_losses = backup.is_staggered;
+        self.customers.stranded.clear();
         self.start_all().await;
         // A disk that nobody opens must be as safe from strays. But only a read shows which moment was taken up.
         if backup.is_staggered || cluster.random().chance(0.5) {
             self.verify_all().await;
         }
+        if !self.customers.stranded.is_empty() && cluster.random().chance(0.5) {
+            self.salvage().await;
+        }
+    }
+
+    /// A log that was made or moved between two hosts' backups may have too few keepers left.
+    async fn salvage(&mut self) {
+        let outcome =
+            self.customers.server().administer(ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        self.tell(format!("an accept-loss, which gave {outcome:?}"));
+        self.count(|tally| tally.salvages += 1);
+        self.settle().await;
+        self.customers.stranded.clear();
+        self.verify_all().await;
     }
 
     /// One or two hosts start on files of another history, perhaps as the power returns. Then they are wiped,
@@ -309,6 +325,7 @@ impl Site {
         if !self.customers.strays.contains(&node) {
             self.customers.strays.push(node);
         }
+        self.customers.stranded.clear();
         self.tell(step);
     }
 

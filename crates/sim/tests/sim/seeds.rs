@@ -1,6 +1,6 @@
 //! A sample of seeds. `kelpie-sim --seeds` runs thousands.
 
-use kelpie_sim::{Extras, run_seed, run_seed_and_fill, run_seed_with_chores};
+use kelpie_sim::{Extras, run_seed, run_seed_and_fill, run_seed_with_chores, run_seed_with_restores};
 
 #[test]
 fn a_seed_replays_exactly() {
@@ -103,4 +103,20 @@ fn disks_that_fill_the_drives_can_be_read_and_deleted() {
 #[test]
 fn the_promises_hold_amid_operators_commands_and_returning_folders() {
     assert!((0..40).any(|seed| run_seed_with_chores(seed).work.returns > 0));
+}
+
+#[test]
+fn random_restores_keep_the_promises_and_are_of_every_kind() {
+    let mut seen = [0; 7];
+    for seed in 0..60 {
+        let met = run_seed_with_restores(seed);
+        let (whole, by_files) = (met.restores - met.staggered_restores, met.restores - met.volume_restores);
+        let restores = [whole, met.staggered_restores, by_files, met.volume_restores];
+        let counts = restores.into_iter().chain([met.drills, met.stray_folders, met.stray_drives]);
+        seen.iter_mut().zip(counts).for_each(|(seen, count)| *seen += count);
+        if !seen.contains(&0) {
+            return;
+        }
+    }
+    panic!("some kind of restore, drill or stray never came: {seen:?}");
 }

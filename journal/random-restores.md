@@ -1,0 +1,62 @@
+# Random restores in the simulator
+
+## The problem
+
+Bugs [700](bugs/700-later-files-after-a-restore.md) and [750](bugs/750-backups-made-in-turn.md) were found by testers, and each was narrowed several times. Every fix passed the script that was written for it,
+and the next tester found another order of events. The simulator's random faults never rolled back more than two hosts, so thousands of clean seeds said nothing about restores.
+
+## The choice
+
+| Option | Why, or why not |
+|---|---|
+| One more fault in the usual seeds | Not built. Their judge takes a disk's history for one line, and their nemesis has a budget of two losses. It would also have changed the schedule of every seed that a bug's page names. |
+| More scripts | They show only the orders that somebody has thought of, which is how we got here. |
+| **A schedule and a judge of their own** | Built, as `kelpie-sim --restores`, in `crates/sim/src/restores`. It has none of the other faults. |
+
+A seed has five to ten hosts, with up to two drives each, and eight names for disks. Every history uses the same names, so that ids and positions collide. One customer at a time writes, and makes and deletes disks, snapshots and clones. Once or twice:
+
+1. The hosts are backed up, at once or in up to four turns with work between.
+2. The backup may be drilled. That runs in a second simulated world with the same names and addresses, so the real cluster doesn't even lose power.
+3. The cluster may go on, and then be restored, by files or by volumes. If logs are stranded, half of the seeds run `accept-loss`.
+4. One or two hosts start on a folder or a drive of a history that was undone or drilled, a quarter of them as the power returns. Those that the cluster shuns are wiped.
+
+It ends with a power cut, so that no cache or writer hides a wrong block.
+
+**The judge** keeps, for each disk and snapshot, the set of whole images that it may be. A backup that is made host by host widens that to every image between the first turn and the last, and each read rules some out.
+So a disk must come back as of one moment, and can never change its mind. A write that was saved since must always be readable.
+An older block may be an error only after backups that were made host by host, or later files of the very epoch that was restored, and `check` must then name its disk.
+
+## What it finds on the old rules
+
+    kelpie-sim --restores --seeds 0..200
+
+This was run with `fa0616ac`'s rules for restores, at `9bd1cafb`, with the schedule of `dcc919cd`. **115 of 200 seeds failed.** Seeds shift with the code, so the numbers below hold only there.
+
+| Failure | Seeds |
+|---|--:|
+| A wrong block | 35 |
+| A disk is gone, or won't open | 28 |
+| A saved block can't be read | 20 |
+| `check` passes a disk that can't be read | 10 |
+| Health doesn't return | 9 |
+| An undone snapshot or disk is back | 6 |
+| A command on a sound disk fails | 5 |
+| Stopped after two minutes of real time, and not looked into | 2 |
+
+- **Bug 700:** 108 of the failures came after a stray had turned up. In seed 43 two later folders turn a saved write into zeros. In seed 97 one drive of a drill makes a disk read another disk's block.
+- **Bug 750:** five came after a restore by volumes from backups made host by host, with no stray. In seed 45 a new write reads as an undone one. In 50, 72, 84 and 152 a block can't be read, and `check` passes.
+- That judge was too strict about stranded logs (below), so a few of the failures with strays may be its own. Seeds 43, 45 and 97 aren't.
+
+## Wrong guesses
+
+- **That random work would find bug 750.** Its wrong block showed in none of the first 300 seeds, nor in about 190 more in which every disk was written after the restore.
+  A holder's undone version wins only if it is higher than the new write's, and a visit made about five writes, fewer than the takeovers and attachments after a restore use up. Now half of the staggered backups have some 50 writes to every disk between two turns.
+- **That every log is recovered at the restore.** On the new rules five of the first seeds seemed to bring undone data back. In the four that were traced, the disk's log had been stranded, with three of its five keepers on backups that don't have it.
+  Two later folders then completed its *first* recovery, and it came back as of their time. Nothing of it had been read or written since, so the promise holds, and the judge now allows that.
+  But an operator who wants such a disk to stay at the backup's time must salvage or delete it before any later files turn up.
+- **That wiping a stray is always enough.** While some data may have no copy left, an empty folder waits for `member remove`. The seed's operator now follows that advice.
+- **That a delete always works beside a stray.** It is refused if the stray was the disk's last gateway, as for any silent node.
+
+## What it doesn't do
+
+No request is in flight during a backup or a restore, no disk is reserved, and no message is lost. Restored hosts all start together. A stray takes the place of the same host's files, and never moves to another host.
