@@ -15,6 +15,8 @@ Each client that has no lane, as an export or a vhost-user guest, overtakes ever
 It now does. While a connection is at its last challenge it calls `Volume::hold_other_clients`, and the gateway keeps a newcomer's first requests waiting until the write has started or failed. Refusing such clients altogether would have been less code, but
 would have ended exporting a disk that is in use.
 
+That hold and its tests have since gone, with the clients that it was for: [one URL has a disk at a time](../disk-urls.md), so an export is refused while an NBD client is connected.
+
 ## Cost
 
 The first requests of an export or a vhost-user guest can wait for an NBD client's acknowledgment: a round trip, or under 25 s if that client goes silent between its two challenges.

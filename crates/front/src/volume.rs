@@ -78,13 +78,6 @@ pub trait Volume: 'static {
     fn outage(&self) -> OutagePolicy {
         OutagePolicy::Fail
     }
-    /// How many clients have begun to use the disk at this node without having called this first. It is for
-    /// a front end that keeps its own clients' requests in order, and has to know of anybody else's.
-    fn other_clients(&self) -> u64 {
-        0
-    }
-    /// While this is set, a client that would add to [`other_clients`](Self::other_clients) waits to begin.
-    fn hold_other_clients(&self, _is_held: bool) {}
     /// Set while a write waits for evidence that its client is still there, because the other node of a
     /// migration may have served requests since it was sent. It begins only when a write is polled.
     fn doubt(&self) -> Option<u64> {

@@ -30,8 +30,6 @@ pub struct Handle {
     _url: Option<Rc<Url>>,
     /// How long the next request has waited in the front end.
     queued: Cell<Duration>,
-    /// It has been counted among the disk's other clients, or has asked for that count.
-    is_accounted_for: Cell<bool>,
 }
 
 enum Export {
@@ -50,14 +48,6 @@ macro_rules! with_volume {
     };
 }
 
-/// The same, for a request.
-macro_rules! with_use {
-    ($handle:expr, |$volume:ident| $body:expr) => {{
-        $handle.note_use().await;
-        with_volume!($handle, |$volume| $body)
-    }};
-}
-
 impl Gateway {
     pub async fn open_url(self: &Rc<Self>, url: Rc<Url>, deadline: Instant) -> Result<Handle, Error> {
         let volume = match &url.target {
@@ -65,8 +55,8 @@ impl Gateway {
                 let client = self.attach_by_url(&url, deadline).await;
                 client.map(|client| Direct::live(self.clone(), client, OutagePolicy::Fail))
             }
-            Target::Snapshot { name, position } => {
-                let snapshot = self.snapshot_at(url.disk, name, *position, deadline).await;
+            Target::Snapshot { name, id } => {
+                let snapshot = self.snapshot_by_id(url.disk, name, *id, deadline).await;
                 snapshot.map(|snapshot| Direct::snapshot(self.clone(), snapshot))
             }
         };
@@ -117,15 +107,7 @@ impl Gateway {
     }
 
     fn handle(self: &Rc<Self>, disk: DiskId, name: &str, export: Export) -> Handle {
-        Handle {
-            gateway: self.clone(),
-            disk,
-            name: name.into(),
-            export,
-            _url: None,
-            queued: Cell::default(),
-            is_accounted_for: Cell::new(false),
-        }
+        Handle { gateway: self.clone(), disk, name: name.into(), export, _url: None, queued: Cell::default() }
     }
 
     fn log_refusal(&self, id: DiskId, disk: &str, cause: &Error) {
@@ -136,20 +118,6 @@ impl Gateway {
 }
 
 impl Handle {
-    /// Only a URL's attachment can have several clients.
-    fn shared_client(&self) -> Option<&Client> {
-        let Export::Named(direct) = &self.export else { return None };
-        direct.client().ok()
-    }
-
-    async fn note_use(&self) {
-        let Some(client) = self.shared_client().filter(|_| !self.is_accounted_for.get()) else { return };
-        client.until_not_held().await;
-        if !self.is_accounted_for.replace(true) {
-            client.other_clients().update(|count| count + 1);
-        }
-    }
-
     /// It is no `async fn`, which would hold a second copy of the large `request`.
     fn run<T>(
         &self,
@@ -207,15 +175,6 @@ impl Volume for Handle {
         with_volume!(self, |volume| volume.outage())
     }
 
-    fn other_clients(&self) -> u64 {
-        self.is_accounted_for.set(true);
-        self.shared_client().map_or(0, |client| client.other_clients().get())
-    }
-
-    fn hold_other_clients(&self, is_held: bool) {
-        self.shared_client().inspect(|client| client.hold_other_clients(is_held));
-    }
-
     fn doubt(&self) -> Option<u64> {
         with_volume!(self, |volume| volume.doubt())
     }
@@ -241,26 +200,29 @@ impl Volume for Handle {
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
-        self.run("read", length as u64, async { with_use!(self, |volume| volume.read(offset, length).await) })
-            .await
+        self.run("read", length as u64, async {
+            with_volume!(self, |volume| volume.read(offset, length).await)
+        })
+        .await
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
         let bytes = data.len() as u64;
-        self.run("write", bytes, async { with_use!(self, |volume| volume.write(offset, data, fua).await) })
+        self.run("write", bytes, async { with_volume!(self, |volume| volume.write(offset, data, fua).await) })
             .await
     }
 
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        let zeroing = async { with_use!(self, |volume| zero_in_pieces(volume, offset, length, fua).await) };
+        let zeroing =
+            async { with_volume!(self, |volume| zero_in_pieces(volume, offset, length, fua).await) };
         self.run("zero", length, zeroing).await
     }
 
     async fn flush(&self) -> Result<(), IoError> {
-        self.run("flush", 0, async { with_use!(self, |volume| volume.flush().await) }).await
+        self.run("flush", 0, async { with_volume!(self, |volume| volume.flush().await) }).await
     }
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
-        self.report("extents", with_use!(self, |volume| volume.extents(offset, length).await))
+        self.report("extents", with_volume!(self, |volume| volume.extents(offset, length).await))
     }
 }

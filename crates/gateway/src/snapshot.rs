@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_front::{IoError, Refusal};
 use kelpie_inode::{Inode, Snapshot};
-use kelpie_types::{BLOCK_SIZE, DiskId, ObjectId, Position};
+use kelpie_types::{BLOCK_SIZE, DiskId, ObjectId};
 
 use crate::disk::tail_snapshot::{ReadSnapshot, SnapshotReply, Wanted};
 use crate::image::{Gathered, Mapped};
@@ -44,11 +44,11 @@ impl OpenSnapshot {
     pub fn id(&self) -> u64 {
         (self.disk.0 ^ self.snapshot.created.rotate_left(32))
             .wrapping_mul(0x9e37_79b9_7f4a_7c15)
-            .wrapping_add(self.snapshot.position.0)
+            .wrapping_add(self.id_in_disk())
     }
 
-    pub fn position(&self) -> Position {
-        self.snapshot.position
+    pub fn id_in_disk(&self) -> u64 {
+        self.snapshot.id()
     }
 
     fn inode(&self) -> Option<Inode> {

@@ -31,21 +31,21 @@ pub struct Url {
 pub(crate) enum Target {
     /// The disk itself, since the rollback at this position.
     Disk { rolled_back: Position },
-    /// The snapshot that was taken at this position.
-    Snapshot { name: Rc<str>, position: Position },
+    /// The snapshot with this name and [id](kelpie_inode::Snapshot::id).
+    Snapshot { name: Rc<str>, id: u64 },
 }
 
 impl Url {
-    /// For `NAME@SNAP`, as it was at this position. No log ever names such a URL.
-    pub fn of_snapshot(disk: DiskId, name: &str, position: Position) -> Option<Self> {
-        let target = Target::Snapshot { name: name.split_once('@')?.1.into(), position };
+    /// For `NAME@SNAP`, while that has this id. No log ever names such a URL.
+    pub fn of_snapshot(disk: DiskId, name: &str, id: u64) -> Option<Self> {
+        let target = Target::Snapshot { name: name.split_once('@')?.1.into(), id };
         Some(Self { id: 0, disk, name: name.into(), target, is_used: Cell::new(false) })
     }
 
-    pub fn snapshot_position(&self) -> Option<Position> {
+    pub fn snapshot_id(&self) -> Option<u64> {
         match self.target {
             Target::Disk { .. } => None,
-            Target::Snapshot { position, .. } => Some(position),
+            Target::Snapshot { id, .. } => Some(id),
         }
     }
 
@@ -62,9 +62,9 @@ impl Url {
                 let is_good = !meta.deleted && meta.rolled_back == *rolled_back && !is_replaced;
                 is_good.then_some(VolumeInfo { size: meta.size, read_only: false })
             }
-            Target::Snapshot { name, position } => meta
+            Target::Snapshot { name, id } => meta
                 .snapshot(name)
-                .filter(|snapshot| snapshot.position == *position)
+                .filter(|snapshot| snapshot.id() == *id)
                 .map(|snapshot| VolumeInfo { size: snapshot.size, read_only: true }),
         };
         info.ok_or(Refusal::UrlEnded)
@@ -96,7 +96,7 @@ impl Gateway {
             Some(snapshot) => {
                 let meta = self.describe(disk, Settle::No, deadline).await?.meta;
                 let snapshot = meta.snapshot(snapshot).ok_or(Refusal::NoSuchSnapshot)?;
-                Target::Snapshot { name: snapshot.name.clone(), position: snapshot.position }
+                Target::Snapshot { name: snapshot.name.clone(), id: snapshot.id() }
             }
         };
         Ok(Rc::new(Url {
@@ -120,14 +120,14 @@ impl Gateway {
         }
     }
 
-    pub(crate) async fn snapshot_at(
+    pub(crate) async fn snapshot_by_id(
         &self,
         disk: DiskId,
         name: &str,
-        position: Position,
+        id: u64,
         deadline: Instant,
     ) -> Result<OpenSnapshot, Error> {
         let snapshot = self.readable_snapshot(disk, name, deadline).await?;
-        if snapshot.position() == position { Ok(snapshot) } else { Err(Refusal::NoSuchSnapshot.into()) }
+        if snapshot.id_in_disk() == id { Ok(snapshot) } else { Err(Refusal::NoSuchSnapshot.into()) }
     }
 }

@@ -91,6 +91,14 @@ pub struct Snapshot {
     pub hidden: bool,
 }
 
+impl Snapshot {
+    /// Tells it from its disk's other snapshots. Its position alone wouldn't, since positions repeat across branches.
+    pub fn id(&self) -> u64 {
+        let contents = kelpie_types::codec::encode(&(self.root, self.size, self.created));
+        self.position.0 ^ (u64::from(kelpie_types::fingerprint(&contents)) << u32::BITS)
+    }
+}
+
 /// A staged write that was written back as damaged, because its hosts had been given up. They may yet rejoin.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostWrite {

@@ -16,5 +16,6 @@ pub mod reservations;
 pub mod salvages;
 pub mod staging;
 pub mod suite;
+pub mod urls;
 
 pub use check::{Counterexample, Report, Search};

@@ -128,3 +128,13 @@ pub const ERAS: Suite<epochs::eras::Scenario, epochs::eras::Rule> = Suite {
     name: |scenario| scenario.name,
     explore: epochs::eras::explore,
 };
+
+pub const URLS: Suite<crate::urls::Scenario, crate::urls::Rule> = Suite {
+    quick: crate::urls::QUICK,
+    deep: &[],
+    needed: crate::urls::NEEDED,
+    harmless: &[],
+    hunt: Search::BreadthFirst,
+    name: |_| "three URLs",
+    explore: crate::urls::explore,
+};

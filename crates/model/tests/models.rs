@@ -59,6 +59,16 @@ fn a_logs_branches_need_their_rules() {
 }
 
 #[test]
+fn urls_are_safe() {
+    holds(kelpie_model::suite::URLS);
+}
+
+#[test]
+fn urls_need_their_rules() {
+    needs_its_rules(kelpie_model::suite::URLS);
+}
+
+#[test]
 fn pointers_are_safe() {
     holds(POINTERS);
 }

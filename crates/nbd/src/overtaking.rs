@@ -39,8 +39,6 @@ pub struct Lane<'a> {
     road: Road,
     own: Rc<Traffic>,
     can_be_overtaken: bool,
-    /// [`kelpie_front::Volume::other_clients`], when it was last asked.
-    other_clients: u64,
 }
 
 /// A count of the bytes written to a client. Its acknowledging any later one shows that it was there since.
@@ -86,13 +84,7 @@ fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
 }
 
 impl Roads {
-    pub fn join(
-        &self,
-        export: String,
-        can_be_overtaken: bool,
-        socket: Socket,
-        other_clients: u64,
-    ) -> Lane<'_> {
+    pub fn join(&self, export: String, can_be_overtaken: bool, socket: Socket) -> Lane<'_> {
         let own = Rc::new(Traffic {
             socket,
             written: Cell::new(0),
@@ -105,7 +97,7 @@ impl Roads {
             false => Road::default(),
         };
         road.borrow_mut().push(own.clone());
-        Lane { roads: self, export, road, own, can_be_overtaken, other_clients }
+        Lane { roads: self, export, road, own, can_be_overtaken }
     }
 }
 
@@ -120,14 +112,6 @@ impl Drop for Lane<'_> {
 }
 
 impl Lane<'_> {
-    /// A client that has no lane may use any of the disk's bytes.
-    pub fn note_other_clients(&mut self, count: u64) {
-        if std::mem::replace(&mut self.other_clients, count) != count {
-            self.own.waiting.take();
-            self.own.overtake(0..u64::MAX);
-        }
-    }
-
     pub fn note_written(&self, count: u64, is_flushed: bool) {
         self.own.written.set(count);
         if let Some(waiting) = self.own.waiting.borrow_mut().as_mut().filter(|waiting| count > waiting.mark) {
@@ -164,10 +148,6 @@ impl Lane<'_> {
 
     pub fn was_seen_since(&self, mark: Mark) -> Result<bool, Hangup> {
         Ok(mark < self.own.last_seen().ok_or_else(|| self.own.why_gone())?)
-    }
-
-    pub fn is_at_last_challenge(&self) -> bool {
-        self.own.waiting.borrow().as_ref().is_some_and(|waiting| waiting.is_last_challenge)
     }
 
     pub fn note_last_challenge(&self, is_last: bool) {
@@ -266,25 +246,19 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_late_acknowledgment_is_no_evidence_against_a_request_that_came_after_the_challenge() {
-        for by_lane in [true, false] {
-            let (roads, bytes) = (Roads::default(), 0..1);
-            let [mut old, new] = [(); 2].map(|()| roads.join("disk".into(), true, Socket::Opaque, 0));
-            let may_write = |lane: &Lane| lane.may_start(&bytes, true, None).unwrap();
-            new.overtake(&bytes, None);
-            assert!(!may_write(&old));
-            old.note_written(2, false);
+        let (roads, bytes) = (Roads::default(), 0..1);
+        let [old, new] = [(); 2].map(|()| roads.join("disk".into(), true, Socket::Opaque));
+        let may_write = |lane: &Lane| lane.may_start(&bytes, true, None).unwrap();
+        new.overtake(&bytes, None);
+        assert!(!may_write(&old));
+        old.note_written(2, false);
 
-            tokio::time::sleep(RIGHT_OF_WAY).await;
-            if by_lane {
-                assert!(may_write(&new));
-                new.overtake(&bytes, None);
-            } else {
-                old.note_other_clients(1);
-            }
-            old.note_written(2, true);
-            assert!(!may_write(&old));
-            old.note_written(4, true);
-            assert!(may_write(&old));
-        }
+        tokio::time::sleep(RIGHT_OF_WAY).await;
+        assert!(may_write(&new));
+        new.overtake(&bytes, None);
+        old.note_written(2, true);
+        assert!(!may_write(&old));
+        old.note_written(4, true);
+        assert!(may_write(&old));
     }
 }

@@ -295,9 +295,10 @@ impl<E: Exports> Server<E> {
             let sender = self.negotiating.borrow_mut().remove(&seat.id).ok_or(Hangup::NoRoom)?;
             self.transmitting.borrow_mut().insert(seat.id, sender);
             debug!(export = loggable(&export), "an NBD client connected");
+            // A disk has the connections of only one URL at a time, so they all give the same name.
             // A reserved export has one connection at a node. Its volume knows of any at another.
             let can_be_overtaken = !volume.info().read_only && !is_reserved(&export);
-            let lane = self.roads.join(export, can_be_overtaken, socket, volume.other_clients());
+            let lane = self.roads.join(export, can_be_overtaken, socket);
             let spool =
                 Spool::new(self.options.spool_directory.clone(), Account::new(self.spool_budget.clone()));
             let memory = (

@@ -140,7 +140,6 @@ where
         if !self.intake.is_closed() && Pin::new(&mut self.dismissal).poll(cx).is_ready() {
             self.close();
         }
-        self.lane.note_other_clients(self.workshop.volume.other_clients());
         let stopped_at = self.start_pieces(cx, run)?;
         let has_yielded = self.intake.inbox.end_turn();
         let (was_running, was_held) = (self.running.len(), self.account.held());
@@ -158,8 +157,6 @@ where
             _ => Payload::Arriving,
         };
         self.witness.attend(cx, &self.workshop.volume, (&self.lane, &mut self.outbox), payload)?;
-        // Other lanes give way to it, and so must a newcomer that has none.
-        self.workshop.volume.hold_other_clients(self.lane.is_at_last_challenge());
         let all_sent = self.send_replies(cx)?;
         let counts =
             Counts { arrivals: self.input.arrivals(), answers: self.answers, has_read_all: is_starved };

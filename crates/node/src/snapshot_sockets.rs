@@ -13,7 +13,7 @@ use kelpie_front::{
 };
 use kelpie_gateway::Url;
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{DiskId, NodeId, Position};
+use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -41,10 +41,10 @@ impl Call for ChangeSnapshotSockets {
     type Reply = Result<Option<String>, Error>;
 }
 
-/// A reserved export's name, `@`, and the snapshot's position.
-fn parse(export: &str) -> Option<(DiskId, Position)> {
-    let (reserved, position) = export.split_once('@')?;
-    Some((ReservedExport::parse(reserved)?.disk, Position(position.parse().ok()?)))
+/// A reserved export's name, `@`, and the snapshot's id.
+fn parse(export: &str) -> Option<(DiskId, u64)> {
+    let (reserved, id) = export.split_once('@')?;
+    Some((ReservedExport::parse(reserved)?.disk, id.parse().ok()?))
 }
 
 impl Node {
@@ -102,31 +102,31 @@ impl Node {
             }
         };
         let url = self.resolve(&name, self.deadline()).await?;
-        let position = url.snapshot_position().expect("its name has an @");
+        let id = url.snapshot_id().expect("its name has an @");
         let is_repeat = |it: &Listening| {
             let is_same_socket =
                 it.socket.protocol == socket.protocol && listeners.is_same_path(&it.socket, &socket);
-            is_same_socket && parse(&it.export) == Some((url.disk, position))
+            is_same_socket && parse(&it.export) == Some((url.disk, id))
         };
         if let Some(open) = listeners.listening().into_iter().find(is_repeat) {
             return listeners.renew(&open.socket).map(|()| Some(open.export)).map_err(bad_socket);
         }
         let token = Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
-        let export = format!("{}@{}", ReservedExport { disk: url.disk, token }.name(), position.0);
+        let export = format!("{}@{id}", ReservedExport { disk: url.disk, token }.name());
         self.clone().check_unlogged_socket(&socket).await.map_err(bad_socket)?;
         listeners.open(&socket, &name, &export, outage).map(|()| Some(export)).map_err(bad_socket)
     }
 
     /// What the export leads to, if it has the form of a snapshot socket's.
     pub(crate) fn snapshot_of_socket(&self, export: &str) -> Option<Result<Rc<Url>, Error>> {
-        let (disk, position) = parse(export)?;
+        let (disk, id) = parse(export)?;
         let listening = self.sockets.listeners().map(|listeners| listeners.listening());
         // A node's listeners are handed to it just after it has joined.
         let Ok(listening) = listening else { return Some(Err(Error::Unavailable)) };
         let found = listening.into_iter().find(|it| it.export == export);
         Some(
             found
-                .and_then(|it| Url::of_snapshot(disk, &it.disk, position))
+                .and_then(|it| Url::of_snapshot(disk, &it.disk, id))
                 .map(Rc::new)
                 .ok_or(Refusal::ExportEnded.into()),
         )

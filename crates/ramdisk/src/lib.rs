@@ -68,12 +68,12 @@ impl Exports for RamDisks {
         disk.clients.send_modify(|count| *count += 1);
         disk.most_clients.set(disk.most_clients.get().max(disk.clients()));
         let (writer, last_writer) = (disk.calls.borrow().len() as u64 + 1, disk.last_writer.get());
-        Ok(RamVolume(disk, Cell::new(false), Cell::new(false), Writers { own: writer, last: last_writer }))
+        Ok(RamVolume(disk, Writers { own: writer, last: last_writer }))
     }
 
     async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<RamVolume, Error> {
         let mut volume = self.open(export).await?;
-        volume.3.own = relay.writer;
+        volume.1.own = relay.writer;
         Ok(volume)
     }
 }
@@ -88,9 +88,6 @@ pub struct RamDisk {
     blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
     clients: watch::Sender<usize>,
     most_clients: Cell<usize>,
-    other_clients: Cell<u64>,
-    /// How many volumes are holding other clients back.
-    holds: watch::Sender<usize>,
     calls: watch::Sender<Vec<Call>>,
     held: watch::Sender<Range<u64>>,
     failure: RefCell<Option<(Range<u64>, IoError)>>,
@@ -272,9 +269,7 @@ fn spans(offset: u64, length: u64) -> impl Iterator<Item = (u64, Range<usize>)> 
     })
 }
 
-/// The first flag is set once it has been counted among the disk's other clients, or has asked for that count.
-/// The second is set while it holds such clients back.
-pub struct RamVolume(Rc<RamDisk>, Cell<bool>, Cell<bool>, Writers);
+pub struct RamVolume(Rc<RamDisk>, Writers);
 
 /// What its writes are known by, and what the disk's last was at its opening.
 struct Writers {
@@ -284,17 +279,12 @@ struct Writers {
 
 impl RamVolume {
     async fn admit(&self, call: Call, offset: u64, length: u64) -> Result<(), IoError> {
-        if !self.1.get() && *self.0.holds.borrow() > 0 {
-            let _ = self.0.holds.subscribe().wait_for(|&holds| holds == 0).await;
-        }
-        self.0.other_clients.update(|count| count + u64::from(!self.1.replace(true)));
         self.0.admit(call, offset, length).await
     }
 }
 
 impl Drop for RamVolume {
     fn drop(&mut self) {
-        self.hold_other_clients(false);
         self.0.clients.send_modify(|count| *count -= 1);
     }
 }
@@ -305,7 +295,7 @@ impl Volume for RamVolume {
     }
 
     fn last_writer(&self) -> u64 {
-        self.3.last
+        self.1.last
     }
 
     fn snapshot_id(&self) -> Option<u64> {
@@ -314,17 +304,6 @@ impl Volume for RamVolume {
 
     fn is_throttled(&self) -> bool {
         self.0.throttled.get()
-    }
-
-    fn other_clients(&self) -> u64 {
-        self.1.set(true);
-        self.0.other_clients.get()
-    }
-
-    fn hold_other_clients(&self, is_held: bool) {
-        if self.2.replace(is_held) != is_held {
-            self.0.holds.send_modify(|holds| *holds = if is_held { *holds + 1 } else { *holds - 1 });
-        }
     }
 
     fn outage(&self) -> OutagePolicy {
@@ -356,14 +335,14 @@ impl Volume for RamVolume {
             let (doubt, mut dispelled) = (self.0.doubts_raised.get(), self.0.doubts_dispelled.subscribe());
             drop(dispelled.wait_for(|dispelled| dispelled.is_none_or(|dispelled| dispelled >= doubt)).await);
         }
-        self.0.last_writer.set(self.3.own);
+        self.0.last_writer.set(self.1.own);
         self.0.store(offset, &data);
         Ok(())
     }
 
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
         self.admit(Call::Zero { offset, length, fua }, offset, length).await?;
-        self.0.last_writer.set(self.3.own);
+        self.0.last_writer.set(self.1.own);
         let mut blocks = self.0.blocks.borrow_mut();
         for (block, within) in spans(offset, length) {
             if within.len() == BLOCK_SIZE as usize {

@@ -17,10 +17,6 @@ pub(super) struct Attachment {
     pub clients: Cell<usize>,
     /// How many writes are waiting for their records to commit.
     pub awaited_writes: Cell<usize>,
-    /// For [`kelpie_front::Volume::other_clients`].
-    pub other_clients: Cell<u64>,
-    /// How many clients have called for [`kelpie_front::Volume::hold_other_clients`].
-    pub holds: Cell<usize>,
     /// The serial of the last change that the log kept, once a later attachment of the same VM has found that out.
     pub last_survivor: Cell<Option<u64>>,
     serial: Cell<u64>,
@@ -36,8 +32,6 @@ impl Attachment {
             surprised_at: Cell::new(None),
             clients: Cell::new(0),
             awaited_writes: Cell::new(0),
-            other_clients: Cell::new(0),
-            holds: Cell::new(0),
             last_survivor: Cell::new(None),
             serial: Cell::new(0),
             meter: Meter::new(rt),

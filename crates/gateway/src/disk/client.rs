@@ -29,7 +29,6 @@ pub(crate) struct Client {
     /// The serials of its writes that are waiting for their records to commit.
     pub(super) awaited: RefCell<Vec<RangeInclusive<u64>>>,
     size: Cell<u64>,
-    is_holding: Cell<bool>,
     pub(super) reads: Coalescer,
 }
 
@@ -191,7 +190,6 @@ impl Client {
             disk,
             attachment,
             size: Cell::new(meta.size),
-            is_holding: Cell::new(false),
             reads: Coalescer::default(),
         }
     }
@@ -218,21 +216,6 @@ impl Client {
             self.size.set(session.head.borrow().size);
         }
         self.size.get()
-    }
-
-    pub fn other_clients(&self) -> &Cell<u64> {
-        &self.attachment.other_clients
-    }
-
-    pub fn hold_other_clients(&self, is_held: bool) {
-        if self.is_holding.replace(is_held) != is_held {
-            self.attachment.holds.update(|holds| if is_held { holds + 1 } else { holds - 1 });
-            self.disk.changed.notify();
-        }
-    }
-
-    pub async fn until_not_held(&self) {
-        self.disk.changed.until(|| (self.attachment.holds.get() == 0).then_some(())).await;
     }
 
     pub fn lacks_space(&self) -> bool {
@@ -283,7 +266,6 @@ impl Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        self.hold_other_clients(false);
         self.attachment.clients.update(|clients| clients - 1);
         if let Some(session) = self.disk.session.borrow().as_ref() {
             session.last_use.set(session.rt.now());

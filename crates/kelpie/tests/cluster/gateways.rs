@@ -18,6 +18,7 @@ fn a_second_attach_is_refused_until_the_first_client_leaves() {
     cluster.try_via(2, "disk delete vm --with-snapshots").exits(1).says("client on node n0");
     cluster.try_via(2, "snapshot rollback vm@empty").exits(1).says("client on node n0");
     assert!(cluster.try_connect(0, "vm").err().expect("two URLs have the disk").contains("n0"));
+    cluster.try_via(0, "disk export vm copy").exits(1).says("client on node n0");
     cluster.assert_holds(0, &export, &image);
     image.scribble(&mut first, 0, BLOCK);
     drop(first);

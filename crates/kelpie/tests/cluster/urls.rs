@@ -98,16 +98,16 @@ fn the_command_prints_a_new_url_for_the_node_that_is_named_and_no_log_shows_it()
         assert!(!shown.contains(&export[1..]) && !shown.contains(&printed.trim_end()[printed.len() - 20..]));
     }
 
-    cluster.kill(&[2]);
     for (line, why) in [
         ("nothing", "no such disk"),
         ("vm@never", "no such snapshot"),
         ("../vm", "valid name"),
         ("vm --node nobody", "no such node"),
-        ("vm --node n2", "kelpie status"),
     ] {
         cluster.try_run(&format!("disk url {line}")).exits(1).says(why);
     }
+    cluster.kill(&[2]);
+    cluster.try_run("disk url vm --node n2").exits(1).says("kelpie status");
 }
 
 #[test]

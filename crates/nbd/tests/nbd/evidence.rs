@@ -8,7 +8,6 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_front::{Exports, Volume};
 use kelpie_nbd::Options;
 use kelpie_ramdisk::Call;
 use tokio::io::{AsyncWrite, DuplexStream, WriteHalf};
@@ -216,23 +215,6 @@ fn a_write_succeeds_however_often_it_is_overtaken_while_acknowledgments_are_late
                 }
             };
             assert_eq!(tokio::join!(old.reply(0), overtaking).0.errno, 0);
-            assert_eq!(rig.disk.contents(0, 1), [7]);
-        });
-    }
-}
-
-#[test]
-fn a_write_succeeds_however_many_clients_without_a_lane_come_while_acknowledgments_are_late() {
-    for seconds in [1, 4, 10] {
-        run(Options::default(), async |rig| {
-            let (mut old, _new) = overtaken_on_a_late_link(&rig, Duration::from_secs(seconds)).await;
-            let exports = async {
-                for _ in 0..300 {
-                    rig.disks.open("disk").await.unwrap().read(0, 1).await.unwrap();
-                    sleep(Duration::from_millis(100)).await;
-                }
-            };
-            assert_eq!(tokio::join!(old.reply(0), exports).0.errno, 0);
             assert_eq!(rig.disk.contents(0, 1), [7]);
         });
     }

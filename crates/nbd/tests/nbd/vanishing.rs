@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use kelpie_front::{Exports, Volume};
 use kelpie_nbd::{Options, Tls};
 use kelpie_ramdisk::Call;
 use socket2::{SockFilter, SockRef};
@@ -93,7 +92,7 @@ fn a_paused_client_keeps_its_disk_and_one_whose_host_is_silent_for_30_seconds_lo
 }
 
 #[test]
-fn a_closed_connections_queue_never_lands_on_the_writes_of_another_front_end() {
+fn a_closed_connections_queue_never_lands_on_the_writes_of_a_newcomer() {
     over_tcp(Options { memory: 0, ..Options::default() }, async |rig, mut client, link| {
         rig.disk.hold(0..1);
         client
@@ -102,8 +101,9 @@ fn a_closed_connections_queue_never_lands_on_the_writes_of_another_front_end() {
         rig.disk.until_calls(|calls| calls.len() == 12).await;
         sleep(Duration::from_millis(100)).await;
         link.close().await;
-        let guest = rig.disks.open("disk").await.unwrap();
-        guest.write(MIB, vec![9].into(), false).await.unwrap();
+        let mut newcomer = rig.open("disk", false).await;
+        newcomer.send(&[request(WRITE, 0, MIB, 1), vec![9]].concat()).await;
+        assert_eq!(newcomer.reply(0).await.errno, 0);
         rig.disk.hold(0..0);
         rig.disk.until_clients(1).await;
         assert_eq!(rig.disk.contents(MIB, 1), [9]);

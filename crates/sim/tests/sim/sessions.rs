@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::join;
 use kelpie_env::race;
-use kelpie_front::{Control, DiskCommand, Exports, Limits, Refusal, Volume};
-use kelpie_node::{Handle, Node};
+use kelpie_front::{Control, DiskCommand, Limits, Refusal};
+use kelpie_node::Node;
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -16,53 +16,6 @@ async fn depose_and_heal(cluster: &Cluster) {
     cluster.sleep(secs(4)).await;
     cluster.server(1).call(async |node| node.disk("disk").await).await.unwrap().unwrap();
     cluster.world.heal();
-}
-
-#[test]
-fn a_front_end_learns_of_each_client_that_it_does_not_order_itself() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
-        let server = cluster.server(0);
-        let counts = server.call(async |node| {
-            let export = node.url("vm", None).await.unwrap().export;
-            let open = async || node.open(&export).await.unwrap();
-            let (first, sibling, stranger) = (open().await, open().await, open().await);
-            let mut counts = vec![first.other_clients(), sibling.other_clients()];
-            for client in [&sibling, &stranger, &stranger] {
-                client.read(0, BLOCK).await.unwrap();
-                counts.push(first.other_clients());
-            }
-            counts
-        });
-        assert_eq!(counts.await.unwrap(), [0, 0, 0, 1, 1]);
-    });
-}
-
-#[test]
-fn a_front_end_can_hold_back_a_client_that_it_does_not_order_itself() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
-        execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
-        let (server, rt) = (cluster.server(0), cluster.server(0).process.rt());
-        let steps = server.call(async move |node| {
-            let export = node.url("vm", None).await.unwrap().export;
-            let open = async || node.open(&export).await.unwrap();
-            let can_read = async |client: &Handle| rt.timeout(secs(1), client.read(0, BLOCK)).await.is_ok();
-            for leaves in [false, true] {
-                let (holder, stranger) = (open().await, open().await);
-                let count = holder.other_clients();
-                holder.hold_other_clients(true);
-                assert!(can_read(&holder).await && !can_read(&stranger).await);
-                assert_eq!(holder.other_clients(), count);
-                if leaves {
-                    drop(holder)
-                } else {
-                    holder.hold_other_clients(false)
-                }
-                assert!(can_read(&stranger).await);
-            }
-        });
-        steps.await.unwrap();
-    });
 }
 
 #[test]
