@@ -31,7 +31,8 @@ pub(crate) enum Command {
     Flatten,
     /// The one part of a description that a ticket needs. The whole grows with the snapshots.
     CountCommands,
-    /// The one part that a URL needs. Unlike a description, it doesn't wait to hear from a silent gateway.
+    /// The one part that a URL needs. Unlike a description, it waits neither for a silent gateway nor for the keepers,
+    /// so the asker must have just heard from those that this node is the writer.
     FindLastRollback,
 }
 

@@ -59,7 +59,6 @@ impl Gateway {
                     disk.act(&session, ticket, seen, action, objection.map(|boxed| *boxed)).await
                 }
                 Command::FindLastRollback => {
-                    session.writer.confirm().await?;
                     let reply = match &*session.head.borrow() {
                         head if head.deleted => Reply::Refused(Refusal::NoSuchDisk),
                         head => Reply::RolledBackAt(head.rolled_back),

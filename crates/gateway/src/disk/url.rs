@@ -23,6 +23,7 @@ impl Disk {
         loop {
             let request = Request { disk: self.id, command: Command::FindLastRollback };
             let reply = match self.acquire().await {
+                Ok(session) if session.writer.confirm().await.is_err() => None,
                 Ok(_) | Err(TakeoverError::Stopped) => {
                     gateway.clone().answer(gateway.peers.me(), request).await
                 }

@@ -43,17 +43,17 @@ impl Impostor {
         Self { network: PeerNetwork::new(rt.clone(), &secret(cluster)), addresses }
     }
 
-    /// Any reply of the membership protocol begins with its sender's cluster, a flag, its epoch and its id.
+    /// Any reply of the membership protocol begins with its sender's cluster, a flag, its epoch, its era and its id.
     async fn identify(&self, node: usize) -> Identity {
         let address = self.addresses[node].clone();
         let reply = self.network.call(&address, Lane::Control, vec![0].into()).await.unwrap();
         let ((cluster, _, _, node), _) =
-            codec::decode_prefix::<(Option<ClusterId>, bool, [u64; 2], NodeId)>(&reply).unwrap();
+            codec::decode_prefix::<(Option<ClusterId>, bool, [u64; 3], NodeId)>(&reply).unwrap();
         Identity { address, cluster: cluster.unwrap(), node }
     }
 
     fn call(&self, to: &Identity, kind: u8, body: &[u8]) -> Local<'static, Result<Bytes, NetError>> {
-        let (epoch, from, call_id) = (0u64, NodeId(0), None::<u64>);
+        let (epoch, from, call_id) = (kelpie_types::EpochId::default(), NodeId(0), None::<u64>);
         let header = codec::encode(&(kind, to.cluster, epoch, from, to.node, call_id));
         self.network.call(&to.address, Lane::Control, [&header, body].concat().into())
     }

@@ -1,4 +1,4 @@
-//! A reserved disk at two nodes: both serve it, one is the writer, and only `detach` ends either's part.
+//! A reserved disk at two nodes: each has its own export, and both serve it until the destination writes.
 
 use std::thread;
 
@@ -11,44 +11,45 @@ const SOURCE: usize = 0;
 const DESTINATION: usize = 1;
 
 #[test]
-fn both_nodes_serve_the_export_until_one_is_detached() {
+fn both_nodes_serve_the_disk_until_the_destination_writes() {
     let cluster = Cluster::start(6);
     let image = cluster.fill("vm", SIZE);
-    let export = cluster.attach("vm", SOURCE, "");
-    let load = Load::start(cluster.connect(SOURCE, &export), image);
-    for _ in 0..2 {
-        assert_eq!(cluster.run("disk migrate vm --to n1")["export"], export);
-    }
+    let first = cluster.attach("vm", SOURCE, "");
+    let load = Load::start(cluster.connect(SOURCE, &first), image);
+    let second = cluster.migrate("vm", DESTINATION, "");
+    assert_eq!(cluster.migrate("vm", DESTINATION, ""), second);
     cluster.try_run("disk migrate vm --to n2").exits(1).says("already migrating");
-    assert_ended(&cluster, &[2], &export);
+    assert_ended(&cluster, &[DESTINATION, 2], &first);
+    assert_ended(&cluster, &[SOURCE, 2], &second);
 
     // A destination that only looks, and comes and goes, leaves the log where it is.
     for _ in 0..3 {
-        let mut destination = cluster.connect(DESTINATION, &export);
+        let mut destination = cluster.connect(DESTINATION, &second);
         destination.read_all();
         destination.flush().unwrap();
-        assert!(cluster.try_connect(DESTINATION, &export).is_err());
+        assert!(cluster.try_connect(DESTINATION, &second).is_err());
     }
     assert!(!cluster.log(DESTINATION).contains("for a client"), "the destination took the log");
-    let mut abandoned = cluster.connect(DESTINATION, &export);
+    let mut abandoned = cluster.connect(DESTINATION, &second);
     cluster.try_run("disk detach vm --node n1").exits(1).says("client on node n1");
     cluster.run("disk detach vm --node n1 --force");
-    assert_ended(&cluster, &[DESTINATION], &export);
-    cluster.try_run("disk migrate vm --to n1").exits(1).says("add --force");
-    cluster.run("disk migrate vm --to n1 --force");
+    let third = cluster.migrate("vm", DESTINATION, "");
+    assert_ended(&cluster, &[DESTINATION], &second);
     assert_only_errors(&mut abandoned);
+    drop(abandoned);
 
     let mut image = load.finish();
-    let mut clients = [SOURCE, DESTINATION].map(|node| cluster.connect(node, &export));
+    let mut clients = [cluster.connect(SOURCE, &first), cluster.connect(DESTINATION, &third)];
     for turn in 0..7 {
-        image.scribble(&mut clients[(turn + 1) % 2], turn * MIB - turn * SECTOR, MIB);
+        image.scribble(&mut clients[SOURCE], turn * MIB - turn * SECTOR, MIB);
         clients.iter_mut().for_each(|client| assert_same(&client.read_all(), &image, "the disk"));
     }
     let [mut source, destination] = clients;
     let load = Load::start(destination, image);
+    assert_only_errors(&mut source);
+    assert_ended(&cluster, &[SOURCE], &first);
     cluster.run("disk detach vm --node n0 --force");
     assert_only_errors(&mut source);
-    assert_ended(&cluster, &[SOURCE], &export);
     let image = load.finish();
     assert!(cluster.try_connect(DESTINATION, "vm").is_err());
     cluster.run("disk detach vm --node n1");
@@ -56,27 +57,51 @@ fn both_nodes_serve_the_export_until_one_is_detached() {
 }
 
 #[test]
-fn writes_through_both_nodes_at_once_are_all_kept() {
+fn a_source_stays_ended_if_its_destination_is_detached_after_writing() {
+    let cluster = Cluster::start(5);
+    let mut image = cluster.fill("vm", SIZE);
+    let first = cluster.attach("vm", SOURCE, "--owner uuid");
+    let second = cluster.migrate("vm", DESTINATION, "");
+    image.scribble(&mut cluster.connect(DESTINATION, &second), 0, BLOCK);
+    cluster.run("disk detach vm --node n1");
+    assert_ended(&cluster, &[SOURCE], &first);
+    cluster.assert_holds(SOURCE, &cluster.attach("vm", SOURCE, "--owner uuid"), &image);
+    assert_ended(&cluster, &[SOURCE], &first);
+}
+
+#[test]
+fn of_writes_through_both_nodes_at_once_all_that_are_answered_are_kept() {
+    const WRITES: usize = 200;
     let cluster = Cluster::start(6);
     cluster.run("disk create vm --size 8M");
-    let export = cluster.attach("vm", SOURCE, "");
-    cluster.run("disk migrate vm --to n1");
-    let halves = [SOURCE, DESTINATION].map(|node| {
-        let mut client = cluster.connect(node, &export);
-        thread::spawn(move || {
-            let mut image = Image::zeros(SIZE);
-            (0..200).for_each(|block| image.scribble(&mut client, node * OBJECT + block * BLOCK, BLOCK));
-            image[node * OBJECT..][..OBJECT].to_vec()
+    let exports = [cluster.attach("vm", SOURCE, ""), cluster.migrate("vm", DESTINATION, "")];
+    let [(mut source, of_source), (destination, of_destination)] = [SOURCE, DESTINATION]
+        .map(|node| (node, cluster.connect(node, &exports[node])))
+        .map(|(node, mut client)| {
+            thread::spawn(move || {
+                let data = pattern(WRITES * BLOCK);
+                let is_answered =
+                    |(nth, block): &(usize, &[u8])| client.write(node * OBJECT + nth * BLOCK, block).is_ok();
+                let count = data.chunks(BLOCK).enumerate().take_while(is_answered).count();
+                (client, data[..count * BLOCK].to_vec())
+            })
         })
-    });
-    let image = halves.map(|half| half.join().unwrap()).concat();
-    [SOURCE, DESTINATION].into_iter().for_each(|node| cluster.assert_holds(node, &export, &image));
+        .map(|writer| writer.join().unwrap());
+    assert_eq!(of_destination.len(), WRITES * BLOCK, "the destination got an error");
+    assert_only_errors(&mut source);
+    drop(destination);
+
+    let found = cluster.connect(DESTINATION, &exports[DESTINATION]).read_all();
+    assert_same(&found[..of_source.len()], &of_source, "what the source was answered");
+    assert_same(&found[OBJECT..][..WRITES * BLOCK], &of_destination, "what the destination wrote");
+    // The source's first write that failed may have landed before the destination's first.
+    assert!(found[of_source.len() + BLOCK..OBJECT].iter().all(|&byte| byte == 0));
 }
 
 /// The two QEMUs of a migration, each of which reconnects when its node is back.
 struct Migration<'a> {
     cluster: &'a mut Cluster,
-    export: String,
+    exports: [String; 2],
     image: Image,
     clients: [Option<Client>; 2],
     /// Where the guest runs.
@@ -85,13 +110,19 @@ struct Migration<'a> {
 
 impl Migration<'_> {
     fn connect(&mut self, node: usize) {
-        self.clients[node] = Some(self.cluster.connect(node, &self.export));
+        if node == SOURCE && self.running == DESTINATION {
+            return assert_ended(self.cluster, &[SOURCE], &self.exports[SOURCE]);
+        }
+        self.clients[node] = Some(self.cluster.connect(node, &self.exports[node]));
     }
 
-    /// The guest writes, and each QEMU sees that.
+    /// The guest writes, and each QEMU sees that, except one that it has left.
     fn work(&mut self) {
         let guest = self.clients[self.running].as_mut().unwrap();
         (0..3).for_each(|piece| self.image.scribble(guest, piece * BLOCK + SECTOR, BLOCK));
+        if let Some(mut left) = self.clients[SOURCE].take_if(|_| self.running == DESTINATION) {
+            assert_only_errors(&mut left);
+        }
         for client in self.clients.iter_mut().flatten() {
             assert_same(&client.read(0, MIB).unwrap(), &self.image[..MIB], "the disk");
         }
@@ -105,7 +136,8 @@ impl Migration<'_> {
             } else {
                 self.cluster.kill(&[node])
             }
-            let was_connected = self.clients[node].take().is_some();
+            let was_connected =
+                self.clients[node].take().is_some() || (node == SOURCE && self.running == DESTINATION);
             if let Some(other) = &mut self.clients[1 - node] {
                 assert_same(&other.read(0, MIB).unwrap(), &self.image[..MIB], "the disk, with a node away");
             }
@@ -121,23 +153,23 @@ impl Migration<'_> {
 fn migrate_through_restarts(is_clean: bool, is_called_off: bool) {
     let mut cluster = Cluster::start(6);
     cluster.run("disk create vm --size 8M");
-    let (export, image) = (cluster.attach("vm", SOURCE, ""), Image::zeros(SIZE));
-    let mut vm = Migration { cluster: &mut cluster, export, image, clients: [None, None], running: SOURCE };
+    let (exports, image) = ([cluster.attach("vm", SOURCE, ""), String::new()], Image::zeros(SIZE));
+    let mut vm = Migration { cluster: &mut cluster, exports, image, clients: [None, None], running: SOURCE };
     vm.connect(SOURCE);
     vm.restart_each_node(is_clean);
-    vm.cluster.run("disk migrate vm --to n1");
+    vm.exports[DESTINATION] = vm.cluster.migrate("vm", DESTINATION, "");
     vm.restart_each_node(is_clean);
     vm.connect(DESTINATION);
     vm.restart_each_node(is_clean);
-    vm.running = DESTINATION;
+    let (stays, goes) = if is_called_off { (SOURCE, DESTINATION) } else { (DESTINATION, SOURCE) };
+    vm.running = stays;
     vm.restart_each_node(is_clean);
 
-    let (stays, goes) = if is_called_off { (SOURCE, DESTINATION) } else { (DESTINATION, SOURCE) };
-    (vm.running, vm.clients[goes]) = (stays, None);
+    vm.clients[goes] = None;
     vm.restart_each_node(is_clean);
     vm.cluster.run(&format!("disk detach vm --node n{goes}"));
     vm.restart_each_node(is_clean);
-    assert_ended(vm.cluster, &[goes], &vm.export);
+    assert_ended(vm.cluster, &[goes], &vm.exports[goes]);
 }
 
 #[test]
@@ -146,7 +178,7 @@ fn a_migration_survives_a_crash_of_each_node_at_every_step() {
 }
 
 #[test]
-fn a_writeback_migration_survives_a_restart_of_each_node_at_every_step_and_is_called_off_at_the_last() {
+fn a_migration_survives_a_restart_of_each_node_at_every_step_and_is_called_off_at_the_last() {
     migrate_through_restarts(true, true);
 }
 
@@ -154,16 +186,22 @@ fn a_writeback_migration_survives_a_restart_of_each_node_at_every_step_and_is_ca
 fn either_node_carries_on_while_the_other_is_paused() {
     let mut cluster = Cluster::start(7);
     cluster.run("disk create vm --size 8M");
-    let (export, mut image) = (cluster.attach("vm", SOURCE, ""), Image::zeros(SIZE));
-    cluster.run("disk migrate vm --to n1");
-    let mut clients = [SOURCE, DESTINATION].map(|node| cluster.connect(node, &export));
-    for paused in [SOURCE, DESTINATION] {
-        image.scribble(&mut clients[paused], 0, 2 * MIB);
-        cluster.freeze(&[paused]);
-        assert_same(&clients[1 - paused].read_all(), &image, "the disk while its writer is paused");
-        image.scribble(&mut clients[1 - paused], 0, MIB);
-        cluster.thaw(&[paused]);
-        image.scribble(&mut clients[paused], 4 * MIB, BLOCK);
-        assert_same(&clients[paused].read_all(), &image, "the disk through the node that was paused");
-    }
+    let (mut source, mut image) =
+        (cluster.connect(SOURCE, &cluster.attach("vm", SOURCE, "")), Image::zeros(SIZE));
+    let mut destination = cluster.connect(DESTINATION, &cluster.migrate("vm", DESTINATION, ""));
+    image.scribble(&mut source, 0, 2 * MIB);
+    assert_same(&destination.read_all(), &image, "the disk at its destination");
+    cluster.freeze(&[DESTINATION]);
+    image.scribble(&mut source, 0, MIB);
+    cluster.thaw(&[DESTINATION]);
+    assert_same(&destination.read_all(), &image, "the disk through the node that was paused");
+
+    image.scribble(&mut source, 0, 2 * MIB);
+    cluster.freeze(&[SOURCE]);
+    assert_same(&destination.read_all(), &image, "the disk while its writer is paused");
+    image.scribble(&mut destination, 0, MIB);
+    cluster.thaw(&[SOURCE]);
+    assert!(source.write(4 * MIB, &pattern(BLOCK)).is_err(), "the source wrote after its destination");
+    assert_only_errors(&mut source);
+    assert_same(&destination.read_all(), &image, "the disk after the source has woken");
 }

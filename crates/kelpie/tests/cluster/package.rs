@@ -269,8 +269,9 @@ fn no_local_user_can_take_a_packaged_nodes_port_while_it_is_away() {
     let host = Host::new(&cluster, "--mount --net");
     host.install();
     host.run("ip link set lo up; adduser --system --group --no-create-home stranger");
-    host.run("sed -i 's/^#vm-nbd/vm-nbd/' /etc/kelpie/kelpie.toml");
-    let [listen, api, vm_nbd] = ["listen", "api", "#vm-nbd"].map(|key| {
+    let nbd = SETTINGS.split_once("add \"0.0.0.0:").unwrap().1.split_once('"').unwrap().0;
+    host.run(&format!(r#"sed -i 's/^nbd = ./&"0.0.0.0:{nbd}", /' /etc/kelpie/kelpie.toml"#));
+    let [listen, api] = ["listen", "api"].map(|key| {
         let line = SETTINGS.lines().find(|line| line.starts_with(&format!("{key} = "))).unwrap();
         line.split([':', '"']).nth(2).unwrap()
     });
@@ -281,7 +282,7 @@ fn no_local_user_can_take_a_packaged_nodes_port_while_it_is_away() {
     take("7401", "tcp").exits(0);
 
     for _ in 0..2 {
-        for (port, protocol) in [(listen, "tcp"), (listen, "udp"), (api, "tcp"), (vm_nbd, "tcp")] {
+        for (port, protocol) in [(listen, "tcp"), (listen, "udp"), (api, "tcp"), (nbd, "tcp")] {
             let outcome = take(port, protocol);
             assert_ne!(outcome.code, Some(0), "a stranger took {protocol} port {port}");
             outcome.says("Permission denied");

@@ -21,24 +21,51 @@ fn start_with_socket() -> (Cluster, PathBuf, TempDir) {
     (cluster.launch(), sockets.path().join("vms/vm"), sockets)
 }
 
-/// The export of a disk that is migrating from n0 to n1.
-fn begin_migration(cluster: &Cluster, flags: &str) -> (String, Image) {
+/// The exports at n0 and n1 of a disk that is migrating from the one to the other.
+fn begin_migration(cluster: &Cluster, flags: &str) -> ([String; 2], Image) {
     let image = cluster.fill("vm", SIZE);
-    let export = cluster.attach("vm", 0, flags);
-    cluster.run("disk migrate vm --to n1");
-    (export, image)
+    ([cluster.attach("vm", 0, flags), cluster.migrate("vm", 1, "")], image)
 }
 
-/// Returns once n0 has done all that it will with its last connection.
-fn assert_unharmed(cluster: &Cluster, export: &str, mut new: Client, image: &Image) {
-    drop(eventually("n0 to close its connection", || cluster.try_connect(0, export)));
+/// Returns once n0 has done all that it will with its last connection. Until then it isn't detached without force.
+fn assert_unharmed(cluster: &Cluster, mut new: Client, image: &Image) {
+    until(
+        "n0 to close its connection",
+        || cluster.try_run("disk detach vm --node n0"),
+        |it| it.code == Some(0),
+    );
     assert_same(&new.read_all(), image, "the disk after the old write came through");
+}
+
+/// The old QEMU tries its export again, at whatever has this node's NBD address.
+#[track_caller]
+fn assert_kept_out(cluster: &Cluster, node: usize, export: &str, new: &mut Client, image: &Image) {
+    let try_write = || cluster.try_connect(node, export).map(|mut old| old.write(0, &[7; BLOCK]));
+    let is_final = |why: &String| why.contains("has been ended");
+    let outcome = until("the old QEMU's answer", try_write, |it| it.as_ref().err().is_none_or(is_final));
+    assert_same(&new.read_all(), image, "the disk after the old QEMU's next try");
+    assert!(outcome.is_err(), "the old QEMU was let in");
+}
+
+/// n0 dies and is detached by force, and the VM writes at n1. Gives n0's export, and the VM's connection.
+fn force_out(cluster: &mut Cluster, flags: &str) -> (String, Client, Image) {
+    let ([old, export], mut image) = begin_migration(cluster, flags);
+    cluster.kill(&[0]);
+    cluster.run("disk detach vm --node n0 --force");
+    let mut new = cluster.connect(1, &export);
+    image.scribble(&mut new, 0, BLOCK);
+    (old, new, image)
+}
+
+/// The command goes through that node, which is sure to know of itself.
+fn migrate_to(cluster: &Cluster, node: usize) -> String {
+    cluster.via(node, &format!("disk migrate vm --to n{node}"))["export"].as_str().unwrap().into()
 }
 
 #[test]
 fn a_write_left_in_a_paused_nodes_socket_never_lands_on_one_through_the_other_node() {
     let (mut cluster, path, _sockets) = start_with_socket();
-    let (export, mut image) = begin_migration(&cluster, &format!("--socket {}", path.display()));
+    let ([_, export], mut image) = begin_migration(&cluster, &format!("--socket {}", path.display()));
     let mut old = Client::connect_unix(&path, "").unwrap();
     image.scribble(&mut old, 0, BLOCK);
     cluster.freeze(&[0]);
@@ -54,7 +81,7 @@ fn a_write_left_in_a_paused_nodes_socket_never_lands_on_one_through_the_other_no
     let mut new = cluster.connect(1, &export);
     image.scribble(&mut new, 0, BLOCK);
     cluster.thaw(&[0]);
-    assert_unharmed(&cluster, &export, new, &image);
+    assert_unharmed(&cluster, new, &image);
 }
 
 /// The network delivers a client's write to n0 after it has gone, and nothing else.
@@ -63,10 +90,10 @@ fn delay_write(meanwhile: fn(&mut Client, &mut Image)) {
         let cluster = Cluster::plan(5, &[]);
         cluster.shell("ip link set lo up");
         let cluster = cluster.launch();
-        let (export, mut image) = begin_migration(&cluster, "");
-        let mut old = cluster.connect(0, &export);
+        let (exports, mut image) = begin_migration(&cluster, "");
+        let mut old = cluster.connect(0, &exports[0]);
         image.scribble(&mut old, 0, BLOCK);
-        let mut new = cluster.connect(1, &export);
+        let mut new = cluster.connect(1, &exports[1]);
         meanwhile(&mut new, &mut image);
 
         // A client that hears nothing acknowledges nothing, and sends no reset.
@@ -74,7 +101,7 @@ fn delay_write(meanwhile: fn(&mut Client, &mut Image)) {
         let chain = format!("chain c {{ type filter hook input priority 0; tcp dport {port} drop; }}");
         cluster.shell(&format!("nft 'table ip t {{ {chain}; }}'"));
         old.send(Command::Write, 0, BLOCK, &pattern(BLOCK)).unwrap();
-        assert_unharmed(&cluster, &export, new, &image);
+        assert_unharmed(&cluster, new, &image);
         // Or dropping it would wait to hear from the node.
         old.stream.shutdown(Shutdown::Both).unwrap();
     });
@@ -94,9 +121,9 @@ fn a_delayed_write_never_changes_what_the_other_node_has_read_through_this_one()
 fn a_live_clients_long_writes_are_carried_out_though_the_other_node_keeps_reading() {
     let cluster = Cluster::start(5);
     cluster.run("disk create vm --size 32M");
-    let (export, mut image) = (cluster.attach("vm", 0, ""), Image::zeros(32 * MIB));
-    cluster.run("disk migrate vm --to n1");
-    let [mut source, mut destination] = [0, 1].map(|node| cluster.connect(node, &export));
+    let exports = [cluster.attach("vm", 0, ""), cluster.migrate("vm", 1, "")];
+    let [mut source, mut destination] = [0, 1].map(|node| cluster.connect(node, &exports[node]));
+    let mut image = Image::zeros(32 * MIB);
     thread::scope(|threads| {
         let writing = threads.spawn(|| (0..3).for_each(|_| image.scribble(&mut source, 0, 32 * MIB)));
         while !writing.is_finished() {
@@ -107,43 +134,30 @@ fn a_live_clients_long_writes_are_carried_out_though_the_other_node_keeps_readin
 }
 
 #[test]
-fn a_node_that_was_detached_by_force_serves_the_export_again_only_on_the_operators_word() {
+fn a_node_that_was_detached_by_force_gets_a_new_export_and_never_serves_the_old() {
     let mut cluster = Cluster::start(5);
-    let (export, mut image) = begin_migration(&cluster, "--owner uuid");
-    cluster.kill(&[0]);
-    cluster.run("disk detach vm --node n0 --force");
-    let mut new = cluster.connect(1, &export);
-    image.scribble(&mut new, 0, BLOCK);
+    let (old, mut new, mut image) = force_out(&mut cluster, "--owner uuid");
     cluster.revive(&[0]);
-
-    // Neither a detach that changes nothing nor another migration shows that n0's QEMU has stopped.
     for line in ["detach vm --node n0", "migrate vm --to n2", "detach vm --node n2"] {
         cluster.run(&format!("disk {line}"));
     }
-    let refusal = cluster.try_run("disk migrate vm --to n0").exits(1);
-    refusal.says("n0 was detached by force").says("has been stopped, and add --force");
     cluster.try_run("disk attach vm --node n0 --owner uuid").exits(1);
-    assert_ended(&cluster, &[0], &export);
-    assert_same(&new.read_all(), &image, "the disk after the refusal");
+    assert_ended(&cluster, &[0], &old);
 
-    for line in ["disk migrate vm --to n0 --force", "disk migrate vm --to n0"] {
-        assert_eq!(cluster.run(line)["export"], export);
-    }
+    let export = migrate_to(&cluster, 0);
+    assert_eq!(migrate_to(&cluster, 0), export);
+    assert_kept_out(&cluster, 0, &old, &mut new, &image);
     let mut back = cluster.connect(0, &export);
     image.scribble(&mut back, MIB, BLOCK);
-    assert_same(&back.read_all(), &image, "the disk after the advice");
+    assert_same(&back.read_all(), &image, "the disk after its return");
 }
 
 /// Only its NBD address stays the same, which no epoch has.
 #[test]
-fn a_host_that_was_detached_by_force_gets_no_part_unasked_under_another_name() {
+fn a_host_that_was_detached_by_force_keeps_its_old_qemu_out_under_another_name() {
     for (is_new, is_removed) in [(true, true), (true, false), (false, false)] {
         let mut cluster = Cluster::start(6);
-        let (export, mut image) = begin_migration(&cluster, "");
-        cluster.kill(&[0]);
-        cluster.run("disk detach vm --node n0 --force");
-        let mut new = cluster.connect(1, &export);
-        image.scribble(&mut new, 0, BLOCK);
+        let (old, mut new, image) = force_out(&mut cluster, "");
         if is_removed {
             cluster.run("member remove n0");
         }
@@ -158,112 +172,67 @@ fn a_host_that_was_detached_by_force_gets_no_part_unasked_under_another_name() {
         let status = || cluster.try_via(heir, "status").stdout;
         until("its epoch to have its address", status, |status| status.contains(&address));
 
-        let migrate = format!("disk migrate vm --to n{heir}");
-        let outcome = cluster.try_via(heir, &migrate);
-        if let Ok(mut old) = cluster.try_connect(0, &export) {
-            old.write(0, &[7; BLOCK]).unwrap();
-        }
-        assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
-        outcome.exits(1).says("n0 was detached by force").says("has been stopped, and add --force");
-
-        // The operator's word holds while that part lasts.
-        for line in [format!("{migrate} --force"), migrate] {
-            cluster.via(heir, &line);
-        }
+        let export = migrate_to(&cluster, heir);
+        assert_kept_out(&cluster, 0, &old, &mut new, &image);
         cluster.assert_holds(heir, &export, &image);
     }
 }
 
 #[test]
-fn forcing_a_migration_to_a_node_that_is_about_to_move_does_not_vouch_for_its_old_host() {
+fn a_migration_to_a_node_that_is_about_to_move_lets_no_old_qemu_in_at_its_old_host() {
     let mut cluster = Cluster::start(5);
-    let (export, mut image) = begin_migration(&cluster, "");
-    cluster.kill(&[0]);
-    cluster.run("disk detach vm --node n0 --force");
-    let mut new = cluster.connect(1, &export);
-    image.scribble(&mut new, 0, BLOCK);
-    cluster.run("disk migrate vm --to n0 --force");
+    let (old, mut new, image) = force_out(&mut cluster, "");
+    let export = cluster.migrate("vm", 0, "");
     let (heir, old_address) = (cluster.plan_node(), cluster.flag(0, "nbd").to_owned());
-    cluster.set_flag(0, "nbd", cluster.flag(heir, "nbd").to_owned());
     cluster.set_flag(heir, "nbd", old_address);
     cluster.readdress(0);
     cluster.revive(&[0, heir]);
     cluster.await_ok();
-    cluster.via(0, "disk migrate vm --to n0 --force");
+    assert_eq!(migrate_to(&cluster, 0), export);
     cluster.assert_holds(0, &export, &image);
     cluster.via(0, "disk detach vm --node n0");
 
-    let migrate = format!("disk migrate vm --to n{heir}");
-    let outcome = cluster.try_via(heir, &migrate);
-    if let Ok(mut old) = cluster.try_connect(heir, &export) {
-        old.write(0, &[7; BLOCK]).unwrap();
+    let last = migrate_to(&cluster, heir);
+    for earlier in [old, export] {
+        assert_kept_out(&cluster, heir, &earlier, &mut new, &image);
     }
-    assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
-    outcome.exits(1).says("n0 was detached by force");
-    cluster.via(heir, &format!("{migrate} --force"));
-    cluster.assert_holds(heir, &export, &image);
+    cluster.assert_holds(heir, &last, &image);
 }
 
 #[test]
-fn forcing_a_migration_to_a_new_host_does_not_vouch_for_one_that_was_detached_by_force() {
+fn a_migration_to_a_new_host_and_then_to_one_that_was_detached_by_force_lets_no_old_qemu_in() {
     let mut cluster = Cluster::start(5);
-    let (export, mut image) = begin_migration(&cluster, "");
-    cluster.kill(&[0]);
-    cluster.run("disk detach vm --node n0 --force");
-    let mut new = cluster.connect(1, &export);
-    image.scribble(&mut new, 0, BLOCK);
+    let (old, mut new, image) = force_out(&mut cluster, "");
     let newcomer = cluster.plan_node();
     cluster.revive(&[0, newcomer]);
     cluster.await_ok();
-    cluster.via(newcomer, &format!("disk migrate vm --to n{newcomer} --force"));
+    migrate_to(&cluster, newcomer);
     cluster.via(newcomer, &format!("disk detach vm --node n{newcomer}"));
 
-    let outcome = cluster.try_run("disk migrate vm --to n0");
-    if let Ok(mut old) = cluster.try_connect(0, &export) {
-        old.write(0, &[7; BLOCK]).unwrap();
-    }
-    assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
-    outcome.exits(1).says("n0 was detached by force");
-    cluster.run("disk migrate vm --to n0 --force");
+    let export = migrate_to(&cluster, 0);
+    assert_kept_out(&cluster, 0, &old, &mut new, &image);
     cluster.assert_holds(0, &export, &image);
 }
 
-/// It tries n0's address until it has written there, or has been refused for n0's sake.
-fn await_old_qemus_answer(cluster: &Cluster, export: &str) {
-    let try_write = || cluster.try_connect(0, export).map(|mut old| old.write(0, &[7; BLOCK]).unwrap());
-    let is_advised = |why: &String| why.contains("n0 was detached by force");
-    until("the old QEMU to be answered", try_write, |outcome| outcome.as_ref().err().is_none_or(is_advised))
-        .unwrap_or_default();
-}
-
 #[test]
-fn a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_serves_it_only_on_the_operators_word() {
+fn a_node_that_has_a_part_and_then_moves_to_a_detached_host_serves_its_own_export_alone() {
     for is_forced_out in [true, false] {
         let mut cluster = Cluster::start(6);
-        let (export, mut image) = begin_migration(&cluster, "");
+        let ([old, export], mut image) = begin_migration(&cluster, "");
         cluster.run(&format!("disk detach vm --node n0 {}", if is_forced_out { "--force" } else { "" }));
         cluster.kill(&[0]);
         let mut new = cluster.connect(1, &export);
         image.scribble(&mut new, 0, BLOCK);
-        cluster.run("disk migrate vm --to n5");
+        let own = cluster.migrate("vm", 5, "");
         cluster.stop(5);
         cluster.readdress(5);
         cluster.set_flag(5, "nbd", cluster.flag(0, "nbd").to_owned());
         cluster.revive(&[5]);
 
-        if is_forced_out {
-            await_old_qemus_answer(&cluster, &export);
-            assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
-            cluster.try_via(5, "disk migrate vm --to n5").exits(1).says("has been stopped, and add --force");
-            cluster.via(5, "disk migrate vm --to n5 --force");
-        } else {
-            // It may as well have moved to n1's host. That is all that it fears, so no force is needed.
-            let refusal = || cluster.try_connect(5, &export).err().expect("it served unasked");
-            let why = until("its refusal", refusal, |why| why.contains("`kelpie disk migrate`"));
-            assert!(why.contains("node n1 was") && !why.contains("node n0"), "{why}");
-            cluster.via(5, "disk migrate vm --to n5");
+        for other in [old, export] {
+            assert_kept_out(&cluster, 0, &other, &mut new, &image);
         }
-        let mut moved = eventually("the VM to get in", || cluster.try_connect(5, &export));
+        let mut moved = eventually("the VM to get in", || cluster.try_connect(5, &own));
         assert_same(&moved.read_all(), &image, "the disk at the node that has moved");
     }
 }
@@ -271,17 +240,12 @@ fn a_node_that_has_a_part_and_then_moves_to_a_forced_out_host_serves_it_only_on_
 #[test]
 fn a_node_that_has_a_part_and_then_takes_a_forced_out_hosts_address_does_not_let_its_qemu_in() {
     let mut cluster = Cluster::start(6);
-    let (export, mut image) = begin_migration(&cluster, "");
-    cluster.kill(&[0]);
-    cluster.run("disk detach vm --node n0 --force");
-    let mut new = cluster.connect(1, &export);
-    image.scribble(&mut new, 0, BLOCK);
-    cluster.run("disk migrate vm --to n5");
+    let (old, mut new, image) = force_out(&mut cluster, "");
+    cluster.migrate("vm", 5, "");
     cluster.stop(5);
     cluster.set_flag(5, "nbd", cluster.flag(0, "nbd").to_owned());
     cluster.revive(&[5]);
-    await_old_qemus_answer(&cluster, &export);
-    assert_same(&new.read_all(), &image, "the disk after the old QEMU's next try");
+    assert_kept_out(&cluster, 0, &old, &mut new, &image);
 }
 
 #[test]
@@ -299,8 +263,7 @@ fn a_process_that_was_away_from_its_socket_for_a_detach_is_not_let_in_by_a_later
         }
         drop(old);
         cluster.run("disk detach vm --node n0");
-        cluster.try_run(&format!("disk migrate vm --to n0 {socket}")).exits((!has_finished).into());
-        cluster.run(&format!("disk migrate vm --to n0 {socket} --force"));
+        cluster.migrate("vm", 0, &socket);
         assert_eq!(Client::connect_unix(&path, "").is_ok(), has_finished);
     }
 }
@@ -308,18 +271,31 @@ fn a_process_that_was_away_from_its_socket_for_a_detach_is_not_let_in_by_a_later
 #[test]
 fn a_qemu_that_closed_its_connection_to_make_another_is_not_let_in_by_a_later_migration() {
     let cluster = Cluster::start(5);
-    let (export, mut image) = begin_migration(&cluster, "");
-    let mut old = cluster.connect(0, &export);
+    let (exports, mut image) = begin_migration(&cluster, "");
+    let mut old = cluster.connect(0, &exports[0]);
     image.scribble(&mut old, 0, BLOCK);
     old.stream.shutdown(Shutdown::Write).unwrap();
     std::io::copy(&mut old.stream, &mut std::io::sink()).unwrap();
-    let mut new = cluster.connect(1, &export);
+    let mut new = cluster.connect(1, &exports[1]);
     image.scribble(&mut new, 0, BLOCK);
     cluster.run("disk detach vm --node n0");
-    let outcome = cluster.try_run("disk migrate vm --to n0");
-    if let Ok(mut old) = cluster.try_connect(0, &export) {
-        old.write(0, &[7; BLOCK]).unwrap();
+    migrate_to(&cluster, 0);
+    assert_kept_out(&cluster, 0, &exports[0], &mut new, &image);
+}
+
+#[test]
+fn a_vm_migrates_there_and_back_without_force_though_each_source_is_ended_with_sigkill() {
+    let cluster = Cluster::start(5);
+    cluster.run("disk create vm --size 4M");
+    let open = |node, export: String| QemuIo::open(&["-f", "raw", &cluster.url(node, &export)]);
+    let mut source = open(0, cluster.attach("vm", 0, ""));
+    assert!(source.is_served("write -P 1 0 4k"));
+    for (round, (from, to)) in (1..).zip([(0, 1), (1, 0), (0, 1)]) {
+        let mut destination = open(to, cluster.migrate("vm", to, ""));
+        assert!(destination.is_served(&format!("read -P {round} 0 4k")));
+        assert!(destination.is_served(&format!("write -P {} 0 4k", round + 1)));
+        drop(std::mem::replace(&mut source, destination));
+        cluster.run(&format!("disk detach vm --node n{from}"));
     }
-    assert_same(&new.read_all(), &image, "the disk after a detached QEMU's next try");
-    outcome.exits(1).says("has been stopped, and add --force");
+    assert!(source.is_served("read -P 4 0 4k"));
 }

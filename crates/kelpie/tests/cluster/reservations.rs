@@ -133,6 +133,19 @@ fn the_commands_do_what_they_say_and_never_show_the_token() {
     }
 }
 
+#[test]
+fn a_disk_keeps_its_outage_setting_until_another_is_given() {
+    let cluster = Cluster::start(3);
+    cluster.run("disk create vm --size 1M");
+    let outage_after = |line: &str| cluster.run(&format!("disk {line}"))["outage"].clone();
+    assert_eq!(outage_after("attach vm --node n0"), "fail");
+    assert_eq!(outage_after("attach vm --node n0 --force --outage wait"), "wait");
+    assert_eq!(outage_after("attach vm --node n1 --force"), "wait");
+    cluster.run("disk detach vm --node n1");
+    assert_eq!(outage_after("attach vm --node n2"), "wait");
+    assert_eq!(outage_after("attach vm --node n0 --force --outage fail"), "fail");
+}
+
 /// A VM's node dies with a write unanswered, and the VM is started again at n1 while the old QEMU lives on.
 /// Returns the old export and the new one.
 fn replace_vm(cluster: &mut Cluster) -> (String, String) {

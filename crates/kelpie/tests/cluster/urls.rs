@@ -1,59 +1,14 @@
 //! `kelpie disk url`, with the tools that reconnect by themselves.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::Write;
 use std::net::Shutdown;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
-use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::mpsc;
 use std::thread;
 
 use crate::harness::nbd::Client;
 use crate::harness::*;
-
-/// A `qemu-io` that stays open between commands. It is ended with SIGKILL.
-struct Qemu {
-    process: Child,
-    output: BufReader<ChildStdout>,
-}
-
-impl Qemu {
-    fn open(arguments: &[&str]) -> Self {
-        let mut command = Command::new("qemu-io");
-        let mut process =
-            command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-        Self { output: BufReader::new(process.stdout.take().unwrap()), process }
-    }
-
-    /// Whether a `read` or `write` was served. A read of other data than its pattern panics.
-    #[track_caller]
-    fn is_served(&mut self, command: &str) -> bool {
-        writeln!(self.process.stdin.as_mut().unwrap(), "{command}").unwrap();
-        loop {
-            let mut line = String::new();
-            assert_ne!(self.output.read_line(&mut line).unwrap(), 0, "qemu-io has ended");
-            assert!(!line.contains("Pattern verification failed"), "`{command}` read other data");
-            if line.contains("failed") || line.contains("ops/sec") {
-                return !line.contains("failed");
-            }
-        }
-    }
-
-    /// It reconnects at each request, though the first after a break may fail without a try.
-    #[track_caller]
-    fn assert_never_served(&mut self, command: &str) {
-        for _ in 0..5 {
-            assert!(!self.is_served(command), "`{command}` was served");
-            thread::sleep(std::time::Duration::from_millis(300));
-        }
-    }
-}
-
-impl Drop for Qemu {
-    fn drop(&mut self) {
-        let _ = self.process.kill().and_then(|()| self.process.wait());
-    }
-}
 
 /// Stands for the network between a client and a node's Unix socket. Gives the node's end of each connection, to break.
 fn forward(from: &Path, to: &Path) -> mpsc::Receiver<UnixStream> {
@@ -183,7 +138,7 @@ fn a_reader_that_reconnects_never_gets_a_later_snapshot_of_the_same_name() {
         let mut rig = Breakable::start();
         rig.write(0x11);
         rig.cluster.run("snapshot create vm@s");
-        let mut qemu = Qemu::open(&["-r", "-f", "raw", &rig.url("vm@s")]);
+        let mut qemu = QemuIo::open(&["-r", "-f", "raw", &rig.url("vm@s")]);
         assert!(qemu.is_served("read -P 0x11 0 4k"));
         rig.break_link();
         until("it to reconnect to its own snapshot", || qemu.is_served("read -P 0x11 0 4k"), |&is| is);
@@ -204,7 +159,7 @@ fn a_reader_that_reconnects_never_gets_a_later_snapshot_of_the_same_name() {
 #[test]
 fn a_writer_that_reconnects_is_served_until_another_has_had_the_disk_and_never_again() {
     let rig = Breakable::start();
-    let mut qemu = Qemu::open(&["-f", "raw", &rig.url("vm")]);
+    let mut qemu = QemuIo::open(&["-f", "raw", &rig.url("vm")]);
     assert!(qemu.is_served("write -P 1 0 4k"));
     rig.break_link();
     until("it to reconnect", || qemu.is_served("write -P 2 0 4k"), |&is| is);
@@ -227,7 +182,7 @@ fn a_tool_that_is_killed_amid_writes_leaves_the_disk_to_the_next_and_none_of_its
     let cluster = Cluster::start(5);
     cluster.run("disk create vm --size 32M");
     for next_node in [0, 1] {
-        let mut qemu = Qemu::open(&["-f", "raw", &cluster.url(0, "vm")]);
+        let mut qemu = QemuIo::open(&["-f", "raw", &cluster.url(0, "vm")]);
         assert!(qemu.is_served("write -P 1 0 4k"));
         let before = cluster.metric(0, "guest_written_bytes_total");
         for nth in 0..256 {

@@ -247,6 +247,12 @@ impl Cluster {
         self.run(&format!("disk attach {disk} --node n{node} {flags}"))["export"].as_str().unwrap().into()
     }
 
+    /// Gives a node a part in a reservation, and returns its export.
+    #[track_caller]
+    pub fn migrate(&self, disk: &str, node: usize, flags: &str) -> String {
+        self.run(&format!("disk migrate {disk} --to n{node} {flags}"))["export"].as_str().unwrap().into()
+    }
+
     /// Connects as a new VM, by a reservation that ends any earlier one.
     #[track_caller]
     pub fn connect_reserved(&self, node: usize, disk: &str) -> Client {

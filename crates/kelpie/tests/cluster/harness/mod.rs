@@ -9,6 +9,7 @@ mod faults;
 mod load;
 pub mod nbd;
 pub mod network;
+mod qemu_io;
 
 use std::fmt::Debug;
 use std::time::{Duration, Instant};
@@ -19,6 +20,7 @@ pub use data::{Image, assert_same, compare, pattern};
 pub use device::Device;
 pub use faults::FailingCall;
 pub use load::Load;
+pub use qemu_io::QemuIo;
 
 pub const SECTOR: usize = 512;
 pub const BLOCK: usize = 4096;
