@@ -59,7 +59,7 @@ Reading the position from the catalog or the keepers would need no writer at all
 ## How it was checked
 
 - The model has three URLs at two nodes, a reservation, and takeovers that keep any prefix of what is uncommitted: 119,071 states. It shares no code with the product, and was written after it.
-- `crates/sim/tests/sim/urls.rs` has a script for each way to end, and 40 random schedules in which tools keep their old URLs while nodes are killed, paused and cut off. With the rule switched off (`ReviveUrls`), they fail.
+- `crates/sim/tests/sim/urls.rs` has a script for each way to end, and 40 random schedules in which tools keep their old URLs while nodes are killed, paused and cut off. One run of those had 190 reopenings and 133 refusals of dead URLs. With the rule switched off (`ReviveUrls`), they fail.
 - Every scripted test and every seed of the simulator now opens its disks by URLs, as do the tests of real processes.
 - `crates/kelpie/tests/cluster/urls.rs` breaks a real `qemu-io`'s link, and lets it reconnect before and after it has been replaced.
 

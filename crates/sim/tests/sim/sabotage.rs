@@ -60,9 +60,11 @@ seeds_catch! {
 #[test]
 fn revive_urls() {
     script_catches(Rule::ReviveUrls, WRONG, crate::urls::a_url_ends_for_ever_once_another_has_had_the_disk);
-    script_catches(Rule::ReviveUrls, WRONG, || {
-        crate::urls::take_turns_under_faults(0..4, &mut Default::default())
-    });
+    script_catches(
+        Rule::ReviveUrls,
+        WRONG,
+        crate::urls::under_random_faults_a_replaced_url_never_comes_back_and_no_other_ends,
+    );
 }
 
 /// An ordinary power cut keeps each unsynced write by chance, so a few are survived. The other kind never is.

@@ -258,7 +258,7 @@ struct Tool {
 }
 
 #[derive(Default)]
-pub struct Tally {
+struct Tally {
     reopened: u64,
     refused_as_dead: u64,
 }
@@ -356,14 +356,10 @@ fn tools_take_turns(seed: u64, tally: &mut Tally) {
     });
 }
 
-pub fn take_turns_under_faults(seeds: std::ops::Range<u64>, tally: &mut Tally) {
-    seeds.for_each(|seed| tools_take_turns(seed, tally));
-}
-
 #[test]
-fn under_random_faults_a_replaced_url_never_comes_back_and_no_other_ends() {
+pub fn under_random_faults_a_replaced_url_never_comes_back_and_no_other_ends() {
     let mut tally = Tally::default();
-    take_turns_under_faults(0..40, &mut tally);
+    (0..40).for_each(|seed| tools_take_turns(seed, &mut tally));
     println!("{} reopenings, and {} refusals of dead URLs", tally.reopened, tally.refused_as_dead);
     assert!(tally.reopened >= 40 && tally.refused_as_dead >= 40, "the schedules test too little");
 }
