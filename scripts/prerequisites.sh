@@ -9,6 +9,7 @@ TEST_PACKAGES=(
     libvirt0 libxml2-utils                              # libvirt's schema, for the documented XML
     bzip2 xz-utils zstd                                 # images to import, and released folders
     python3-venv                                        # the linters of Python
+    systemd                                             # the package's units, and relays on sockets
     chromium nodejs                                     # the dashboard
 )
 
