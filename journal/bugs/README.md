@@ -2,7 +2,7 @@
 
 One file for each: how it showed, its cause, its fix and what that cost, and the tests that show it. Bugs 1 to 86 were known at 6fbfada, and are numbered worst first. The others were found since, and their numbers have gaps.
 
-Each bug that isn't fixed is among the README's [known issues](../../README.md#known-issues), and has a test that is expected to fail: search for `Known issue: bug`.
+Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md), and has a test that is expected to fail: search for `Known issue: bug`.
 [The leads](../leads.md) are suspicions that nobody has yet shown or ruled out.
 
 | Bug | What a user sees | |
@@ -31,12 +31,12 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [22](22-dismissal-forgets-losses.md) | `dismiss-loss` during an ordinary repair lets the last copy be removed without a word | fixed |
 | [23](23-migration-repeats-a-write.md) | A vhost-user migration that ends while the source's node is away repeats a saved write | fixed |
 | [24](24-old-qemu-writes-again.md) | After a migration, the source's finished QEMU overwrites what the guest has saved since | fixed |
-| [25](25-migration-forgets-reads.md) | A restart of the source's node leaves the reads that it had answered out of the migration | **partly fixed** |
+| [25](25-migration-forgets-reads.md) | A restart of the source's node leaves the reads that it had answered out of the migration | fixed |
 | [26](26-reads-before-the-dirty-log.md) | After a restart in mid-migration, reads are served before QEMU has sent its dirty log | fixed |
 | [27](27-unseen-process.md) | A node that can't see its clients in /proc gives a replaced VM its successor's disk | fixed |
 | [28](28-suspend-hides-a-loss.md) | A guest's suspend is taken for a reboot, and its fsync succeeds over a lost write | fixed |
 | [29](29-migration-hides-lost-writes.md) | Under a bare name, migration hides lost `writeback` writes | fixed |
-| [30](30-bare-names.md) | Under a bare name, a replaced QEMU that reconnects overwrites saved data, and a flush succeeds over a lost write | **partly fixed** |
+| [30](30-bare-names.md) | Under a bare name, a replaced QEMU that reconnects overwrites saved data, and a flush succeeds over a lost write | fixed |
 | [31](31-slow-keepers-cost-a-gateway-its-disk.md) | A healthy gateway loses a bare-name disk when other nodes are slow | fixed |
 | [32](32-snapshot-fences-cut-off-client.md) | A snapshot costs a cut-off bare-name guest its answered writes, and its disk | fixed |
 | [33](33-replaced-gateway-answers-writes.md) | A replaced gateway whose clock stopped answers `writeback` writes | fixed |
@@ -60,8 +60,8 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [51](51-unreadable-log-tail.md) | One unreadable sector in one mirror keeps a store from ever opening | fixed |
 | [52](52-hung-drive-blocks-restart.md) | With one drive hung in a flush, a node can't be stopped or restarted | **partly fixed** |
 | [53](53-failed-start-hangs-guests.md) | A node that keeps failing to start hangs its running vhost-user guests for ever | fixed |
-| [54](54-restart-during-a-reboot.md) | A node's restart while a guest reboots hangs that guest for ever | **partly fixed** |
-| [55](55-save-during-a-restart.md) | A VM that is saved during its node's restart can't be restored | **open** |
+| [54](54-restart-during-a-reboot.md) | A node's restart while a guest reboots hangs that guest for ever | fixed |
+| [55](55-save-during-a-restart.md) | A VM that is saved during its node's restart can't be restored | fixed |
 | [56](56-boot-before-network.md) | A host that boots before its network never starts its node | fixed |
 | [57](57-accept-loss-refused-beside-returned-node.md) | `accept-loss` is impossible while a node that was marked down runs again | fixed |
 | [58](58-low-limit-outlasts-resume.md) | After `recovery limit 20`, meant as `20M`, repair sleeps for 13 hours, even after `recovery resume` | fixed |
@@ -86,7 +86,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [77](77-outages-add-up.md) | With under 2 GiB free for the spool, short outages add up and fail writes early | **partly fixed** |
 | [78](78-deep-queue-is-late.md) | A deep NBD queue waits over 30 s | **partly fixed** |
 | [79](79-write-fails-in-last-challenge.md) | A bare-name write fails with no fault, during its last challenge | fixed |
-| [80](80-snapshot-refused-while-node-is-silent.md) | A snapshot or migration is refused while a reserved `writeback` disk's node is silent | **partly fixed** |
+| [80](80-snapshot-refused-while-node-is-silent.md) | A snapshot or migration is refused while a reserved `writeback` disk's node is silent | fixed |
 | [81](81-sick-bystander.md) | A sick bystander makes a move between healthy nodes take 10 to 20 s | fixed |
 | [82](82-export-of-a-long-hole.md) | `disk export` to a pipe always fails if a hole takes 120 s to write | fixed |
 | [83](83-bad-leaf-costs-drive.md) | One unreadable leaf takes its whole drive out of service | fixed |
@@ -96,10 +96,10 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [90](90-two-of-three-cut-off-and-given-up.md) | Two of three hosts that were given up while only cut off can fork the cluster | fixed |
 | [99](99-two-histories-on-surviving-holder.md) | After a salvage, copies can disagree with a holder that survived | fixed |
 | [108](108-lingering-descriptor.md) | A compromised QEMU freezes its node by sending it a socket that is slow to close | fixed |
-| [111](111-restart-strands-a-migration.md) | A node's restart at the end of a vhost-user migration leaves the guest stranded | **partly fixed** |
-| [112](112-suspended-guest-moves.md) | A guest that is moved while it is suspended has its fsync succeed over a lost write | **partly fixed** |
-| [113](113-snapshot-blocks-migration.md) | A VM that has a snapshot over vhost-user can't be migrated or saved | **open** |
-| [114](114-huge-pages-refused.md) | A VM with huge pages, or with its memory in a file, can't use vhost-user | **partly fixed** |
+| [111](111-restart-strands-a-migration.md) | A node's restart at the end of a vhost-user migration leaves the guest stranded | fixed |
+| [112](112-suspended-guest-moves.md) | A guest that is moved while it is suspended has its fsync succeed over a lost write | fixed |
+| [113](113-snapshot-blocks-migration.md) | A VM that has a snapshot over vhost-user can't be migrated or saved | fixed |
+| [114](114-huge-pages-refused.md) | A VM with huge pages, or with its memory in a file, can't use vhost-user | fixed |
 | [115](115-delete-under-a-silent-gateway.md) | A delete or rollback goes ahead under a bare name's client whose gateway is silent | fixed |
 | [116](116-command-skips-the-gateway.md) | A rollback goes ahead under a healthy client, if another command has just made it possible | fixed |
 | [117](117-late-answers-pass-for-silence.md) | A gateway whose round trips take 0.3 s loses its bare-name disk | fixed |
@@ -142,10 +142,10 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [165](165-no-room-for-inherited-tail.md) | A disk stops if a keeper is lost while no other host has room for its latest writes | **open** |
 | [166](166-too-many-opens-while-full.md) | After thousands of connections or commands on full drives, a disk can't be opened | **open** |
 | [167](167-pieces-need-room-to-be-read.md) | On full drives, blocks of an object that is in two pieces can't be read | fixed |
-| [175](175-qemu-fills-holes.md) | A compromised QEMU has its node allocate memory without limit | **open** |
+| [175](175-qemu-fills-holes.md) | A compromised QEMU has its node allocate memory without limit | fixed |
 | [176](176-many-processes-slow-the-node.md) | A compromised QEMU slows its node, by forking and connecting again and again | fixed |
 | [177](177-descriptors-left-unread.md) | A compromised QEMU keeps every other vhost-user guest of its node from starting its disk | fixed |
-| [178](178-slow-hole-freezes-node.md) | A compromised QEMU freezes its node by punching a hole in its guest's memory | **open** |
+| [178](178-slow-hole-freezes-node.md) | A compromised QEMU freezes its node by punching a hole in its guest's memory | fixed |
 | [185](185-takeovers-beside-a-slow-newcomer.md) | After two folders are lost, takeovers beside a slow drive can go on failing | fixed |
 | [186](186-slow-keeper-fills-its-lane.md) | A slow keeper with very many logs being taken over seems silent | **open** |
 | [200](200-rejoin-discards-what-another-host-has.md) | A host that rejoins writes off a block that the next one has intact | fixed |
@@ -153,7 +153,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [202](202-rejoin-trusts-its-own-bad-read.md) | A host that rejoins drops the last good copy of a block after a few seconds of bad reads | fixed |
 | [203](203-gateway-without-its-address-taken-for-gone.md) | A rollback goes ahead under a client whose paused gateway's address has been given away | fixed |
 | [204](204-last-copies-of-replaced-blocks.md) | A removal is said to take last copies that the disk no longer needs | **partly fixed** |
-| [205](205-reboot-does-not-end-a-loss.md) | A vhost-user VM that has lost cached writes needs an operator before it can boot | **open** |
+| [205](205-reboot-does-not-end-a-loss.md) | A vhost-user VM that has lost cached writes needs an operator before it can boot | fixed |
 | [206](206-ring-without-its-random-number.md) | A vhost-user guest runs with stale pages, or is stranded, depending on what its ring holds | fixed |
 | [207](207-guest-lost-at-both-ends.md) | A crash of the destination's node leaves a vhost-user guest that can run at neither end | fixed |
 | [208](208-guest-evicts-hand-overs.md) | A guest that keeps resetting its snapshot's device strands other guests of that disk's snapshots | fixed |
@@ -179,9 +179,9 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [285](285-returning-gateway-misdates-a-log.md) | A power cut just after a gateway returns from being out leaves its disk needing `accept-loss` | fixed |
 | [286](286-hung-voter-cannot-be-removed.md) | A voter whose drive hangs in the middle of a round can't be removed until it is stopped | fixed |
 | [287](287-first-confirmation-fails.md) | When a dead host of three is replaced at a new address, the first `confirm-voter` exits 3 | fixed |
-| [295](295-bare-name-blocks-migration.md) | A VM that has a disk by its bare name over vhost-user can't be migrated or saved | **open** |
-| [296](296-stranded-requests-wait.md) | A stranded vhost-user guest's requests wait for ever | **open** |
-| [297](297-held-guest-writes-another-disk.md) | A stranded guest with two vhost-user disks may get only errors from one when it is resumed at its source | **open** |
+| [295](295-bare-name-blocks-migration.md) | A VM that has a disk by its bare name over vhost-user can't be migrated or saved | fixed |
+| [296](296-stranded-requests-wait.md) | A stranded vhost-user guest's requests wait for ever | fixed |
+| [297](297-held-guest-writes-another-disk.md) | A stranded guest with two vhost-user disks may get only errors from one when it is resumed at its source | fixed |
 | [298](298-full-filesystem-tears-a-note.md) | A full filesystem lets a replaced VM reach its successor's disk | fixed |
 | [299](299-blocked-qemu-unreported.md) | A QEMU that its node's restart has blocked goes unreported if anything connects to its socket | fixed |
 | [305](305-timeout-blames-nodes.md) | A request that only queued for too long says that too few nodes answered | fixed |
@@ -196,12 +196,12 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [345](345-bench-drops-early-requests.md) | `kelpie bench` offers less than its rate if its threads start late | fixed |
 | [346](346-shortlist-of-one.md) | A look-up of one or two nodes can differ from the full ranking | fixed |
 | [347](347-stopped-delete-unknown.md) | Deleting a stopped disk on a healthy cluster can end with an unknown outcome | fixed |
-| [360](360-paused-migration-misses-restarts.md) | A vhost-user guest that was migrated while paused hangs at its node's next restart | **open** |
+| [360](360-paused-migration-misses-restarts.md) | A vhost-user guest that was migrated while paused hangs at its node's next restart | fixed |
 | [361](361-freed-qemu-gets-errors.md) | A guest that migrates while its vhost-user device is reset gets only errors afterwards | fixed |
 | [362](362-suspended-guest-lacks-pages.md) | A guest that suspends during a migration, while its node is away, is served with stale memory | fixed |
 | [370](370-flushes-hold-up-commands.md) | While write-back has no room, a `writeback` VM's flushes hold up commands for its disk | fixed |
 | [380](380-reserved-stopped-disk-deleted.md) | A stopped disk can be deleted while it is reserved | fixed |
-| [381](381-move-begun-before-the-news.md) | A power cut just after a long partition ends leaves a disk needing `accept-loss` | **partly fixed** |
+| [381](381-move-begun-before-the-news.md) | A power cut just after a long partition ends leaves a disk needing `accept-loss` | fixed |
 | [382](382-harmless-removal-needs-yes.md) | Some removals that lose nothing need `--yes` | **open** |
 | [390](390-rejoin-drops-a-clones-blocks.md) | Hosts that rejoin drop the last copies of a clone whose snapshot was lost | fixed |
 | [391](391-lost-deletion-shadows-a-snapshot.md) | A host that rejoins drops a snapshot's last good block, if the snapshot's deletion was lost | fixed |
@@ -231,7 +231,7 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [508](508-survey-of-a-large-disk-never-ends.md) | After a restart of every node, health stays `degraded` while a guest writes all over a large disk | fixed |
 | [510](510-closed-write-in-a-migration.md) | In a migration, a closed connection's write lands on data saved through the other node | fixed |
 | [511](511-detached-qemu-returns.md) | A later `migrate` lets in a QEMU that `detach --force` cut off | fixed |
-| [512](512-qemu-away-for-a-detach.md) | A later `migrate` lets in a QEMU that was away for an unforced `detach` | **partly fixed** |
+| [512](512-qemu-away-for-a-detach.md) | A later `migrate` lets in a QEMU that was away for an unforced `detach` | fixed |
 | [520](520-check-calls-trimmed-data-lost.md) | After a trim on full drives, `check` says that data is lost | fixed |
 | [521](521-deleting-snapshots-frees-nothing.md) | On full drives, deleting snapshots frees nothing if the guest made large writes | fixed |
 | [522](522-snapshot-on-full-drives-cannot-be-read.md) | A snapshot that is taken on full drives can't be opened | fixed |
@@ -243,9 +243,9 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [534](534-requests-over-32-mib.md) | An NBD read or write of over 32 MiB is refused | **partly fixed** |
 | [535](535-racing-deletes.md) | A delete that loses a race may exit 3 on a healthy cluster | fixed |
 | [540](540-fetch-passes-a-lifted-shadow.md) | A fetch that is under way while a host rejoins can bring back an overwritten block | fixed |
-| [550](550-unbound-guest-lacks-pages.md) | A guest that unbinds its driver during a migration, while its node is away, runs with stale memory | **partly fixed** |
+| [550](550-unbound-guest-lacks-pages.md) | A guest that unbinds its driver during a migration, while its node is away, runs with stale memory | fixed |
 | [560](560-shard-with-no-keeper-left.md) | A catalog shard whose keepers are all lost never comes back | fixed |
-| [570](570-forced-out-host-renamed.md) | A host that was detached by force gets its old QEMU back in under another name | **partly fixed** |
+| [570](570-forced-out-host-renamed.md) | A host that was detached by force gets its old QEMU back in under another name | fixed |
 | [580](580-flatten-fills-the-cluster.md) | An import that fits only once fills every drive with its flatten | fixed |
 | [590](590-destroyed-vhost-qemu-writes.md) | In a migration, a destroyed vhost-user QEMU's write lands on data saved through the other node | fixed |
 | [591](591-live-client-is-hung-up-on.md) | In a migration, a running gateway hangs up on a live NBD client | **partly fixed** |
@@ -274,27 +274,27 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [631](631-sudden-fill-spends-the-reserve.md) | If another program suddenly fills roomy drives, no disk opens and nothing can be deleted | **partly fixed** |
 | [632](632-inherited-tails-outgrow-the-cache.md) | On full drives, a gateway's memory grows with each disk that it takes over | **open** |
 | [633](633-dead-waiting-client-keeps-its-disk.md) | A dead `--outage wait` client with a deep NBD queue keeps its disk | **partly fixed** |
-| [640](640-cancelled-migration-leaves-a-doubt.md) | After a cancelled migration and a restart of the source's node, a VM that boots at the destination is held | **partly fixed** |
+| [640](640-cancelled-migration-leaves-a-doubt.md) | After a cancelled migration and a restart of the source's node, a VM that boots at the destination is held | fixed |
 | [641](641-second-migration-after-a-loss.md) | A vhost-user guest that has lost cached writes is stranded by its second migration | fixed |
-| [660](660-stray-beside-a-survivors-drive.md) | A new node that is given a lost host's drive and a survivor's destroys the data that had survived | **partly fixed** |
+| [660](660-stray-beside-a-survivors-drive.md) | A new node that is given a lost host's drive and a survivor's destroys the data that had survived | fixed |
 | [661](661-stalled-data-store-misses-a-salvage.md) | A data directory's store that is stalled during `accept-loss` later destroys the data that had survived | fixed |
-| [662](662-survivors-spread-lost-blocks.md) | A block that could be read after `accept-loss` becomes an error when recovery catches up | **open** |
+| [662](662-survivors-spread-lost-blocks.md) | A block that could be read after `accept-loss` becomes an error when recovery catches up | fixed |
 | [663](663-path-of-a-nameless-disk.md) | After `accept-loss`, a node gives the socket of a disk that lost its name to another disk | fixed |
 | [664](664-lost-listing-of-a-reservation.md) | After `accept-loss`, the catalog may lack a reservation, and its path can go to another disk | fixed |
 | [665](665-flatten-strands-a-guest.md) | A flatten keeps a vhost-user guest from going back to its migration's source | fixed |
 | [666](666-patch-on-a-second-drive.md) | A node denies having a write that is in a patch on its second drive | fixed |
-| [667](667-list-lacks-a-reservation.md) | After `accept-loss`, `disk list` may lack a reservation that still holds | **partly fixed** |
-| [668](668-list-keeps-a-lost-change.md) | After `accept-loss`, `disk list` may keep a reservation or a size that the disk has lost | **open** |
+| [667](667-list-lacks-a-reservation.md) | After `accept-loss`, `disk list` may lack a reservation that still holds | fixed |
+| [668](668-list-keeps-a-lost-change.md) | After `accept-loss`, `disk list` may keep a reservation or a size that the disk has lost | fixed |
 | [670](670-bare-name-reads-fail-while-logged.md) | A vhost-user device with a bare name has its reads failed while its pages are logged | fixed |
 | [690](690-folder-under-another-members-name.md) | A member's folder that starts under another member's name ends that member, and saved writes are lost | fixed |
 | [691](691-ok-before-a-replacement-is-on-record.md) | Health is `ok` before the epoch records that a replaced or removed node has been done without | fixed |
 | [692](692-status-fears-for-a-deleted-disk.md) | `status` says that a harmless removal takes `accept-loss`, because of a deleted disk | **open** |
-| [700](700-later-files-after-a-restore.md) | After a cluster is restored to a backup, one host with later files overwrites saved writes | **partly fixed** |
-| [701](701-short-store-counts-as-good.md) | Health is `ok` for a node whose data file is missing, cut short, or from a backup of a running node | **partly fixed** |
+| [700](700-later-files-after-a-restore.md) | After a cluster is restored to a backup, one host with later files overwrites saved writes | fixed |
+| [701](701-short-store-counts-as-good.md) | Health is `ok` for a node whose data file is missing, cut short, or from a backup of a running node | fixed |
 | [702](702-a-stray-stops-the-cluster.md) | One host from the other side of a restore stops every healthy node, and each is told to empty itself | fixed |
 | [703](703-early-confirmation-locks-out.md) | An early `confirm-voter` locks out hosts that were restored with their cluster | **partly fixed** |
 | [710](710-three-unmounted-hosts.md) | Three hosts that start before their data file system is mounted lose saved writes | fixed |
-| [711](711-unmounted-beside-a-dead-host.md) | Hosts that start unmounted while another is dead can lose saved writes | **partly fixed** |
+| [711](711-unmounted-beside-a-dead-host.md) | Hosts that start unmounted while another is dead can lose saved writes | fixed |
 | [712](712-copies-return-before-the-salvage.md) | Lost hosts or drives that come back before `accept-loss` destroy the data that had survived | fixed |
 | [713](713-third-folder-waits-for-itself.md) | A third empty folder that has gone out is never admitted while it runs | fixed |
 | [720](720-rot-in-keepers-files.md) | Rot in running keepers' files adds up under `ok`, and can lose every disk | fixed |
@@ -304,26 +304,28 @@ Each bug that isn't fixed is among the README's [known issues](../../README.md#k
 | [724](724-strangers-take-all-descriptors.md) | With a low limit on open files, idle connections crash a node or fail its drives | fixed |
 | [725](725-reread-that-fails.md) | A keeper's files that can't be reread leave health `ok`, and are never mended | fixed |
 | [726](726-segments-cut-short.md) | Segments that are cut short under running keepers add up under `ok` | fixed |
-| [730](730-save-in-an-outage.md) | A vhost-user VM that is saved during an outage can't be restored | **partly fixed** |
+| [730](730-save-in-an-outage.md) | A vhost-user VM that is saved during an outage can't be restored | fixed |
 | [731](731-detach-under-a-paused-vm.md) | A plain `detach` goes through under a paused vhost-user VM | fixed |
-| [732](732-first-start-after-a-restart.md) | A VM that has yet to run when its node restarts gets only errors | **open** |
+| [732](732-first-start-after-a-restart.md) | A VM that has yet to run when its node restarts gets only errors | fixed |
 | [733](733-removed-socket.md) | A repeated `attach` succeeds although its socket has been removed | fixed |
 | [734](734-called-off-by-detach.md) | After a migration is called off with `detach`, the VM's next boot is held | fixed |
 | [740](740-deleted-disks-said-to-be-at-stake.md) | `member remove` asks for `--yes` over a disk that is deleted while it runs | fixed |
-| [750](750-backups-made-in-turn.md) | After a restore from backups made one host at a time, new writes read as old data, or as another disk's | **partly fixed** |
-| [751](751-trim-after-a-move.md) | After a restore or a move of all folders, a full cluster refuses trims | **open** |
+| [750](750-backups-made-in-turn.md) | After a restore from backups made one host at a time, new writes read as old data, or as another disk's | fixed |
+| [751](751-trim-after-a-move.md) | After a restore or a move of all folders, a full cluster refuses trims | fixed |
 | [760](760-later-snapshot-of-the-same-name.md) | After its node's restart, a vhost-user guest reads a later snapshot of the same name | fixed |
 | [761](761-guest-resumes-over-a-rollback.md) | A vhost-user guest with a bare name carries on over a rollback | fixed |
-| [762](762-quick-pause-in-a-live-save.md) | After a quick pause during a live save, the VM's next boot is held | **open** |
-| [763](763-suspended-guest-under-a-bare-name.md) | A suspended vhost-user guest wakes to other data under its bare name | **open** |
+| [762](762-quick-pause-in-a-live-save.md) | After a quick pause during a live save, the VM's next boot is held | fixed |
+| [763](763-suspended-guest-under-a-bare-name.md) | A suspended vhost-user guest wakes to other data under its bare name | fixed |
 | [765](765-limits-hold-the-last-flush.md) | After a QEMU dies on a limited `writeback` disk, the next can't start for up to 25 s | fixed |
-| [766](766-killed-during-a-copy.md) | After QEMU is killed during a live save or a migration, the VM's next boot is held | **open** |
-| [767](767-migrating-back-needs-force.md) | Migrating back to a node whose NBD QEMU was killed needs `--force` | **open** |
+| [766](766-killed-during-a-copy.md) | After QEMU is killed during a live save or a migration, the VM's next boot is held | fixed |
+| [767](767-migrating-back-needs-force.md) | Migrating back to a node whose NBD QEMU was killed needs `--force` | fixed |
 | [770](770-retain-is-quadratic.md) | Many snapshots of a region that is written and trimmed get healthy nodes marked down | fixed |
 | [771](771-block-map-has-no-bound.md) | An object's block map grows with its snapshots, and is loaded whole | **open** |
-| [772](772-damaged-bytes-are-not-named.md) | `check` doesn't say which bytes are gone if every copy is damaged | **open** |
-| [773](773-damage-cannot-be-dismissed.md) | `dismiss-loss` can't make health `ok` if every copy is damaged | **open** |
+| [772](772-damaged-bytes-are-not-named.md) | `check` doesn't say which bytes are gone if every copy is damaged | fixed |
+| [773](773-damage-cannot-be-dismissed.md) | `dismiss-loss` can't make health `ok` if every copy is damaged | fixed |
 | [774](774-renamed-node-refuses-its-vms.md) | A node that restarts under another name refuses its VMs | **open** |
 | [775](775-drive-add-exits-1.md) | `drive add` exits 1, although the drive stays listed and may be served later | fixed |
 | [780](780-ok-just-before-a-stall.md) | Health is `ok` in the moments before a node is marked down for its drive | fixed |
 | [781](781-paused-node-blamed-for-its-drive.md) | A busy node that is paused twice is said to have a stalled drive | **open** |
+| [840](840-saved-guest-fits-a-restored-disk.md) | A VM that was saved after the backups runs on the restored disk | **open** |
+| [860](860-suspended-guest-is-not-checked.md) | A guest that was saved while suspended can be restored over newer data | **open** |
