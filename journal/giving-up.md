@@ -23,6 +23,8 @@ An object is only ever written by one history, so its copies never disagree abou
 
 The model (`crates/model/src/salvages`) runs the store's own merge, fill, evidence and Retain, on three copies that begin with any of the write-backs.
 
+Its three scenarios are safe in 520,875, 178,238 and 29,243 states.
+
 | Part | Without it |
 |---|---|
 | A fetch only fills | One fetch destroys the last good block. |
@@ -44,8 +46,15 @@ Gone are the screening, the file `rejoining`, two fields of a drive's label, the
 
 - The code was written before the model, and the model broke it at once. A fetch that is cut short leaves blocks that the copy doesn't cover, and one of those is still served at its own position. The next fetch put a discarded stand-in over it. A fill now goes round every block that has bytes.
 - Two tests expected an error where the block now survives. One holder had missed the lost write, and used to fetch it.
+- A writer of the lost records that survives could still write them back after the salvage, which is no fill. A step that ends such sessions before any loss is accepted was built, and taken out again: the test (`salvage::late_writers`) destroyed nothing without it in 8 seeds. A writer that lasts 3 s is one of its log's keepers, and so is fenced by the salvage.
 - Several tests had one seed's placement or timing written into them, and failed for that alone when a start made one write less. They now look for a seed, or a disk id, that leads to their case.
 
 ## What is left
 
-While recovery hasn't joined them, a block that takes one node's base *and* another's patch may fail to read for a time, once either has fetched a bad copy. It returns with the comparison. This was only reasoned.
+While recovery hasn't joined them, a block that takes one node's base *and* another's patch may fail to read for a time, once either has fetched a bad copy. It returns with the comparison.
+
+Write-back and freeing by a surviving writer aren't fenced at the holders. One that is no keeper, is held up until after the salvage, and hears nothing of that, could replace a block that had been read.
+
+After a restore, a surplus copy is dropped on coverage alone, since no holder can tell that from a power cut. Only the survey has copies compared then.
+
+All three were only reasoned.

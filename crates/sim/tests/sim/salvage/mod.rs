@@ -5,6 +5,7 @@ mod full;
 mod given_up;
 mod holds;
 mod last_copy;
+mod late_writers;
 mod listings;
 pub(crate) mod lost_shards;
 mod random_schedules;
