@@ -32,7 +32,7 @@ A list of all earlier ids would grow for ever, and a number handed out by the lo
 ## Saved guests
 
 The first plan was a version of the disk's data, which a relay would ask for when its guest stopped. That was dropped before it was built: a pause or a save would have needed the node, and so blocked QEMU in an outage.
-Instead the relay picks a number beforehand, and its writes leave that on the disk. The number is in the log once for each change of it, and not in each write.
+Instead the relay picks a number beforehand, and its writes leave that on the disk. The number is in the log once for each change of it, and not in each write. What that misses is [bug 840](bugs/840-saved-guest-fits-a-restored-disk.md).
 
 ## The model
 
@@ -52,6 +52,7 @@ Keepers may hold different checkpoints of one log, so a conversion must give the
 
 - *Two parts.* Both QEMUs had the token, and nothing says which is right but the last write. That part keeps it. Ending the whole reservation would have been simpler, but would cost a VM its socket.
 - *A part that was forced out.* fa0616ac refused that QEMU at a node that had moved, by the guessing that has gone. So the token is replaced, by one that follows from the reservation's ticket. Keeping it would have lost a guard.
+- *A vhost-user save that may lack pages.* The hand-overs that judged it have gone, so its reservation is refused until `attach --force`. Old device records are still replayed for that one fact, because a snapshot stores it, and an object's bytes must follow from its id.
 
 fa0616ac's own code made 5,000 random histories of 15 records, with a checkpoint after each. All gave the same parts, tokens and marks of loss from every checkpoint. 24 of them are kept, with eleven that were chosen (`crates/inode/tests/inode/old_reservations.rs`).
 

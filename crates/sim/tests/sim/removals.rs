@@ -173,8 +173,9 @@ fn a_removal_cannot_take_effect_after_its_repeat_was_refused() {
 #[test]
 #[should_panic(expected = "the disk is reserved at a removed node")]
 fn a_removal_and_an_attach_at_that_node_do_not_both_succeed() {
-    for doublings in 0..8 {
-        Cluster::simulate(1, Layout::of(6), async |cluster| {
+    // The gap is a few messages wide, so one seed can miss it.
+    for (seed, doublings) in (1..=8).flat_map(|seed| (0..8).map(move |doublings| (seed, doublings))) {
+        Cluster::simulate(seed, Layout::of(6), async |cluster| {
             execute(&cluster, "disk", CREATE).await;
             administer(&cluster, ClusterCommand::Drain { node: "n5".into(), on: true }).await;
             cluster.sleep(secs(30)).await;
