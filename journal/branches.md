@@ -63,12 +63,15 @@ The first was built first, since it never copies more than the guest has written
 once for each power cut. That is why the rate is only 8 MiB/s for a node. A host whose guests touch 5% of the slots of 6.7 TB is done in 12 hours.
 Another wrong guess was that the first figure came from reading a cold inode; warming it changed nothing.
 
+The same was run once on five real processes, with a disk of 64 MiB, a debug build, and a machine so overloaded that the times say little. Both disks ended with 57 copies, in 203 MB against 204.
+The median of 15 passes took 231 ms against 272 in reads of 1 MiB, and 235 against 224 for 300 single blocks.
+
 Under snapshots, copying takes room twice. With a snapshot after each power cut, and the last seven kept:
 
 | Shared layers are copied, in a slot with more than four | Reads of 1 MiB take | Space |
 |---|--:|--:|
 | if at most twice the size of what they join (an earlier, shorter run) | 1.29 times | 1.36 times |
-| **and only up to 128 blocks** | 1.48 times | 1.23 times |
+| **and only up to 128 blocks** | 1.5 times | 1.25 times |
 
 Neither meets the aim of 1.2 times in the same space, which holds again once the snapshots are deleted. Room was preferred, since a full drive stops guests. A read of one block is never slower.
 What would give both is a merge by reference on the holders, with two objects sharing pages. The store can't do that.

@@ -203,3 +203,13 @@ fn format_9_opens_from_a_backup() {
 fn format_9_opens_after_a_salvage_and_the_hosts_that_were_given_up_rejoin() {
     opens_whole("9/salvaged", Start::InPlace);
 }
+
+#[test]
+fn format_9_opens_in_the_middle_of_a_salvage() {
+    opens_whole("9/mid-salvage", Start::InPlace);
+}
+
+#[test]
+fn format_9_opens_although_the_power_fails_while_its_salvage_is_finished() {
+    opens_whole("9/mid-salvage", Start::Interrupted);
+}
