@@ -63,6 +63,8 @@ pub struct Device<'a> {
     /// As the last link that was opened described it.
     disk: Option<Disk>,
     is_overdue: bool,
+    /// A write has failed on this link, and may have landed or not.
+    is_writer_in_doubt: bool,
     lineage: Lineage,
 }
 
@@ -114,6 +116,7 @@ impl<'a> Device<'a> {
             state: State::Serving,
             disk: None,
             is_overdue: false,
+            is_writer_in_doubt: false,
             lineage: Lineage::new(id),
         })
     }
@@ -250,7 +253,8 @@ impl<'a> Device<'a> {
 
     /// The node connects again, and is told how things stand by then.
     fn close_link(&mut self) -> Result<(), Fault> {
-        (self.link, self.awaits_room, self.is_overdue) = (None, false, false);
+        self.link = None;
+        (self.awaits_room, self.is_overdue, self.is_writer_in_doubt) = (false, false, false);
         self.requests.rewind();
         self.accept()
     }
@@ -277,18 +281,21 @@ impl<'a> Device<'a> {
     fn receive(&mut self) -> Result<(), Broken> {
         let Some(link) = &mut self.link else { return Ok(()) };
         link.receive(&self.requests, &self.memory)?;
-        let mut is_unsure = false;
         let outcome = loop {
             match self.link.as_mut().expect("it is still there").next_event(&self.requests, &self.memory) {
                 Ok(Some(Event::Reply { cookie, is_success: true })) => self.advance(cookie),
-                Ok(Some(Event::Reply { cookie, is_success: false })) => is_unsure |= self.fail(cookie),
+                Ok(Some(Event::Reply { cookie, is_success: false })) => self.fail(cookie),
                 Ok(Some(Event::Verdict(verdict))) => self.heed(verdict)?,
                 end => break end.map(drop),
             }
         };
         self.requests.release();
         // The next link tells whether that write landed, which a stamp must know.
-        if is_unsure && self.requests.len() == 0 { outcome.and(Err(Broken::Link)) } else { outcome }
+        if self.is_writer_in_doubt && !self.lineage.has_written() && self.requests.len() == 0 {
+            outcome.and(Err(Broken::Link))
+        } else {
+            outcome
+        }
     }
 
     fn advance(&mut self, cookie: Cookie) {
@@ -303,8 +310,7 @@ impl<'a> Device<'a> {
         }
     }
 
-    /// Says whether that leaves the disk's last writer in doubt.
-    fn fail(&mut self, cookie: Cookie) -> bool {
+    fn fail(&mut self, cookie: Cookie) {
         self.requests.note_reply(cookie);
         let (piece, is_change) = (self.requests[cookie].piece(), self.requests[cookie].is_change());
         self.answer(cookie, Err(Failure::Error));
@@ -314,7 +320,7 @@ impl<'a> Device<'a> {
                 self.answer(held, Err(Failure::Error));
             }
         }
-        is_change && !self.lineage.has_written()
+        self.is_writer_in_doubt |= is_change;
     }
 
     fn heed(&mut self, verdict: Verdict) -> Result<(), Broken> {

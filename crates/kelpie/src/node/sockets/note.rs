@@ -46,7 +46,6 @@ pub struct Service {
 pub struct Client {
     /// Unknown if the node can't see it, as from another container.
     pub process: Option<Process>,
-    /// Empty if it may not have even that export again.
     pub export: String,
     /// Unset if the connection has ended, or an earlier process of this node had it.
     #[serde(skip)]
@@ -116,13 +115,9 @@ impl Note {
     }
 
     /// The export has been detached here without force. A process that hadn't finished with it may only have
-    /// been between two tries to reconnect, and mustn't get in if a migration brings the export back.
+    /// been between two tries to reconnect, and stays bound.
     pub fn release(&mut self, export: &str) {
         self.clients.retain(|client| !(client.has_finished && client.export == export));
-        let is_away = |client: &&mut Client| {
-            client.export == export && client.connection.is_none() && client.process.is_some()
-        };
-        self.clients.iter_mut().filter(is_away).for_each(|client| client.export.clear());
     }
 
     /// A process keeps one entry for each export that it has had, which tells how it last left.

@@ -40,6 +40,8 @@ const CLIENTS_WITHOUT_REST: usize = 2 * NBD_CONNECTIONS_MAX;
 const REST_PER_CLIENT: Duration = Duration::from_millis(1);
 /// Longer than the node waits for a relay whose QEMU has gone.
 const VACANCY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each costs the host three processes, and the disk a record. A QEMU that connects in a loop mustn't make many.
+const RELAY_START_INTERVAL: Duration = Duration::from_millis(100);
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 
 pub struct Servers {
@@ -218,6 +220,10 @@ impl Socket {
                 Ok(doubt)
             });
             match admitted {
+                Ok(None) if service.socket.protocol == Protocol::Vhost => {
+                    tokio::time::sleep(RELAY_START_INTERVAL).await;
+                    continue;
+                }
                 Ok(None) => continue,
                 Ok(Some(cause)) => {
                     warn!(disk = service.disk, %cause, "refused a client at a VM's socket, unless it names the new export");

@@ -526,3 +526,30 @@ fn a_saved_guest_gets_only_errors_once_anybody_has_written_its_disk() {
         assert!(cluster.run("disk show vm")["reservation"]["nodes"][0]["relay_fault"].is_null());
     }
 }
+
+#[test]
+fn a_guest_with_two_disks_and_two_queues_migrates_while_each_node_crashes() {
+    let (mut cluster, _sockets) = start();
+    cluster.run("disk create second --size 64M");
+    let second = |cluster: &Cluster, command: &str, node| {
+        let path = socket_path(cluster, node).with_file_name("second.sock");
+        cluster.run(&format!("disk {command} n{node} --vhost {}", path.display()));
+        format!(
+            "-smp 2 -chardev socket,id=second,path={} -device vhost-user-blk-pci,chardev=second",
+            path.display()
+        )
+    };
+    let disks = [Vhost.attach(&cluster, 0, ""), second(&cluster, "attach second --node", 0)];
+    let source = Vm::boot(&disks.join(" "));
+    files::start_load(&source);
+    source.run(
+        "for cpu in 1 2; do (while [ ! -e /tmp/stop ]; do head -c 65536 /dev/urandom >/tmp/$cpu && \
+         taskset $cpu dd if=/tmp/$cpu of=/dev/vdb bs=64k seek=$cpu oflag=direct status=none && \
+         taskset $cpu dd if=/dev/vdb bs=64k skip=$cpu count=1 iflag=direct status=none | cmp - /tmp/$cpu || \
+         touch /tmp/failed; done) & done",
+    );
+    let disks = [Vhost.migrate(&cluster, 1), second(&cluster, "migrate second --to", 1)];
+    let destination = Vm::await_migration(&disks.join(" "));
+    source.begin_migration(&destination);
+    finish_while_away(&mut cluster, (source, destination), &[0, 1]);
+}

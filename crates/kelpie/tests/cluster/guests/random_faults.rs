@@ -21,17 +21,17 @@ const SLOW_FOR_MAX_MS: u64 = 4000;
 /// The source's QEMU can't end a migration while it has requests that wait for its node.
 const AWAIT_END_FOR: Duration = Duration::from_secs(4);
 
-const MAKE_SAMPLES: &str = "for n in $(seq 48); do head -c 131072 /dev/urandom >/mnt/sample$n; done; \
+pub const MAKE_SAMPLES: &str = "for n in $(seq 48); do head -c 131072 /dev/urandom >/mnt/sample$n; done; \
     sync; md5sum /mnt/sample* >/tmp/samples";
 /// One reader goes past the guest's cache. The other fills that slowly, so that the node writes pages which QEMU has
 /// copied already, and which the guest doesn't write afterwards.
-const START_READERS: &str = "rm -f /tmp/enough; echo 1 >/proc/sys/vm/drop_caches; readers=; \
+pub const START_READERS: &str = "rm -f /tmp/enough; echo 1 >/proc/sys/vm/drop_caches; readers=; \
     for flag in iflag=direct ''; do (while [ ! -e /tmp/enough ]; do while read -r sum file; do \
         [ \"$(dd if=$file bs=128k $flag status=none | md5sum)\" = \"$sum  -\" ] || touch /tmp/failed-read$flag; \
         [ -e /tmp/enough ] && break; \
     done </tmp/samples; done) & readers=\"$readers $!\"; done; sleep 0.5";
 /// From the cache as it arrived, and then from the disk.
-const CHECK: &str = "touch /tmp/enough; wait $readers; tail -n 100 /tmp/synced >/tmp/latest; \
+pub const CHECK: &str = "touch /tmp/enough; wait $readers; tail -n 100 /tmp/synced >/tmp/latest; \
     (cd /mnt && md5sum -sc /tmp/samples /tmp/latest && \
     echo 1 >/proc/sys/vm/drop_caches && md5sum -sc /tmp/latest)";
 

@@ -7,6 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use super::FrontEnd::Vhost;
+use super::random_faults::{CHECK, MAKE_SAMPLES, START_READERS};
 use super::vm::Vm;
 use super::{await_fault, files, start};
 use crate::harness::*;
@@ -96,6 +97,37 @@ fn a_guest_cannot_leave_once_both_of_its_relays_processes_have_been_killed() {
 #[test]
 fn a_guest_cannot_leave_once_its_relay_and_its_node_have_been_killed() {
     a_guest_cannot_leave_without_its_relay(Killed::Everything);
+}
+
+/// Which of the two outcomes a delay gives depends on the machine. `KELPIE_KILL_DELAYS` gives others, in milliseconds.
+#[test]
+fn a_guest_whose_relay_is_killed_around_its_switchover_arrives_whole_or_not_at_all() {
+    let delays = std::env::var("KELPIE_KILL_DELAYS").unwrap_or("100 400 1000".into());
+    for delay in delays.split(' ').map(|delay| Duration::from_millis(delay.parse().unwrap())) {
+        let (cluster, _sockets) = start();
+        let source = Vm::boot(&Vhost.attach(&cluster, 0, ""));
+        files::start_load(&source);
+        source.run(MAKE_SAMPLES);
+        let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
+        let pids = processes(&cluster, 0);
+        source.begin_migration(&destination);
+        source.send_most_memory();
+        source.run(START_READERS);
+        source.hurry(Duration::from_millis(300));
+        std::thread::sleep(delay);
+        pids.into_iter().for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
+
+        std::thread::sleep(WATCH_FOR);
+        let has_arrived = destination.command("query-status", json!({}))["running"] == true;
+        println!("killed after {delay:?}; the guest has arrived: {has_arrived}");
+        if has_arrived {
+            drop(source);
+            destination.run(CHECK);
+            files::finish(&cluster, destination);
+        } else {
+            await_fault(&cluster, 0, "died");
+        }
+    }
 }
 
 #[test]
