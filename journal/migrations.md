@@ -1,7 +1,7 @@
 # Migrations under random faults
 
 `scripts/migrations` moves a Linux guest to and fro under QEMU 7.2, on a reserved ext4 disk of a five-node cluster. In each migration the source's or the destination's node is stopped or killed at a random moment, and restarted.
-The rig is `crates/kelpie/tests/cluster/guests/random_faults.rs`. A seed fixes the faults and their delays, but not where they fall, so CI doesn't run it. Even seeds have `writethrough` disks, and odd ones `writeback`.
+The rig is `crates/kelpie/tests/cluster/guests/random_faults.rs`. A seed fixes the faults and their delays, but not where they fall, so CI doesn't run it. Before the relay, even seeds had `writethrough` disks, and odd ones `writeback`.
 
 Three writers sync files. One reader checks files with `O_DIRECT`, and another fills the guest's cache once most of its memory has been sent. After each migration the guest checks that cache, and then the newest files from the disk.
 After every tenth, every file is checked from outside, and `e2fsck` must be clean. The rig does nothing for a guest but what `disk show` advises, so one that hangs unreported fails the run.
@@ -39,3 +39,13 @@ The first rig found no wrong byte with that binary, in more than ten restarts of
 So the tests' guests now have `init_on_alloc=0`, and the reads wait for most of the first pass.
 
 It also caught the first form of the tether: a destination's node that was told to stop could do so between letting the guest in and saying so, and the guest was then lost at both ends ([bug 207](bugs/207-guest-lost-at-both-ends.md)). The stop now waits for that answer.
+
+## With the relay
+
+Seeds 0 to 9 were run over vhost-user on the commit that added [the relay](relay.md), five at a time on an overloaded machine. All 100 migrations finished, with no wrong byte, no guest error and no `--force`, and `e2fsck` was always clean.
+The rig no longer has a way out for a guest that doesn't arrive, and kills the source's QEMU. The node was killed in 71, as before.
+
+| The node | was back before the end | was back after the end | ended only after the end |
+|---|--:|--:|--:|
+| at the source | 30 | 6 | 10 |
+| at the destination | 16 | 17 | 21 |

@@ -62,6 +62,7 @@ So only a disk that had a vhost-user guest in format 9 keeps its cut-off name, a
 - Pieces were first 1 MiB, as in the plan. Each was then timed afresh by the node, and an old test of long requests would have waited 45 s. They are now as long as NBD allows, and the node cuts and times them.
 - The first design stamped only rings that had been used. But QEMU starts rings one by one, and an unused first ring with a write waiting would have been served before the second showed the guest to be stale. All are stamped.
 - The tether first went with every answer, as in the prototype. The old tests recalled that Linux limits a user's unread descriptors, so it goes once.
+- A node that was stopping dropped a relay's last word. Its next process took the relay for dead, and kept the socket from the next QEMU until the log had heard so, which in an outage was never. An old test of sockets caught it, in one run of two. A departure is now noted first, and a death is reported afterwards.
 - The tests of timeouts ran on a paused clock, which another process doesn't share. They now really wait, up to 64 s.
 
 ## What is not known

@@ -97,7 +97,7 @@ async fn serve_vhost(
             outage: &OutagePolicy::default,
             is_qemu_running: &|| true,
         };
-        attend(served, &relay, Some(client)).await;
+        attend(served, &relay, Some(client), drop).await;
     }
 }
 

@@ -529,3 +529,22 @@ fn a_snapshots_socket_outlasts_restarts_and_never_serves_a_later_snapshot_of_its
     cluster.run("disk detach vm@then --node n0 --force");
     assert!(!one.exists());
 }
+
+/// Its node is frozen when it leaves, and never hears of that.
+#[test]
+fn a_vm_that_left_unnoticed_does_not_keep_its_socket_from_the_next_in_an_outage() {
+    let (mut cluster, top) = start();
+    let path = top.path().join("sockets/vm");
+    cluster.attach("vm", 0, &format!("--vhost {}", path.display()));
+    cluster.freeze(&[1, 2, 3, 4]);
+    let first = greet_vhost(&path).unwrap();
+    cluster.freeze(&[0]);
+    drop(first);
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    cluster.kill(&[0]);
+    cluster.spawn(0);
+    assert!(
+        ask_vhost(eventually("the socket", || UnixStream::connect(&path))).is_some(),
+        "the VM was held up"
+    );
+}

@@ -29,6 +29,7 @@ const FAREWELL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A boot or a migration takes a few links in quick succession. More than that are paced, since each costs a record.
 const QUICK_LINKS_MAX: u32 = 4;
 const QUICK_LINK_INTERVAL: Duration = Duration::from_millis(20);
+const KILLED: &str = "it was killed";
 
 /// What a relay is given, and by whom.
 pub struct Served<'a, E: Exports> {
@@ -51,7 +52,8 @@ pub async fn attend<E: Exports>(
     served: Served<'_, E>,
     relay: &RelaySocket,
     qemu: Option<Guarded<OwnedFd>>,
-) -> Departure {
+    note_departure: impl FnOnce(Departure),
+) {
     let closer = qemu.as_ref().map_or_else(Closer::default, |qemu| qemu.closer().clone());
     let attendant =
         Attendant { served, relay, closer, qemu: qemu.map_or_else(OnceCell::new, OnceCell::from) };
@@ -61,10 +63,14 @@ pub async fn attend<E: Exports>(
     };
     let departure = tokio::select! {
         departure = attendant.keep_linked() => departure,
-        () = unannounced => Departure::Abrupt,
+        () = unannounced => Some(Departure::Abrupt),
     };
+    note_departure(departure.unwrap_or(Departure::Abrupt));
     relay.remove();
-    departure
+    // Its QEMU may only have left, and the word been lost with the node. So this mustn't keep the next one waiting.
+    if departure.is_none() && (attendant.served.is_qemu_running)() {
+        attendant.report(RelayFault::Died, KILLED, attendant.served.is_qemu_running).await;
+    }
 }
 
 struct Attendant<'a, E: Exports> {
@@ -86,7 +92,8 @@ impl<E: Exports> Attendant<'_, E> {
         }
     }
 
-    async fn keep_linked(&self) -> Departure {
+    /// Returns how QEMU left. `None` if nothing is left to tell whether it has.
+    async fn keep_linked(&self) -> Option<Departure> {
         let mut quick_links = 0;
         loop {
             let began = Instant::now();
@@ -94,7 +101,7 @@ impl<E: Exports> Attendant<'_, E> {
                 Ok(Some(link)) => {
                     // A link that breaks is only made again.
                     if let Ok(Some(departure)) = self.converse(link).await {
-                        return departure;
+                        return Some(departure);
                     }
                 }
                 Ok(None) => return self.mourn().await,
@@ -111,16 +118,13 @@ impl<E: Exports> Attendant<'_, E> {
     }
 
     /// Both of the relay's processes have gone, without a word.
-    async fn mourn(&self) -> Departure {
-        let is_qemu_there =
-            || self.qemu.get().map_or_else(self.served.is_qemu_running, |_| !self.has_qemu_left());
-        if is_qemu_there() {
-            self.report(RelayFault::Died, "it was killed", is_qemu_there).await;
+    async fn mourn(&self) -> Option<Departure> {
+        self.qemu.get()?;
+        if !self.has_qemu_left() {
+            self.report(RelayFault::Died, KILLED, || !self.has_qemu_left()).await;
         }
-        if self.qemu.get().is_some() {
-            self.until_qemu_has_left().await;
-        }
-        Departure::Abrupt
+        self.until_qemu_has_left().await;
+        Some(Departure::Abrupt)
     }
 
     /// One link. Returns how QEMU left, if it has.

@@ -108,8 +108,7 @@ async fn serve(disks: Rc<RamDisks>, socket: Rc<Socket>, listener: GuardedListene
             outage: &|| socket.outage,
             is_qemu_running: &|| true,
         };
-        attend(served, &relay, qemu).await;
-        socket.relay.update(|last| last.filter(|&last| last != id));
+        attend(served, &relay, qemu, |_| socket.relay.update(|last| last.filter(|&last| last != id))).await;
     };
     let mut relays = FuturesUnordered::from_iter(socket.relay.get().map(|id| serve_relay(id, None)));
     loop {

@@ -17,8 +17,9 @@ impl Socket {
         &self,
         NotedRelay { id, service }: &NotedRelay,
         client: Option<GuardedStream>,
+        connection: u64,
         servers: &Servers,
-    ) -> Departure {
+    ) {
         let Service { disk, export, .. } = service;
         let relay = RelaySocket::new(&self.path, *id);
         let mut stopping = servers.stopping.subscribe();
@@ -28,10 +29,11 @@ impl Socket {
                 Ok(qemu) => Some(qemu),
                 Err(cause) => {
                     error!(disk, %cause, "cannot start a relay for a vhost-user client");
-                    return Departure::Unopened;
+                    return self.note_departure(connection, Departure::Unopened, disk);
                 }
             },
         };
+        let process = self.client_of(*id);
         let present = || self.service().filter(|present| present.export == *export);
         let served = Served {
             exports: &*servers.exports,
@@ -40,15 +42,14 @@ impl Socket {
             export,
             serial: &|volume| self.serial(*id, service, volume, servers),
             outage: &|| present().map_or(service.outage, |present| present.outage),
-            is_qemu_running: &|| self.client_of(*id).is_some_and(Process::is_running),
+            is_qemu_running: &|| process.is_some_and(Process::is_running),
         };
-        let departure = tokio::select! {
-            departure = attend(served, &relay, qemu) => departure,
+        tokio::select! {
+            () = attend(served, &relay, qemu, |departure| self.note_departure(connection, departure, disk)) => {}
             // It sends again whatever goes unanswered, so there is nothing to wait for.
-            _ = stopping.wait_for(|&is_stopping| is_stopping) => Departure::Abrupt,
-        };
+            _ = stopping.wait_for(|&is_stopping| is_stopping) => {}
+        }
         servers.old_serials.borrow_mut().remove(id);
-        departure
     }
 
     /// A disk keeps the serial number that an earlier release gave it, unless its VM has another disk with the same.

@@ -327,11 +327,15 @@ impl Socket {
         servers: Rc<Servers>,
     ) {
         let Admitted { connection, needs_secret, relay } = admitted;
-        let departure = match &relay {
-            None => servers.nbd.serve_reserved(stream, &service.disk, &service.export, needs_secret).await,
-            Some(relay) => self.serve_relay(relay, Some(stream), &servers).await,
-        };
-        self.note_departure(connection, departure, &service, &servers);
+        if let Some(relay) = &relay {
+            return self.serve_relay(relay, Some(stream), connection, &servers).await;
+        }
+        let departure =
+            servers.nbd.serve_reserved(stream, &service.disk, &service.export, needs_secret).await;
+        // Otherwise the client is being cut off, and will try to come back.
+        if !*servers.stopping.borrow() {
+            self.note_departure(connection, departure, &service.disk);
+        }
     }
 
     /// Takes up the relays that an earlier process of this node left.
@@ -340,10 +344,7 @@ impl Socket {
             let Some(relay) = client.relay.clone().filter(|_| client.connection.is_none()) else { continue };
             let (socket, servers) = (self.clone(), servers.clone());
             let connection = *client.connection.insert(self.next_connection());
-            spawn_local(async move {
-                let departure = socket.serve_relay(&relay, None, &servers).await;
-                socket.note_departure(connection, departure, &relay.service, &servers);
-            });
+            spawn_local(async move { socket.serve_relay(&relay, None, connection, &servers).await });
         }
     }
 
@@ -351,13 +352,9 @@ impl Socket {
         self.connections_made.replace(self.connections_made.get() + 1)
     }
 
-    fn note_departure(&self, connection: u64, departure: Departure, service: &Service, servers: &Servers) {
-        // The client is being cut off, and will be back for the next process.
-        if *servers.stopping.borrow() {
-            return;
-        }
+    pub fn note_departure(&self, connection: u64, departure: Departure, disk: &str) {
         if let Err(cause) = self.change_note(|note| note.end_connection(connection, departure)) {
-            warn!(disk = service.disk, %cause, "cannot note that a client has left a VM's socket");
+            warn!(disk, %cause, "cannot note that a client has left a VM's socket");
         }
         self.departures.notify_waiters();
     }
