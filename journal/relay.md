@@ -63,9 +63,10 @@ So only a disk that had a vhost-user guest in format 9 keeps its cut-off name, a
 - The first design stamped only rings that had been used. But QEMU starts rings one by one, and an unused first ring with a write waiting would have been served before the second showed the guest to be stale. All are stamped.
 - The tether first went with every answer, as in the prototype. The old tests recalled that Linux limits a user's unread descriptors, so it goes once.
 - A node that was stopping dropped a relay's last word. Its next process took the relay for dead, and kept the socket from the next QEMU until the log had heard so, which in an outage was never. An old test of sockets caught it, in one run of two. A departure is now noted first, and a death is reported afterwards.
+- Ranges to discard went one gigabyte at a time, each behind any that it overlapped. The hostile guest's 65 discards of 32 times its whole disk then took three minutes. A request's ranges are now joined first.
 - The tests of timeouts ran on a paused clock, which another process doesn't share. They now really wait, up to 64 s.
 
 ## What is not known
 
-No model covers the relay's resending or its stamps; the log's side of both is in the simulator. Nothing ran under KVM, libvirt, systemd itself or a QEMU after 7.2, and no test moves a relay between control groups.
+No model covers the relay's resending or its stamps; the log's side of both is in the simulator. The relay's own speed wasn't measured. Nothing ran under KVM, libvirt, systemd itself or a QEMU after 7.2, and no test moves a relay between control groups.
 A node that starts its own relays forks with every descriptor open, so by reading, a hostile client's lingering socket could delay a neighbour's start. The package's service doesn't fork from the node.

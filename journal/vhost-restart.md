@@ -74,3 +74,38 @@ swing tenfold from one second to the next. Up to depth 16, vhost-user was about 
 | vhost-user | 2963 | 914 | 6237 | 4143 |
 | NBD | 2844 | 1201 | 5690 | 3011 |
 | vhost-user | 4463 | 1159 | 5942 | 4590 |
+
+## The last comparison before the relay
+
+`TMPDIR=/dev/shm scripts/bench-front-ends` printed these tables on commit b76716c, for five nodes on one 32-core VM. Other work
+kept its load average between 27 and 46, so compare the columns, and don't take the figures for what a real host does. The data was in
+memory, to leave out a shared drive's uneven flushes.
+
+First, one host program drives both front ends over Unix sockets, with one queue. Each figure is the median of five
+one-second rounds, taken in turns, with their range. The microseconds are the gateway process's CPU time.
+
+| 4 KiB | Depth | NBD, thousands a second | Gateway µs each | vhost-user | Gateway µs each |
+|---|---|---|---|---|---|
+| cached reads | 1 | 39.3 (32.5 to 55.2) | 24.7 | 29.6 (19.4 to 61.0) | 15.2 |
+| cached reads | 16 | 178.0 (155.3 to 223.2) | 5.0 | 179.2 (143.0 to 245.6) | 3.6 |
+| cached reads | 64 | 261.3 (202.6 to 291.3) | 3.0 | 419.2 (315.4 to 477.2) | 2.2 |
+| cached reads | 128 | 277.1 (222.9 to 289.2) | 2.9 | 401.9 (325.7 to 465.1) | 2.3 |
+| saved writes | 1 | 2.6 (2.5 to 3.0) | 195.0 | 2.7 (2.2 to 3.5) | 195.5 |
+| saved writes | 16 | 11.7 (11.1 to 12.2) | 43.5 | 12.0 (10.3 to 13.5) | 40.6 |
+| saved writes | 64 | 17.0 (16.6 to 17.9) | 31.2 | 16.5 (15.3 to 17.1) | 33.8 |
+| saved writes | 128 | 18.1 (12.8 to 23.4) | 27.5 | 17.1 (14.9 to 18.1) | 24.8 |
+
+Up to depth 16, vhost-user is no faster. At depth 1 its median read rate is a quarter lower, though the ranges overlap, and
+[an earlier run](vhost-restart.md#the-first-comparison-with-nbd) had it slower too. Beyond 16, its reads are 45 to 60% faster.
+Writes, whose cost is replication, are within the noise at every depth. But QEMU never takes NBD past depth 16, and its own work
+for each NBD request isn't counted here.
+
+Second, a Linux guest runs copies of `dd` with direct I/O, twice over each front end. It is emulated, so its own CPUs are
+much of the limit. Nothing was measured under KVM.
+
+| Emulated guest, requests a second | 1 reader | 1 writer | 32 readers | 32 writers |
+|---|---|---|---|---|
+| NBD | 1780 | 822 | 5140 | 6040 |
+| vhost-user | 3617 | 1394 | 7571 | 5265 |
+| NBD | 2832 | 1003 | 5816 | 4571 |
+| vhost-user | 3811 | 1546 | 9754 | 6776 |

@@ -16,7 +16,7 @@ use crate::wire::Disk;
 /// Longer reads and writes go a piece at a time, since NBD allows no more. The node cuts them finer, to suit its memory.
 const PIECE_SIZE_MAX: u64 = 32 << 20;
 /// NBD's lengths have 32 bits.
-const ZERO_PIECE_SIZE_MAX: u64 = 1 << 30;
+const ZERO_PIECE_SIZE_MAX: u64 = (1 << 32) - BLOCK_SIZE;
 const HEADER_SIZE: usize = 16;
 const ZERO_RANGE_SIZE: u64 = 16;
 
@@ -89,6 +89,15 @@ impl Request {
         let ranges = (0..count).map(|_| zero_range(disk, kind, encoded.read_array(memory)?));
         self.later = ranges.collect::<Result<_, _>>()?;
         self.later.retain(|range| !range.is_empty());
+        // They go one after another, so those that touch are joined.
+        self.later.sort_by_key(|range| range.start);
+        self.later.dedup_by(|next, joined| {
+            let touches = next.start <= joined.end;
+            if touches {
+                joined.end = joined.end.max(next.end);
+            }
+            touches
+        });
         self.later.reverse();
         (self.command, self.rest) = (Command::WriteZeroes, self.later.pop().unwrap_or_default());
         Ok(())

@@ -314,3 +314,17 @@ fn long_requests_are_whole_however_often_they_are_sent_again() {
         }
     });
 }
+
+#[test]
+fn ranges_to_zero_that_touch_are_joined_and_one_that_is_too_long_for_nbd_is_cut() {
+    const GIB: u64 = 1 << 30;
+    run(async |node, disk| {
+        disk.resize(6 * GIB);
+        let mut driver = Driver::start(&node.socket("disk")).await;
+        let ranges = [range(24, 5 << 21, 0), range(4, 2, 0), range(0, 8, 0), range(8, 1, 0)].concat();
+        driver.put(DATA, &ranges);
+        assert_eq!(driver.ask(DISCARD, 0, ranges.len() as u64).await, OK);
+        let zeroed = [(0, 4608), (12288, 4 * GIB - 4096), (4 * GIB + 8192, GIB + 4096)];
+        assert_eq!(disk.calls(), zeroed.map(|(offset, length)| Call::Zero { offset, length, fua: false }));
+    });
+}

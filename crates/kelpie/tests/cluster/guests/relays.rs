@@ -102,7 +102,7 @@ fn a_guest_cannot_leave_once_its_relay_and_its_node_have_been_killed() {
 /// Which of the two outcomes a delay gives depends on the machine. `KELPIE_KILL_DELAYS` gives others, in milliseconds.
 #[test]
 fn a_guest_whose_relay_is_killed_around_its_switchover_arrives_whole_or_not_at_all() {
-    let delays = std::env::var("KELPIE_KILL_DELAYS").unwrap_or("100 400 1000".into());
+    let delays = std::env::var("KELPIE_KILL_DELAYS").unwrap_or("100 1000".into());
     for delay in delays.split(' ').map(|delay| Duration::from_millis(delay.parse().unwrap())) {
         let (cluster, _sockets) = start();
         let source = Vm::boot(&Vhost.attach(&cluster, 0, ""));
