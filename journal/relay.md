@@ -57,6 +57,14 @@ So only a disk that had a vhost-user guest in format 9 keeps its cut-off name, a
 
 **A snapshot's socket is in no log,** since there is nothing to reserve. Only the note beside it remembers it, and is synced for that.
 
+## What was run
+
+| With a Linux guest under QEMU 7.2 | |
+|---|---|
+| [100 migrations](migrations.md#with-the-relay), a node stopped or killed in each | All finished. 59 had before. |
+| The source's relay killed 0, 250, 550 and 1,500 ms after the copy was let finish | The first guest never arrived, and was reported. The others arrived with every sum right. |
+| A guest left running while its cluster was upgraded from folder format 9, once, by hand | It got only errors, and was reported as stale. Booted again it had its data. Of its two disks, which had had one serial number, the first kept that. |
+
 ## What went wrong
 
 - Pieces were first 1 MiB, as in the plan. Each was then timed afresh by the node, and an old test of long requests would have waited 45 s. They are now as long as NBD allows, and the node cuts and times them.
