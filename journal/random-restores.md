@@ -60,3 +60,8 @@ This was run with `fa0616ac`'s rules for restores, at `9bd1cafb`, with the sched
 ## What it doesn't do
 
 No request is in flight during a backup or a restore, no disk is reserved, and no message is lost. Restored hosts all start together. A stray takes the place of the same host's files, and never moves to another host.
+
+## On the new rules
+
+At `f9292fb1`, seeds 0 to 73 pass. The sweep was stopped there, since the machine had more than twice as much work as cores, so this is far from the thousands that the other modes have had.
+In a debug build eight seeds took 0.4 to 19 s of CPU each, and 6 s on average. The slow ones have stranded logs, whose takeovers are tried again several times a second for as long as the seed lasts.
