@@ -167,7 +167,7 @@ impl Catalog {
         self.list_by(Query::Unconfirmed, deadline).await
     }
 
-    /// Lists a disk whose id is in doubt, under a name that the shard makes up.
+    /// Lists a disk whose id is in doubt or was never issued, under a name that the shard makes up.
     pub async fn relist(
         &self,
         summary: DiskSummary,

@@ -11,9 +11,6 @@ use crate::poll::Purpose;
 use crate::roster::Roster;
 use crate::{Logs, Unavailable};
 
-/// More positions than any lost tail can have taken.
-pub(crate) const LOST_TAIL_MAX: u64 = 1 << 32;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Salvage {
     /// Higher than that of any earlier salvage of the log, even one that no keeper which is left has heard of.
@@ -46,17 +43,6 @@ impl Salvage {
             salvages: self.number,
             random: self.intact_through.0 ^ u64::from(self.restores).reverse_bits(),
         }
-    }
-
-    /// Positions and ids are skipped in proportion to this.
-    pub fn rank(self) -> u16 {
-        self.number.saturating_add(self.restores)
-    }
-
-    /// How many positions to skip. It grows with each salvage, since the keepers that are left may have missed
-    /// the leap of an earlier one, and all that was written after that.
-    pub fn leap(self) -> u64 {
-        u64::from(self.rank()) * LOST_TAIL_MAX
     }
 
     pub fn intact_through(self) -> Position {
@@ -137,11 +123,11 @@ mod tests {
     }
 
     #[test]
-    fn a_second_salvage_leaps_past_all_that_followed_a_leap_which_its_keepers_missed() {
+    fn a_second_salvage_has_a_higher_number_than_one_which_its_keepers_missed() {
         let first = salvage(1, &[]);
         // Keepers that were rolled back have heard of none, and one command may salvage a log twice.
         for second in [salvage(2, &[]), salvage(1, &[first])] {
-            assert!(second.leap() >= first.leap() + LOST_TAIL_MAX);
+            assert!(second.number > first.number);
         }
     }
 }

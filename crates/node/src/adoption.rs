@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kelpie_catalog::Fate;
 use kelpie_env::Instant;
-use kelpie_types::LogId;
+use kelpie_types::{DiskId, LogId};
 
 use crate::Node;
 
@@ -73,9 +73,18 @@ impl Node {
         match self.catalog.fate(disk, self.rt().now() + PATIENCE).await {
             Ok(Fate::Dead) => self.keeper.destroy(log),
             // Its maker is still seating it, or its reservation will be buried.
-            Ok(Fate::Unissued | Fate::Creating) => {}
+            Ok(Fate::Creating) => {}
+            Ok(Fate::Unissued) if self.keeper.set_aside_if_hopeless(log) => {}
+            Ok(Fate::Unissued) => self.name_forgotten_disk(disk).await,
             // A disk's log doesn't depend on the catalog's being well.
             Ok(Fate::Alive) | Err(_) => self.gateway.adopt(disk).await,
+        }
+    }
+
+    /// The catalog went back to before the disk was made, and the disk's keepers didn't.
+    async fn name_forgotten_disk(&self, disk: DiskId) {
+        if let Err(error) = self.relist(disk).await {
+            tracing::debug!(%disk, %error, "a disk that the catalog has forgotten can't be listed yet");
         }
     }
 
@@ -89,7 +98,11 @@ impl Node {
                 && let Some(disk) = log.disk()
             {
                 previous = log;
-                if self.catalog.fate(disk, self.rt().now() + PATIENCE).await != Ok(Fate::Dead) {
+                let fate = self.catalog.fate(disk, self.rt().now() + PATIENCE).await;
+                if fate == Ok(Fate::Unissued) && self.keeper.has_seat_in(log) {
+                    self.name_forgotten_disk(disk).await;
+                }
+                if fate != Ok(Fate::Dead) {
                     self.keeper.drop_needless_pointer(log).await;
                     break;
                 }

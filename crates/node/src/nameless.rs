@@ -108,7 +108,7 @@ impl Node {
         disks
     }
 
-    async fn relist(&self, disk: DiskId) -> Result<(), Error> {
+    pub(crate) async fn relist(&self, disk: DiskId) -> Result<(), Error> {
         // A deleted one gets no name, but it needs an entry, or nobody would look after its log.
         let meta = self.gateway.describe_log(disk, Settle::No, self.deadline()).await?.meta;
         let parent = |parent: DiskId| Parent { id: parent.0, disk: UNKNOWN.into(), snapshot: UNKNOWN.into() };

@@ -104,6 +104,12 @@ impl Ids {
         }
     }
 
+    /// Whether the id is this shard's, and one that only a history which the shard has forgotten can have handed out.
+    pub fn is_unaccounted_for(&self, disk: DiskId) -> bool {
+        let is_mine = shard_of_disk(disk) == shard_of_disk(self.next);
+        is_mine && (1..IDS_END / ID_STRIDE).contains(&ordinal(disk)) && self.fate(disk) != Fate::Dead
+    }
+
     pub fn hand_out(&mut self) -> DiskId {
         let disk = self.issued.get(&ordinal(self.next)).map_or(self.next, |taken| self.id(taken.end));
         self.account_for(disk);

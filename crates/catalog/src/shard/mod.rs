@@ -360,7 +360,7 @@ impl Shard {
     /// The id is then no longer in doubt, so a repeat does nothing, even after the disk's deletion.
     fn relist(&mut self, draft: &Draft, listing: &Listing) {
         let (disk, mut draft) = (DiskId(draft.id), draft.clone());
-        if self.ids.fate(disk) != Fate::Creating {
+        if !self.ids.is_unaccounted_for(disk) {
             return;
         }
         self.ids.account_for(disk);

@@ -142,6 +142,17 @@ fn only_a_disk_in_doubt_is_listed_again_and_only_once() {
 }
 
 #[test]
+fn a_disk_that_a_restored_shard_never_issued_is_listed_unless_no_shard_could_have() {
+    let mut shard = Shard::new(LogId(0));
+    shard.apply(&branched(1 << 30, None));
+    for id in [7 * ID_STRIDE, 7 * ID_STRIDE + 1, 0, u64::MAX / ID_STRIDE * ID_STRIDE] {
+        shard.apply(&Change::Relist { draft: summary("", id, None).into(), listing: Listing::default() });
+    }
+    assert_eq!(Vec::from_iter(shard.names.values()), [&DiskId(7 * ID_STRIDE)]);
+    assert!(shard.is_possible(LogId(0)));
+}
+
+#[test]
 fn a_refusal_is_final_unless_another_try_has_already_published() {
     let mut shard = Shard::new(LogId(0));
     let [first, second] = [ID_STRIDE, 2 * ID_STRIDE].map(DiskId);

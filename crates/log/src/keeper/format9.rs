@@ -91,3 +91,51 @@ impl Duty {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kelpie_types::Position;
+
+    use super::*;
+
+    /// With these numbers of salvages, field by field as format 9 wrote it.
+    fn roster_of(keeper: u64, salvages: &[u16], is_unfinished: bool) -> Roster {
+        let salvages = Vec::from_iter(salvages.iter().map(|&number| (number, 0u16, false, Position(40))));
+        let (stamp, seats) = (Stamp::default(), vec![(keeper, 2u64, 3u64)]);
+        let roster =
+            (stamp, seats, None::<u8>, false, 5u64, 0u64, is_unfinished, None::<u8>, salvages, is_unfinished);
+        let (former_peers, reaccepted) = (FormerPeers::Unbounded, Vec::<u8>::new());
+        let old = (
+            keeper,
+            Some(3u64),
+            Generation::default(),
+            None::<u8>,
+            Some(roster),
+            None::<u8>,
+            former_peers,
+            reaccepted,
+        );
+        let duty = Duty::decode(&Duty::decode(&codec::encode(&old)).unwrap().encode()).unwrap();
+        assert_eq!(duty.tenure, Some(3));
+        duty.roster.unwrap()
+    }
+
+    #[test]
+    fn a_folder_that_a_salvage_of_format_9_did_without_is_off_the_branch() {
+        let (relic, salvaged) = (roster_of(7, &[], false), roster_of(8, &[1], false));
+        assert!(
+            salvaged.ancestry.supersedes(&relic.ancestry)
+                && !relic.ancestry.is_on(salvaged.ancestry.branch())
+        );
+        assert_eq!(salvaged.ancestry, roster_of(9, &[1], false).ancestry);
+        assert!(!salvaged.is_branch_unrecorded && salvaged.salvages[0].number == 1);
+    }
+
+    #[test]
+    fn an_unfinished_salvage_of_format_9_leaves_no_survivor_behind_and_is_still_to_be_recorded() {
+        let (before, unfinished) = (roster_of(7, &[1], false), roster_of(8, &[1, 2], true));
+        assert!(before.ancestry.is_on(unfinished.ancestry.branch()));
+        assert!(unfinished.ancestry.is_on(roster_of(9, &[1, 2], false).ancestry.branch()));
+        assert!(unfinished.is_branch_unrecorded && unfinished.is_salvage_unrecorded);
+    }
+}

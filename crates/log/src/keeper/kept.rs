@@ -9,7 +9,7 @@ use kelpie_wal::{Key, Wal};
 use serde::{Deserialize, Serialize};
 
 use super::pointers::FormerPeers;
-use super::stranded::Finding;
+use super::stranded::{Finding, SetAside};
 use crate::ancestry::BranchId;
 use crate::messages::{Held, OptionalMove, Refusal};
 use crate::record::{Generation, Mark, MarkHead, Record, RecordKind};
@@ -83,6 +83,8 @@ pub(super) struct Kept {
     pub orphaned_since: Option<Instant>,
     /// What the last look at the other keepers found in the way of a takeover.
     pub finding: Option<Finding>,
+    /// Present if it was found to be a remnant of a disk that was undone.
+    pub set_aside: Option<SetAside>,
 }
 
 impl Kept {
@@ -96,6 +98,7 @@ impl Kept {
             optional_move: None,
             orphaned_since: None,
             finding: None,
+            set_aside: None,
         }
     }
 
@@ -172,6 +175,7 @@ impl Kept {
 
     /// Keeps the higher of this roster and its own.
     pub fn store_roster(&mut self, wal: &Wal, roster: Roster) {
+        self.set_aside = None;
         let has_new_peers = self.duty.former_peers.add(&roster);
         let is_higher = self.duty.roster.as_ref().is_none_or(|mine| mine.stamp < roster.stamp);
         if is_higher {

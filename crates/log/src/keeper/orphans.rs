@@ -41,6 +41,9 @@ pub(super) enum Need {
 
 impl Keeper {
     fn need(&self, kept: &Kept, view: &View) -> Need {
+        if kept.is_set_aside(view) {
+            return Need::None;
+        }
         let Some(tenure) = kept.duty.tenure else {
             // Without its duty, what is left of a log can only be dropped or installed anew.
             return if kept.duty.roster.is_some() { Need::None } else { Need::Move };

@@ -1,4 +1,4 @@
-//! Which logs no takeover can have, and whom they wait for. This only informs the operator.
+//! Which logs no takeover can have, and whom they wait for. No takeover goes by this.
 
 use kelpie_epoch::View;
 use kelpie_types::{LogId, NodeId};
@@ -6,6 +6,7 @@ use kelpie_types::{LogId, NodeId};
 use super::Keeper;
 use super::kept::Kept;
 use crate::answers::{Answers, Obstacle, Trust};
+use crate::record::Generation;
 use crate::roster::{Roster, Seat, Stamp};
 
 /// What a look at a log's keepers showed of them, when it allowed no takeover. The epoch can't show as
@@ -31,9 +32,25 @@ impl Finding {
     }
 }
 
+/// What held when a log was set aside. A change to either may have given it a future.
+#[derive(PartialEq)]
+pub(super) struct SetAside {
+    promised: Generation,
+    losses_accepted: u64,
+}
+
 impl Kept {
+    fn premises(&self, view: &View) -> SetAside {
+        SetAside { promised: self.duty.promised, losses_accepted: view.losses_accepted }
+    }
+
+    pub(super) fn is_set_aside(&self, view: &View) -> bool {
+        self.set_aside.as_ref().is_some_and(|it| *it == self.premises(view))
+    }
+
     fn obstacle(&self, view: &View, absent: &[NodeId]) -> Option<Obstacle> {
         let mine = self.duty.roster.as_ref().filter(|_| self.duty.tenure.is_some())?;
+        (!self.is_set_aside(view)).then_some(())?;
         let is_current = |it: &&Finding| it.own_stamp == Some(mine.stamp) && it.roster.is_at_least(mine);
         let finding = self.finding.as_ref().filter(is_current);
         let roster = finding.map_or(mine, |finding| &finding.roster);
@@ -65,6 +82,26 @@ impl Keeper {
     pub(super) fn obstacles(&self, absent: &[NodeId]) -> Vec<(LogId, Obstacle)> {
         let (logs, view) = (self.logs.borrow(), self.peers.view());
         logs.values().filter_map(|kept| Some((kept.log, kept.obstacle(&view, absent)?))).collect()
+    }
+
+    /// For a log whose id the catalog has never issued. If every member has answered and too little of it is left, it is
+    /// of a disk that a restore undid. That is no loss to report, but no proof that it may be freed either, so it
+    /// stays and asks for nothing. Says whether that is so.
+    pub fn set_aside_if_hopeless(&self, log: LogId) -> bool {
+        let (mut logs, view) = (self.logs.borrow_mut(), self.peers.view());
+        let Some(kept) = logs.get_mut(&log) else { return true };
+        let is_final = |it: Obstacle| it.too_many_lost && it.silent.is_empty();
+        if kept.duty.roster.is_none()
+            || (kept.finding.is_some() && kept.obstacle(&view, &[]).is_some_and(is_final))
+        {
+            kept.set_aside = Some(kept.premises(&view));
+        }
+        kept.is_set_aside(&view)
+    }
+
+    /// Whether a writer has seated this keeper in the log since it last rebooted.
+    pub fn has_seat_in(&self, log: LogId) -> bool {
+        self.logs.borrow().get(&log).is_some_and(|kept| self.is_seated(kept))
     }
 
     /// The logs kept here that no takeover can have.

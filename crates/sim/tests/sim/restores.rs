@@ -1,7 +1,7 @@
 //! A whole cluster goes back to Monday's backup, and saves new writes. Then one host turns up with Tuesday's files.
 
 use kelpie_fake::{Drive, DriveImage};
-use kelpie_front::{ClusterCommand, DiskCommand, Health, NodeState};
+use kelpie_front::{ClusterCommand, Control, DiskCommand, Health, NodeState};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -321,6 +321,10 @@ fn later_files_of_the_very_epoch_that_was_restored_destroy_no_new_disk() {
             let is_there = cluster.server(0).open(disk).await.is_ok();
             assert!(is_there, "a disk that was created since the restore is gone");
         }
+        // That host also has logs of Tuesday's disks, which are no loss and no disks.
+        cluster.until_healthy(RECOVERY).await;
+        let listed = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
+        assert_eq!(listed.len(), new_disks.len());
     });
 }
 

@@ -265,7 +265,9 @@ fn a_salvage_that_is_interrupted_still_takes_up_the_records_of_a_folder_that_was
 fn a_salvage_of_three_dead_keepers_seats_the_real_folder_and_may_be_interrupted() {
     for (seed, delay) in INTERRUPTIONS {
         Cluster::simulate(seed, Layout::of(8), async |cluster| {
-            let (three, survivors) = lose_power_after(&cluster, Duration::ZERO).await;
+            let (mut three, survivors) = lose_power_after(&cluster, Duration::ZERO).await;
+            // It is the gateway's, whose own keeper has every record. No salvage gets past one that only the dead had.
+            three.reverse();
             let folders = start_unmounted_beside_dead(&cluster, &three, 2).await;
             cluster.sleep(secs(30)).await;
             cluster.destroy(survivors[1]);

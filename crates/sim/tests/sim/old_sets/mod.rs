@@ -585,7 +585,7 @@ fn one_removal_ends_the_wait_for_a_keeper_and_for_a_node_that_is_out() {
 }
 
 /// All but a disk's keepers and one holder go back to snapshots from before it was made. Says whether that left the
-/// catalog with no record of it, which nothing can tell, so that its id is handed out again.
+/// catalog with no record of it, which nothing can tell.
 fn create_again_after_rollbacks(name: &'static str) -> bool {
     Cluster::simulate(1, layout(40, 40), async |cluster| {
         cluster.sleep(4 * QUIET).await;
@@ -602,7 +602,7 @@ fn create_again_after_rollbacks(name: &'static str) -> bool {
         }
         cluster.sleep(secs(30)).await;
         let list = async || cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
-        if !list().await.is_empty() {
+        if list().await.iter().any(|disk| disk.name == name) {
             return false;
         }
 
