@@ -257,7 +257,7 @@ impl Epoch {
 
     /// Whether replacing `member`, beside `others`, would make three hosts whose folders were replaced before a repair.
     ///
-    /// A replaced folder's logs never count again, and any three hosts may be the only ones with a saved write. An
+    /// A replaced folder's logs are lost until it is back, and any three hosts may be the only ones with a saved write. An
     /// empty folder doesn't show that the old one is gone: its file system may just not be mounted.
     pub fn is_third_replacement(&self, member: &Member, others: &[&Member]) -> bool {
         let is_counted_on = |it: &Member| it.state != State::Out || self.losses.folders.contains_key(&it.id);

@@ -1,7 +1,8 @@
 //! Letting a data directory that can't be its old self join as a new node.
 //!
-//! The cluster has gone on without a removed or replaced node's promises, so its logs and votes must never count again. Its
-//! objects may: they hold only committed writes, and each is asked for by version.
+//! The cluster has gone on without a removed or replaced node's promises, so its votes must never count again, nor
+//! a removed one's logs. A replaced one's count as a keeper's that can't prove its memory. Its
+//! objects may count: they hold only committed writes, and each is asked for by version.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -26,7 +27,7 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 pub enum OldLogs {
     Erase,
     /// No operator gave them up: the empty folder that replaced this one may only have been its bare mount point.
-    KeepForSalvage,
+    Keep,
 }
 
 /// Whether the folder was put back in the very place of the one that replaced it, as when a backup is restored
@@ -44,7 +45,7 @@ pub async fn take_new_id(
     Record { node, ledger, given_up_in, .. }: Record,
     give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
 ) -> Result<(), FileError> {
-    give_up_logs(if ledger.is_replaced(node) { OldLogs::KeepForSalvage } else { OldLogs::Erase }).await?;
+    give_up_logs(if ledger.is_replaced(node) { OldLogs::Keep } else { OldLogs::Erase }).await?;
     saver.write(Record { ledger, given_up_in, ..Record::blank(&env.rt) }).await?;
     tracing::warn!(old = %node, "this node was removed or replaced; it rejoins as a new one, with its objects only");
     Ok(())

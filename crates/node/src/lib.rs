@@ -126,11 +126,11 @@ impl StartError {
     }
 }
 
-/// Logs that are kept name their keeper, so the new identity can't take them for its own.
+/// Logs that are kept count as unproven, since the new identity has a marker of its own.
 async fn ready_for_new_id(env: &Env, logs: OldLogs) -> Result<(), kelpie_env::FileError> {
     match logs {
         OldLogs::Erase => Wal::erase(&*env.folder).await,
-        OldLogs::KeepForSalvage => Ok(()),
+        OldLogs::Keep => Ok(()),
     }
 }
 
