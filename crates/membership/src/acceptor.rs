@@ -85,7 +85,6 @@ impl Node {
         Answer::Vote {
             incarnation: self.saver.incarnation(),
             is_on_copy: self.is_on_copy(),
-            is_contested: self.encounters.borrow().contender().is_some(),
             promised: state.promised,
             accepted: state.accepted.filter(|_| matches!(step, Step::Prepare(_))),
         }

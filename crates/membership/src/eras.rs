@@ -53,6 +53,10 @@ impl Encounters {
         !self.next_fetch.contains_key(&era) && self.next_fetch.insert(era, next).is_none()
     }
 
+    pub fn contender_address(&self) -> Option<Address> {
+        Some(self.contender.as_ref()?.address.clone())
+    }
+
     pub fn contender(&self) -> Option<Stamp> {
         self.contender.as_ref().map(|contender| contender.epoch)
     }
@@ -211,6 +215,16 @@ impl Node {
         // This node and its voters may be the ones who are on old folders.
         let contender = Contender { epoch: theirs.stamp(), address: peer.address.clone(), complaint };
         self.encounters.borrow_mut().contender = (!self.is_proven()).then_some(contender);
+    }
+
+    /// A real member may have reached only one of the old folders, and the others must hear of its era too.
+    pub fn share_doubt(self: &Rc<Self>, peer: &Sender) {
+        let Some(address) = peer.contender.clone().filter(|_| !self.is_proven()) else { return };
+        let (mut encounters, now) = (self.encounters.borrow_mut(), self.now());
+        if encounters.contender.is_none() && encounters.take_turn(peer.era, now, now + STRAY_REVIEW) {
+            let node = self.clone();
+            self.env.rt.spawn(async move { node.fetch(&address).await });
+        }
     }
 
     fn warn_once(&self, peer: &Sender, complaint: &str) {

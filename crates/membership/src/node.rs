@@ -165,6 +165,7 @@ impl Node {
             is_established: ledger.is_established,
             stamp: ledger.stamp(),
             era: ledger.eras.current(),
+            contender: self.encounters.borrow().contender_address(),
             node: self.identity.node,
             life: self.identity.life,
             name: self.config.name.clone(),
@@ -235,6 +236,7 @@ impl Node {
         if !self.lineage(peer.epoch()).is_same_history() {
             return;
         }
+        self.share_doubt(peer);
         self.agenda.borrow_mut().downtime.meet(peer.node, self.now());
         let ledger = self.ledger();
         if let Some(member) = ledger.member(peer.node)

@@ -152,6 +152,7 @@ async fn ask_join_addresses(
         is_established: false,
         stamp: blank.ledger.stamp(),
         era: blank.ledger.eras.current(),
+        contender: None,
         node: blank.node,
         life: Life(env.rt.random()),
         name: config.name.clone(),

@@ -21,6 +21,8 @@ pub struct Sender {
     pub is_established: bool,
     pub stamp: Stamp,
     pub era: EraId,
+    /// Where it has met an era that descends from its own, and that too few vouch for.
+    pub contender: Option<Address>,
     pub node: NodeId,
     pub life: Life,
     pub name: String,
@@ -136,8 +138,6 @@ pub enum Answer {
     Vote {
         incarnation: Incarnation,
         is_on_copy: bool,
-        /// It has met an era that descends from its own, and that too few vouch for.
-        is_contested: bool,
         /// After the step, which was refused if this is above its ballot.
         promised: Ballot,
         /// Only in answer to a prepare.

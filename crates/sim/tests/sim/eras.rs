@@ -333,3 +333,37 @@ fn two_of_three_hosts_may_go_back_to_before_a_power_cut() {
         expect_day(&cluster, TUESDAY).await;
     });
 }
+
+/// All five founders go back to snapshots, which looks like a power cut. But one later host runs, and reaches one of them.
+#[test]
+fn one_real_host_of_a_later_era_keeps_the_old_folders_from_serving() {
+    for reached in [0, 3] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            let monday = begin(&cluster).await;
+            let real = cluster.add(5);
+            cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+            cluster.nodes().for_each(|node| cluster.start(node));
+            cluster.until_healthy(RECOVERY).await;
+            save(&cluster, TUESDAY).await;
+
+            (0..5).for_each(|node| put_back(&cluster, node, Drive::restore, &monday));
+            for node in (0..5).filter(|&node| node != reached) {
+                cluster.world.cut(&cluster.machine(node), &cluster.machine(real));
+            }
+            cluster.start(reached);
+            cluster.sleep(secs(10)).await;
+            (0..5).filter(|&node| node != reached).for_each(|node| cluster.start(node));
+            cluster.sleep(secs(20)).await;
+            for server in (0..5).map(|node| cluster.server(node)) {
+                assert!(server.open("disk").await.is_err(), "n{} serves the old cluster", server.index);
+            }
+
+            // The restore was meant.
+            cluster.machine(real).kill();
+            cluster.sleep(secs(5)).await;
+            administer(&cluster, ClusterCommand::ConfirmVoter).await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_day(&cluster, MONDAY).await;
+        });
+    }
+}

@@ -318,7 +318,12 @@ fn a_removed_node_that_wakes_writes_nothing_to_the_disk_of_one_that_took_its_nam
 /// The keepers would refuse the old node, but they were out of reach while its name changed hands, and get no epochs.
 #[test]
 fn a_replaced_node_writes_nothing_to_its_successors_disk_though_the_keepers_lack_the_epoch() {
-    Cluster::simulate(1, Layout::of(20), async |cluster| {
+    assert!((1..8).any(replace_a_gateway_behind_its_keepers_backs), "no seed has the case");
+}
+
+/// Says whether placement gave the disk three keepers that aren't voters, without which there is nothing to try.
+fn replace_a_gateway_behind_its_keepers_backs(seed: u64) -> bool {
+    Cluster::simulate(seed, Layout::of(20), async |cluster| {
         execute(&cluster, "disk", DiskCommand::Create { size: SIZE }).await;
         let (keepers, voters) =
             (locate(&cluster, "disk").await.0, cluster.server(0).status().await.unwrap().voters);
@@ -331,7 +336,9 @@ fn a_replaced_node_writes_nothing_to_its_successors_disk_though_the_keepers_lack
         frozen.pause();
 
         let unaware: Vec<_> = keepers.into_iter().filter(|&node| !is_voter(node)).collect();
-        assert!(unaware.len() >= 3);
+        if unaware.len() < 3 {
+            return false;
+        }
         unaware.iter().for_each(|&node| cluster.machine(node).set_isolated(true));
         let successor = cluster.add_named(cluster.member(old).name.clone(), 20);
         cluster.start(successor);
@@ -351,7 +358,8 @@ fn a_replaced_node_writes_nothing_to_its_successors_disk_though_the_keepers_lack
         cluster.sleep(secs(60)).await;
         assert!(cluster.member(old).exit_reason().is_some());
         assert_eq!(read_number(&cluster.server(successor).open(&export).await.unwrap(), 0).await, 2);
-    });
+        true
+    })
 }
 
 #[test]
