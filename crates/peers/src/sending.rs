@@ -1,9 +1,11 @@
 //! The caller's end: putting a request on its way, and opening the reply.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{Address, Lane, Local, Message, NetError};
+use kelpie_epoch::View;
 use kelpie_types::{EpochId, Lineage, NodeId, codec};
 
 use crate::calls::Outcome;
@@ -83,10 +85,14 @@ impl Peers {
 
     /// Waits a moment if `epoch` may be of a new era.
     pub(crate) async fn is_of_this_history(&self, epoch: EpochId) -> bool {
-        let mut views = self.views();
-        let known =
-            views.wait_for(|view| view.lineage(epoch) != Lineage::Unknown || view.number >= epoch.number);
-        drop(self.rt().timeout(ADOPTION_WAIT, known).await);
+        let may_be_news =
+            |view: Rc<View>| view.lineage(epoch) == Lineage::Unknown && view.number < epoch.number;
+        // It polls, since a `watch` wakes one task's calls in a random order, and a seed would stop replaying.
+        let (deadline, mut pause) = (self.rt().now() + ADOPTION_WAIT, Duration::from_millis(1));
+        while may_be_news(self.view()) && self.rt().now() < deadline {
+            self.rt().sleep(pause).await;
+            pause = (2 * pause).min(ADOPTION_WAIT / 20);
+        }
         self.view().lineage(epoch).is_same_history()
     }
 
