@@ -4,6 +4,23 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 [Bugs](bugs/README.md) have a file each, and [the checks of the promises](promise-checks.md) one of their own. [The leads](leads.md) are suspicions that nobody has settled.
 [The hunt](hunt.md) says which code has been read for more bugs, and [the new faults](new-faults.md) which old bugs the checks can now find by themselves. [Flaky tests](flaky-tests.md) says how those were found.
 
+| Histories and clients | |
+|---|---|
+| [branches](branches.md) | ids that carry their history; freeing across branches; merging layers |
+| [eras](eras.md) | telling a cluster's files from those of a history that it undid |
+| [undone-keepers](undone-keepers.md) | branches in the log, against a registry |
+| [disk-ids](disk-ids.md) | a random prefix for ids, and listings without an order |
+| [giving-up](giving-up.md) | copies only fill each other, so accepting a loss destroys nothing |
+| [whole-stores](whole-stores.md) | when a store must be read before it counts |
+| [random-restores](random-restores.md) | the simulator's restores, drills and strays |
+| [released-folders](released-folders.md) | keeping a release's bytes for every later one |
+| [no-writeback](no-writeback.md) | every answered write is saved |
+| [disk-urls](disk-urls.md) | no name that can be used again |
+| [part-tokens](part-tokens.md) | a token for each part, and migrations that go one way |
+| [relay](relay.md) | vhost-user from a process that never hangs up |
+| [images](images.md) | converting on import, and never harming an export's target |
+| [quicker-ci](quicker-ci.md) | where CI's time goes |
+
 | The design | |
 |---|---|
 | [write-path](write-path.md) | a log on any three of five keepers, then write-back |
