@@ -208,12 +208,10 @@ impl Client {
     }
 
     pub fn size(&self) -> u64 {
-        // Growth shows only once it is committed, or a write could land beyond the real end.
         if let Some(session) = self.disk.session.borrow().as_ref()
             && !self.attachment.fenced.get()
-            && session.last_command.get() <= session.writer.committed()
         {
-            self.size.set(session.head.borrow().size);
+            self.size.update(|size| size.max(session.committed_size()));
         }
         self.size.get()
     }

@@ -67,6 +67,8 @@ pub(super) struct Session {
     pub pending_commands: Cell<usize>,
     /// The newest record that has changed more than the disk's contents.
     pub last_command: Cell<Position>,
+    /// The records that have grown the disk and may not be committed, each with the size before it.
+    growths: RefCell<Vec<(Position, u64)>>,
 
     /// A checkpoint was committed, or inherited staged blocks have arrived.
     pub checkpointed: Signal,
@@ -112,6 +114,7 @@ impl Session {
             cache: gateway.cache.clone(),
             pending_commands: Cell::new(0),
             last_command: Cell::default(),
+            growths: RefCell::default(),
             checkpointed: Signal::default(),
             commanded: Signal::default(),
             out_of_space: Cell::new(false),
@@ -181,6 +184,13 @@ impl Session {
         self.writer.commit(self.last_command.get()).await
     }
 
+    /// Growth counts only once it is committed, or a write could land beyond the real end.
+    pub fn committed_size(&self) -> u64 {
+        let mut growths = self.growths.borrow_mut();
+        growths.retain(|&(position, _)| position > self.writer.committed());
+        growths.iter().map(|&(_, before)| before).fold(self.head.borrow().size, u64::min)
+    }
+
     /// The newest record that no checkpoint covers, or zero.
     pub fn last_in_tail(&self) -> Position {
         self.tail.borrow().back().map_or(Position::ZERO, |step| step.position)
@@ -201,7 +211,11 @@ impl Session {
         if step.op.serial() != 0 && self.head.borrow().next_write_ends_source() {
             self.last_command.set(step.position);
         }
+        let size = self.head.borrow().size;
         self.head.borrow_mut().apply(step.position, &step.op);
+        if self.head.borrow().size > size {
+            self.growths.borrow_mut().push((step.position, size));
+        }
         match self.run_of(&step) {
             Some(run) => {
                 assert!(!self.withholds_writes(), "no change passes a withheld write");

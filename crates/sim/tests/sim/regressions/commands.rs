@@ -87,6 +87,20 @@ fn a_refusal_is_not_in_the_way_of_a_different_command() {
     });
 }
 
+/// Bug 890. Soon after a resize, the writer records that the catalog has been told of it.
+#[test]
+fn growth_that_was_answered_can_be_written_while_later_records_are_committed() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        for round in 1..60 {
+            let size = SIZE + round * SLOT;
+            assert_eq!(cluster.server(0).execute("disk", DiskCommand::Resize { size }).await, Ok(()));
+            cluster.sleep(Duration::from_micros(100 * round)).await;
+            write_block(&guest, size - SLOT, round).await;
+        }
+    });
+}
+
 #[test]
 fn a_command_repeated_after_it_has_been_forgotten_is_neither_refused_nor_done_again() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
