@@ -24,6 +24,8 @@ pub struct Backup {
     pub hosts: Vec<HostCopy>,
     /// What a cluster that is restored to it may read as.
     pub ledger: Ledger,
+    /// Every state that its disks had been in by then.
+    pub lived: Ledger,
     pub is_staggered: bool,
 }
 

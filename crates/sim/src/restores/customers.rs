@@ -45,7 +45,7 @@ pub struct Customers {
     /// The hosts that run on files of another history. No customer is sent there.
     pub strays: Vec<usize>,
     /// Every state that this cluster's disks have been in, in any of its histories.
-    lived: Ledger,
+    pub lived: Ledger,
     /// Disks that wouldn't open. Each attempt takes 25 s, so they are left alone until the cluster has changed.
     pub stranded: BTreeSet<String>,
 }

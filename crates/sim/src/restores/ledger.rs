@@ -140,6 +140,14 @@ impl Ledger {
             expected.is_damaged = true;
         }
     }
+
+    /// A salvage is a stranded disk's first recovery, so whatever came after the backups is undone from then on.
+    pub fn note_salvaged(&mut self, disk: &str, backed_up: &Self) {
+        for (name, expected) in self.0.iter_mut().filter(|(name, _)| disk_of(name) == disk) {
+            let past = backed_up.0.get(name).map(|it| &it.states);
+            expected.states.retain(|state| state.is_none() || past.is_some_and(|it| it.contains(state)));
+        }
+    }
 }
 
 #[cfg(test)]

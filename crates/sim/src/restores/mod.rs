@@ -190,7 +190,9 @@ impl Site {
             }
             ledger.note_damage();
         }
-        Backup { hosts, ledger, is_staggered: is_staggered || self.may_have_losses }
+        let mut lived = self.customers.lived.clone();
+        lived.widen(&ledger);
+        Backup { hosts, ledger, lived, is_staggered: is_staggered || self.may_have_losses }
     }
 
     /// Lives the history that going back to `backup` will undo, and keeps its files.
@@ -248,17 +250,23 @@ impl Site {
             self.verify_all().await;
         }
         if !self.customers.stranded.is_empty() && cluster.random().chance(0.5) {
-            self.salvage().await;
+            self.salvage(backup).await;
         }
     }
 
     /// A log that was made or moved between two hosts' backups may have too few keepers left.
-    async fn salvage(&mut self) {
+    async fn salvage(&mut self, backup: &Backup) {
         let outcome =
             self.customers.server().administer(ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
         self.tell(format!("an accept-loss, which gave {outcome:?}"));
         self.count(|tally| tally.salvages += 1);
         self.settle().await;
+        if outcome == Some(Ok(())) {
+            self.customers
+                .stranded
+                .iter()
+                .for_each(|it| self.customers.ledger.note_salvaged(it, &backup.lived));
+        }
         self.customers.stranded.clear();
         self.verify_all().await;
     }

@@ -167,13 +167,17 @@ fn health_is_not_ok_until_a_backup_that_was_copied_over_a_drive_at_once_is_made_
     restore_a_drive_in_place(Duration::ZERO);
 }
 
-/// Starts the node, and says whether it reads as much as it holds of one disk.
-async fn is_read_at_start(cluster: &Cluster) -> bool {
+async fn bytes_read_at_start(cluster: &Cluster) -> u64 {
     let store = store_of(cluster);
     let before = store.counters().bytes_read;
     cluster.start(NODE);
     cluster.sleep(secs(30)).await;
-    store.counters().bytes_read - before >= SLOTS * SLOT
+    store.counters().bytes_read - before
+}
+
+/// Starts the node, and says whether it reads as much as it holds of one disk.
+async fn is_read_at_start(cluster: &Cluster) -> bool {
+    bytes_read_at_start(cluster).await >= SLOTS * SLOT
 }
 
 #[test]
@@ -190,7 +194,7 @@ fn a_drive_at_rest_is_not_read_after_a_crash_or_a_power_cut_nor_twice_after_a_re
             } else {
                 machine.kill()
             }
-            assert!(!is_read_at_start(&cluster).await, "it is taken for a copy");
+            assert!(bytes_read_at_start(&cluster).await < SLOTS * SLOT / 4, "it is taken for a copy");
         }
     });
 }
