@@ -312,7 +312,7 @@ impl Node {
         }
         let complaint = format!(
             "{} and {} are on different sides of a restore, and refuse each other. Stop the one that isn't the real \
-             cluster's, and empty it",
+             cluster's. If its loss was accepted, it may have last copies: start it once with --rejoin. Otherwise empty it",
             peer.name, self.config.name
         );
         self.warn_once(peer, &complaint);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, Env, FileError, Lane, NetError};
-use kelpie_types::{ClusterId, Life, NodeId, codec};
+use kelpie_types::{ClusterId, EraId, Life, NodeId, codec};
 
 use crate::folder::{Record, Saver};
 use crate::ledger::Ledger;
@@ -68,8 +68,8 @@ impl Node {
     }
 }
 
-/// Gives the directory a new identity if its stored epoch says that it was removed or replaced, or if its old one is
-/// damaged or gone. Otherwise it changes nothing.
+/// Gives the directory a new identity if it was removed or replaced, or if its old one is damaged or gone.
+/// Otherwise it changes nothing.
 ///
 /// `give_up_logs` runs first, so a crash can't leave the folder half ready for the new identity.
 pub async fn renew_identity(
@@ -87,13 +87,33 @@ pub async fn renew_identity(
     let (saver, record) = Saver::open(env).await?;
     if record.ledger.is_former(record.node) {
         // The start would refuse these addresses too, but only once the logs were gone. It needs none of its own.
-        match ask_join_addresses(env, config, &Record::blank(&env.rt), record.ledger.cluster).await {
+        match ask_join_addresses(env, config, &Record::blank(&env.rt), record.ledger.cluster, |_| true).await
+        {
             Ok(_) | Err(StartError::NowhereToRejoin(_)) => {}
             Err(refusal) => return Err(refusal),
         }
         take_new_id(env, saver, record, give_up_logs).await?;
+    } else if let Some(ledger) = epoch_that_gave_up(env, config, &record).await {
+        let record = Record { ledger, given_up_in: Some(record.ledger.id()), ..record };
+        contents.epochs().into_iter().try_for_each(|label| label.check(&record.history()))?;
+        take_new_id(env, saver, record, give_up_logs).await?;
     }
     Ok(())
+}
+
+/// The epoch of survivors that accepted this node's loss without having heard of its era, if a join address has one.
+///
+/// A running node never takes that on, since a drill that has given up the real hosts looks just the same.
+/// Here an operator has said which side is to yield.
+async fn epoch_that_gave_up(env: &Env, config: &Config, record: &Record) -> Option<Rc<Ledger>> {
+    let mine = &record.ledger;
+    if mine.eras.current() == EraId::default() {
+        return None;
+    }
+    let gave_up = |theirs: &Ledger| {
+        theirs.barred.contains(&record.node) && theirs.eras.were_forced_apart_from(&mine.eras)
+    };
+    ask_join_addresses(env, config, &Record::blank(&env.rt), mine.cluster, gave_up).await.ok()?
 }
 
 /// Nothing is changed until the cluster that the label names has answered. Its epoch is stored with the new identity,
@@ -129,7 +149,7 @@ async fn fetch_epoch(
 ) -> Result<Rc<Ledger>, StartError> {
     let mut complained = env.rt.now();
     loop {
-        if let Some(ledger) = ask_join_addresses(env, config, blank, cluster).await? {
+        if let Some(ledger) = ask_join_addresses(env, config, blank, cluster, |_| true).await? {
             return Ok(ledger);
         }
         if env.rt.now() - complained >= COMPLAIN_EVERY {
@@ -140,12 +160,13 @@ async fn fetch_epoch(
     }
 }
 
-/// Asks each once. Gives nothing if none answers for `cluster`, but one may yet.
+/// Asks each once, for an epoch that `is_wanted`. Gives nothing if none answers for `cluster`, but one may yet.
 async fn ask_join_addresses(
     env: &Env,
     config: &Config,
     blank: &Record,
     cluster: ClusterId,
+    is_wanted: impl Fn(&Ledger) -> bool,
 ) -> Result<Option<Rc<Ledger>>, StartError> {
     let from = Sender {
         cluster: None,
@@ -170,7 +191,7 @@ async fn ask_join_addresses(
     let (mut refusal, mut may_yet_answer) = (StartError::NowhereToRejoin(cluster), false);
     while let Some((address, answer)) = answers.next().await {
         match answer {
-            Ok(Ok(Answer::Whole(ledger))) if ledger.is_established => {
+            Ok(Ok(Answer::Whole(ledger))) if ledger.is_established && is_wanted(&ledger) => {
                 if ledger.cluster.matches(cluster) {
                     return Ok(Some(ledger));
                 }

@@ -115,6 +115,12 @@ impl Eras {
         }
     }
 
+    /// Whether each has an era that the other lacks, and the first such of these was forced. Nobody could then vouch that
+    /// the voters had begun no era of their own.
+    pub fn were_forced_apart_from(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).find(|(one, other)| one != other).is_some_and(|(era, _)| era.is_forced)
+    }
+
     fn successor(&self, era: EraId) -> Option<&Era> {
         let ids = std::iter::once(EraId::default()).chain(self.0.iter().map(|era| era.id));
         ids.zip(&self.0).find(|&(id, _)| id == era).map(|(_, next)| next)
