@@ -8,6 +8,8 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 |---|---|
 | [branches](branches.md) | ids that carry their history; freeing across branches; merging layers |
 | [eras](eras.md) | telling a cluster's files from those of a history that it undid |
+| [attack-on-eras](attack-on-eras.md) | what the rules of eras assume, and where that fails |
+| [changed-tests-core](changed-tests-core.md) | whether the fault tests that changed with them are as strict |
 | [undone-keepers](undone-keepers.md) | branches in the log, against a registry |
 | [disk-ids](disk-ids.md) | a random prefix for ids, and listings without an order |
 | [giving-up](giving-up.md) | copies only fill each other, so accepting a loss destroys nothing |

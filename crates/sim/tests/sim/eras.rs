@@ -1,5 +1,8 @@
 //! Files of another history are refused and left as they are, and no power cut makes a rightful one look like them.
 
+mod gaps;
+mod ordinary_faults;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
