@@ -45,7 +45,7 @@ impl Keeper {
             ask.fence.filter(|&generation| kept.duty.tenure.is_some() && generation >= kept.duty.promised);
         let holdings = fence.map(|generation| {
             kept.promise(&self.wal, generation, from);
-            kept.heard_at = self.peers.rt().now();
+            self.hear_fence(kept, &view);
             Holdings { mark: kept.mark.map(|mark| mark.through), records: kept.held() }
         });
         Standing {
@@ -83,7 +83,7 @@ impl Keeper {
             kept.check_rank(install.branch, install.stamp.generation)?;
             let tenure = kept.join(&self.wal, install.branch, || self.peers.rt().random());
             (kept.duty.promised, kept.duty.writer) = (install.stamp.generation, Some(from));
-            kept.heard_at = self.peers.rt().now();
+            kept.hear_writer(self.peers.rt().now());
             kept.note_move(install.optional_move);
             kept.duty.invited = kept.duty.invited.max(Some(install.stamp));
             kept.save_duty(&self.wal);
@@ -111,7 +111,7 @@ impl Keeper {
         {
             return Err(Refusal::WrongSeat);
         }
-        kept.heard_at = self.peers.rt().now();
+        kept.hear_writer(self.peers.rt().now());
         Ok(action(kept))
     }
 

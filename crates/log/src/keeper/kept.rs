@@ -77,6 +77,8 @@ pub(super) struct Kept {
     pub records: BTreeMap<Position, Stub>,
     /// When its writer was last heard of.
     pub heard_at: Instant,
+    /// It has been fenced, and no writer has called on its seat since.
+    pub is_only_fenced: bool,
     /// What its writer last said of a move, and when.
     pub optional_move: Option<(OptionalMove, Instant)>,
     /// Since when it has needed a writer and had none.
@@ -95,6 +97,7 @@ impl Kept {
             mark: None,
             records: BTreeMap::new(),
             heard_at: Instant::default(),
+            is_only_fenced: false,
             optional_move: None,
             orphaned_since: None,
             finding: None,
@@ -114,6 +117,11 @@ impl Kept {
             weight: stub.weight,
         };
         self.records.iter().map(describe).collect()
+    }
+
+    /// For a message from a writer that counts this keeper in.
+    pub fn hear_writer(&mut self, now: Instant) {
+        (self.heard_at, self.is_only_fenced) = (now, false);
     }
 
     /// For a message that has just been heard.

@@ -99,6 +99,14 @@ impl Keeper {
         self.heard_writer_within(kept, GRACE) || self.epoch_vouches_for_writer(kept, view)
     }
 
+    /// A fence says that a writer is on its way, but it also reaches keepers that the log has left. So for one that
+    /// may be among those only the first counts, or a log that often changes hands would never let it find out.
+    pub(super) fn hear_fence(&self, kept: &mut Kept, view: &View) {
+        if !std::mem::replace(&mut kept.is_only_fenced, true) || self.need(kept, view) != Need::Move {
+            kept.heard_at = self.peers.rt().now();
+        }
+    }
+
     /// Whether the need can be left to the log's writer for now.
     fn is_attended(&self, kept: &Kept, need: &Need, view: &View) -> bool {
         let period = match need {

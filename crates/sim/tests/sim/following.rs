@@ -80,6 +80,30 @@ fn the_log_of_a_dead_gateway_goes_home_even_with_nothing_to_write_back() {
     });
 }
 
+/// Each takeover fences its own node too, whether or not that has a seat.
+#[test]
+fn a_keeper_that_missed_its_retirement_retires_though_its_node_keeps_taking_the_log_over() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        drop(create(&cluster, "disk", 0).await);
+        let leaver = *keepers(&cluster).await.last().unwrap();
+        cluster.machine(leaver).kill();
+        administer(&cluster, ClusterCommand::Drain { node: format!("n{leaver}"), on: true }).await;
+        cluster.sleep(secs(30)).await;
+        assert!(!keepers(&cluster).await.contains(&leaver));
+        cluster.start(leaver);
+        cluster.sleep(secs(1)).await;
+        let take_turns = async {
+            loop {
+                for gateway in [leaver, 0] {
+                    write_block(&cluster.server(gateway).open("disk").await.unwrap(), 0, 1).await;
+                    cluster.sleep(secs(1)).await;
+                }
+            }
+        };
+        kelpie_env::race(cluster.until_healthy(RECOVERY), take_turns).await;
+    });
+}
+
 #[test]
 fn a_write_survives_its_gateway_dying_at_any_point_of_the_move_and_two_rollbacks() {
     let mut sizes = BTreeSet::new();
