@@ -99,13 +99,15 @@ impl Node {
         step: Step,
         is_repeat: bool,
     ) -> Answer {
-        if self.is_news(from.epoch()) {
+        let is_behind = || matches!(step, Step::Probe) && self.encounters.borrow().contender() == Some(epoch);
+        // A look at that era waits for its silent voters, and so outlasts a probe. The call has started one anyway.
+        if self.is_news(from.epoch()) && !is_behind() {
             self.fetch(&from.address).await;
         }
         if voter != self.identity.node {
             return Answer::Misdirected;
         }
-        if matches!(step, Step::Probe) && self.encounters.borrow().contender() == Some(epoch) {
+        if is_behind() {
             return Answer::Behind { incarnation: self.saver.incarnation() };
         }
         let is_news = |ballot: &Ballot| *ballot >= self.acceptor.borrow().promised;

@@ -115,12 +115,16 @@ impl Node {
         receiver.map(|reply| reply.unwrap_or(Err(NetError::Unreachable)))
     }
 
-    /// A member, or a node that is asking to be one. Those that have lately answered are the likelier.
+    /// A member, a node that is asking to be one, or one whose era this node must ask the others about.
+    /// Those that have lately answered are the likelier.
     fn draw_relay(&self, to: &Address) -> Option<Address> {
         let ledger = self.ledger();
         let members = ledger.members.iter().filter(|member| member.state != State::Out);
         let mut possible: Vec<_> = members.map(|member| self.address_of(member)).collect();
         possible.extend(self.agenda.borrow().applicants());
+        // An epoch from before that era may have only its old address.
+        let contender = self.encounters.borrow().contender_address();
+        possible.extend(contender.filter(|address| !possible.contains(address)));
         possible.retain(|address| address != to && *address != self.config.address);
         let draw = || possible.get(self.env.rt.random() as usize % possible.len().max(1)).cloned();
         draw().filter(|address| !self.unanswered.borrow().contains(address)).or_else(draw)

@@ -167,3 +167,42 @@ fn three_voters_are_too_many_to_remove() {
     cluster.run_for(secs(10));
     assert_eq!(cluster.newest().number, number);
 }
+
+/// Three hosts that have begun an era, with n1 at a new address. n2 is off, and on a folder from before both.
+fn with_a_voter_from_before_the_era(seed: u64) -> Cluster {
+    let mut cluster = Cluster::formed(seed, 3);
+    cluster.run_for(secs(1));
+    let copy = cluster.machine(2).drive().copy();
+    cluster.machine(1).reboot();
+    cluster.machine(1).set_address("moved:1");
+    cluster.start(1);
+    cluster.settle_once_confirmed(0, secs(10));
+    cluster.machine(2).reboot();
+    cluster.machine(2).drive().restore(&copy);
+    cluster
+}
+
+#[test]
+fn a_voter_from_before_the_era_asks_across_a_broken_link_by_way_of_one_that_has_moved() {
+    for seed in 0..8 {
+        let mut cluster = with_a_voter_from_before_the_era(seed);
+        cluster.world.cut(cluster.machine(0), cluster.machine(2));
+        cluster.start(2);
+        cluster.until(secs(20), |cluster| cluster.stored_era(2) == cluster.stored_era(1));
+        cluster.settle_once_confirmed(1, secs(20));
+    }
+}
+
+#[test]
+fn a_voter_from_before_the_era_is_not_taken_for_silent_while_it_waits_for_one_that_is() {
+    for seed in 0..8 {
+        let mut cluster = with_a_voter_from_before_the_era(seed);
+        let silent = vec![cluster.id(0)];
+        cluster.machine(0).set_isolated(true);
+        cluster.start(2);
+        cluster.run_for(secs(20));
+        assert_eq!(cluster.awaited_voters(1).map(|awaited| awaited.voters), Some(silent.clone()));
+        assert_eq!(cluster.request(1, Request::Remove { nodes: silent }), Ok(()));
+        cluster.until(secs(20), |cluster| cluster.view(2).number == cluster.view(1).number);
+    }
+}
