@@ -24,5 +24,5 @@ Nothing was built for a drive by itself, which would need a flag on `drive add`.
 
 ## Tests
 
-`hosts_that_were_given_up_rejoin_though_the_survivors_missed_their_era` passes with the fix, and its first version failed without. `the_folder_of_a_drill_cannot_rejoin_once_its_host_is_given_up` is the control.
+`hosts_that_were_given_up_rejoin_though_the_survivors_missed_their_era` passes with the fix, and its first version, with those eight hosts, failed without. Both now have seven hosts, two of them out, so that the lost stores always change in the unheard era. `the_folder_of_a_drill_cannot_rejoin_once_its_host_is_given_up` is the control.
 `a_lost_hosts_drive_is_served_though_the_survivors_missed_its_era` is expected to fail.

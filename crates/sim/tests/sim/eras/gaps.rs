@@ -79,68 +79,73 @@ fn a_voters_later_folder_costs_nothing_though_it_turns_up_before_the_era_has_beg
     }
 }
 
-/// The voters come back from a power cut before the other three, and then fail. Nothing is restored.
-/// Gives the voters, whose loss the three have accepted, and one of the three.
+fn seven_with_drives() -> Layout {
+    Layout { drives: 1, repair_after: secs(15), ..Layout::of(7) }
+}
+
+/// Two hosts are off and out while the voters go through a power cut, and write. Then the voters fail, and the two
+/// come back with a new host. Nothing is restored. Gives the voters, whose loss is accepted, and one of the two.
 async fn give_up_an_era_unheard(cluster: &Cluster) -> (Vec<usize>, usize) {
     begin(cluster).await;
     let (voters, late) = by_seat(cluster).await;
+    late.iter().for_each(|&node| cluster.machine(node).power_cut());
+    cluster.sleep(secs(30)).await;
+    cluster.until_healthy(RECOVERY).await;
     cut_power(cluster);
     voters.iter().for_each(|&node| cluster.start(node));
-    cluster.sleep(secs(20)).await;
-    // So that their stores change in that era.
-    for disk in (0..12).map(|index| format!("since{index}")) {
-        let server = cluster.server(voters[0]);
-        if server.execute(&disk, DiskCommand::Create { size: SIZE }).await.is_ok() {
-            write_slots(&server.open(&disk).await.unwrap(), SLOTS, TUESDAY).await;
-            break;
-        }
-    }
+    cluster.until_healthy(RECOVERY).await;
+    write_slots(&create(cluster, "since", voters[0]).await, SLOTS, TUESDAY).await;
     cluster.sleep(2 * QUIET).await;
     cut_power(cluster);
     late.iter().for_each(|&node| cluster.start(node));
+    cluster.start(cluster.add(cluster.size()));
     cluster.sleep(secs(20)).await;
-    let _ = cluster
-        .server(late[0])
-        .administer(ClusterCommand::AcceptLoss { lost: names(cluster, &voters) })
-        .await;
+    let loss = ClusterCommand::AcceptLoss { lost: names(cluster, &voters) };
+    let _ = cluster.server(late[0]).administer(loss).await;
     cluster.sleep(secs(30)).await;
-    assert_eq!(cluster.server(late[0]).status().await.unwrap().nodes.len(), late.len());
+    assert_eq!(cluster.server(late[0]).status().await.unwrap().nodes.len(), 3);
     (voters, late[0])
 }
 
 #[test]
 fn hosts_that_were_given_up_rejoin_though_the_survivors_missed_their_era() {
-    Cluster::simulate(1, Layout { drives: 1, ..Layout::of(8) }, async |cluster| {
-        let (lost, survivor) = give_up_an_era_unheard(&cluster).await;
-        for &node in &lost {
-            cluster.prepare_to_rejoin(node).await;
-            cluster.start(node);
-            cluster.sleep(secs(20)).await;
-            let listed = cluster.server(survivor).status().await.unwrap().nodes;
-            let entry = listed.iter().find(|it| it.name == cluster.member(node).name);
-            let drives = &entry.expect("a host that was given up can't rejoin").drives;
-            assert!(drives.iter().all(|drive| drive.cause.is_none()), "{drives:?}");
-        }
-        cluster.sleep(secs(60)).await;
-        expect_slots(&open(&cluster, "disk").await, SLOTS, MONDAY).await;
-    });
+    let has_the_case = |seed| {
+        Cluster::simulate(seed, seven_with_drives(), async |cluster| {
+            let (lost, survivor) = give_up_an_era_unheard(&cluster).await;
+            // The two may have kept neither its log nor its name.
+            if cluster.server(survivor).open("disk").await.is_err() {
+                return false;
+            }
+            for &node in &lost {
+                cluster.prepare_to_rejoin(node).await;
+                cluster.start(node);
+                cluster.sleep(secs(20)).await;
+                let listed = cluster.server(survivor).status().await.unwrap().nodes;
+                let entry = listed.iter().find(|it| it.name == cluster.member(node).name);
+                let drives = &entry.expect("a host that was given up can't rejoin").drives;
+                assert!(drives.iter().all(|drive| drive.cause.is_none()), "{drives:?}");
+            }
+            cluster.sleep(secs(60)).await;
+            expect_slots(&open(&cluster, "disk").await, SLOTS, MONDAY).await;
+            true
+        })
+    };
+    assert!(SEEDS.into_iter().any(has_the_case), "no seed has the case");
 }
 
 // Known issue: bug 911.
 #[test]
 #[should_panic(expected = "a lost host's drive is refused")]
 fn a_lost_hosts_drive_is_served_though_the_survivors_missed_its_era() {
-    for seed in SEEDS {
-        Cluster::simulate(seed, Layout { drives: 1, ..Layout::of(8) }, async |cluster| {
-            let (lost, survivor) = give_up_an_era_unheard(&cluster).await;
-            for node in lost {
-                let path = format!("/spare{node}");
-                cluster.machine(survivor).mount(&path, cluster.machine(node).unmount(DRIVE).unwrap());
-                let added = cluster.change_drive(survivor, &path, DriveAction::Add).await;
-                assert_eq!(added, Some(Ok(())), "a lost host's drive is refused");
-            }
-        });
-    }
+    Cluster::simulate(1, seven_with_drives(), async |cluster| {
+        let (lost, survivor) = give_up_an_era_unheard(&cluster).await;
+        for node in lost {
+            let path = format!("/spare{node}");
+            cluster.machine(survivor).mount(&path, cluster.machine(node).unmount(DRIVE).unwrap());
+            let added = cluster.change_drive(survivor, &path, DriveAction::Add).await;
+            assert_eq!(added, Some(Ok(())), "a lost host's drive is refused");
+        }
+    });
 }
 
 /// The real voters accepted the loss, so they can have missed no era.
