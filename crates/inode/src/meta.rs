@@ -93,8 +93,11 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// Tells it from its disk's other snapshots. Its position alone wouldn't, since positions repeat across branches.
+    ///
+    /// The root's branch has no part in it: until a checkpoint has the snapshot, each new branch gives it another.
     pub fn id(&self) -> u64 {
-        let contents = kelpie_types::codec::encode(&(self.root, self.size, self.created));
+        let last_write = self.root.map(|root| root.birth);
+        let contents = kelpie_types::codec::encode(&(last_write, self.size, self.created));
         self.position.0 ^ (u64::from(kelpie_types::fingerprint(&contents)) << u32::BITS)
     }
 }

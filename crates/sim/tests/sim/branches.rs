@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use kelpie_fake::{DriveImage, Random};
-use kelpie_front::{CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand};
+use kelpie_fake::{Drive, DriveImage, Random};
+use kelpie_front::{CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, OutagePolicy};
 use kelpie_sim::{Cluster, Guest, Layout};
 
+use crate::reservations::{migrate_to, start_vm};
 use crate::rig::*;
 use crate::staggered::{HOSTS, NEW, OLD, UNDONE, back_up, expect_new, restore_all, save_anew, save_often};
 
@@ -383,4 +384,152 @@ fn a_full_cluster_takes_overwrites_after_a_power_cut() {
         expect_blocks(&guest, 63 << 20, 256, NEW).await;
         expect_three_copies(&cluster, "disk").await;
     });
+}
+
+/// Leaves 24 MiB in the log of a disk whose first 16 MiB are `OLD`, on drives that have no room for them.
+async fn stall_write_back(cluster: &Cluster) -> Vec<Drive> {
+    let guest = create(cluster, "disk", 0).await;
+    fill_mebibytes(cluster, &guest, 16, OLD).await;
+    let drives =
+        Vec::from_iter(cluster.nodes().map(|node| cluster.machine(node).mounted("/drives/0").unwrap()));
+    drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
+    for nth in 0..64 * 24 {
+        guest.write(100 * SLOT + nth * 4 * BLOCK as u64, block(NEW).repeat(4)).await.unwrap();
+    }
+    drives
+}
+
+/// The branch gives such a snapshot another root.
+#[test]
+fn the_url_of_a_snapshot_that_is_only_in_the_log_outlasts_a_branch() {
+    Cluster::simulate(1, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
+        let drives = stall_write_back(&cluster).await;
+        snapshot(&cluster, "disk", "s").await;
+        let export = cluster.server(0).url("disk@s").await.unwrap();
+        assert_eq!(read_number(&cluster.server(0).open(&export).await.unwrap(), 100 * SLOT).await, NEW);
+        (1..5).for_each(|node| cluster.machine(node).power_cut());
+        drives.iter().for_each(|drive| drive.mend());
+        (1..5).for_each(|node| cluster.start(node));
+        cluster.until_healthy(RECOVERY).await;
+        let guest = cluster.server(0).open(&export).await.expect("the snapshot is said to be gone");
+        assert_eq!(read_number(&guest, 100 * SLOT).await, NEW);
+    });
+}
+
+#[test]
+fn merging_ends_no_migration_and_outdates_no_saved_guest() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (source, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
+        fill_mebibytes(&cluster, &guest, 32, OLD).await;
+        let before = stored(&cluster).await.0;
+        cut_power(&cluster);
+        cluster.until_healthy(RECOVERY).await;
+        let connect =
+            async |node, export| cluster.server(node).open(export).await.expect("its part has ended");
+        write_slots(&connect(0, &source).await, 8, NEW).await;
+        let (stamp, destination) =
+            (connect(0, &source).await.last_writer().await, migrate_to(&cluster, 1).await);
+        let arrival = connect(1, &destination).await;
+        expect_slots(&arrival, 8, NEW).await;
+        cluster.sleep(AUDITED).await;
+        assert!(stored(&cluster).await.0 <= before + 9, "it wasn't merged");
+        drop(arrival);
+        let guest = connect(0, &source).await;
+        assert_eq!(guest.last_writer().await, stamp);
+        write_block(&guest, 0, UNDONE).await;
+    });
+}
+
+/// Freeing waits for the catalog, whose shards must first branch on the same full drives.
+#[test]
+fn a_cluster_that_is_full_to_the_brim_can_still_be_emptied_after_many_power_cuts() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        fill_mebibytes(&cluster, &create(&cluster, "spare", 0).await, 32, OLD).await;
+        let guest = create(&cluster, "disk", 0).await;
+        let drives = Vec::from_iter(cluster.nodes().map(|node| cluster.machine(node).drive()));
+        drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
+        let mut count = 0;
+        let write = |nth: u64| guest.write(nth << 14, block(NEW).repeat(4));
+        while cluster.rt().timeout(secs(10), write(count)).await == Ok(Ok(())) {
+            count += 1;
+        }
+        drop(guest);
+        for _ in 0..10 {
+            cut_power(&cluster);
+            cluster.sleep(secs(20)).await;
+        }
+        execute(&cluster, "spare", DiskCommand::Delete { with_snapshots: true }).await;
+        cluster.sleep(AUDITED).await;
+        let guest = open(&cluster, "disk").await;
+        for nth in 0..count {
+            expect_blocks(&guest, nth << 14, 4, NEW).await;
+        }
+        write_block(&guest, 0, OLD).await;
+    });
+}
+
+// Known issue: bug 881.
+/// The absent host keeps some shard of the catalog, but nothing of the disk's log.
+#[test]
+#[should_panic(expected = "nothing is freed")]
+fn a_disk_frees_what_it_trims_while_another_host_stays_away_from_a_power_cut() {
+    Cluster::simulate(1, Layout::of(12), async |cluster| {
+        fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, 32, OLD).await;
+        let export = reserve_at(&cluster, "disk", 0).await;
+        let (keepers, _) = locate(&cluster, "disk").await;
+        let voters = cluster.until_healthy(RECOVERY).await.voters;
+        let is_bystander =
+            |&node: &usize| !keepers.contains(&node) && !voters.contains(&cluster.member(node).name);
+        let away = (1..12).find(is_bystander).unwrap();
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.nodes().filter(|&node| node != away).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(30)).await;
+        let guest = cluster.server(0).open(&export).await.unwrap();
+        guest.zero(0, 32 << 20).await.unwrap();
+        cluster.sleep(AUDITED).await;
+        let status = cluster.server(0).status().await.unwrap();
+        let copies: u64 = status.nodes.iter().filter(|node| node.reporting).map(|node| node.objects).sum();
+        cluster.start(away);
+        cluster.sleep(AUDITED).await;
+        assert!(stored(&cluster).await.0 < 8, "even the host's return frees no slot");
+        assert!(copies < 8, "nothing is freed: {copies} copies are left");
+    });
+}
+
+/// How many slots can't be read after a restore from backups between which no guest wrote.
+fn slots_lost_by_backups_of_an_idle_disk(follows_power_cut: bool) -> usize {
+    const SLOTS: u64 = 32;
+    Cluster::simulate(1, Layout::of(12), async |cluster| {
+        fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, 4 * SLOTS, OLD).await;
+        if follows_power_cut {
+            cut_power(&cluster);
+            cluster.until_healthy(RECOVERY).await;
+        }
+        write_slots(&open(&cluster, "disk").await, SLOTS, NEW).await;
+        cluster.sleep(QUIET).await;
+        let (mut backups, (keepers, _)) = (back_up(&cluster), locate(&cluster, "disk").await);
+        cluster.sleep(secs(60)).await;
+        back_up_others(&cluster, &keepers, &mut backups);
+        restore_volumes(&cluster, &backups).await;
+        let guest = open(&cluster, "disk").await;
+        let reads = (0..SLOTS).map(|slot| guest.read(slot * SLOT + BLOCK as u64, BLOCK));
+        let reads = futures::future::join_all(reads).await;
+        assert!(reads.iter().flatten().all(|bytes| *bytes == block(OLD)), "wrong answer");
+        let lost = reads.iter().filter(|read| read.is_err()).count();
+        assert_eq!(check(&cluster).await.lost > 0, lost > 0, "the check disagrees");
+        lost
+    })
+}
+
+#[test]
+fn backups_of_an_idle_disk_that_are_made_in_turn_have_every_block() {
+    assert_eq!(slots_lost_by_backups_of_an_idle_disk(false), 0);
+}
+
+// Known issue: bug 882.
+#[test]
+#[should_panic(expected = "merging has cost")]
+fn backups_of_an_idle_disk_that_are_made_in_turn_have_every_block_though_it_is_being_merged() {
+    let lost = slots_lost_by_backups_of_an_idle_disk(true);
+    assert!(lost == 0, "merging has cost {lost} slots");
 }

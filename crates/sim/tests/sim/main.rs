@@ -37,6 +37,7 @@ mod overload;
 mod patches;
 mod power_cuts;
 mod racks;
+mod random_branches;
 mod reads;
 mod recovery;
 mod regressions;
