@@ -27,6 +27,7 @@ mod flatten;
 mod format9;
 mod handover;
 mod inherit;
+mod last_writer;
 mod merge;
 mod patches;
 mod read;

@@ -15,6 +15,7 @@ use kelpie_types::{BLOCK_SIZE, Position, codec};
 use super::brake::Brake;
 use super::checkpoint::Schedule;
 use super::chores::Told;
+use super::last_writer::WriterChanges;
 use super::merge::Merger;
 use super::rollback::Rollback;
 use super::shortage::Shortage;
@@ -59,6 +60,7 @@ pub(super) struct Session {
     pub dirty: RefCell<DirtyMap>,
     /// Those among the records of the tail.
     pub rollbacks: RefCell<Vec<Rollback>>,
+    pub writer_changes: RefCell<WriterChanges>,
     /// The memory that the tail takes.
     pub share: Share,
     pub surcharges: RefCell<Surcharges>,
@@ -109,6 +111,7 @@ impl Session {
             tail: RefCell::default(),
             dirty: RefCell::default(),
             rollbacks: RefCell::default(),
+            writer_changes: RefCell::default(),
             share: gateway.budget.share(),
             surcharges: RefCell::default(),
             cache: gateway.cache.clone(),
@@ -211,10 +214,13 @@ impl Session {
         if step.op.serial() != 0 && self.head.borrow().next_write_ends_source() {
             self.last_command.set(step.position);
         }
-        let size = self.head.borrow().size;
+        let (size, last_writer) = (self.head.borrow().size, self.head.borrow().guests.last_writer);
         self.head.borrow_mut().apply(step.position, &step.op);
         if self.head.borrow().size > size {
             self.growths.borrow_mut().push((step.position, size));
+        }
+        if self.head.borrow().guests.last_writer != last_writer {
+            self.writer_changes.borrow_mut().note(step.position, last_writer, self.writer.committed());
         }
         match self.run_of(&step) {
             Some(run) => {

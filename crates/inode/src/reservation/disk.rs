@@ -15,7 +15,7 @@ pub struct Guests {
     /// The mark that the attachment's writes leave, if a relay has given one.
     pub writer: Option<u64>,
     /// That of the last change. `None` if there has been none since the disk was made or upgraded.
-    last_writer: Option<u64>,
+    pub last_writer: Option<u64>,
 }
 
 impl Meta {

@@ -43,12 +43,13 @@ impl Impostor {
         Self { network: PeerNetwork::new(rt.clone(), &secret(cluster)), addresses }
     }
 
-    /// Any reply of the membership protocol begins with its sender's cluster, a flag, its epoch, its era and its id.
+    /// Any reply of the membership protocol begins with its sender's cluster, a flag, its epoch, its era, a contender and its id.
     async fn identify(&self, node: usize) -> Identity {
         let address = self.addresses[node].clone();
         let reply = self.network.call(&address, Lane::Control, vec![0].into()).await.unwrap();
-        let ((cluster, _, _, node), _) =
-            codec::decode_prefix::<(Option<ClusterId>, bool, [u64; 3], NodeId)>(&reply).unwrap();
+        let ((cluster, _, _, _, node), _) =
+            codec::decode_prefix::<(Option<ClusterId>, bool, [u64; 3], Option<Address>, NodeId)>(&reply)
+                .unwrap();
         Identity { address, cluster: cluster.unwrap(), node }
     }
 

@@ -246,3 +246,18 @@ fn a_guest_that_was_saved_after_the_backups_does_not_fit_the_restored_disk() {
         );
     });
 }
+
+/// The write can't commit, since no keeper's drive answers. It might be abandoned, or lost with its gateway.
+#[test]
+fn a_destinations_relay_is_told_of_no_writer_whose_write_is_not_committed() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (export, _) = start_vm(&cluster, OutagePolicy::Wait).await;
+        let source = link(&cluster, 0, &export, new_relay(1)).await.unwrap();
+        let export = migrate_to(&cluster, 1).await;
+        let before = link(&cluster, 1, &export, new_relay(2)).await.unwrap().last_writer().await;
+        cluster.nodes().for_each(|node| cluster.machine(node).drive().freeze());
+        let mut write = std::pin::pin!(write_block(&source, 0, 2));
+        assert!(cluster.rt().timeout(secs(1) / 10, write.as_mut()).await.is_err());
+        assert_eq!(link(&cluster, 1, &export, known_relay(2)).await.unwrap().last_writer().await, before);
+    });
+}
