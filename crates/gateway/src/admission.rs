@@ -6,6 +6,7 @@ use std::cell::Cell;
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cache::BlockKey;
 
@@ -20,7 +21,8 @@ impl Admission {
 
     /// Also notes this miss. It errs once in 65,536 times, which costs one needless copy.
     pub fn was_missed_lately(&self, key: &BlockKey) -> bool {
-        let hash = FxBuildHasher.hash_one(key);
+        // Fx alone is linear, so the regular keys of a scan would crowd into a few places.
+        let hash = xxh3_64(&FxBuildHasher.hash_one(key).to_le_bytes());
         let fingerprint = (hash >> 48) as u16;
         self.0[hash as u32 as usize % self.0.len()].replace(fingerprint) == fingerprint
     }
