@@ -130,6 +130,8 @@ impl Piece {
             let parts = workshop.volume.read(offset, step.min((rest.end - offset) as usize)).await?;
             workshop.outage.note_success();
             spooled = so_far.append(parts).await;
+            // Neither need wait, if the blocks are cached and the spool is quick.
+            kelpie_turns::yield_now().await;
         }
         let own = self.execute(&workshop.volume, Ok(Bytes::new())).await?;
         workshop.spooled.replace(spooled);
