@@ -221,7 +221,14 @@ fn a_drive_that_is_emptied_under_its_node_is_given_up_and_can_be_added_again() {
 /// Reads that are slow to fail keep the store's writer waiting until the drive is left aside.
 #[test]
 fn a_map_on_bad_sectors_costs_its_copy_and_not_its_drive() {
-    Cluster::simulate(0, Layout { drives: 2, ..with_maps_on_drives(3) }, async |cluster| {
+    // The holder may drop the copy before the drive is left aside. Either way it must end well.
+    let stalls = (0..8).filter(|&seed| break_a_map(seed)).count();
+    assert!(stalls > 0, "the drive was never left aside");
+}
+
+/// Says whether the drive was left aside.
+fn break_a_map(seed: u64) -> bool {
+    Cluster::simulate(seed, Layout { drives: 2, ..with_maps_on_drives(3) }, async |cluster| {
         let guest = create(&cluster, "disk", 0).await;
         write_slots(&guest, 1, 1).await;
         widen_slot(&guest, 0, 1).await;
@@ -234,13 +241,15 @@ fn a_map_on_bad_sectors_costs_its_copy_and_not_its_drive() {
         device.set_latency(latency..=latency);
 
         write_slots(&guest, 1, 2).await;
-        until(&cluster, &path, |drive| drive.state == DriveState::Stalled).await;
+        let stalling = until(&cluster, &path, |drive| drive.state == DriveState::Stalled);
+        let has_stalled = cluster.rt().timeout(RECOVERY / 2, stalling).await.is_ok();
         cluster.sleep(secs(60)).await;
         assert_eq!(drive(&cluster, &path).await.state, DriveState::Ok, "one leaf has cost its whole drive");
         cluster.until_healthy(RECOVERY).await;
         expect_three_copies(&cluster, "disk").await;
         expect_slots(&guest, 1, 2).await;
-    });
+        has_stalled
+    })
 }
 
 #[test]

@@ -9,8 +9,8 @@ const CREATE: DiskCommand = DiskCommand::Create { size: SIZE };
 const BUSY_DISKS: u64 = 4;
 
 /// Fills the drives, and then has a script give commands until they keep failing.
-fn open_and_delete_after(command: fn(u64) -> (String, DiskCommand)) {
-    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+fn open_and_delete_after(seed: u64, command: fn(u64) -> (String, DiskCommand)) {
+    Cluster::simulate(seed, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
         write_block(&create(&cluster, "idle", 0).await, 0, 7).await;
         for nth in 0..BUSY_DISKS {
             execute(&cluster, &format!("busy{nth}"), CREATE).await;
@@ -43,14 +43,19 @@ fn open_and_delete_after(command: fn(u64) -> (String, DiskCommand)) {
 
 #[test]
 fn disks_that_are_created_on_full_drives_leave_room_to_open_and_delete_others() {
-    open_and_delete_after(|nth| (format!("{nth:0100}"), CREATE));
+    open_and_delete_after(1, |nth| (format!("{nth:0100}"), CREATE));
 }
 
 // Known issue: bug 612.
 #[test]
 #[should_panic(expected = "commands have taken the keepers' reserve")]
 fn snapshots_that_are_taken_on_full_drives_leave_room_to_open_and_delete_disks() {
-    open_and_delete_after(|nth| {
+    let snapshot = |nth| {
         (format!("busy{}", nth % BUSY_DISKS), DiskCommand::CreateSnapshot { snapshot: format!("{nth:0100}") })
-    });
+    };
+    // Not every seed shows it, and each takes a minute.
+    let runs =
+        Vec::from_iter((1..=6).map(|seed| std::thread::spawn(move || open_and_delete_after(seed, snapshot))));
+    let outcomes = Vec::from_iter(runs.into_iter().map(std::thread::JoinHandle::join));
+    outcomes.into_iter().for_each(|outcome| outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
 }
