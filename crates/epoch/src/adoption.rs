@@ -28,6 +28,10 @@ pub struct Evidence {
     pub vouchers: usize,
     /// Those of them that are voters.
     pub vouching_voters: usize,
+    /// The era's voters under whose names an empty folder waits to be admitted. They can never vouch again.
+    pub emptied_voters: usize,
+    /// The other voters of the node's own epoch that neither vouch nor are emptied. They may be the real cluster.
+    pub own_voters_left: usize,
     /// Something that can prove its memory shows that the era went on from a copy.
     pub is_contradicted: bool,
 }
@@ -36,6 +40,38 @@ impl Evidence {
     /// A cluster too small to have three vouchers needs all that it has.
     pub fn suffices(self) -> bool {
         let are_all_vouching = self.vouching_voters > 0 && self.vouching_voters == self.other_voters;
-        self.vouchers >= COPIES || (!self.is_contradicted && (self.is_witness || are_all_vouching))
+        let is_shown = self.is_witness || are_all_vouching || self.are_all_survivors_vouching();
+        self.vouchers >= COPIES || (!self.is_contradicted && is_shown)
+    }
+
+    /// If the era were a drill's, each voucher would be a lost host, as each emptied one is. That would make three,
+    /// with every other voter that the node knows of among them.
+    fn are_all_survivors_vouching(self) -> bool {
+        self.vouching_voters > 0
+            && self.vouching_voters + self.emptied_voters == self.other_voters
+            && self.own_voters_left == 0
+            && self.vouchers + self.emptied_voters >= COPIES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn evidence(other_voters: usize, vouchers: usize, emptied_voters: usize) -> Evidence {
+        Evidence { other_voters, vouchers, vouching_voters: vouchers, emptied_voters, ..Evidence::default() }
+    }
+
+    #[test]
+    fn emptied_voters_are_excused_only_if_nobody_is_left_to_differ() {
+        for enough in [evidence(3, 2, 1), evidence(3, 1, 2), evidence(4, 2, 2)] {
+            assert!(enough.suffices(), "{enough:?}");
+            assert!(!Evidence { own_voters_left: 1, ..enough }.suffices(), "{enough:?}");
+            assert!(!Evidence { is_contradicted: true, ..enough }.suffices(), "{enough:?}");
+        }
+        // A drill's folder beside an empty one is only two losses.
+        for too_little in [evidence(2, 1, 1), evidence(3, 2, 0), evidence(4, 2, 1), evidence(3, 0, 3)] {
+            assert!(!too_little.suffices(), "{too_little:?}");
+        }
     }
 }

@@ -159,25 +159,35 @@ impl Node {
         epoch: EpochId,
         is_enough: impl Fn(&[Opinion]) -> bool,
     ) -> Vec<Opinion> {
+        self.canvass(members, epoch, is_enough).await.0
+    }
+
+    /// The same, and also whoever answered in a member's place.
+    async fn canvass(
+        self: &Rc<Self>,
+        members: impl Iterator<Item = &Member>,
+        epoch: EpochId,
+        is_enough: impl Fn(&[Opinion]) -> bool,
+    ) -> (Vec<Opinion>, Vec<Sender>) {
         let others = members.filter(|member| member.id != self.identity.node);
         let targets = others.flat_map(|voter| self.addresses_of(voter).into_iter().map(|at| (voter.id, at)));
-        let ask = async |(voter, at): (NodeId, _)| match self.ask_briefly(&at, Ask::Opinion(epoch)).await? {
-            Envelope { from, body: Answer::Opinion { lineage, is_witness, is_proven } }
-                if from.node == voter =>
-            {
-                Some(Opinion { voter: from, lineage, is_witness, is_proven })
-            }
-            _ => None,
-        };
+        let ask = async |(voter, at): (NodeId, _)| (voter, self.ask_briefly(&at, Ask::Opinion(epoch)).await);
         let mut calls: FuturesUnordered<_> = targets.map(ask).collect();
-        let mut opinions: Vec<Opinion> = Vec::new();
+        let (mut opinions, mut strangers) = (Vec::<Opinion>::new(), Vec::new());
         while !is_enough(&opinions)
-            && let Some(answer) = calls.next().await
+            && let Some((voter, reply)) = calls.next().await
         {
-            let is_new = |new: &Opinion| opinions.iter().all(|old| old.voter.node != new.voter.node);
-            opinions.extend(answer.filter(is_new));
+            match reply {
+                Some(Envelope { from, .. }) if from.node != voter => strangers.push(from),
+                Some(Envelope { from, body: Answer::Opinion { lineage, is_witness, is_proven } })
+                    if opinions.iter().all(|old| old.voter.node != voter) =>
+                {
+                    opinions.push(Opinion { voter: from, lineage, is_witness, is_proven })
+                }
+                _ => {}
+            }
         }
-        opinions
+        (opinions, strangers)
     }
 
     /// Whether a later epoch of this node's own era has been undone. A host that starts late after a restore might
@@ -275,9 +285,8 @@ impl Node {
                 .voting_members()
                 .filter(|it| it.id != me && it.name != self.config.name)
                 .count(),
-            vouchers: 0,
-            vouching_voters: 0,
             is_contradicted: self.is_proven() && theirs.member(me).is_some_and(is_copy),
+            ..Evidence::default()
         };
         if evidence.suffices() {
             return evidence;
@@ -288,10 +297,20 @@ impl Node {
         let mut others: Vec<_> = others.collect();
         others.sort_by_cached_key(|member| (member.state as u8, self.env.rt.random()));
         let asked = theirs.voting_members().chain(others.into_iter().take(SEATS));
-        let opinions = self.opinions(asked, theirs.id(), |all| vouchers(all) >= QUORUM).await;
+        let (opinions, strangers) = self.canvass(asked, theirs.id(), |all| vouchers(all) >= QUORUM).await;
         evidence.vouchers = vouchers(&opinions);
         evidence.vouching_voters =
             opinions.iter().filter(|it| it.vouches() && theirs.voters.contains(&it.voter.node)).count();
+        // The era may have replaced one of this node's voters, whose host then answers under a new id.
+        let is_on_host = |peer: &Sender, voter: &Member| {
+            peer.node == voter.id || (peer.name == voter.name && peer.address == self.address_of(voter))
+        };
+        let vouches = |voter: &Member| opinions.iter().any(|it| it.vouches() && is_on_host(&it.voter, voter));
+        let is_missed = |voter: &&Member| voter.name != self.config.name && !vouches(voter);
+        let is_emptied = |voter: &&Member| strangers.iter().any(|it| self.awaits_place_of(it, voter, theirs));
+        evidence.emptied_voters = theirs.voting_members().filter(is_missed).filter(is_emptied).count();
+        evidence.own_voters_left =
+            mine.voting_members().filter(is_missed).filter(|it| !is_emptied(it)).count();
         if evidence.vouchers < QUORUM && evidence.suffices() && theirs.is_former(me) {
             // A drill on one host has given all the others up.
             let objectors = |all: &[Opinion]| all.iter().filter(|it| it.is_proven && !it.vouches()).count();
@@ -301,6 +320,15 @@ impl Node {
             evidence.is_contradicted = is_majority(&opinions);
         }
         evidence
+    }
+
+    /// Whether `peer` is a new folder under the member's name, which no epoch of its own lists. One that the real
+    /// cluster has admitted since the backup of a drill is no loss, and has an epoch that the drill lacks.
+    fn awaits_place_of(&self, peer: &Sender, member: &Member, theirs: &Ledger) -> bool {
+        peer.is_successor_of(member, theirs)
+            && theirs.member(peer.node).is_none()
+            && (peer.cluster.is_none() || self.is_ours(peer))
+            && theirs.lineage(peer.epoch()) == Lineage::Ancestor
     }
 
     /// Either of the two may be the stray. So this node stops only if three of its own voters are of another history,

@@ -206,3 +206,28 @@ fn a_voter_from_before_the_era_is_not_taken_for_silent_while_it_waits_for_one_th
         cluster.until(secs(20), |cluster| cluster.view(2).number == cluster.view(1).number);
     }
 }
+
+#[test]
+fn members_that_missed_an_era_of_three_voters_take_it_on_though_some_of_those_are_emptied() {
+    for (seed, emptied) in (0..8).zip([&[2][..], &[1, 2]].into_iter().cycle()) {
+        let mut cluster = Cluster::formed(seed, 5);
+        let empty = |cluster: &mut Cluster, index: usize| {
+            cluster.machine(index).kill();
+            cluster.machine(index).drive().wipe();
+            cluster.start(index);
+        };
+        // They stop one at a time, so that the second has an epoch whose voters leave out the first.
+        for (index, voters) in [(4, 4), (3, 3)] {
+            cluster.machine(index).kill();
+            cluster.until(secs(120), |cluster| cluster.is_settled() && cluster.voters().len() == voters);
+        }
+        empty(&mut cluster, 1);
+        cluster.settle_once_confirmed(0, secs(20));
+        emptied.iter().for_each(|&index| empty(&mut cluster, index));
+        cluster.start(3);
+        cluster.start(4);
+        cluster.run_for(secs(10));
+        assert_eq!([3, 4].map(|index| cluster.stored_era(index)), [cluster.stored_era(0); 2], "seed {seed}");
+        cluster.settle_once_confirmed(3, secs(20));
+    }
+}

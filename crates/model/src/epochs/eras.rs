@@ -243,7 +243,7 @@ impl Histories {
                     other_voters: others().filter(|it| it.is_voter).count(),
                     vouchers: others().filter(vouches).count(),
                     vouching_voters: others().filter(vouches).filter(|it| it.is_voter).count(),
-                    is_contradicted: false,
+                    ..Evidence::default()
                 };
                 evidence.suffices() || !self.keeps(Rule::ThreeMustVouch)
             }
