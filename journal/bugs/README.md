@@ -329,3 +329,20 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [781](781-paused-node-blamed-for-its-drive.md) | A busy node that is paused twice is said to have a stalled drive | **open** |
 | [840](840-saved-guest-fits-a-restored-disk.md) | A VM that was saved after the backups runs on the restored disk | **open** |
 | [860](860-suspended-guest-is-not-checked.md) | A guest that was saved while suspended can be restored over newer data | **open** |
+| [880](880-branch-ends-a-snapshots-url.md) | A branch ends the URL of a snapshot that is only in the log | fixed |
+| [881](881-one-absent-host-stops-all-freeing.md) | After a power cut, no disk frees anything while one shard of the catalog waits | **open** |
+| [882](882-merging-spoils-backups-made-in-turn.md) | Merging spoils backups that are made in turn, even of an idle disk | **open** |
+| [890](890-answered-growth-is-hidden.md) | A write just after a resize can fail as past the disk's end, and so can an import | fixed |
+| [900](900-fences-keep-a-leaver-from-retiring.md) | A keeper that missed its retirement stays while its node keeps taking the log over | fixed |
+| [901](901-voter-from-before-the-era-is-stuck.md) | A voter from before the era can't catch up while it misses one of the others | fixed |
+| [910](910-later-folder-before-the-era.md) | A later folder is taken for news until the era has begun, though disks are served | **open** |
+| [911](911-lost-hosts-of-an-unheard-era.md) | Lost hosts are locked out if the survivors never heard of their era | **partly fixed** |
+| [912](912-one-loss-accepted-twice.md) | `accept-loss` at two nodes at once splits the survivors | **open** |
+| [913](913-drills-on-few-hosts.md) | The folders of a drill on three hosts or fewer draw the real cluster in | **open** |
+| [914](914-a-drills-folder-stops-a-rebooted-cluster.md) | One folder of a drill stops a cluster that is coming back from a power cut | **open** |
+| [915](915-a-late-host-hears-only-a-stray.md) | A late host that hears only a stray becomes one | **open** |
+| [916](916-a-drill-that-made-no-epoch.md) | `status` advises an `accept-loss` that takes up a drill's log | **open** |
+| [917](917-later-folders-complete-a-stranded-log.md) | Later folders bring undone writes back to a disk that a restore left stranded | **open** |
+| [918](918-a-forced-era-serves-later-drives.md) | A restore that needs `accept-loss` lets in later drives of any epoch | **open** |
+| [920](920-uncommitted-last-writer.md) | A destination's relay was fenced by a write that never happened | fixed |
+| [930](930-emptied-voter-cannot-vouch.md) | Members that missed an era of three voters stay behind once one of those is emptied | fixed |

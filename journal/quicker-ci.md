@@ -1,0 +1,21 @@
+# Where CI's time goes
+
+CI took 26 to 37 minutes on 32 cores, and the aim is 15 with the same tests and seeds.
+
+## The limit
+
+24 plain seeds of fa0616ac took 117 s of CPU, or 4.9 s each. So CI's 5,888 take 15 minutes of all 32 cores, before anything is built. No order of the stages can meet the aim, and the simulator itself must get two or three times quicker.
+
+Its profile is flat. Over 16 seeds, the allocator had 11%, placement and fitting weights 12%, and copying 5%. Nothing else had over 3%. Caching the balancer's shares, link-time optimisation and fewer allocations are untried.
+
+## What was changed
+
+| Change | Why |
+|---|---|
+| The seeds run at idle priority, beside the other stages | The audit and the tests with real processes mostly wait. The audit's 43 trials took 386 s beside the seeds. |
+| A seed's limit of 120 s leaves out the time in which it had no core | Otherwise that priority would fail it. On a quiet machine the limit is the same. |
+| The device and dashboard tests use the workspace's build | They had other features, and so a build of their own. |
+| The longest tests start first | The models and the guests take up to 135 s each. |
+| Each test has its own network, processes, `/run` and `/dev/shm` | A test once read a cluster that had been left on the machine. It costs 26 ms. |
+
+No gain has been measured by itself, nor the whole on a quiet machine.
