@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kelpie_fake::DriveImage;
 use kelpie_front::{ClusterCommand, DiskCommand, Health};
-use kelpie_sim::{Cluster, Layout};
+use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
 
@@ -19,6 +19,47 @@ async fn lose_power(cluster: &Cluster) -> Vec<usize> {
 
 /// The same, but the three have this long to write back. Also gives the other two keepers.
 async fn lose_power_after(cluster: &Cluster, pause: Duration) -> (Vec<usize>, Vec<usize>) {
+    let (three, survivors) = create_and_split_keepers(cluster).await;
+    let guest = cluster.server(three[0]).open("disk").await.unwrap();
+    write_slots(&guest, SLOTS, 1).await;
+    save_twos_and_lose_power(cluster, &guest, &three, pause).await;
+    (three, survivors)
+}
+
+/// Like [`lose_power`], but the other two keepers have every 1, so those outlast the loss of the three. A record goes
+/// only to the fastest three keepers, which might otherwise be those very three.
+async fn lose_power_with_ones_on_survivors(cluster: &Cluster) -> Vec<usize> {
+    let (three, survivors) = create_and_split_keepers(cluster).await;
+    // From before the takeover, which commits all earlier records again, so the survivors are left with no hole.
+    // Isolating the two would do the same, but they might go down, and the log would then leave them.
+    let slow = Duration::from_millis(50);
+    three[1..].iter().for_each(|&node| cluster.machine(node).drive().set_latency(slow..=slow));
+    let guest = cluster.server(three[0]).open("disk").await.unwrap();
+    write_slots(&guest, SLOTS, 1).await;
+    three[1..].iter().for_each(|&node| cluster.machine(node).drive().mend());
+    save_twos_and_lose_power(cluster, &guest, &three, Duration::ZERO).await;
+    for node in survivors {
+        assert!(blocks_on(cluster, node, 1) >= SLOTS, "a survivor lacks a 1");
+        assert_eq!(blocks_on(cluster, node, 2), 0, "a survivor has a 2");
+    }
+    three
+}
+
+/// How many blocks that hold `number` are in the node's files.
+fn blocks_on(cluster: &Cluster, node: usize, number: u64) -> u64 {
+    let (machine, wanted) = (cluster.machine(node), block(number));
+    let mut count = 0;
+    for bytes in machine.drive().files().iter().filter_map(|name| machine.drive().read_file(name)) {
+        let mut rest = &bytes[..];
+        while let Some(at) = rest.windows(wanted.len()).position(|it| it[0] == wanted[0] && it == wanted) {
+            (count, rest) = (count + 1, &rest[at + wanted.len()..]);
+        }
+    }
+    count
+}
+
+/// Gives three of the disk's keepers that aren't all voters, and the other two.
+async fn create_and_split_keepers(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
     let voters = cluster.server(0).status().await.unwrap().voters;
     let is_voter = |node: &usize| voters.contains(&cluster.member(*node).name);
     drop(create(cluster, "disk", 0).await);
@@ -26,17 +67,18 @@ async fn lose_power_after(cluster: &Cluster, pause: Duration) -> (Vec<usize>, Ve
     three.sort_by_key(is_voter);
     let survivors = three.split_off(3);
     assert!(!three.iter().all(is_voter), "agreement would stop them");
-    let guest = cluster.server(three[0]).open("disk").await.unwrap();
-    write_slots(&guest, SLOTS, 1).await;
+    (three, survivors)
+}
+
+async fn save_twos_and_lose_power(cluster: &Cluster, guest: &Guest, three: &[usize], pause: Duration) {
     let others = Vec::from_iter(cluster.nodes().filter(|node| !three.contains(node)));
     others.iter().for_each(|&node| cluster.machine(node).power_cut());
-    write_slots(&guest, SLOTS, 2).await;
+    write_slots(guest, SLOTS, 2).await;
     if !pause.is_zero() {
         cluster.sleep(pause).await;
     }
     three.iter().for_each(|&node| cluster.machine(node).power_cut());
     others.iter().for_each(|&node| cluster.start(node));
-    (three, survivors)
 }
 
 /// Gives what their file systems hold.
@@ -107,7 +149,7 @@ fn three_hosts_that_start_unmounted_lose_no_saved_write() {
 #[test]
 fn a_third_empty_folder_joins_once_the_old_one_is_given_up() {
     Cluster::simulate(0, Layout::of(8), async |cluster| {
-        let three = lose_power(&cluster).await;
+        let three = lose_power_with_ones_on_survivors(&cluster).await;
         start_unmounted(&cluster, &three).await;
         let third = expect_one_to_wait(&cluster).await;
         let nodes = vec![cluster.member(third).name.clone()];
@@ -197,7 +239,7 @@ fn a_salvage_takes_up_the_records_or_the_checkpoint_of_a_folder_that_was_only_un
 #[test]
 fn a_folder_that_is_mounted_only_after_the_salvage_changes_no_answer() {
     Cluster::simulate(0, Layout::of(8), async |cluster| {
-        let three = lose_power(&cluster).await;
+        let three = lose_power_with_ones_on_survivors(&cluster).await;
         let folders = start_unmounted_beside_dead(&cluster, &three, 1).await;
         accept_any_loss(&cluster).await;
         expect_slots(&open(&cluster, "disk").await, SLOTS, 1).await;
