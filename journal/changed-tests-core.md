@@ -6,6 +6,8 @@ The clients' tests are left out: reservations, sessions, cached writes, NBD and 
 
 ## The expected failures
 
+All 15, or their successors, were run, and pass.
+
 | Bug | Tests | Schedule |
 |---|--:|---|
 | 660, 668, 701, 750, 772, 773 | 7 | Unchanged, and so are the assertions. |
@@ -45,7 +47,8 @@ The clients' tests are left out: reservations, sessions, cached writes, NBD and 
 | `losses`: `a_salvaged_disk_that_cannot_be_written_back..`, renamed | The write must succeed, and outlive a restart. |
 | `old_sets`, `former_members`: the first seed that has the placement | The old seed is tried first, and the test fails if none fits. |
 | `old_sets`: `a_new_disk_does_not_take_over..`, and bug 381's | A precondition, and an expected failure that passes. |
-| `removals` | One expected failure tries eight seeds, and not one. |
+| `removals`, `regressions/keepers_reserve` | An expected failure in each tries several seeds, and not one. |
+| `many_drives`: the bad map | Eight seeds must end well, and the drive must be left aside in at least one. It had to be in the only one. |
 | `staggered`, `restores`, `drives` | Nothing but the cache mode, besides the expected failures above. |
 | The membership's `chaos`, within two losses | Its last wait of 5 s also requires the cluster to be settled. |
 | The store's `shadows`, now `reconcile`: 2 renamed | The same histories and seeds. A fetch must also cost no block. |
