@@ -49,6 +49,7 @@ All 15, or their successors, were run, and pass.
 | `old_sets`: `a_new_disk_does_not_take_over..`, and bug 381's | A precondition, and an expected failure that passes. |
 | `removals`, `regressions/keepers_reserve` | An expected failure in each tries several seeds, and not one. |
 | `many_drives`: the bad map | Eight seeds must end well, and the drive must be left aside in at least one. It had to be in the only one. |
+| `unmounted`: two tests that give three keepers up | The tests were wrong: a record goes to the fastest three keepers, so the survivors might lack the first writes. Two drives are now slowed for those, and that the survivors have them is asserted. |
 | `staggered`, `restores`, `drives` | Nothing but the cache mode, besides the expected failures above. |
 | The membership's `chaos`, within two losses | Its last wait of 5 s also requires the cluster to be settled. |
 | The store's `shadows`, now `reconcile`: 2 renamed | The same histories and seeds. A fetch must also cost no block. |
