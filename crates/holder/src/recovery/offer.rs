@@ -17,7 +17,7 @@ use kelpie_types::{COPIES, Map, NodeId, ObjectId, Partition, Set, codec};
 use tokio::sync::Semaphore;
 
 use super::doubts::Claim;
-use super::{Doubts, Duty, Pass};
+use super::{Cause, Doubts, Duty, Pass};
 use crate::messages::{Compare, Condition, Fetch, Match, Offer};
 use crate::{Auditor, Holder};
 
@@ -217,12 +217,12 @@ impl Holder {
                 .iter()
                 .filter(|(_, copy, found)| !(copy.damaged && *found == Match::Damaged))
                 .for_each(|(job, ..)| batch.doubts.set_lacking(job.claim.partition, |count| count + 1));
-            // The target may lack them because they were freed while this node was away.
-            if self.may_hold_garbage.get() {
-                let absent = lacking.iter().filter(|(.., found)| *found == Match::Absent);
-                let mut absent: Vec<_> = absent.map(|(_, copy, _)| copy.object).collect();
-                absent.sort();
-                batch.auditor.audit(absent).await;
+            let absent = lacking.iter().filter(|(.., found)| *found == Match::Absent);
+            let suspects = absent.filter(|(job, ..)| self.may_hand_on_garbage(batch, job));
+            let mut suspects: Vec<_> = suspects.map(|(_, copy, _)| copy.object).collect();
+            if self.may_hold_garbage.get() || !suspects.is_empty() {
+                suspects.sort();
+                batch.auditor.audit(suspects).await;
             }
             if condition == Condition::Full {
                 lacking.iter().for_each(|(job, ..)| batch.fail(job));
@@ -232,6 +232,14 @@ impl Holder {
                 stream::iter(lacking).map(|(job, copy, _)| self.have_fetched(batch, target, job, copy));
             fetches.buffer_unordered(FETCHES_PER_NODE).count().await;
         }
+    }
+
+    /// Whether a target may lack the job's copies because it has rightly freed them.
+    ///
+    /// They may have died while this node was away. And the source of a disputed copy audits it only after handing it
+    /// on, so homes that didn't audit what they had fetched would pass a dead one to and fro.
+    fn may_hand_on_garbage(&self, batch: &Batch<'_>, job: &Job) -> bool {
+        self.may_hold_garbage.get() || (batch.view.losses_accepted > 0 && job.claim.cause == Cause::Fetched)
     }
 
     fn defer(&self, batch: &Batch<'_>, job: &Job, condition: Condition) {
