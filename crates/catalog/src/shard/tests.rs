@@ -42,6 +42,11 @@ fn change() -> impl Strategy<Value = Change> {
             .prop_map(|(disk, name, ticket, seen)| Change::Publish { disk, name, ticket, seen }),
         1 => disk().prop_map(Change::Abandon),
         2 => (disk(), (1..5u64, any::<bool>()).prop_map(listing)).prop_map(|(d, l)| Change::UpdateV9(d, l)),
+        2 => (disk(), (1..5u64, any::<bool>()).prop_map(listing), 0..3u64, 0..3u64).prop_map(
+            |(disk, listing, branch, replaces)| {
+                Change::Update { disk, listing, branch: Branch(branch), replaces: Branch(replaces) }
+            }
+        ),
         1 => (0..6u64).prop_map(|prefix| branched(prefix, None)),
         1 => disk().prop_map(|disk| Change::Bury(disk, Some(1))),
         1 => disk().prop_map(Change::Forget),

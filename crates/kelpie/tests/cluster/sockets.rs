@@ -92,7 +92,7 @@ fn a_path_outside_the_nodes_directories_or_in_use_is_refused_and_reserves_nothin
     assert!(cluster.run("disk show vm")["reservation"].is_null() && files(&at("outside")).is_empty());
     assert_eq!(fs::read(at("sockets/precious")).unwrap(), b"precious");
     attach(&cluster, &at("sockets/one/s"), "");
-    Client::connect_unix(&at("sockets/one/s"), "").unwrap().flush().unwrap();
+    Client::connect_unix(&at("sockets/one/s"), "").unwrap().read(0, BLOCK).unwrap();
 }
 
 #[test]
@@ -297,7 +297,7 @@ fn a_replaced_process_gets_no_later_reservation_through_its_nbd_socket() {
     cluster.revive(&[0]);
     let export = attach(&cluster, &path, "--force");
     assert!(Client::connect_unix(&path, "").is_err());
-    Client::connect_unix(&path, &export).unwrap().flush().unwrap();
+    Client::connect_unix(&path, &export).unwrap().read(0, BLOCK).unwrap();
 }
 
 #[test]
@@ -306,7 +306,7 @@ fn a_process_is_served_again_only_if_it_gave_its_disk_up_before_a_plain_detach()
     let path = top.path().join("sockets/vm");
     for _ in 0..2 {
         attach(&cluster, &path, "");
-        Client::connect_unix(&path, "").unwrap().flush().unwrap();
+        Client::connect_unix(&path, "").unwrap().read(0, BLOCK).unwrap();
         cluster.run("disk detach vm --node n0");
     }
     // As a client does that has timed out, and means to connect again.

@@ -19,7 +19,10 @@ pub async fn calls(cluster: &Cluster, node: usize, kind: &str) -> u64 {
 
 /// A disk whose first block the gateway has in memory. Node 0 is left to the catalog, which it founded.
 async fn cached_disk(cluster: &Cluster, name: &str) -> Guest {
-    let guest = create(cluster, name, 1).await;
+    cache_first_block(cluster, create(cluster, name, 1).await).await
+}
+
+async fn cache_first_block(cluster: &Cluster, guest: Guest) -> Guest {
     write_slots(&guest, 1, 1).await;
     cluster.sleep(QUIET).await;
     expect_slots(&guest, 1, 1).await;
@@ -46,8 +49,15 @@ fn reads_of_many_disks_share_one_message_to_each_keeper() {
 
 #[test]
 fn an_idle_disk_costs_no_message_at_all() {
+    [true, false].into_iter().for_each(idle_at_no_cost);
+}
+
+fn idle_at_no_cost(is_reserved: bool) {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
-        let guest = cached_disk(&cluster, "disk").await;
+        let guest = match is_reserved {
+            true => cache_first_block(&cluster, create_reserved(&cluster, "disk", 1).await).await,
+            false => cached_disk(&cluster, "disk").await,
+        };
         let about_logs = async || {
             let kinds = ["confirm", "append", "brief", "ask", "ping"];
             join_all(kinds.map(|kind| calls(&cluster, 1, kind))).await

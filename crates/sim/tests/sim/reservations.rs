@@ -249,23 +249,27 @@ fn a_forced_detach_of_a_vhost_guest_whose_writes_are_saved_leaves_its_disk_free(
     }
 }
 
-/// The node of a vhost-user guest has crashed with a write under way.
-async fn crash_under_a_device(cluster: &Cluster) {
+/// The node of a vhost-user guest has crashed with a write under way. Gives what became of that.
+async fn crash_under_a_device(cluster: &Cluster) -> u64 {
     let (export, guest) = start_vm(cluster, OutagePolicy::Wait).await;
     let guest = boot_device(cluster, &export, guest).await;
     snapshot(cluster, "vm", "before").await;
     guest.write(SLOT, block(1)).await.unwrap();
     drop(isolate_during(cluster, 0, write_block(&guest, 0, 2)).await);
     restart(cluster, 0).await;
-    expect_answered_writes(&cluster.server(0).open(&export).await.unwrap()).await;
+    let found = expect_answered_writes(&cluster.server(0).open(&export).await.unwrap()).await;
     cluster.sleep(4 * QUIET).await;
+    found
 }
 
-/// No guest can believe in a write that is lost, so the next needs nobody's word.
-async fn expect_plain_attach(cluster: &Cluster, disk: &'static str, node: usize) {
+/// No guest can believe in a write that is lost, so the next needs nobody's word. The disk's first slots have
+/// these `numbers`.
+async fn expect_plain_attach(cluster: &Cluster, disk: &'static str, node: usize, numbers: &[u64]) {
     let export = reserve(cluster, disk, attach(node, OutagePolicy::Wait, None)).await.unwrap();
     let guest = cluster.server(node).open(&export).await.unwrap();
-    assert!([1, 2].contains(&read_number(&guest, 0).await), "wrong answer");
+    for (slot, &number) in (0..).zip(numbers) {
+        assert_eq!(read_number(&guest, slot * SLOT).await, number, "wrong answer: slot {slot} of {disk}");
+    }
     guest.flush().await.unwrap();
 }
 
@@ -280,7 +284,7 @@ fn a_crash_under_a_vhost_guest_needs_no_force_after_a_migration_a_rollback_a_che
         cluster.sleep(4 * QUIET).await;
         cluster.nodes().for_each(|node| cluster.start(node));
         cluster.until_healthy(RECOVERY).await;
-        expect_plain_attach(&cluster, "vm", 0).await;
+        expect_plain_attach(&cluster, "vm", 0, &[1, 0]).await;
     });
 }
 
@@ -289,7 +293,7 @@ fn a_crash_under_a_vhost_guest_needs_no_force_after_a_migration_a_rollback_a_che
 fn a_crash_under_a_vhost_guest_needs_no_force_after_a_salvage() {
     for is_detached in [true, false] {
         Cluster::simulate(1, Layout::of(12), async |cluster| {
-            crash_under_a_device(&cluster).await;
+            let found = crash_under_a_device(&cluster).await;
             if is_detached {
                 reserve(&cluster, "vm", detach(0)).await.unwrap();
                 cluster.sleep(4 * QUIET).await;
@@ -301,7 +305,7 @@ fn a_crash_under_a_vhost_guest_needs_no_force_after_a_salvage() {
             cluster.sleep(secs(10)).await;
             let lost = lost[..3].iter().map(|&node| cluster.member(node).name.clone()).collect();
             administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
-            expect_plain_attach(&cluster, "vm", 0).await;
+            expect_plain_attach(&cluster, "vm", 0, &[found]).await;
         });
     }
 }
@@ -323,7 +327,7 @@ fn a_crash_under_a_vhost_guest_needs_no_force_after_a_salvage_that_loses_the_new
         cluster.sleep(secs(10)).await;
         let lost = lost.iter().map(|&node| cluster.member(node).name.clone()).collect();
         administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
-        expect_plain_attach(&cluster, "vm", spared[0]).await;
+        expect_plain_attach(&cluster, "vm", spared[0], &[1]).await;
     });
 }
 
@@ -353,7 +357,7 @@ fn a_crash_under_a_vhost_guest_needs_no_force_after_a_salvage_that_loses_every_s
             cluster.sleep(secs(10)).await;
             let lost = lost.iter().map(|&node| cluster.member(node).name.clone()).collect();
             administer(&cluster, ClusterCommand::AcceptLoss { lost }).await;
-            expect_plain_attach(&cluster, "vm", spared[0]).await;
+            expect_plain_attach(&cluster, "vm", spared[0], &[1]).await;
         });
     }
 }
@@ -370,13 +374,14 @@ fn no_clone_needs_force_after_a_crash_under_a_vhost_guest() {
         snapshot(&cluster, "vm", "reserved").await;
         reserve(&cluster, "vm", detach(0)).await.unwrap();
         snapshot(&cluster, "vm", "detached").await;
-        expect_plain_attach(&cluster, "vm", 0).await;
+        let found = expect_answered_writes(&open(&cluster, "vm@reserved").await).await;
+        expect_plain_attach(&cluster, "vm", 0, &[found, 1]).await;
         snapshot(&cluster, "vm", "after").await;
 
-        for name in ["before", "reserved", "detached", "after"] {
+        for (name, first) in [("before", 1), ("reserved", found), ("detached", found), ("after", found)] {
             let clone = DiskCommand::Clone { parent: "vm".into(), snapshot: name.into() };
             execute(&cluster, name, clone).await;
-            expect_plain_attach(&cluster, name, 0).await;
+            expect_plain_attach(&cluster, name, 0, &[first, 1]).await;
         }
     });
 }
@@ -714,8 +719,10 @@ fn a_read_for_the_other_node_of_a_migration_does_not_count_as_a_client() {
 /// The source is cut off at each moment of the command in turn.
 #[test]
 fn a_migration_that_has_begun_owes_nothing_to_its_source() {
-    for step in 0..40 {
-        Cluster::simulate(step, Layout::of(7), async |cluster| {
+    let mut late_cuts = 0;
+    // The last steps are longer, so as to pass the command's answer.
+    for step in (0..40).chain([48, 64, 96, 128, 256, 512]) {
+        late_cuts += Cluster::simulate(step, Layout::of(7), async |cluster| {
             let (_, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
             let server = cluster.server(1);
             let ticket = server.call(async |node| node.ticket("vm").await).await.unwrap().unwrap();
@@ -725,17 +732,23 @@ fn a_migration_that_has_begun_owes_nothing_to_its_source() {
             // Then records that are appended together still leave one by one.
             cluster.machine(0).set_bandwidth(Some(200_000));
             let command = migrate(1);
-            let migrate = server.call(async move |node| node.reserve("vm", command, ticket).await);
+            let migrate = async {
+                let grant = server.call(async move |node| node.reserve("vm", command, ticket).await).await;
+                (grant.unwrap().unwrap().unwrap().export, cluster.rt().now())
+            };
             let cut = async {
                 cluster.sleep(Duration::from_micros(500 * step)).await;
                 cluster.machine(0).set_isolated(true);
+                cluster.rt().now()
             };
-            let export = futures::join!(migrate, cut).0.unwrap().unwrap().unwrap().export;
+            let ((export, answered_at), cut_at) = futures::join!(migrate, cut);
             let destination = server.open(&export).await.unwrap();
             assert_eq!(destination.flush().await, Ok(()), "needless error at step {step}");
             assert_eq!(read_number(&destination, 0).await, 2);
+            u32::from(answered_at < cut_at)
         });
     }
+    assert!((1..40).contains(&late_cuts), "the cuts were to fall on both sides of the command's answer");
 }
 
 #[test]
@@ -1357,6 +1370,8 @@ fn a_stopped_disk_whose_listing_may_be_lost_is_unconfirmed_and_needs_force() {
         };
         let refusal = cluster.server(0).call(delete).await.unwrap();
         assert!(refusal.unwrap_err().to_string().contains("--force"));
+        let later = cluster.server(0).call(async |node| node.disks().await).await.unwrap().unwrap();
+        assert!(later.iter().any(|it| it.name == disk && it.unconfirmed), "a refused delete took effect");
         assert!(
             disks.iter().all(|it| it.name == disk || !it.unconfirmed),
             "a log that answers confirms its entry"

@@ -4,7 +4,7 @@ use std::io::{IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{UnixDatagram, UnixStream};
 use std::time::{Duration, Instant};
 
 use rustix::net::sockopt::set_socket_linger;
@@ -86,6 +86,15 @@ fn one_that_is_queued_in_the_channel_for_notices_does_not_stop_the_node() {
             }
         });
     }
+}
+
+#[test]
+fn one_that_is_queued_in_a_datagram_socket_for_notices_does_not_stop_the_node() {
+    assert_harmless(async |_, qemu, gift| {
+        let (ours, theirs) = UnixDatagram::pair().unwrap();
+        send_with(ours, &[0], gift);
+        offer_notices(&qemu, theirs);
+    });
 }
 
 #[test]

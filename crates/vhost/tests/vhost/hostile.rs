@@ -1,7 +1,8 @@
 //! A QEMU that its guest has broken out of, and what it can share with its relay.
 
 use std::fs::File;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::io::Write;
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, IntoRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
@@ -200,6 +201,38 @@ fn a_vm_with_many_disks_takes_none_of_the_nodes_address_space() {
         let inode = format!(" {} ", file.metadata().unwrap().ino());
         assert!(!std::fs::read_to_string("/proc/self/maps").unwrap().contains(&inode));
         assert_neighbour_is_served(&node).await;
+    });
+}
+
+/// A relay may take these or refuse them.
+#[test]
+fn more_memory_than_any_guest_has_harms_no_neighbour_and_leaves_nothing_behind() {
+    run(async |node, _| {
+        for size in [5 << 40, 32 << 40] {
+            let connection =
+                offer(&node.socket("disk"), as_guest_memory, &of_size(sealed_memory(), size)).await;
+            assert_neighbour_is_served(&node).await;
+            drop(connection);
+            until(|| node.relay_processes().is_empty()).await;
+        }
+    });
+}
+
+#[test]
+fn a_full_pipe_for_interrupts_harms_no_neighbour_and_leaves_nothing_behind() {
+    run(async |node, _| {
+        let mut driver = Driver::start(&node.socket("disk")).await;
+        let (_reader, mut writer) = std::io::pipe().unwrap();
+        // SAFETY: the descriptor is open, and nothing else owns this copy of it.
+        driver.set_call(unsafe { EventFd::from_raw_fd(writer.try_clone().unwrap().into_raw_fd()) }).await;
+        rustix::io::ioctl_fionbio(&writer, true).unwrap();
+        while writer.write(&[0; 8]).is_ok() {}
+        rustix::io::ioctl_fionbio(&writer, false).unwrap();
+        driver.submit(0, IN, 0, 512);
+        idle().await;
+        assert_neighbour_is_served(&node).await;
+        driver.hang_up();
+        until(|| node.relay_processes().is_empty()).await;
     });
 }
 

@@ -157,27 +157,34 @@ fn a_guest_is_still_served_after_it_has_only_had_errors_in_an_outage() {
         driver.resume().await;
         driver.reset_device().await;
         disk.refuse_clients(None);
-        assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
+        assert_eq!([driver.ask(FLUSH, 0, 0).await, driver.ask(IN, 0, 512).await], [OK; 2]);
     });
 }
 
+/// The waits are real, so three guests share them: each divides its 100 s differently.
 #[test]
 fn requests_wait_for_as_long_as_it_takes_before_the_disk_is_attached_and_after() {
-    run(async |node, disk| {
-        disk.claim_to_wait();
-        disk.refuse_clients(Some(Error::Unavailable));
-        disk.hold(0..SIZE);
-        let mut driver = Driver::start(&node.socket_with("disk", OutagePolicy::Wait)).await;
-        // More than fit at once.
-        (0..20).for_each(|index| driver.submit(3 * index, IN, 0, 2 * MIB));
-        sleep(Duration::from_secs(32)).await;
-        disk.refuse_clients(None);
-        sleep(Duration::from_secs(32)).await;
-        assert_eq!((disk.clients(), driver.used_index()), (1, 0));
-        disk.hold(0..0);
-        for _ in 0..20 {
-            assert_eq!(driver.answer().await.1, OK);
-        }
+    run(async |node, _| {
+        let wait = async |(before, after): (u64, u64)| {
+            let name = format!("disk{before}");
+            let disk = node.disks.add(&name, SIZE);
+            disk.claim_to_wait();
+            disk.refuse_clients(Some(Error::Unavailable));
+            disk.hold(0..SIZE);
+            let mut driver = Driver::start(&node.socket_with(&name, OutagePolicy::Wait)).await;
+            // More than fit at once.
+            (0..20).for_each(|index| driver.submit(3 * index, IN, 0, 2 * MIB));
+            sleep(Duration::from_secs(before)).await;
+            disk.refuse_clients(None);
+            disk.until_clients(1).await;
+            sleep(Duration::from_secs(after)).await;
+            assert_eq!((disk.clients(), driver.used_index()), (1, 0));
+            disk.hold(0..0);
+            for _ in 0..20 {
+                assert_eq!(driver.answer().await.1, OK);
+            }
+        };
+        futures::future::join_all([(100, 0), (50, 50), (0, 100)].map(wait)).await;
     });
 }
 

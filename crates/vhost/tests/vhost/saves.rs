@@ -3,7 +3,7 @@
 use kelpie_front::{Error, IoError};
 
 use crate::driver::*;
-use crate::migration::{arrive, assert_refused, assert_served, prepare};
+use crate::migration::{arrive, ask_in_time, assert_refused, assert_served, prepare};
 use crate::{idle, run};
 
 /// The heads that a guest's latest requests had. They decide whether its used ring has an entry to spare.
@@ -92,7 +92,7 @@ fn a_guest_that_has_been_refused_is_refused_however_often_it_migrates() {
 
 #[test]
 fn a_guest_that_is_saved_in_an_outage_is_restored_after_its_node_has_stopped() {
-    for is_migrating in [false, true] {
+    for (is_migrating, is_qemu_ended) in [(false, true), (true, true), (false, false)] {
         run(async |mut node, disk| {
             let (mut source, _, (_other, there)) = prepare(&node).await;
             assert_served(&mut source).await;
@@ -102,8 +102,10 @@ fn a_guest_that_is_saved_in_an_outage_is_restored_after_its_node_has_stopped() {
             }
             source.stop_ring().await;
             let saved = source.copy();
-            drop(source);
-            disk.until_clients(0).await;
+            if is_qemu_ended {
+                drop(source);
+                disk.until_clients(0).await;
+            }
             node.kill().await;
             disk.refuse_clients(None);
             assert_served(&mut arrive(&saved, &there).await).await;
@@ -179,7 +181,7 @@ fn a_guest_is_taken_to_boot_only_if_none_of_its_rings_has_been_used_and_is_answe
             let mut first = Driver::boot(&node.socket("disk")).await;
             let mut second = first.second_ring_after(answered).await;
             for ring in [&mut first, &mut second] {
-                assert_eq!(ring.ask(FLUSH, 0, 0).await, status);
+                assert_eq!(ask_in_time(ring, FLUSH, 0).await, status);
             }
         });
     }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::FrontEnd::{self, Nbd, NbdSocket, Vhost};
 use super::vm::Vm;
@@ -164,6 +164,9 @@ fn a_migration_over_vhost_outlives_a_crash_of_the_destination_while_its_qemu_wai
 fn finish_while_away(cluster: &mut Cluster, (source, destination): (Vm, Vm), nodes: &[usize]) {
     cluster.kill(nodes);
     source.hurry(Duration::from_secs(5));
+    if !nodes.contains(&0) {
+        source.await_completion();
+    }
     std::thread::sleep(Duration::from_secs(5));
     cluster.revive(nodes);
     source.await_completion();
@@ -453,32 +456,32 @@ fn a_guest_that_has_written_at_the_destination_gets_only_errors_at_the_source() 
     call_off_after_the_arrival(&mut cluster, write).run(&format!("! {READ} && ! {write}"));
 }
 
+/// Where a migration goes to be the file `saved`, which appears once it is whole.
+pub fn save_address(cluster: &Cluster) -> Value {
+    json!({"uri": format!("exec:cat >{0}.part && mv {0}.part {0}", cluster.path("saved").display())})
+}
+
 /// Saves a guest that reads meanwhile, and whose node is away at the end. Returns its disk's arguments, and the sum of what it read.
 fn save_without_the_node(cluster: &mut Cluster) -> (String, String) {
-    let (disk, saved) = (Vhost.attach(cluster, 0, ""), cluster.path("saved"));
+    let disk = Vhost.attach(cluster, 0, "");
     let source = Vm::boot(&disk);
     let sum = fill_without_caching(&source);
-    source.command("migrate-set-parameters", json!({"max-bandwidth": 100_000, "downtime-limit": 1}));
-    source.command(
-        "migrate",
-        json!({"uri": format!("exec:cat >{0}.part && mv {0}.part {0}", saved.display())}),
-    );
-    until(
-        "the save to begin",
-        || source.command("query-migrate", json!({})),
-        |state| state["status"] == "active",
-    );
+    source.begin_sending(save_address(cluster));
     source.run(CACHED_SUM);
     cluster.kill(&[0]);
     source.finish_sending();
-    eventually("the save to end", || File::open(&saved));
-    drop(source);
+    end_saved(cluster, source);
     cluster.revive(&[0]);
     (disk, sum)
 }
 
+pub fn end_saved(cluster: &Cluster, vm: Vm) {
+    eventually("the save to end", || File::open(cluster.path("saved")));
+    drop(vm);
+}
+
 /// Its node is away at the end of that too.
-fn restore_without_the_node(cluster: &mut Cluster, disk: &str) -> Vm {
+pub fn restore_without_the_node(cluster: &mut Cluster, disk: &str) -> Vm {
     let restored = Vm::await_migration(disk);
     cluster.kill(&[0]);
     let address = restored.command("query-migrate", json!({}))["socket-address"][0]["path"].clone();
@@ -502,6 +505,26 @@ fn a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_tim
         assert_eq!(restored.run(CACHED_SUM), sum);
         restored.run(WRITE);
     }
+}
+
+#[test]
+fn a_guest_that_suspends_while_it_is_saved_without_its_node_wakes_under_a_new_reservation_with_all_that_it_read()
+ {
+    let (mut cluster, _sockets) = start();
+    let source = Vm::boot(&Vhost.attach(&cluster, 0, ""));
+    let sum = fill_without_caching(&source);
+    source.send_suspended_to(save_address(&cluster), || {
+        source.run(CACHED_SUM);
+        cluster.kill(&[0]);
+        source.suspend();
+    });
+    end_saved(&cluster, source);
+    cluster.revive(&[0]);
+    let disk = Vhost.attach(&cluster, 0, "--force");
+    let restored = restore_without_the_node(&mut cluster, &disk);
+    restored.await_waking();
+    assert_eq!(restored.run(CACHED_SUM), sum);
+    restored.run(WRITE);
 }
 
 #[test]

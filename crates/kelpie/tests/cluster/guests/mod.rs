@@ -298,3 +298,30 @@ fn the_documented_xml_fits_libvirts_schema() {
         validate(&example.replace("<source ", "<source misspelt='1' ")).exits(3);
     }
 }
+
+#[test]
+fn a_guest_gets_its_own_snapshot_after_a_restart_and_never_a_later_one_even_if_it_was_suspended() {
+    let read = "dd if=/dev/vda of=/dev/null bs=4k count=1 iflag=direct status=none";
+    for suspends in [false, true] {
+        let (mut cluster, _sockets) = start();
+        cluster.run("snapshot create vm@image");
+        let vm = Vm::boot(&Vhost.reserve(&cluster, GATEWAY, "disk attach vm@image --node n0"));
+        vm.run(read);
+        for (is_replaced, is_suspended) in [(false, false), (true, suspends), (true, false)] {
+            if is_suspended {
+                vm.suspend();
+            }
+            cluster.stop(GATEWAY);
+            if is_replaced {
+                cluster.run("snapshot delete vm@image");
+                cluster.run("snapshot create vm@image");
+            }
+            cluster.revive(&[GATEWAY]);
+            if is_suspended {
+                vm.command("system_wakeup", json!({}));
+                vm.await_waking();
+            }
+            vm.run(&format!("{} {read}", if is_replaced { "!" } else { "" }));
+        }
+    }
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 
 use super::FrontEnd::{self, Nbd, NbdSocket, Vhost};
+use super::migration::{end_saved, restore_without_the_node, save_address};
 use super::vm::Vm;
 use super::{GATEWAY, files, others, socket_path, start};
 use crate::harness::*;
@@ -153,8 +154,8 @@ fn a_vhost_guest_that_is_replaced_while_it_runs_gets_only_errors() {
 
 const WRITTEN_BLOCKS: usize = 999;
 
-/// Kills the gateway while its keepers are frozen, which is when a cache would lose writes. The guest numbers its blocks.
-fn crash_under_writes(cluster: &mut Cluster, vm: &Vm) {
+/// Kills the gateway while its keepers are frozen, which is when a cache would lose writes.
+fn kill_under_writes(cluster: &mut Cluster, vm: &Vm) {
     // It stays open, since Linux flushes a device when it is closed.
     vm.run(&format!(
         "rm -f /tmp/enough; exec 9</dev/vda; (while [ ! -e /tmp/enough ]; do head -c {} /dev/urandom >/tmp/data; \
@@ -168,6 +169,10 @@ fn crash_under_writes(cluster: &mut Cluster, vm: &Vm) {
     cluster.kill(&[GATEWAY]);
     vm.run("touch /tmp/enough");
     cluster.thaw(&cluster.all()[1..]);
+}
+
+fn crash_under_writes(cluster: &mut Cluster, vm: &Vm) {
+    kill_under_writes(cluster, vm);
     cluster.revive(&[GATEWAY]);
 }
 
@@ -220,6 +225,42 @@ fn a_vhost_guest_loses_no_write_in_a_crash_and_boots_again_anywhere_without_forc
     drop(vm);
     cluster.run("disk detach vm --node n0");
     assert_eq!(Vm::boot(&Vhost.attach(&cluster, 1, "")).run(sum), saved);
+}
+
+/// As when their whole host fails. The QEMU has writes in flight, and is gone before its node is back.
+#[test]
+fn a_vhost_vm_that_dies_with_its_node_boots_again_at_either_node_without_force() {
+    let (mut cluster, _sockets) = start();
+    let mut vm = Vm::boot(&Vhost.attach(&cluster, GATEWAY, "--owner uuid"));
+    let beyond = format!("bs=4k count={WRITTEN_BLOCKS} status=none");
+    let sum = format!("dd if=/dev/vda skip={WRITTEN_BLOCKS} {beyond} iflag=direct | md5sum");
+    for node in [GATEWAY, 1] {
+        let fill = format!("dd if=/dev/urandom of=/dev/vda seek={WRITTEN_BLOCKS} {beyond} oflag=direct");
+        let saved = vm.run(&format!("{fill} && {sum}"));
+        kill_under_writes(&mut cluster, &vm);
+        drop(vm);
+        cluster.revive(&[GATEWAY]);
+        if node != GATEWAY {
+            cluster.run("disk detach vm --node n0");
+        }
+        vm = Vm::boot(&Vhost.attach(&cluster, node, "--owner uuid"));
+        assert_eq!(vm.run(&sum), saved);
+    }
+}
+
+#[test]
+fn a_vhost_guest_that_is_saved_while_suspended_after_a_crash_has_lost_no_write_in_a_new_reservation() {
+    let (mut cluster, _sockets) = start();
+    let vm = Vm::boot(&Vhost.attach(&cluster, GATEWAY, ""));
+    crash_under_writes(&mut cluster, &vm);
+    vm.run("wait");
+    vm.suspend();
+    vm.send_suspended_to(save_address(&cluster), || {});
+    end_saved(&cluster, vm);
+    let disk = Vhost.attach(&cluster, GATEWAY, "--force");
+    let restored = restore_without_the_node(&mut cluster, &disk);
+    restored.await_waking();
+    assert_has_every_write(&restored);
 }
 
 #[test]

@@ -139,8 +139,13 @@ impl Vm {
     /// Copies memory so slowly that the guest goes on running here.
     #[track_caller]
     pub fn begin_migration(&self, destination: &Self) {
+        self.begin_sending(destination.migration_address());
+    }
+
+    #[track_caller]
+    pub fn begin_sending(&self, address: Value) {
         self.command("migrate-set-parameters", json!({"max-bandwidth": 100_000, "downtime-limit": 1}));
-        self.command("migrate", destination.migration_address());
+        self.command("migrate", address);
         self.await_migration_status(&["active"]);
     }
 
@@ -214,9 +219,14 @@ impl Vm {
     /// comes first, the guest polls for its waking for ever. A pause between the two lets the main loop go first.
     #[track_caller]
     pub fn send_suspended(&self, destination: &Self, meanwhile: impl FnOnce()) {
+        self.send_suspended_to(destination.migration_address(), meanwhile);
+    }
+
+    #[track_caller]
+    pub fn send_suspended_to(&self, address: Value, meanwhile: impl FnOnce()) {
         let pause = json!({"capability": "pause-before-switchover", "state": true});
         self.command("migrate-set-capabilities", json!({"capabilities": [pause]}));
-        self.begin_migration(destination);
+        self.begin_sending(address);
         meanwhile();
         self.hurry(Duration::from_secs(5));
         self.await_migration_status(&["pre-switchover"]);
