@@ -20,6 +20,8 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [disk-urls](disk-urls.md) | no name that can be used again |
 | [part-tokens](part-tokens.md) | a token for each part, and migrations that go one way |
 | [relay](relay.md) | vhost-user from a process that never hangs up |
+| [attack-on-branches](attack-on-branches.md) | what a fresh reading of branches found |
+| [changed-tests-clients](changed-tests-clients.md) | whether the clients' fault tests are as strict as they were |
 | [images](images.md) | converting on import, and never harming an export's target |
 | [quicker-ci](quicker-ci.md) | where CI's time goes |
 
