@@ -1,6 +1,59 @@
 # Checks of the promises
 
-Each of [the 92 promises](../docs/promise-list.md) is checked from outside. Every node is its own process, in its own network namespace, on one machine.
+[The promises](../docs/promise-list.md) are checked from outside. Every node is its own process, on one machine, and has its own network namespace unless a check says otherwise.
+
+## Commits 580ceb4c and 188bf7fd
+
+The first check of eras, branches, URLs, parts' tokens and the relay. It used `kelpie-audit` with new seeds, and new probes with their own NBD and vhost-user clients, which compare every read with a copy of the disk.
+The probes were written from the documents, and aren't in the repository. Their nodes share one network namespace, and their power cuts only kill every node and erase its `--run-dir`.
+**No run lost a saved write, or gave a wrong read or a wrong snapshot.** The machine's 32 cores had a load of 35 to 225 from other work, so no time here says anything about speed.
+
+| Commit | Checker | Runs | Passed | Requests | Faults | Violations |
+|---|---|--:|--:|--:|--:|---|
+| just before 580ceb4c, a debug build | Probes, 6 kinds (seeds 1 to 6) | 6 | 5 | 103,336 | 59 | finding 1 |
+| 580ceb4c | `kelpie-audit`: the nine scenarios that run by name (seed 890300), and `reservations`, `blackout`, `rebound` and twice `ambush` (890200) | 14 | 12 | 3,503,769 | 61 | findings 2 and 3 |
+| 580ceb4c | `scripts/power-cuts`: all five trials (seed 890100) | 5 | 5 | 44,280 saved writes in three trials | 89 | none |
+| 580ceb4c | Probes, 8 kinds (seeds 8901 to 8940) | 16 | 15 | 201,866, besides the benchmark's | 130 | finding 3 |
+| 188bf7fd | `kelpie-audit`: `old-voter` (890300), and `gateway`, `keepers` and `split` with reserved disks (890400) | 4 | 3 | 658,066 | 9 | finding 2 |
+| 188bf7fd | Probes, 6 kinds (seeds 8961 to 8966) | 6 | 6 | 82,368, besides the benchmark's | 52 | none |
+
+Of the audit's requests, 435,496 were over vhost-user. The probes' judge wasn't shown forged data. Neither commit has the fixes of bugs 930 and 950.
+
+| Probe | What it does |
+|---|---|
+| URLs | Ends a URL in each documented way, and tries it again. Also bare names, other nodes, and a snapshot's name that is used again. |
+| Migrations | A guest on TCP, a socket or vhost-user migrates, is called off early or late, or is replaced. Between the steps a node is killed, paused, rebooted or emptied, or the power is cut. |
+| Relay | Its node restarts 15 times, three of five hosts are away for 33 s, the disk grows, and the relay is killed. |
+| Power cuts | Cuts under writes, some during recovery and some with two folders lost. Between them come snapshots, clones, rollbacks, resizes and deletes. At the end all space must come back. |
+| Restores | By files or in place, and then twice two later folders or drives turn up. Another kind backs hosts up one by one under a writer, whose disk must come back as of one moment. |
+| Losses | Three of six hosts die under load, are given up, and rejoin. Of 336 pieces of disks and snapshots, 322 could be read and stayed the same, and the other 14 came back. |
+| Images | Nineteen images, from files and pipes, and cut short. Imports and exports while nodes die. |
+| Upgrade | The changelog's steps, on a cluster that fa0616ac made, with snapshots, clones and four kinds of reservation. The markers in `--run-dir` are kept. |
+
+The README's quick start worked, with `scripts/demo-vm` at two nodes. `kelpie up --detach` stood in for `scripts/quickstart`, which also builds.
+
+### The main job on a converted cluster
+
+Six nodes in memory served `kelpie bench host` with 67 guests for 60 s, and one host was frozen after 30 s. After each run the older disks read rightly, and `kelpie check` passed.
+
+| Commit | Disks | The machine | Durable write's p99, before and after | Verdict |
+|---|---|---|---|---|
+| 580ceb4c | full size | six busy cores, shared with four of the audit's clusters | 23 s, 74 s | **void:** a request failed (finding 3) |
+| 580ceb4c | full size | a load of about 140 | 24 s, 43 s | no wrong answer and no error |
+| 188bf7fd | `--span 16M` | a load of about 55 | 262 ms, 216 ms | no wrong answer and no error |
+
+To see whether those waits came from the release, new clusters of fa0616ac and 580ceb4c ran side by side, with `--span 16M` and no fault. Their p99s were 620 and 394 ms, at 1,392 and 1,444 I/Os per CPU-second.
+That was one run, and no such comparison was made at full size.
+
+### What was found
+
+1. With no fault, 5 of 38 imports failed, since the gateway hid a resize that had been answered ([890](bugs/890-answered-growth-is-hidden.md)). With the fix, at 188bf7fd, none of 38 did.
+2. In `old-voter`, in both runs, the removed voter doesn't stop. Only two hosts can vouch for the era that it missed, since its other two peers are emptied. It served nothing wrong, and the cluster recovered.
+   By reading, the fix of [bug 930](bugs/930-emptied-voter-cannot-vouch.md) covers this. **That hasn't been run:** `kelpie-audit run --scenario old-voter --seed 890300` will show it.
+3. On starved cores, guests get errors. One `ambush` ran at idle priority under a load of over 100: drives were given up as stalled, a node was marked down, 86 requests failed, and health didn't return in time. The same seed passed at normal priority.
+   The void benchmark was starved too. Neither was traced.
+
+When a stray came with a power cut, the disks often waited until it was wiped: in 7 of the 10 rounds with strays at 580ceb4c. A node that refuses its folder is a host that stays away, as in [bug 284](bugs/284-power-cut-waits-for-one-host.md).
 
 ## Commit 0f0de70
 
@@ -30,7 +83,7 @@ The random walks give `--force` to each migration of an NBD guest, because of bu
 
 In all, 16 promises were seen broken: D4, D15, D23, S5, S6, S7, S10, S13, S18, R2, R3, R5, R9, R11, C11 and O6. The probes of bugs 30 and 512 overwrite saved data, as their known issues say.
 
-The other open bugs weren't aimed at, and [still break their promises](#verdicts). Among them are 668, 703, 750, 751, 763 and 771 to 774, which are new to the verdicts and are taken from their pages and the reports that found them.
+The other open bugs weren't aimed at, and [still break their promises](#verdicts-at-dd48a2c). Among them are 668, 703, 750, 751, 763 and 771 to 774, which are new to the verdicts and are taken from their pages and the reports that found them.
 No probe was added, and the probes' controls, `kelpie-audit`, the power cuts that tear sectors, the runbook and the salvages weren't repeated. These programs lack the fix of [bug 780](bugs/780-ok-just-before-a-stall.md), which came later.
 
 ## Commit 843134b
@@ -58,7 +111,7 @@ No known issue described these. Each repeats, and passes without its trigger. Th
 7. After an NBD QEMU has been killed at a migration's source, migrating back needs `--force`, even at a reservation's socket (R9). Bug 512 has that as a cost. The random walks met it in the first run, and then gave `--force`. ([767](bugs/767-migrating-back-needs-force.md))
 8. [Bug 732](bugs/732-first-start-after-a-restart.md) also shows at the same node, if the disk's last guest had lost cached writes (S10). (now part of [732](bugs/732-first-start-after-a-restart.md))
 
-In all, 18 promises were seen broken: D4, D8, D15, D17, D23, S5, S6, S7, S10, S13, S18, R2, R3, R5, R9, R11, C11 and O6. The other open bugs weren't aimed at, and [still break their promises](#verdicts).
+In all, 18 promises were seen broken: D4, D8, D15, D17, D23, S5, S6, S7, S10, S13, S18, R2, R3, R5, R9, R11, C11 and O6. The other open bugs weren't aimed at, and [still break their promises](#verdicts-at-dd48a2c).
 `kelpie-audit`, the power cuts that tear sectors, the runbook and the salvages weren't repeated.
 
 ## Commit 0e18f11, again
@@ -306,6 +359,111 @@ Each was run once, which proves little about a race.
 | Couldn't run, for lack of libvirt | 85 |
 
 ## Verdicts
+
+At 580ceb4c and 188bf7fd, 25 held, 21 were checked in part, **34 are broken**, and 16 weren't checked. **"Held" means only that [these runs](#commits-580ceb4c-and-188bf7fd) didn't break it.** No verdict rests on an earlier check.
+
+A promise also counts as broken if an open [bug](bugs/README.md) breaks it. "Open" bugs weren't aimed at, and are taken from their pages and the earlier verdicts. Apart from those, D2, D4, D5, D11 and D24 held in these runs.
+
+| Id | Verdict | Notes |
+|---|---|---|
+| D1 | held | |
+| D2 | **broken** | Open: 2, 127, 130, 136. |
+| D3 | held | With cuts that tear sectors, and repeated cuts under snapshots and clones. |
+| D4 | **broken** | Open: 2, 127, 130, 136. |
+| D5 | **broken** | Open: 127, 130. |
+| D6 | held | |
+| D7 | held | |
+| D8 | held | |
+| D9 | held | |
+| D10 | held | |
+| D11 | **broken** | Open: 2, 127, 130, 136. |
+| D12 | held | |
+| D13 | in part | The scenario `outage` was left out. |
+| D14 | in part | Only killed nodes; `desertion` was left out. |
+| D15 | **broken** | Open: 534. |
+| D16 | held | |
+| D17 | held | |
+| D18 | held | |
+| D19 | **broken** | Shown: 890, since fixed. |
+| D20 | in part | Pauses of seconds. No clock was stopped. |
+| D21 | in part | Three of six hosts were given up. Reads gave errors or right data; what `check` names wasn't compared. |
+| D22 | in part | Only as `check` shows it. |
+| D23 | held | Nodes were killed, rebooted and emptied. One idle relay was killed. |
+| D24 | **broken** | Open: 882, 910, 913, 916, 917, 918. |
+| D25 | in part | Three of six hosts were given up, and rejoined. |
+| S1 | held | |
+| S2 | held | |
+| S3 | in part | Only some takeovers were timed. |
+| S4 | held | |
+| S5 | **broken** | Open: 77, 142, 245, 246, 306, 591. |
+| S6 | **broken** | Open: 78. |
+| S7 | **broken** | Open: 165, 186, 220, 284, 629. |
+| S8 | held | |
+| S9 | held | |
+| S10 | held | |
+| S11 | **broken** | Open: 603. |
+| S12 | **broken** | Open: 186. |
+| S13 | **broken** | Open: 135, 912, 914. |
+| S14 | in part | Snapshots and clones beside writers, with no timing. |
+| S15 | **broken** | Shown on starved cores: a node was marked down, and guests got errors. It has no page. |
+| S16 | not checked | |
+| S17 | **broken** | Open: 52. |
+| S18 | **broken** | Open: 165, 166, 220, 230, 523, 612, 631, 633. |
+| S19 | held | Every way in which a URL ends, but not its lapse after an hour. |
+| R1 | held | |
+| R2 | **broken** | Open: 523. |
+| R3 | **broken** | Open: 774. |
+| R4 | held | |
+| R5 | held | |
+| R6 | **broken** | Open: 85. |
+| R7 | held | |
+| R8 | in part | `stragglers` was left out. |
+| R9 | held | With the audit's and the probes' own drivers, and no QEMU. |
+| R10 | **broken** | Open: 591. |
+| R11 | **broken** | Open: 633. |
+| R12 | in part | Sockets came back after restarts and the upgrade. No path was used for a second reservation. |
+| R13 | in part | Clones only. |
+| R14 | **broken** | Open: 840, 860. |
+| C1 | in part | The audit's commands, and imports and exports that were cut off. |
+| C2 | **broken** | Open: 621. |
+| C3 | not checked | |
+| C4 | held | |
+| C5 | in part | It passed on healthy clusters; no damage was planted for it. |
+| C6 | **broken** | Open: 781. |
+| C7 | in part | The fields that the checkers read. |
+| C8 | **broken** | Open: 130, 204, 382, 624, 774. |
+| C9 | in part | Drains finished; copies weren't counted meanwhile. |
+| C10 | **broken** | Open: 625. |
+| C11 | **broken** | Open: 533. |
+| X1 | **broken** | Open: 41. |
+| X2 | not checked | |
+| X3 | not checked | |
+| X4 | in part | Logs only. |
+| X5 | in part | Only that no export was given twice. |
+| X6 | not checked | |
+| X7 | not checked | |
+| X8 | not checked | |
+| X9 | not checked | |
+| X10 | not checked | |
+| L1 | **broken** | Open: 632, 771. |
+| L2 | not checked | |
+| L3 | **broken** | Open: 881. |
+| L4 | not checked | |
+| L5 | not checked | |
+| O1 | **broken** | Open: 703, 723, 774, 915. |
+| O2 | not checked | |
+| O3 | in part | Not maintenance. |
+| O4 | **broken** | Open: 721. |
+| O5 | in part | Older, later and emptied drives, at a start. |
+| O6 | **broken** | Open: 135, 136, 186, 692. |
+| O7 | in part | Slow and stalled drives only. |
+| O8 | not checked | |
+| O9 | in part | Later folders were refused. |
+| O10 | **broken** | Open: 911, 912. |
+| O11 | not checked | |
+| O12 | not checked | |
+
+## Verdicts at dd48a2c
 
 At dd48a2c, 28 held, 20 were checked in part, **41 are broken**, and 3 weren't checked. **"Held" means only that these runs didn't break it.**
 
