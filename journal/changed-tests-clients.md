@@ -91,3 +91,7 @@ The swarm draws its random numbers differently, so a seed that is kept for an ol
 `scripts/isolated` passed on an exit status of 3 and a SIGABRT. As before, a stage that the machine can't run is reported as skipped and fails nothing. The audit's is now skipped too if `scripts/isolated` lacks `ip` or can't mount `/run`, so read the results.
 
 A seed's limit is still 120 s, but leaves out the time that its main thread was ready and had no core. A loop still runs that up and so does a deadlock, so only starvation is excused.
+
+## Changed after this check, and not checked by anybody else
+
+- `guests::migration`'s `CACHED_SUM` now waits until the guest has no request in flight. One save hung for good in CI: by reading, the node was killed during the guest's read-ahead, and a relay drains a ring before it stops it. The faults and assertions are the same.

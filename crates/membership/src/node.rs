@@ -239,8 +239,9 @@ impl Node {
         self.share_doubt(peer);
         self.agenda.borrow_mut().downtime.meet(peer.node, self.now());
         let ledger = self.ledger();
+        // One that waits for an era can't catch up until it has been reached, so its old epoch is no sign of a late call.
         if let Some(member) = ledger.member(peer.node)
-            && peer.stamp.number >= ledger.changed(peer.node)
+            && (peer.stamp.number >= ledger.changed(peer.node) || peer.contender.is_some())
         {
             if member.address == peer.address {
                 self.moved.borrow_mut().remove(&peer.node);

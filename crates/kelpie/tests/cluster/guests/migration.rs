@@ -289,7 +289,9 @@ fn a_guest_that_was_paused_for_its_migration_outlives_a_restart_after_it_has_bee
 }
 
 /// What it reads stays in the guest's cache for as long as the disk is open.
-const CACHED_SUM: &str = "exec 3</dev/vda && head -c 8388608 /dev/vda | md5sum";
+// It waits for the guest's read-ahead too. A request that is in flight when the node dies holds up a save until the node is back.
+const CACHED_SUM: &str = "exec 3</dev/vda && head -c 8388608 /dev/vda | md5sum \
+                          && while grep -q '[1-9]' /sys/block/vda/inflight; do :; done";
 
 /// Returns the sum of some random bytes that the guest hasn't cached.
 fn fill_without_caching(vm: &Vm) -> String {
