@@ -65,3 +65,8 @@ None of these failed in CI. Each is a time that the system promises or chooses, 
 - Two tests of `bench` need a load of 300 ms to be offered within a stall of 1.5 s.
 
 The fuzzers' inputs are random too, and so is where the audit's faults fall.
+
+## The flood's bound is close
+
+`floods_on_every_port_...` failed once, with a rise of 257 MiB against its limit of 256. In 22 more runs on a busy 32-core machine the rise was 162 to 249 MiB. The binary of fa0616ac rose by 175 to 226 MiB in six, so this isn't new.
+The limit is unchanged, and where the memory goes hasn't been traced.

@@ -49,7 +49,7 @@ That was one run, and no such comparison was made at full size.
 
 1. With no fault, 5 of 38 imports failed, since the gateway hid a resize that had been answered ([890](bugs/890-answered-growth-is-hidden.md)). With the fix, at 188bf7fd, none of 38 did.
 2. In `old-voter`, in both runs, the removed voter doesn't stop. Only two hosts can vouch for the era that it missed, since its other two peers are emptied. It served nothing wrong, and the cluster recovered.
-   By reading, the fix of [bug 930](bugs/930-emptied-voter-cannot-vouch.md) covers this. **That hasn't been run:** `kelpie-audit run --scenario old-voter --seed 890300` will show it.
+   With the fix of [bug 930](bugs/930-emptied-voter-cannot-vouch.md), at 20f80093, that trial passed in one run of 252,716 requests.
 3. On starved cores, guests get errors. One `ambush` ran at idle priority under a load of over 100: drives were given up as stalled, a node was marked down, 86 requests failed, and health didn't return in time. The same seed passed at normal priority.
    The void benchmark was starved too. Neither was traced.
 
