@@ -88,3 +88,18 @@ the checkpoint never fitted, and one run of two ended in `ENOSPC`. Now a checkpo
 - A salvaged disk whose inode is lost now takes writes into its log, as any disk without its inode does.
 - Positions repeat across branches, so the catalog orders a disk's listings by branch too, and an open snapshot is known by its position and its time.
 - The survey after a power cut asks the homes a second time, for objects with later writes than the disk names. `check` reads their maps.
+
+## What all the new rules cost the main number
+
+fa0616ac against 20f80093, which also has eras, tokens and URLs. They took turns on one 32-core VM, each with its own `scripts/compare --systems kelpie --rows host`. No run had an error or a wrong answer. Waits are of durable writes, in ms.
+
+| | fa0616ac | 20f80093 |
+|---|--:|--:|
+| Before the freeze: p99 | 118, 23, 27 | **100, 199, 280** |
+| Before: p99.9 | 153, 35, 40 | **147, 241, 333** |
+| After: p99 | 25, 32, 30 | 29, 29, 31 |
+| After: p99.9 | 46, 97, 47 | 50, 49, 57 |
+| Three copies again, s | 22, 22, 24 | 24, 24, 24 |
+| I/Os a CPU-second, before | 1,440, 1,401, 1,354 | 1,502, 1,462, 1,465 |
+
+After the freeze nothing has changed. Before it, the tail was long in all three new runs and in one old one. The cause hasn't been looked for, and no rule was timed by itself.

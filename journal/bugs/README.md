@@ -348,3 +348,4 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [930](930-emptied-voter-cannot-vouch.md) | Members that missed an era of three voters stay behind once one of those is emptied | fixed |
 | [950](950-homes-pass-a-dead-copy-to-and-fro.md) | After a salvage, homes pass a dead copy to and fro | fixed |
 | [960](960-stale-voter-at-a-new-address.md) | A voter that went back to before the era, and then moved, was never found | fixed |
+| [961](961-check-gives-up-on-a-busy-home.md) | `check` reported missing copies that were waiting for a slow drive | fixed |

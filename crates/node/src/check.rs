@@ -1,6 +1,6 @@
 //! Inodes against copies: whether everything that a disk names has three good ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -258,12 +258,17 @@ impl Node {
     ) -> Result<Faulty, Error> {
         // Each round is a run of its own, so that what has been repaired is read.
         let again = CheckRegion { options: CheckOptions { run: None, ..request.options }, ..request.clone() };
-        let mut stalls = 0;
+        let (mut stalls, mut excused) = (0, 0);
         while !faulty.is_empty() && stalls < stalls_max {
             if request.options.repair {
                 let prompts =
                     stream::iter(faulty.keys()).map(|&object| self.gateway.objects().prompt_recovery(object));
                 prompts.buffer_unordered(OBJECTS_AT_ONCE).count().await;
+            }
+            // A home may still be in the slow write for which write-back went round it.
+            let is_last_wait = !request.options.repair && stalls + 1 == stalls_max;
+            if is_last_wait && excused < REPAIR_STALLS_MAX && self.is_any_home_busy(&faulty).await {
+                (stalls, excused) = (stalls - 1, excused + 1);
             }
             self.rt().sleep(REPAIR_PAUSE).await;
             let before = faulty.len();
@@ -272,6 +277,12 @@ impl Node {
             stalls = if faulty.len() < before { 0 } else { stalls + 1 };
         }
         Ok(faulty)
+    }
+
+    async fn is_any_home_busy(&self, faulty: &Faulty) -> bool {
+        let homes: BTreeSet<_> = faulty.values().flat_map(|it| &it.faults).map(|&(home, _)| home).collect();
+        let probes = stream::iter(homes).map(|home| self.gateway.objects().is_store_busy(home));
+        probes.buffer_unordered(OBJECTS_AT_ONCE).any(std::future::ready).await
     }
 }
 

@@ -14,12 +14,14 @@ use kelpie_types::{COPIES, Coverage, NodeId, ObjectId, Position};
 use super::Objects;
 use super::inspect::Versions;
 use crate::messages::{
-    INSPECTIONS_PER_MESSAGE, Inspect, Reading, VERIFICATIONS_PER_MESSAGE, Verified, Verify,
+    INSPECTIONS_PER_MESSAGE, Inspect, ProbeStore, Reading, VERIFICATIONS_PER_MESSAGE, Verified, Verify,
 };
 
 const HOMES_AT_ONCE: usize = 64;
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A store that keeps a probe waiting for longer is busy.
+const PROMPT: Duration = Duration::from_millis(250);
 
 /// What the homes of one object have.
 #[derive(Clone, Debug)]
@@ -111,6 +113,13 @@ impl Inspection {
 }
 
 impl Objects {
+    /// Whether the node answers, and yet would keep a copy waiting for its drive.
+    pub async fn is_store_busy(&self, node: NodeId) -> bool {
+        let began = self.peers.rt().now();
+        let answer = self.peers.call(node, ProbeStore { write_time_max: PROMPT }, SILENCE_TIMEOUT).await;
+        answer.is_ok_and(|is_prompt| !is_prompt || self.peers.rt().now() - began > PROMPT)
+    }
+
     /// With `reading`, each home first reads its copies from its drive. No data leaves it.
     pub async fn inspect(&self, mut objects: Versions, reading: Option<Reading>) -> Inspections {
         let mut all = Inspections::default();
