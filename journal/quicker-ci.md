@@ -18,4 +18,4 @@ Its profile is flat. Over 16 seeds, the allocator had 11%, placement and fitting
 | The longest tests start first | The models and the guests take up to 135 s each. |
 | Each test has its own network, processes, `/run` and `/dev/shm` | A test once read a cluster that had been left on the machine. It costs 26 ms. |
 
-No gain has been measured by itself, nor the whole on a quiet machine.
+At 20f80093 the whole took 1,793 s, with its dependencies built already and other builds beside it. The workspace took 972 s, the audit 230, and the seeds ended last. No gain has been measured by itself, nor the whole from a fresh clone.

@@ -349,3 +349,4 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [950](950-homes-pass-a-dead-copy-to-and-fro.md) | After a salvage, homes pass a dead copy to and fro | fixed |
 | [960](960-stale-voter-at-a-new-address.md) | A voter that went back to before the era, and then moved, was never found | fixed |
 | [961](961-check-gives-up-on-a-busy-home.md) | `check` reported missing copies that were waiting for a slow drive | fixed |
+| [962](962-futile-fits.md) | The surveyor fitted weights in vain, every second | fixed |

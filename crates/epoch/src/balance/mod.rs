@@ -20,6 +20,9 @@ const FIT_PRECISION: f64 = 0.25;
 const FIT_ROUNDS_MAX: usize = 24;
 /// Every node's step changes the others' shares too, so whole steps would overshoot.
 const FIT_DAMPING: f64 = 0.8;
+/// Some targets can't be met by any weights. After so many fits in vain, only one in `FIT_BACKOFF` is tried in an epoch.
+const FUTILE_FITS_MAX: u32 = 16;
+const FIT_BACKOFF: u32 = 16;
 const FIT_STEP_MAX: f64 = 16.0;
 /// A node that is, or would become, this full sheds data without waiting for repairs to end.
 const NEARLY_FULL: f64 = 0.85;
@@ -79,6 +82,9 @@ pub type Plan = Vec<(NodeId, u32)>;
 pub struct Balancer {
     /// The size of each node's partitions over that of all, as measured when no data was on its way.
     densities: Map<NodeId, f64>,
+    /// How many fits have been called for since the last that gave a plan, and the epoch of the last that was tried.
+    futile_fits: u32,
+    fitted_in: u64,
 }
 
 /// What is wanted of one node, in shares of all partitions.
@@ -146,7 +152,21 @@ impl Balancer {
             is_pressing |= is_over_target && share * bytes_per_share >= NEARLY_FULL * capacity;
             goals.push(goal);
         }
-        if is_settled || is_pressing { fit(view, shares, &goals).await } else { Plan::new() }
+        let is_off_target = goals.iter().zip(&shares).any(|(goal, &share)| goal.error(share) > 1.0);
+        if !(is_settled || is_pressing) || !is_off_target {
+            return Plan::new();
+        }
+        self.futile_fits += 1;
+        let is_backing_off = self.futile_fits > FUTILE_FITS_MAX && self.fitted_in == view.number;
+        if is_backing_off && !self.futile_fits.is_multiple_of(FIT_BACKOFF) {
+            return Plan::new();
+        }
+        self.fitted_in = view.number;
+        let plan = fit(view, shares, &goals).await;
+        if !plan.is_empty() {
+            self.futile_fits = 0;
+        }
+        plan
     }
 }
 
