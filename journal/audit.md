@@ -62,7 +62,7 @@ alarm, by repeating a delete that had succeeded as though it were a new command.
 
 Afterwards `stop`, `blackout`, `split` and `gateway` were each run four times on 3d51343, which has all those fixes but
 bda8d21. All 16 trials passed: 1,837,055 requests and 49 faults in 711 s, with a longest stall of 12.6 s. The faults' timing
-is not repeatable, so that is weak evidence. The stronger is that each of the five fixes has a script in `crates/sim/tests/sim`.
+is not repeatable, so that is weak evidence. The stronger is that each of the five fixes has a script in `crates/testing/sim/tests/sim`.
 
 ## The second front end, the fast paths and new orders
 

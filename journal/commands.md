@@ -21,7 +21,7 @@ of one name don't get in each other's way.
 ## Repeats that settled nothing
 
 A review found repeats that gave a definite answer and left the first attempt alive. Reproducing them found two more, in which even a repeat that *succeeded* didn't end it.
-Each but the first has a test in `crates/sim/tests/sim/regressions/commands.rs`, which failed first.
+Each but the first has a test in `crates/testing/sim/tests/sim/regressions/commands.rs`, which failed first.
 
 - **Too few nodes answer.** Nothing can end the first attempt then: it may be on two keepers already. The command exited 1, and a script that repeats while it gets 3 stopped too soon. Now it exits 3.
   A note on the client's machine would keep exit 1 for first attempts, but would miss a repeat from another machine; I only thought about that. A command that reaches no node still exits 1, or a mistyped address would be retried for ever.

@@ -5,7 +5,7 @@ objects on every host, so among 600 a node held 3,100 sockets and [opened 19 a s
 
 ## What was chosen
 
-One lasting connection to each peer, which all lanes share (`crates/os/src/peer`). A gateway with guests opens them ahead of need, one every 40 ms.
+One lasting connection to each peer, which all lanes share (`crates/host/os/src/peer`). A gateway with guests opens them ahead of need, one every 40 ms.
 The lanes existed for three reasons, and each is met in another way:
 
 - *A small message waits for little bulk.* Lanes take turns in segments of at most 66 KiB, and `TCP_NOTSENT_LOWAT` keeps the kernel's backlog to 32 KiB.

@@ -27,7 +27,7 @@ Only the last was built. The first two were ruled out by experiments with stock 
 
 ## What each part is for
 
-The model (`crates/model/src/urls.rs`) finds the harm in leaving out each of these.
+The model (`crates/testing/model/src/urls.rs`) finds the harm in leaving out each of these.
 
 | Part | Without it |
 |---|---|
@@ -59,9 +59,9 @@ Reading the position from the catalog or the keepers would need no writer at all
 ## How it was checked
 
 - The model has three URLs at two nodes, a reservation, and takeovers that keep any prefix of what is uncommitted: 119,071 states. It shares no code with the product, and was written after it.
-- `crates/sim/tests/sim/urls.rs` has a script for each way to end, and 40 random schedules in which tools keep their old URLs while nodes are killed, paused and cut off. One run of those had 190 reopenings and 133 refusals of dead URLs. With the rule switched off (`ReviveUrls`), they fail.
+- `crates/testing/sim/tests/sim/urls.rs` has a script for each way to end, and 40 random schedules in which tools keep their old URLs while nodes are killed, paused and cut off. One run of those had 190 reopenings and 133 refusals of dead URLs. With the rule switched off (`ReviveUrls`), they fail.
 - Every scripted test and every seed of the simulator now opens its disks by URLs, as do the tests of real processes.
-- `crates/kelpie/tests/cluster/urls.rs` breaks a real `qemu-io`'s link, and lets it reconnect before and after it has been replaced.
+- `crates/host/kelpie/tests/cluster/urls.rs` breaks a real `qemu-io`'s link, and lets it reconnect before and after it has been replaced.
 
 ## Unknown input to the API
 

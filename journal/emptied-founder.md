@@ -1,7 +1,7 @@
 # A founder whose drive was emptied
 
 **The problem.** The founder's drive is replaced, the power fails, and it starts first, still with `--bootstrap`. Nobody answers, so it founds a second cluster. Every healthy node
-that had it as its join address then exited, with the advice to empty its own folder. Outside testing found this, and `crates/kelpie/tests/cluster/founders.rs` showed it on the old program.
+that had it as its join address then exited, with the advice to empty its own folder. Outside testing found this, and `crates/host/kelpie/tests/cluster/founders.rs` showed it on the old program.
 
 The founder can't avoid the mistake: a first start looks just the same. Waiting longer for the join addresses would only be a timer standing in for an answer, and a founder often has none but its own.
 

@@ -21,7 +21,7 @@ An object is only ever written by one history, so its copies never disagree abou
 
 ## What each part gains
 
-The model (`crates/model/src/salvages`) runs the store's own merge, fill, evidence and Retain, on three copies that begin with any of the write-backs.
+The model (`crates/testing/model/src/salvages`) runs the store's own merge, fill, evidence and Retain, on three copies that begin with any of the write-backs.
 
 Its three scenarios are safe in 520,875, 178,238 and 29,243 states.
 

@@ -1,6 +1,6 @@
 # A hostile guest and a hostile QEMU, all at once
 
-`crates/kelpie/tests/cluster/hostile` runs fifteen attacks on one node of five, each on its own thread, beside a neighbour that checks every answer.
+`crates/host/kelpie/tests/cluster/hostile` runs fifteen attacks on one node of five, each on its own thread, beside a neighbour that checks every answer.
 
 | Bug | Attack | Through |
 |---|---|---|

@@ -3,7 +3,7 @@
 Both are built, and `KELPIE_IO_ENGINE=threads|uring` chooses. **io_uring is the default.** It gives way to
 threads where the kernel forbids it, and file by file where direct I/O is refused.
 
-The figures are from `crates/os/examples/files.rs`: ext4 on a virtio drive with a write cache and no FUA, in a
+The figures are from `crates/host/os/examples/files.rs`: ext4 on a virtio drive with a write cache and no FUA, in a
 32-core VM that was busy with builds (load about 20). Repeats differed by 30% or more. CPU is the process's;
 it misses the kernel's own threads. `fio` put the drive's ceilings at 155,000 reads or 114,000 writes of
 4 KiB a second, and 1,600 MiB/s read or 1,800 written.

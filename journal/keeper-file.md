@@ -2,7 +2,7 @@
 
 A durable guest write waits for one sync on each of three keepers, so that sync has to be as cheap as
 the drive allows. The files must also stay small when idle, stay bounded when one log is slow, work on a
-full drive, and never pass damage off as a torn tail. The code is `crates/wal`.
+full drive, and never pass damage off as a torn tail. The code is `crates/storage/wal`.
 
 ## What was chosen, and why
 

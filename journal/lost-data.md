@@ -37,7 +37,7 @@ Only thought about: having peers remember how far each node's store had got. It 
 
 ## A deletion that the catalog forgot
 
-A salvage of a catalog shard can lose the record of a deletion, and that kept health degraded for good in three ways. Each has a test in `crates/sim/tests/sim/losses.rs`.
+A salvage of a catalog shard can lose the record of a deletion, and that kept health degraded for good in three ways. Each has a test in `crates/testing/sim/tests/sim/losses.rs`.
 
 | What is left | Now |
 |---|---|

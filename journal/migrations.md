@@ -1,7 +1,7 @@
 # Migrations under random faults
 
 `scripts/migrations` moves a Linux guest to and fro under QEMU 7.2, on a reserved ext4 disk of a five-node cluster. In each migration the source's or the destination's node is stopped or killed at a random moment, and restarted.
-The rig is `crates/kelpie/tests/cluster/guests/random_faults.rs`. A seed fixes the faults and their delays, but not where they fall, so CI doesn't run it. Before the relay, even seeds had `writethrough` disks, and odd ones `writeback`.
+The rig is `crates/host/kelpie/tests/cluster/guests/random_faults.rs`. A seed fixes the faults and their delays, but not where they fall, so CI doesn't run it. Before the relay, even seeds had `writethrough` disks, and odd ones `writeback`.
 
 Three writers sync files. One reader checks files with `O_DIRECT`, and another fills the guest's cache once most of its memory has been sent. After each migration the guest checks that cache, and then the newest files from the disk.
 After every tenth, every file is checked from outside, and `e2fsck` must be clean. The rig does nothing for a guest but what `disk show` advises, so one that hangs unreported fails the run.

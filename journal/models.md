@@ -1,8 +1,8 @@
 # Models of the log and the objects
 
 `docs/log.md` and `docs/objects.md` were first written by reasoning alone, and nobody had checked holes,
-takeover, moves and rolled-back keepers together. `crates/model` does, with stateright. It checks the
-documents, not the code. The log's model and document were later brought in line with `crates/log`, by reading it.
+takeover, moves and rolled-back keepers together. `crates/testing/model` does, with stateright. It checks the
+documents, not the code. The log's model and document were later brought in line with `crates/cluster/log`, by reading it.
 
 ```
 cargo test -p kelpie-model                            # the log's half: 81 s on 5 busy cores, 213 CPU-seconds
@@ -88,7 +88,7 @@ Each was removed alone, in the scenarios named.
 ## Bounds
 
 Five keepers unless the name says otherwise, a few newcomers, up to three writers, and then every takeover that a fourth could make.
-`crates/model/src/log/mod.rs` gives the reductions, and `scenarios` in each model the exact bounds. Below, `/`
+`crates/testing/model/src/log/mod.rs` gives the reductions, and `scenarios` in each model the exact bounds. Below, `/`
 parts writers that run one after another and `+` those that run together; *a* is an append, *m* a mark, *r* a
 re-seating, a digit a move of that many keepers, *g* and *G* growing by one and by two, *x* abandoning, and a dash a takeover
 alone. A harm is a rollback or a loss.
@@ -166,7 +166,7 @@ One object of two blocks, on up to four holders.
 
 ## Staged writes
 
-These came later and have a small model of their own, `crates/model/src/staging`, since more objects would have multiplied the
+These came later and have a small model of their own, `crates/testing/model/src/staging`, since more objects would have multiplied the
 states of the other (reasoned, not tried). It destroys nothing: it requires that in every state each needed block is within a
 successor's reach on three holders. Any message may arrive late or twice, and the gateway crashes once. Its tests took 15 s on 2 cores.
 

@@ -26,7 +26,7 @@ None is in CI. None has had the eight seeds that we ask of a new scenario, and a
 
 ## The simulator
 
-The commits that added `--fill` and `--chores` (`e473265`, `1e0c6a3` and `59064bf`) were applied to `6fbfada`, in `crates/sim/src` alone. So the nodes were exactly those of `6fbfada`.
+The commits that added `--fill` and `--chores` (`e473265`, `1e0c6a3` and `59064bf`) were applied to `6fbfada`, in `crates/testing/sim/src` alone. So the nodes were exactly those of `6fbfada`.
 
 | Seeds | Failed | How | Bug |
 |---|--:|---|---|

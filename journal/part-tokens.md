@@ -36,7 +36,7 @@ Instead the relay picks a number beforehand, and its writes leave that on the di
 
 ## The model
 
-`crates/model/src/reservations` drives the shipping `Meta` with an operator, and with QEMUs that try any node for ever. Who has been replaced is worked out from the commands and writes alone. It was written just after the code, and found nothing in it.
+`crates/testing/model/src/reservations` drives the shipping `Meta` with an operator, and with QEMUs that try any node for ever. Who has been replaced is worked out from the commands and writes alone. It was written just after the code, and found nothing in it.
 
 | Scenario | Bounds | States | Unsafe without |
 |---|---|--:|---|
@@ -54,7 +54,7 @@ Keepers may hold different checkpoints of one log, so a conversion must give the
 - *A part that was forced out.* fa0616ac refused that QEMU at a node that had moved, by the guessing that has gone. So the token is replaced, by one that follows from the reservation's ticket. Keeping it would have lost a guard.
 - *A vhost-user save that may lack pages.* The hand-overs that judged it have gone, so its reservation is refused until `attach --force`. Old device records are still replayed for that one fact, because a snapshot stores it, and an object's bytes must follow from its id.
 
-fa0616ac's own code made 5,000 random histories of 15 records, with a checkpoint after each. All gave the same parts, tokens and marks of loss from every checkpoint. 24 of them are kept, with eleven that were chosen (`crates/inode/tests/inode/old_reservations.rs`).
+fa0616ac's own code made 5,000 random histories of 15 records, with a checkpoint after each. All gave the same parts, tokens and marks of loss from every checkpoint. 24 of them are kept, with eleven that were chosen (`crates/disk/inode/tests/inode/old_reservations.rs`).
 
 ## What it gains in the swarm
 

@@ -16,7 +16,7 @@ about as many lines, and raft-rs, protobuf and slog are gone. A round is still t
   carry the whole state, and a weaker promise, since what two decided can be undone. All that it buys is a `down` mark and a newcomer's admission while the disks wait anyway.
 - *Chosen: always three, or everybody who is left.* It is the log's rule too. `status` shows the silent voter as `down` from the heartbeats instead.
 
-**The model** (`crates/model/src/epochs`) came first, and changed the design. I had thought that "everybody answered" was enough, if the same incarnations answered the prepare and the accept.
+**The model** (`crates/testing/model/src/epochs`) came first, and changed the design. I had thought that "everybody answered" was enough, if the same incarnations answered the prepare and the accept.
 With four voters it found this: A is rolled back and promises, B is excused as emptied, A catches up elsewhere and stops being a loss, C is excused, and then the old folders
 of B and C accept. Never more than two were lost at once, but one slow round had collected three. So the probe, which had only been there to avoid needless syncs, now names the
 incarnations that may count (`OnlyProbedIncarnations`). One other counterexample was the model's own fault: it let an emptied node count as repaired in an epoch that didn't list it.
@@ -46,7 +46,7 @@ for 30 s at a time, and no operator is ever called. So the witness that excused 
 
 **On real processes,** with the program as it was before: the rolled-back voters went on without the one that remembered, and two emptied voters of three were never admitted.
 
-**A power cut of 600** (`crates/sim/tests/sim/fleet.rs`), with a disk under writes on each host and six hosts that never return: 30 logs and agreement waited. After the one `member remove`, every disk had served its
+**A power cut of 600** (`crates/testing/sim/tests/sim/fleet.rs`), with a disk under writes on each host and six hosts that never return: 30 logs and agreement waited. After the one `member remove`, every disk had served its
 last saved write within 0.9 s of simulated time, and health was `ok` in 2.9 s. The six are in two racks, so that no log loses three keepers. It costs 130 CPU-seconds and 2 GB, and is in the tests.
 At first `status` gave two commands, one for the voters and one for the logs; they are now one.
 

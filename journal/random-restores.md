@@ -11,7 +11,7 @@ and the next tester found another order of events. The simulator's random faults
 |---|---|
 | One more fault in the usual seeds | Not built. Their judge takes a disk's history for one line, and their nemesis has a budget of two losses. It would also have changed the schedule of every seed that a bug's page names. |
 | More scripts | They show only the orders that somebody has thought of, which is how we got here. |
-| **A schedule and a judge of their own** | Built, as `kelpie-sim --restores`, in `crates/sim/src/restores`. It has none of the other faults. |
+| **A schedule and a judge of their own** | Built, as `kelpie-sim --restores`, in `crates/testing/sim/src/restores`. It has none of the other faults. |
 
 A seed has five to ten hosts, with up to two drives each, and eight names for disks. Every history uses the same names, so that ids and positions collide. One customer at a time writes, and makes and deletes disks, snapshots and clones. Once or twice:
 

@@ -24,7 +24,7 @@ A queue beyond the spool may all be as old as the moment when the node stopped r
 
 ## The check
 
-`crates/nbd/tests/nbd/schedules.rs` plays random outages, lifts, depths, windows and speeds of reading on a paused clock, and judges each answer by the promise's words. It fails the code from before this rule. It excuses three things,
+`crates/host/nbd/tests/nbd/schedules.rs` plays random outages, lifts, depths, windows and speeds of reading on a paused clock, and judges each answer by the promise's words. It fails the code from before this rule. It excuses three things,
 and 0.4 s for the node to notice that an outage of over 25 s has ended:
 
 - an early error for a queue beyond the node's sight, once outages have added up ([bug 77](bugs/77-outages-add-up.md));

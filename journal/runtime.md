@@ -1,7 +1,7 @@
 # The event loop and the connections between nodes
 
 A node's logic runs on one thread, so what a message costs there limits the node. The figures are from
-`crates/os/examples/{calls,outage}.rs` on a 32-core VM that was busy with builds (load 10 to 24).
+`crates/host/os/examples/{calls,outage}.rs` on a 32-core VM that was busy with builds (load 10 to 24).
 Repeats differed by 30% or more: trust only large gaps.
 
 ## What a call costs

@@ -13,7 +13,7 @@ failed starts made an intact node count as rolled back.
 
 ## What was tried
 
-All in `crates/model`, with the assumption deleted: rollbacks, emptied folders and removals draw on one budget, silence is free, and a removed
+All in `crates/testing/model`, with the assumption deleted: rollbacks, emptied folders and removals draw on one budget, silence is free, and a removed
 node may go on serving writers that haven't heard of its removal. Each rejected rule is still there as a switch.
 
 | Rule | Result | Switch, scenario |

@@ -1,6 +1,6 @@
 # The simulator, and what it found
 
-`crates/sim` runs real nodes on `crates/fake`. One seed draws a cluster of 3 to 9 nodes, up to three tenants, a
+`crates/testing/sim` runs real nodes on `crates/testing/sim-env`. One seed draws a cluster of 3 to 9 nodes, up to three tenants, a
 subset of the commands and faults, and a few episodes of trouble. Then the faults stop, and health, every block,
 `check`, leaks and finally an empty cluster are each owed within two virtual minutes.
 

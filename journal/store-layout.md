@@ -3,7 +3,7 @@
 **The problem.** A host has 5 million objects and 5 billion blocks, 200 MB of memory for each TB, and 10 s to restart. The first store (up to fdcaa80) wrote every block to a fresh page, and cached whole block maps:
 those of about 800 objects. A cold read waited for the drive nearly three times, and random writes left a disk in pieces for good.
 
-All figures are from `crates/store/examples/measure`, on a lone store, unless they say otherwise. They are single runs, on a 32-core VM whose load was mostly 20 to 60, at times far more, and whose drive was shared.
+All figures are from `crates/storage/store/examples/measure`, on a lone store, unless they say otherwise. They are single runs, on a 32-core VM whose load was mostly 20 to 60, at times far more, and whose drive was shared.
 So counts are exact, CPU times may be off by half, and speeds mean little. CPU is user + system, on all threads. "Reads" and "writes" are operations.
 
 ## The race

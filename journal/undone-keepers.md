@@ -12,7 +12,7 @@ Eras refuse most later folders, but not those of the very epoch that was restore
 
 **A registry.** A disk's catalog entry names its keepers and a term. A weak takeover draws a new term, hears the registered set, and ignores whatever is from below the registered term. Terms begin with the era, so they grow across a restore.
 
-`crates/model/src/histories` has both, under the same schedules, with sets of five among eight nodes and two lost folders. The branches' side runs `crates/log/src/ancestry.rs` itself.
+`crates/testing/model/src/histories` has both, under the same schedules, with sets of five among eight nodes and two lost folders. The branches' side runs `crates/cluster/log/src/ancestry.rs` itself.
 
 | Scenario | Branches: states | Registry: states |
 |---|--:|--:|
@@ -32,7 +32,7 @@ The others are run by name, as in `cargo run --release -p kelpie-model --example
 
 | | Branches | Registry |
 |---|---|---|
-| Code in `crates/log`, without tests | 550 lines more, of 7,000, with the fix of bug 711 and the reading of format 9 | not built |
+| Code in `crates/cluster/log`, without tests | 550 lines more, of 7,000, with the fix of bug 711 and the reading of format 9 | not built |
 | Old logs | are the first branch | need the old takeover until each has registered |
 | Further rounds in a recovery | one record, for the log's user | that, and two commits in the catalog |
 | Disks of 40,200 that wait if one host of 600 misses a power cut (computed) | 670, as before | 335, or all if it is a voter, since a term needs the era's epoch |
@@ -78,5 +78,5 @@ Three seats on an earlier branch now stop a log, where three rollbacks used to g
 ## Not covered
 
 The model has one writer at a time, no holes, no salvage, sets of five only, fixed homes, and no dropping of pointers. Unless a scenario says otherwise, a write goes to the lowest or the highest quorum.
-It copies the keeper's and the takeover's steps, and calls only the ancestry. `crates/log/src/tests/undone.rs` runs the real ones: rivals, pointers, drills, and 40 interrupted takeovers in a row.
+It copies the keeper's and the takeover's steps, and calls only the ancestry. `crates/cluster/log/src/tests/undone.rs` runs the real ones: rivals, pointers, drills, and 40 interrupted takeovers in a row.
 In a set of three, two later folders outnumber the real one. Such a set needs an epoch that lists its keepers' incarnations before it can branch, so that case is left to eras.

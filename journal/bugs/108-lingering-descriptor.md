@@ -32,7 +32,7 @@ A tool can do that to other tools, at `--nbd`'s Unix socket.
 
 ## Tests
 
-`a_descriptor_that_is_slow_to_close_does_not_stop_the_node` was the expected failure. It has two variants, for a byte out of band and for one that is never read. `crates/vhost/tests/vhost/descriptors.rs` has
+`a_descriptor_that_is_slow_to_close_does_not_stop_the_node` was the expected failure. It has two variants, for a byte out of band and for one that is never read. `crates/host/vhost/tests/vhost/descriptors.rs` has
 the channel for notices, a refused client, a bad message, a backlog, and the bound. Each failed when its closing was put back on the node's thread.
 The test that a datagram socket is refused passes without the node's own check, since the `vhost` crate refuses it a moment later.
 [The combined test](../hostile.md) tries them on a real node.

@@ -36,7 +36,7 @@ Protocol: two new calls, `ListRecords` and `ListSlot`, and pointers are reported
 
 ## Tests
 
-In `crates/sim/tests/sim/stakes.rs`, these try power cuts all through a write-back, and failed without the fix:
+In `crates/testing/sim/tests/sim/stakes.rs`, these try power cuts all through a write-back, and failed without the fix:
 
 - `a_removal_within_two_losses_is_harmless_although_a_power_cut_followed_a_promotion`
 - `a_removal_within_two_losses_is_harmless_although_a_power_cut_tore_an_overwrite`

@@ -32,7 +32,7 @@ replaced process is noted at a path, the present VM is refused there too, since 
 
 ## Tests
 
-In `crates/kelpie/tests/cluster/sockets.rs`: `a_replaced_process_that_proc_hides_gets_no_later_reservation`,
+In `crates/host/kelpie/tests/cluster/sockets.rs`: `a_replaced_process_that_proc_hides_gets_no_later_reservation`,
 `a_replaced_process_outside_the_nodes_container_gets_no_later_reservation` and `a_replaced_process_stays_refused_when_its_node_restarts_with_another_view_of_it`.
 All three failed without the fix. In the original case the old process is now refused, and the new VM's write is intact.
 

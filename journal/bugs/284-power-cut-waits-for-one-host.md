@@ -26,7 +26,7 @@ A home stands to the move of a log as n2 does to that write, since it may have t
 **Other members.** There are six hosts, a log is on n0 to n4, and x is the sixth. In the first history the power fails at T, n2 comes back empty, and x stays down. In the second, n0 and n1 are snapshotted at T, and n3 and n4 are switched off.
 The log moves on to n0, n1, n2 and x. Then n2 is switched off and emptied, health returns to `ok` without it, and a write is saved on n0, n1 and x. Then the power fails, n0 and n1 go back, n0 to n4 are started, and x is late.
 Only x has the write, and nothing in the keepers' answers names it. Placement can't say which member is x, since it passes over whoever was down, `out` or draining at the time.
-[The model](../../crates/model/src/pointers) finds such a history for sets of three, four and five without `LostSeatHearsAll`.
+[The model](../../crates/testing/model/src/pointers) finds such a history for sets of three, four and five without `LostSeatHearsAll`.
 
 That proves that some member besides the keepers and homes must be heard, and not that each must be in every cluster: other nodes may have an epoch that rules some out.
 

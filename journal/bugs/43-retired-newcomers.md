@@ -15,7 +15,7 @@ retired. The joint roster named the seats that they had just given up. If the wr
 
 ## Fix
 
-`recruit` in `crates/log/src/writer/moving.rs` installs the newcomers again if the stamp changed meanwhile. So a joint roster only names seats that were
+`recruit` in `crates/cluster/log/src/writer/moving.rs` installs the newcomers again if the stamp changed meanwhile. So a joint roster only names seats that were
 installed under the roster just before it, and no pointer of this writer's can outrank that.
 
 ## Cost

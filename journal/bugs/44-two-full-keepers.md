@@ -17,7 +17,7 @@ The same stopped a disk with every keeper alive: writes that only one keeper had
 A takeover needs no room on any particular keeper. [`docs/log.md`](../../docs/log.md#full-keepers) has the rules.
 
 - It leaves out a record that too many trusted seats lack for it ever to have been committed (`Answers::rules_out_commit_of`).
-- If it is stalled all the same, it **evacuates** the log (`crates/log/src/writer/room.rs`): a joint roster whose new set has room, can't be exchanged, and commits by itself once both sets have stored that roster.
+- If it is stalled all the same, it **evacuates** the log (`crates/cluster/log/src/writer/room.rs`): a joint roster whose new set has room, can't be exchanged, and commits by itself once both sets have stored that roster.
 - Inherited writes leave half of a keeper's reserve, so that it can still store that roster.
 
 Moving a log off a full keeper while its writer lives wouldn't have done, since a drive can fill after the tail is written. What is left, where no three hosts have room, is [bug 165](165-no-room-for-inherited-tail.md).

@@ -13,7 +13,7 @@ check for room had counted it as free. That took the room which the cleaner need
 
 ## Fix
 
-In `crates/log/src/keeper/kept.rs`, a note is dropped once later ones have replaced it, and half of the limit is kept for renewing notes. So the start of a tail, which has the bulk, is noted however many takeovers follow.
+In `crates/cluster/log/src/keeper/kept.rs`, a note is dropped once later ones have replaced it, and half of the limit is kept for renewing notes. So the start of a tail, which has the bulk, is noted however many takeovers follow.
 A record that must be written again is now counted by the check for room.
 
 ## Cost
@@ -23,7 +23,7 @@ After about 64 takeovers with no checkpoint, each writes the newer authors' reco
 ## Tests
 
 `full_keepers::reads_and_deletes_go_on_after_forty_refused_writes`, in the simulator, failed without the fix. It also passed once with 300 refusals, which is too slow to keep.
-`no_number_of_takeovers_has_the_start_of_a_tail_written_again` in `crates/log` makes 512 takeovers.
+`no_number_of_takeovers_has_the_start_of_a_tail_written_again` in `crates/cluster/log` makes 512 takeovers.
 
 ## Attack
 

@@ -13,7 +13,7 @@ The same went for a `writethrough` disk whose guest always had a write under way
 
 ## Fix
 
-No refused record stays in the log (`crates/gateway/src/disk/shortage.rs`). After a second they are abandoned, whoever waits for them, and the gateway **withholds** the writes: it keeps them in memory, and appends them again when the keepers say that they have room.
+No refused record stays in the log (`crates/disk/gateway/src/disk/shortage.rs`). After a second they are abandoned, whoever waits for them, and the gateway **withholds** the writes: it keeps them in memory, and appends them again when the keepers say that they have room.
 New writes stay out of the log until then too, so a guest that keeps trying no longer costs a takeover each time.
 
 Reads show withheld writes that were answered, and a trim may pass them. A flush, a snapshot and a migration wait for them. The log keeps saying that the disk has unsaved writes, so a gateway that dies has the VM told.

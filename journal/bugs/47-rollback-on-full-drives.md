@@ -12,7 +12,7 @@ The dirty map can't undo writes, so reads waited for a checkpoint that covered t
 
 ## Fix
 
-No read waits for a checkpoint. A rollback makes the dirty map anew from the stretches of the tail that it leaves, and reads lay that over the snapshot's stored inode (`crates/gateway/src/disk/rollback.rs`).
+No read waits for a checkpoint. A rollback makes the dirty map anew from the stretches of the tail that it leaves, and reads lay that over the snapshot's stored inode (`crates/disk/gateway/src/disk/rollback.rs`).
 If the snapshot itself has found no room yet, they lay it over the last checkpoint.
 
 ## Cost

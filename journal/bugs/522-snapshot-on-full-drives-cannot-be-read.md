@@ -12,7 +12,7 @@ A snapshot was read only from objects, so it waited for a checkpoint, which need
 
 ## Fix
 
-If the disk's write-back has no room, the snapshot opens at once, and the disk's writer makes its reads (`crates/gateway/src/disk/tail_snapshot.rs`). It lays the records of the tail that lead up to the snapshot over a stored inode, as it does [after a rollback](47-rollback-on-full-drives.md).
+If the disk's write-back has no room, the snapshot opens at once, and the disk's writer makes its reads (`crates/disk/gateway/src/disk/tail_snapshot.rs`). It lays the records of the tail that lead up to the snapshot over a stored inode, as it does [after a rollback](47-rollback-on-full-drives.md).
 Once a checkpoint covers the snapshot the writer says so, and that connection reads from objects.
 
 Refusing the snapshot wouldn't do: the drives may fill just after it is taken, and a copy is what an operator needs then.

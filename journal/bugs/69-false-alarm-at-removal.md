@@ -12,7 +12,7 @@ The stakes were worked out for every roster that any keeper had. In the rolled-b
 
 ## Fix
 
-Each log is judged by its newest roster alone, pointers included, and with the very test that a takeover uses (`Remainder` in `crates/node/src/stakes`).
+Each log is judged by its newest roster alone, pointers included, and with the very test that a takeover uses (`Remainder` in `crates/disk/node/src/stakes`).
 
 ## Cost
 

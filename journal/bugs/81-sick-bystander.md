@@ -12,7 +12,7 @@ That keeper was picked as a source of the tail. It answered pings, so each fetch
 
 ## Fix
 
-When a fetch is a second late, the next source is asked as well, and after those the keepers that the fence didn't wait for (`fetch_chunk` in `crates/log/src/takeover.rs`). A position and an author identify a record, so any keeper may supply it.
+When a fetch is a second late, the next source is asked as well, and after those the keepers that the fence didn't wait for (`fetch_chunk` in `crates/cluster/log/src/takeover.rs`). A position and an author identify a record, so any keeper may supply it.
 
 ## Cost
 

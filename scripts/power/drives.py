@@ -1,4 +1,4 @@
-"""Drives that lose what wasn't synced. `crates/powerfs/src/drive.rs` lists their commands."""
+"""Drives that lose what wasn't synced. `crates/testing/powerfs/src/drive.rs` lists their commands."""
 
 import random
 import subprocess

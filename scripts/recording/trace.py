@@ -1,4 +1,4 @@
-"""Turns the kernel's log of requests into the format that crates/bench/traces/README.md defines, and back."""
+"""Turns the kernel's log of requests into the format that crates/testing/bench/traces/README.md defines, and back."""
 
 import re
 from collections import Counter, namedtuple

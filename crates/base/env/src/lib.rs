@@ -1,0 +1,50 @@
+//! The clock, randomness, network and files that protocol code is handed.
+//!
+//! A node's logic is single-threaded async code that touches the world only through these traits.
+//! `kelpie-os` implements them on the operating system and `kelpie-sim-env` on a seeded event loop, so
+//! the simulator runs the code that ships. Protocol crates must therefore never use std's clock,
+//! threads, randomly seeded hash maps, or a `select!` that isn't biased.
+
+pub mod birthmark;
+mod bounds;
+mod files;
+mod network;
+mod pace;
+mod racing;
+mod reread;
+mod run_dir;
+mod runtime;
+pub mod sabotage;
+pub mod small_file;
+mod steps;
+mod threads;
+mod waits;
+
+use std::rc::Rc;
+
+pub use bounds::{Bound, BoundCounts, Bounds, MESSAGE_OVERHEAD, REQUEST_OVERHEAD};
+pub use files::{ALIGNMENT, File, FileError, Folder, Mounts};
+pub use network::{
+    Address, Datagrams, FULL_PACKET, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service,
+};
+pub use pace::Pacer;
+pub use racing::{Race, Timeout, race};
+pub use reread::{READ_PATIENCE, Witness};
+pub use run_dir::{MARKER_SIZE_MAX, Marker, RunDir};
+pub use runtime::{Elapsed, Instant, Rt, Runtime, Signal, Task};
+pub use steps::{YieldBudget, contended_steps, poll_again_later, schedule_steps, yield_now};
+pub use threads::{Remote, Thread, Threads};
+pub use waits::{Breakdown, Labelled, Timed, Wait};
+
+/// A boxed future that stays on its thread.
+pub type Local<'a, T> = futures::future::LocalBoxFuture<'a, T>;
+
+/// Everything a node can touch.
+#[derive(Clone)]
+pub struct Env {
+    pub rt: Rt,
+    pub network: Rc<dyn Network>,
+    pub folder: Rc<dyn Folder>,
+    pub run_dir: Rc<dyn RunDir>,
+    pub threads: Rc<dyn Threads>,
+}

@@ -1,0 +1,97 @@
+//! Watchers that are handed each other's datagrams, beat by beat.
+
+use std::cell::RefCell;
+
+use super::watcher::{BEATS_STUCK, MISSES_SUSPECT};
+use super::*;
+use crate::ledger::Ledger;
+
+/// Keeps what is sent, and receives nothing.
+#[derive(Default)]
+struct Tap(RefCell<Vec<Vec<u8>>>);
+
+impl Datagrams for Tap {
+    fn send(&self, _: &Address, datagram: &[u8]) {
+        self.0.borrow_mut().push(datagram.to_vec());
+    }
+    fn receive(&self) -> kelpie_env::Local<'_, Bytes> {
+        Box::pin(std::future::pending())
+    }
+}
+
+struct Rig {
+    watcher: Watcher,
+    tap: Rc<Tap>,
+    inbox: Inbox,
+}
+
+impl Rig {
+    /// Node `index` of three.
+    fn new(index: u64, life: u64) -> Self {
+        let identity = Identity { node: NodeId(index), life: Life(life) };
+        let (link, _, inbox) = Heartbeats::new(&identity, "a:1".into());
+        let plan = Plan::new(&Ledger::sample(3, 1), identity.node, &kelpie_sim_env::World::new(1).rt());
+        let tap = Rc::new(Tap::default());
+        let mut watcher = Watcher::new(link, tap.clone(), plan);
+        watcher.beat(false);
+        Self { watcher, tap, inbox }
+    }
+
+    /// Pings `peers`, and gives their answers.
+    fn exchange(&mut self, peers: &mut [&mut Rig]) -> Vec<Vec<u8>> {
+        let (pings, mut answers) = (self.tap.0.take(), Vec::new());
+        for peer in peers {
+            peer.tap.0.take();
+            pings.iter().for_each(|ping| peer.watcher.receive(ping));
+            answers.extend(peer.tap.0.take());
+        }
+        answers.iter().for_each(|answer| self.watcher.receive(answer));
+        answers
+    }
+
+    fn beat(&mut self, late: bool) -> Vec<NodeId> {
+        let _ = self.inbox.findings.try_recv();
+        self.watcher.beat(late);
+        self.inbox.findings.try_recv().expect("every beat has findings").suspects
+    }
+}
+
+#[test]
+fn replayed_answers_keep_nobody_alive() {
+    let (mut one, mut two) = (Rig::new(1, 1), Rig::new(2, 2));
+    let mut watcher = Rig::new(0, 10);
+    let mut recorded = Vec::new();
+    for _ in 0..10 {
+        recorded.extend(watcher.exchange(&mut [&mut one, &mut two]));
+        assert_eq!(watcher.beat(false), []);
+    }
+    for mut watcher in [watcher, Rig::new(0, 11)] {
+        let mut suspects = Vec::new();
+        for _ in 0..MISSES_SUSPECT {
+            watcher.exchange(&mut [&mut one]);
+            recorded.iter().for_each(|answer| watcher.watcher.receive(answer));
+            suspects = watcher.beat(false);
+        }
+        assert_eq!(suspects, [NodeId(2)]);
+    }
+}
+
+#[test]
+fn a_slow_or_deaf_watcher_accuses_nobody() {
+    let (mut slow, mut deaf, mut one) = (Rig::new(0, 1), Rig::new(0, 2), Rig::new(1, 3));
+    for beat in 0..30 {
+        slow.exchange(&mut [&mut one]);
+        assert_eq!(slow.beat(beat % 3 == 0), []);
+        assert_eq!(deaf.beat(false), []);
+    }
+}
+
+#[test]
+fn a_node_whose_main_thread_is_stuck_stops_answering() {
+    let (mut watcher, mut stuck) = (Rig::new(0, 1), Rig::new(1, 2));
+    (0..BEATS_STUCK).for_each(|_| stuck.watcher.beat(false));
+    assert!(watcher.exchange(&mut [&mut stuck]).is_empty());
+    stuck.beat(false);
+    watcher.beat(false);
+    assert!(!watcher.exchange(&mut [&mut stuck]).is_empty());
+}

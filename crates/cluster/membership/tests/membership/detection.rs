@@ -1,0 +1,147 @@
+//! Down, out and back up.
+
+use std::time::Duration;
+
+use kelpie_epoch::State;
+use kelpie_sim_env::Conditions;
+
+use crate::cluster::{Cluster, secs};
+
+#[test]
+fn any_two_that_fail_together_go_down_in_one_epoch_within_four_seconds() {
+    for seed in 0..45 {
+        let count = 5 + seed as usize % 3;
+        let cluster = Cluster::formed(seed, count);
+        cluster.run_for(secs(2));
+        let number = cluster.newest().number;
+        let (killed, frozen) =
+            (seed as usize / 3 % count, (seed as usize / 3 + 1 + seed as usize / 15) % count);
+        cluster.machine(killed).kill();
+        cluster.machine(frozen).process().expect("it runs").pause();
+        let took = cluster.settle(secs(4));
+        assert!(took > secs(2));
+        assert_eq!((cluster.newest().number, cluster.newest().mass_failure), (number + 1, false));
+        assert_eq!(cluster.voters().iter().filter(|&&it| it != killed && it != frozen).count(), count - 2);
+
+        cluster.machine(frozen).process().expect("it lives").resume();
+        cluster.settle(secs(3));
+        assert_eq!(cluster.newest().number, number + 2);
+    }
+}
+
+#[test]
+fn a_node_goes_out_after_the_wait_and_comes_back_up() {
+    let mut cluster = Cluster::formed(1, 6);
+    cluster.machine(0).kill();
+    cluster.settle(secs(4));
+    let took = cluster.until(secs(62), |cluster| cluster.state(0) == Some(State::Out));
+    assert!(took > secs(59));
+    cluster.run_for(secs(1));
+    assert_eq!(cluster.problems(), [""; 0]);
+    cluster.start(0);
+    cluster.settle(secs(2));
+}
+
+#[test]
+fn a_node_that_nobody_could_replace_stays_down() {
+    // Two nodes to a host, so that there are voters enough to mark one down.
+    let mut cluster = Cluster::new(1, 5, 1);
+    (3..5).for_each(|index| cluster.hosts[index].config.host = format!("h{}", index - 2));
+    cluster.start_all();
+    cluster.settle(secs(10));
+    cluster.machine(0).kill();
+    cluster.run_for(secs(200));
+    assert_eq!(cluster.state(0), Some(State::Down));
+}
+
+#[test]
+fn one_broken_link_or_some_loss_marks_nobody_down() {
+    for (seed, count) in (0..).zip([3, 4, 5, 7, 20]) {
+        let cluster = Cluster::formed(seed, count);
+        let number = cluster.newest().number;
+        cluster.world.cut(cluster.machine(0), cluster.machine(1));
+        cluster.run_for(secs(30));
+        cluster.world.heal();
+        cluster.world.set_conditions(Conditions::faulty(0.05));
+        cluster.run_for(secs(120));
+        assert_eq!(cluster.newest().number, number);
+    }
+}
+
+#[test]
+fn a_node_that_is_deaf_or_mute_goes_down_alone_and_stays_down() {
+    for seed in 0..20 {
+        let cluster = Cluster::formed(seed, 4 + seed as usize / 2);
+        let number = cluster.newest().number;
+        for other in &cluster.hosts[1..] {
+            let (from, to) = (cluster.machine(0), &other.machine);
+            let (from, to) = if seed % 2 == 0 { (from, to) } else { (to, from) };
+            cluster.world.cut_one_way(from, to);
+        }
+        cluster.until(secs(5), |cluster| cluster.state(0) == Some(State::Down));
+        cluster.run_for(secs(30));
+        assert_eq!(cluster.newest().number, number + 1);
+        cluster.world.heal();
+        cluster.settle(secs(5));
+        assert_eq!(cluster.newest().number, number + 2);
+    }
+}
+
+#[test]
+fn a_pause_of_the_whole_cluster_marks_nobody_down() {
+    let cluster = Cluster::formed(1, 9);
+    let number = cluster.newest().number;
+    let processes: Vec<_> = cluster.hosts.iter().filter_map(|host| host.machine.process()).collect();
+    processes.iter().for_each(|process| process.pause());
+    cluster.run_for(secs(60));
+    for process in processes {
+        process.resume();
+        cluster.run_for(Duration::from_millis(200));
+    }
+    cluster.run_for(secs(10));
+    assert_eq!(cluster.newest().number, number);
+}
+
+#[test]
+fn a_flapping_node_waits_longer_each_time_up_to_a_cap() {
+    let mut cluster = Cluster::formed(1, 6);
+    let mut waits = Vec::new();
+    for _ in 0..9 {
+        cluster.machine(4).kill();
+        cluster.settle(secs(4));
+        cluster.start(4);
+        waits.push(cluster.settle(secs(23)));
+    }
+    assert!(waits[2] < secs(2) && waits[5] > secs(7) && waits[8] > secs(19), "{waits:?}");
+}
+
+#[test]
+fn a_mass_failure_is_all_marked_down_but_nobody_goes_out() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::formed(seed, 20);
+        let voters = cluster.voters();
+        let dead: Vec<_> = (0..20).filter(|index| !voters[..3].contains(index)).take(14).collect();
+        dead.iter().for_each(|&index| cluster.machine(index).kill());
+        cluster.settle(secs(25));
+        cluster.run_for(secs(100));
+        assert!(cluster.newest().mass_failure);
+        assert!(dead.iter().all(|&index| cluster.state(index) == Some(State::Down)));
+
+        dead[1..].iter().for_each(|&index| cluster.start(index));
+        cluster.settle(secs(20));
+        assert_eq!((cluster.newest().mass_failure, cluster.state(dead[0])), (false, Some(State::Down)));
+        cluster.until(secs(62), |cluster| cluster.state(dead[0]) == Some(State::Out));
+    }
+}
+
+#[test]
+fn an_unfit_node_is_down_while_three_hosts_stay_up() {
+    let cluster = Cluster::formed(1, 4);
+    cluster.membership(0).set_fit(false);
+    cluster.run_for(secs(2));
+    cluster.membership(1).set_fit(false);
+    cluster.run_for(secs(20));
+    assert_eq!([0, 1].map(|index| cluster.state(index)), [Some(State::Down), Some(State::Up)]);
+    (0..2).for_each(|index| cluster.membership(index).set_fit(true));
+    cluster.settle(secs(3));
+}

@@ -1,0 +1,268 @@
+//! The fastest of the three clocks: this node's private opinion of who is late.
+//!
+//! It is shared by all disks on the node, so only the first requests to meet a dead host wait for it.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::{Instant, Rt};
+use kelpie_types::{Map, NodeId};
+
+use crate::Kind;
+use crate::slow_calls::SlowCalls;
+
+/// A node that isn't being called gets another chance: its estimate halves this often.
+const HALF_LIFE: Duration = Duration::from_secs(2);
+const HALVINGS_MAX: u64 = 16;
+/// An answer moves the average by one part in this many.
+const SMOOTHING: u32 = 8;
+/// What a failed call counts as.
+const FAILURE_COST: Duration = Duration::from_millis(200);
+/// Silence is forgotten when nobody has been waiting for this long.
+const SILENCE_MEMORY: Duration = Duration::from_secs(3);
+
+#[derive(Clone)]
+pub(crate) struct Promptness(Rc<Inner>);
+
+struct Inner {
+    rt: Rt,
+    nodes: RefCell<Map<NodeId, Node>>,
+    estimates: RefCell<Map<(NodeId, Kind), Estimate>>,
+    slow_calls: SlowCalls,
+}
+
+/// Whether a node answers at all.
+#[derive(Default)]
+struct Node {
+    /// Calls that are waiting, of the kinds that a living node answers at once. Those from before its last
+    /// answer don't count: they are more likely lost than ignored.
+    waiting: u32,
+    answers: u64,
+    last_pinged: Instant,
+    /// Since when those have been waiting, or any calls failing, with no answer to any.
+    silent_since: Option<Instant>,
+    last_answer: Instant,
+    last_given_up: Instant,
+}
+
+/// How long a node takes over one kind of call.
+#[derive(Default)]
+struct Estimate {
+    average: Duration,
+    as_of: Instant,
+    waiting: u32,
+    /// When the calls that are waiting last made progress.
+    stalled_since: Instant,
+}
+
+impl Estimate {
+    fn decayed(&self, now: Instant) -> Duration {
+        let halvings = (now - self.as_of).as_secs() / HALF_LIFE.as_secs();
+        self.average / (1 << halvings.min(HALVINGS_MAX))
+    }
+
+    fn begin_call(&mut self, now: Instant) {
+        if self.waiting == 0 {
+            self.stalled_since = now;
+        }
+        self.waiting += 1;
+    }
+
+    fn end_call(&mut self, call: &Timing, now: Instant) {
+        let (old, waited) = (self.decayed(now), now - call.began);
+        self.waiting -= 1;
+        self.as_of = now;
+        self.average = match call.ending {
+            Ending::Answered => {
+                self.stalled_since = now;
+                if old.is_zero() { waited } else { (old * (SMOOTHING - 1) + waited) / SMOOTHING }
+            }
+            Ending::Failed => old.max(waited).max(FAILURE_COST),
+            Ending::Dropped => old.max(waited),
+        };
+    }
+}
+
+impl Node {
+    fn silence(&self, now: Instant) -> Option<Duration> {
+        let current = self.waiting > 0 || now - self.last_given_up < SILENCE_MEMORY;
+        self.silent_since.filter(|_| current).map(|since| now - since)
+    }
+
+    fn begin_instant_call(&mut self, now: Instant) {
+        if self.silence(now).is_none() {
+            self.silent_since = Some(now);
+        }
+        self.last_pinged = now;
+        self.waiting += 1;
+    }
+
+    fn end_call(&mut self, call: &Timing, now: Instant) {
+        let already_since = self.silence(now).and(self.silent_since);
+        let is_overtaken = call.answers_before != self.answers;
+        self.waiting -= u32::from(is_instant(call.kind) && !is_overtaken);
+        match call.ending {
+            Ending::Answered => {
+                self.answers += 1;
+                (self.last_answer, self.waiting, self.silent_since) = (now, 0, None);
+            }
+            Ending::Failed if is_overtaken && is_instant(call.kind) => {}
+            Ending::Failed => {
+                let since = call.began.max(self.last_answer);
+                self.silent_since = Some(already_since.map_or(since, |old| old.min(since)));
+                self.last_given_up = now;
+            }
+            Ending::Dropped => {}
+        }
+    }
+}
+
+/// A busy drive can hold up most calls, and must not make its node look dead: routing around a node
+/// costs more work, just when there is none to spare.
+fn is_instant(kind: Kind) -> bool {
+    matches!(kind, Kind::Ping | Kind::Confirm)
+}
+
+/// One call under way. Dropping it unfinished counts the wait so far against the node.
+pub(crate) struct Timing {
+    promptness: Promptness,
+    node: NodeId,
+    kind: Kind,
+    began: Instant,
+    /// How many answers the node had given by then.
+    answers_before: u64,
+    ending: Ending,
+}
+
+#[derive(Clone, Copy)]
+enum Ending {
+    Answered,
+    Failed,
+    /// The caller stopped waiting, perhaps because another node answered.
+    Dropped,
+}
+
+impl Promptness {
+    pub fn new(rt: Rt) -> Self {
+        Self(Rc::new(Inner {
+            rt,
+            nodes: RefCell::default(),
+            estimates: RefCell::default(),
+            slow_calls: SlowCalls::default(),
+        }))
+    }
+
+    pub fn slow_calls(&self) -> &SlowCalls {
+        &self.0.slow_calls
+    }
+
+    pub fn begin(&self, node: NodeId, kind: Kind) -> Timing {
+        let now = self.0.rt.now();
+        let mut nodes = self.0.nodes.borrow_mut();
+        let record = nodes.entry(node).or_default();
+        if is_instant(kind) {
+            record.begin_instant_call(now);
+        }
+        let answers_before = record.answers;
+        self.0.estimates.borrow_mut().entry((node, kind)).or_default().begin_call(now);
+        Timing { promptness: self.clone(), node, kind, began: now, answers_before, ending: Ending::Dropped }
+    }
+
+    pub fn expected(&self, node: NodeId, kind: Kind) -> Duration {
+        let now = self.0.rt.now();
+        let own = self.0.estimates.borrow().get(&(node, kind)).map_or(Duration::ZERO, |estimate| {
+            let stall = if estimate.waiting > 0 { now - estimate.stalled_since } else { Duration::ZERO };
+            estimate.decayed(now).max(stall)
+        });
+        // Calls differ in length, so a short silence says nothing about other kinds.
+        let silence = self.silence(node);
+        if silence > FAILURE_COST { own.max(silence) } else { own }
+    }
+
+    pub fn answered_within(&self, node: NodeId, period: Duration) -> bool {
+        self.0.nodes.borrow().get(&node).is_some_and(|node| self.0.rt.now() - node.last_answer < period)
+    }
+
+    /// Whether a call has lately been made that a living node would answer at once.
+    pub fn pinged_within(&self, node: NodeId, period: Duration) -> bool {
+        self.0.nodes.borrow().get(&node).is_some_and(|node| self.0.rt.now() - node.last_pinged < period)
+    }
+
+    pub fn silence(&self, node: NodeId) -> Duration {
+        let now = self.0.rt.now();
+        self.0.nodes.borrow().get(&node).and_then(|node| node.silence(now)).unwrap_or_default()
+    }
+}
+
+impl Timing {
+    pub fn end(mut self, answered: bool) {
+        self.ending = if answered { Ending::Answered } else { Ending::Failed };
+    }
+}
+
+impl Drop for Timing {
+    fn drop(&mut self) {
+        let inner = &self.promptness.0;
+        let now = inner.rt.now();
+        if matches!(self.ending, Ending::Answered) {
+            inner.slow_calls.note(self.node, self.kind, self.began, now);
+        }
+        inner.nodes.borrow_mut().entry(self.node).or_default().end_call(self, now);
+        if let Some(estimate) = inner.estimates.borrow_mut().get_mut(&(self.node, self.kind)) {
+            estimate.end_call(self, now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kelpie_sim_env::World;
+
+    use super::*;
+
+    const NODE: NodeId = NodeId(1);
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_slow_call_counts_against_its_own_kind_but_a_slow_ping_against_all() {
+        let world = World::new(0);
+        let promptness = Promptness::new(world.rt());
+        let expected = || [Kind::Append, Kind::Read].map(|kind| promptness.expected(NODE, kind));
+        let _append = promptness.begin(NODE, Kind::Append);
+        world.run_for(SECOND);
+        assert_eq!((expected(), promptness.silence(NODE)), ([SECOND, Duration::ZERO], Duration::ZERO));
+
+        let _ping = promptness.begin(NODE, Kind::Ping);
+        world.run_for(SECOND);
+        assert_eq!((expected(), promptness.silence(NODE)), ([2 * SECOND, SECOND], SECOND));
+
+        promptness.begin(NODE, Kind::Brief).end(true);
+        assert_eq!((expected(), promptness.silence(NODE)), ([2 * SECOND, Duration::ZERO], Duration::ZERO));
+    }
+
+    #[test]
+    fn a_lost_ping_is_no_silence_once_a_later_one_is_answered() {
+        let world = World::new(0);
+        let promptness = Promptness::new(world.rt());
+        let lost = promptness.begin(NODE, Kind::Ping);
+        promptness.begin(NODE, Kind::Ping).end(true);
+        world.run_for(SECOND);
+        assert_eq!(promptness.silence(NODE), Duration::ZERO);
+        lost.end(false);
+        assert_eq!(promptness.silence(NODE), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_node_that_failed_is_forgiven_while_nobody_calls_it() {
+        let world = World::new(0);
+        let promptness = Promptness::new(world.rt());
+        promptness.begin(NODE, Kind::Read).end(false);
+        assert_eq!(promptness.expected(NODE, Kind::Read), FAILURE_COST);
+        world.run_for(SECOND);
+        assert_eq!(promptness.silence(NODE), SECOND);
+        world.run_for(2 * HALF_LIFE - SECOND);
+        assert_eq!(promptness.silence(NODE), Duration::ZERO);
+        assert_eq!(promptness.expected(NODE, Kind::Read), FAILURE_COST / 4);
+    }
+}

@@ -1,0 +1,289 @@
+//! Asking the shards, wherever their owners are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::Instant;
+use kelpie_log::Unanswered;
+use kelpie_node_api::{DiskSummary, Error, Refusal, Ticket};
+use kelpie_types::{Branch, DiskId, LogId, Position, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::messages::{Answer, Change, Query, Request};
+use crate::shard::{ID_STRIDE, Shard};
+use crate::{Catalog, Fate, Listed, Listing, Recalled, SHARDS};
+
+const RETRY: Duration = Duration::from_millis(200);
+/// A shard's owner answered with something that doesn't go with the question.
+const MISMATCH: Unanswered = Unanswered { maybe_done: true };
+
+fn decode_remains(checkpoint: &Bytes, records: &BTreeSet<Bytes>) -> Option<(Shard, Vec<Change>)> {
+    let changes = records.iter().map(|record| codec::decode(record).ok()).collect::<Option<_>>()?;
+    Some((Shard::decode(checkpoint).ok()?, changes))
+}
+
+pub(crate) fn shard_of_name(name: &str) -> LogId {
+    LogId(xxh3_64(name.as_bytes()) % SHARDS)
+}
+
+pub(crate) fn shard_of_disk(disk: DiskId) -> LogId {
+    LogId(disk.0 % ID_STRIDE)
+}
+
+impl Catalog {
+    async fn ask(&self, shard: LogId, query: Query, deadline: Instant) -> Result<Answer, Unanswered> {
+        let (request, rt) = (Request { shard, query }, self.peers.rt());
+        let mut maybe_done = false;
+        loop {
+            // A shard always exists, so not finding it is only a reason to look again.
+            match self.logs.call_owner(shard, &request, deadline).await {
+                Ok(answer) => return Ok(answer),
+                Err(unanswered) => maybe_done |= unanswered.maybe_done,
+            }
+            if rt.now() >= deadline {
+                return Err(Unanswered { maybe_done });
+            }
+            rt.sleep(RETRY).await;
+        }
+    }
+
+    async fn change(&self, disk: DiskId, change: Change, deadline: Instant) -> Result<(), Unanswered> {
+        match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {
+            Answer::Changed => Ok(()),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// What the name stands for, and the count to put in a ticket.
+    pub async fn look_up(
+        &self,
+        name: &str,
+        deadline: Instant,
+    ) -> Result<(Option<DiskSummary>, u64), Unanswered> {
+        match self.ask(shard_of_name(name), Query::LookUp(name.into()), deadline).await? {
+            Answer::Found { disk, seen } => Ok((disk, seen)),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    pub async fn list(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        self.list_by(Query::List, deadline).await
+    }
+
+    /// The disks that are reserved for VMs at the node with this name, whether or not it is running.
+    pub async fn reserved_at(&self, node: &str, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        self.list_by(Query::ReservedAt(node.into()), deadline).await
+    }
+
+    /// No change to a disk's reservation is answered before it is listed.
+    pub async fn listing(&self, disk: DiskId, deadline: Instant) -> Result<Listed, Unanswered> {
+        match self.ask(shard_of_disk(disk), Query::Listing(disk), deadline).await? {
+            Answer::Listing(listed) => Ok(listed),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// The disks that were cloned from this one, deleted ones included while their own clones need them.
+    pub async fn clones(&self, disk: DiskId, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        self.list_by(Query::Clones(disk), deadline).await
+    }
+
+    /// The disks that are being made, so that nobody can have opened them. Unlike [`Fate::Creating`], this leaves out
+    /// those whose publication a salvage may have lost.
+    pub async fn unpublished(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        self.list_by(Query::Unpublished, deadline).await
+    }
+
+    /// The disks that a shard listed at this checkpoint, brought up to date by whatever records keepers have.
+    pub fn listed_in(checkpoint: &Bytes, records: &BTreeSet<Bytes>) -> Option<BTreeMap<DiskId, Recalled>> {
+        let (shard, changes) = decode_remains(checkpoint, records)?;
+        Some(shard.recall(&changes))
+    }
+
+    /// Those of the `disks` that belong to the shard on `log`, and that the same remains show to be dead.
+    pub fn dead_in(
+        log: LogId,
+        checkpoint: &Bytes,
+        records: &BTreeSet<Bytes>,
+        disks: &BTreeSet<DiskId>,
+    ) -> Option<Vec<DiskId>> {
+        let (shard, changes) = decode_remains(checkpoint, records)?;
+        let is_dead = |&disk: &DiskId| shard_of_disk(disk) == log && shard.recalls_death_of(disk, &changes);
+        Some(disks.iter().copied().filter(is_dead).collect())
+    }
+
+    async fn list_by(&self, query: Query, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        let shards =
+            (0..SHARDS).map(async |shard| match self.ask(LogId(shard), query.clone(), deadline).await? {
+                Answer::List(disks) => Ok(disks),
+                _ => Err(MISMATCH),
+            });
+        let mut disks: Vec<_> = futures::future::try_join_all(shards).await?.into_iter().flatten().collect();
+        disks.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        Ok(disks)
+    }
+
+    /// Such names of these disks as some keeper's checkpoint gives in time. It needs no majority.
+    pub async fn recall_names(&self, disks: &[DiskId], deadline: Instant) -> BTreeMap<DiskId, String> {
+        let shards: BTreeSet<_> = disks.iter().map(|&disk| shard_of_disk(disk)).collect();
+        let names = shards.into_iter().map(async |log| {
+            let mark = self.peers.rt().deadline(deadline, self.logs.read_any_mark(log)).await.ok()?.ok()?;
+            let shard = Shard::decode(&mark.state).ok()?;
+            let named = disks.iter().filter_map(|&disk| Some((disk, shard.name_of(disk)?.to_owned())));
+            Some(named.collect::<Vec<_>>())
+        });
+        futures::future::join_all(names).await.into_iter().flatten().flatten().collect()
+    }
+
+    pub async fn fate(&self, disk: DiskId, deadline: Instant) -> Result<Fate, Unanswered> {
+        match self.ask(shard_of_disk(disk), Query::Fate(disk), deadline).await? {
+            Answer::Fate(fate) => Ok(fate),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// The ticket of the command that deleted a dead disk, if that is still remembered.
+    pub async fn deleted_by(&self, disk: DiskId, deadline: Instant) -> Result<Option<u64>, Unanswered> {
+        match self.ask(shard_of_disk(disk), Query::DeletedBy(disk), deadline).await? {
+            Answer::DeletedBy(ticket) => Ok(ticket),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// The ids that salvages have left unaccounted for. See [`is_among`](crate::is_among).
+    pub async fn ids_in_doubt(&self, deadline: Instant) -> Result<Vec<Range<DiskId>>, Unanswered> {
+        let shards =
+            (0..SHARDS).map(async |shard| match self.ask(LogId(shard), Query::InDoubt, deadline).await? {
+                Answer::InDoubt(ids) => Ok(ids),
+                _ => Err(MISMATCH),
+            });
+        Ok(futures::future::try_join_all(shards).await?.concat())
+    }
+
+    /// The disks whose logs have yet to answer since a salvage of their shard, which may have lost changes to their listings.
+    pub async fn listed_before_salvages(&self, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        self.list_by(Query::Unconfirmed, deadline).await
+    }
+
+    /// Lists a disk whose id is in doubt or was never issued, under a name that the shard makes up.
+    pub async fn relist(
+        &self,
+        summary: DiskSummary,
+        listing: Listing,
+        deadline: Instant,
+    ) -> Result<(), Unanswered> {
+        self.change(DiskId(summary.id), Change::Relist { draft: summary.into(), listing }, deadline).await
+    }
+
+    /// Takes away the name of a disk whose log says that it is deleted, if a salvage has brought that back.
+    pub async fn unlist(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Unlist(disk), deadline).await
+    }
+
+    /// Draws a new id for a disk that is being made. It has no claim on the name until it is published.
+    pub async fn reserve(&self, draft: DiskSummary, deadline: Instant) -> Result<DiskId, Error> {
+        let shard = shard_of_name(&draft.name);
+        let limit = self.peers.rt().bounds().disks_per_shard as u64;
+        match self.ask(shard, Query::Change(Change::Reserve(draft.into())), deadline).await {
+            Ok(Answer::Reserved(disk)) => Ok(disk),
+            Ok(Answer::Full) => Err(Refusal::TooManyDisks { limit }.into()),
+            // At worst an id was drawn, which lapses by itself.
+            Ok(_) | Err(_) => Err(Error::Unavailable),
+        }
+    }
+
+    /// Makes sure that no try of the command will publish a disk, and says whether one already has.
+    pub async fn refuse(&self, name: &str, ticket: Ticket, deadline: Instant) -> Result<bool, Error> {
+        let change = Change::Refuse { name: name.into(), ticket: ticket.id, seen: ticket.catalog_seen };
+        match self.ask(shard_of_name(name), Query::Change(change), deadline).await {
+            Ok(Answer::Published(outcome)) => outcome,
+            Ok(_) | Err(_) => Err(Error::Unknown),
+        }
+    }
+
+    /// Gives a reserved disk its name, if that is free. `false` means that the reservation has lapsed.
+    pub async fn publish(
+        &self,
+        disk: DiskId,
+        name: &str,
+        ticket: Ticket,
+        deadline: Instant,
+    ) -> Result<Result<bool, Error>, Unanswered> {
+        let change =
+            Change::Publish { disk, name: name.into(), ticket: ticket.id, seen: ticket.catalog_seen };
+        match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {
+            Answer::Published(outcome) => Ok(outcome),
+            _ => Err(MISMATCH),
+        }
+    }
+
+    /// Gives up a reservation, unless it has been published.
+    pub async fn abandon(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Abandon(disk), deadline).await
+    }
+
+    /// Ends a reservation whose id some log has already. That disk is then one of those that have lost their names.
+    pub async fn doubt(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Doubt(disk), deadline).await
+    }
+
+    /// Passes on a change that this branch of the disk's log has committed. If the catalog has another branch's
+    /// listing, that is replaced only if `is_current` then finds that the log is still on this one.
+    pub async fn update(
+        &self,
+        disk: DiskId,
+        branch: Branch,
+        listing: Listing,
+        is_current: impl AsyncFn() -> bool,
+        deadline: Instant,
+    ) -> Result<(), Unanswered> {
+        let mut replaces = branch;
+        loop {
+            let change = Change::Update { disk, listing: listing.clone(), branch, replaces };
+            match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {
+                Answer::Changed => return Ok(()),
+                Answer::OtherBranch(other) if is_current().await => replaces = other,
+                Answer::OtherBranch(_) => return Err(Unanswered { maybe_done: false }),
+                _ => return Err(MISMATCH),
+            }
+        }
+    }
+
+    /// Ends a [`Chore::Repeat`](crate::Chore::Repeat).
+    pub async fn note_repeated(
+        &self,
+        disk: DiskId,
+        salvage: u16,
+        deadline: Instant,
+    ) -> Result<(), Unanswered> {
+        self.change(disk, Change::Repeated { disk, salvage }, deadline).await
+    }
+
+    /// Passes on a forced detach that a stopped disk's log has committed at `position`.
+    pub async fn detach(
+        &self,
+        disk: DiskId,
+        node: &str,
+        position: Position,
+        deadline: Instant,
+    ) -> Result<(), Unanswered> {
+        self.change(disk, Change::Detach { disk, node: node.into(), position }, deadline).await
+    }
+
+    /// Sets the tombstone of a disk whose log says that nothing of it is needed.
+    pub async fn bury(
+        &self,
+        disk: DiskId,
+        deleted_by: Option<u64>,
+        deadline: Instant,
+    ) -> Result<(), Unanswered> {
+        self.change(disk, Change::Bury(disk, deleted_by), deadline).await
+    }
+
+    /// Forgets a dead clone, whose parent has lifted its hold.
+    pub async fn forget(&self, disk: DiskId, deadline: Instant) -> Result<(), Unanswered> {
+        self.change(disk, Change::Forget(disk), deadline).await
+    }
+}

@@ -1,0 +1,212 @@
+//! What a shard is asked, and what it answers. A [`Change`] is also the record in the shard's log.
+
+use std::ops::Range;
+
+use kelpie_node_api::{DiskSummary, Error, Parent, check_name};
+use kelpie_peers::{Call, Handling, Kind};
+use kelpie_types::{Branch, DiskId, LogId, Position, codec};
+use serde::{Deserialize, Serialize};
+
+/// Far more than any query with valid names takes, and far less than a log record may.
+const QUERY_SIZE_MAX: usize = 2 << 10;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub shard: LogId,
+    pub query: Query,
+}
+
+impl Call for Request {
+    const KIND: Kind = Kind::Catalog;
+    /// It may take a log over, and a takeover that is longer than its caller waits must still end.
+    const HANDLING: Handling = Handling::Long;
+    /// `None` says that this node isn't the shard's owner, and couldn't become it.
+    type Reply = Option<Answer>;
+
+    fn is_well_formed(&self) -> bool {
+        let is_valid = match &self.query {
+            Query::Change(Change::Branched { .. } | Change::SalvagedV9 { .. } | Change::UpdateV9(..)) => {
+                false
+            }
+            Query::Change(Change::Reserve(draft)) => {
+                let parent = draft.parent.iter().flat_map(|parent| [&parent.disk, &parent.snapshot]);
+                parent.chain([&draft.name]).all(|name| check_name(name).is_ok())
+            }
+            Query::Change(Change::Update { listing, .. }) => {
+                listing.reserved_at.len() <= 2
+                    && listing.reserved_at.iter().all(|node| check_name(node).is_ok())
+            }
+            _ => true,
+        };
+        is_valid && codec::size(&self.query) <= QUERY_SIZE_MAX
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Query {
+    LookUp(String),
+    List,
+    Fate(DiskId),
+    Change(Change),
+    InDoubt,
+    ReservedAt(String),
+    /// The disks that were cloned from this one, and may still read its objects.
+    Clones(DiskId),
+    DeletedBy(DiskId),
+    /// The disks that have an id, and have never had a name.
+    Unpublished,
+    Listing(DiskId),
+    /// The disks whose listings a salvage may have left out of date.
+    Unconfirmed,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Reserve(Draft),
+    Publish {
+        disk: DiskId,
+        name: String,
+        ticket: u64,
+        seen: u64,
+    },
+    Abandon(DiskId),
+    /// The reserved id turns out to be another disk's, which the shard has forgotten.
+    Doubt(DiskId),
+    /// An update from before there were branches.
+    UpdateV9(DiskId, Listing),
+    /// With the ticket of the command that deleted it, if that is known.
+    Bury(DiskId, Option<u64>),
+    Forget(DiskId),
+    Relist {
+        draft: Draft,
+        listing: Listing,
+    },
+    Unlist(DiskId),
+    /// A salvage from before there were branches.
+    SalvagedV9 {
+        rank: u16,
+    },
+    /// The command with this ticket is refused, so no ticket taken before now may publish a disk of this name.
+    Refuse {
+        name: String,
+        ticket: u64,
+        seen: u64,
+    },
+    /// A stopped disk's log has a forced detach at this position, and its writer can't work out a whole listing.
+    Detach {
+        disk: DiskId,
+        node: String,
+        position: Position,
+    },
+    /// The disk's listing has been repeated since the shard's salvage of this number.
+    Repeated {
+        disk: DiskId,
+        salvage: u16,
+    },
+    /// Positions order the listings of one branch of a disk's log. Nothing orders two branches, so a listing of
+    /// another gives way only to a writer that has heard of it, and has been confirmed since.
+    Update {
+        disk: DiskId,
+        listing: Listing,
+        branch: Branch,
+        replaces: Branch,
+    },
+    /// The log may have gone back, so new ids take a random prefix. Only a shard's own writer logs it.
+    Branched {
+        prefix: u64,
+        /// Committed records may have been lost, by the salvage of this number.
+        salvage: Option<u16>,
+    },
+}
+
+/// What the catalog stores of a disk when it is made. The layout is format 9's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Draft {
+    pub name: String,
+    pub id: u64,
+    pub size: u64,
+    _was_writeback: bool,
+    pub parent: Option<Origin>,
+    created: u64,
+    _reserved_at: Vec<String>,
+}
+
+/// The snapshot that a disk was cloned from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub id: DiskId,
+    disk: String,
+    snapshot: String,
+}
+
+impl From<DiskSummary> for Draft {
+    fn from(DiskSummary { name, id, size, parent, created, .. }: DiskSummary) -> Self {
+        let parent = parent.map(|Parent { id, disk, snapshot }| Origin { id: DiskId(id), disk, snapshot });
+        Self { name, id, size, _was_writeback: false, parent, created, _reserved_at: Vec::new() }
+    }
+}
+
+impl Draft {
+    pub fn summary(&self, listing: &Listing, unconfirmed: bool) -> DiskSummary {
+        let parent = self.parent.clone().filter(|_| !listing.flat);
+        DiskSummary {
+            name: self.name.clone(),
+            id: self.id,
+            size: self.size,
+            parent: parent.map(|Origin { id, disk, snapshot }| Parent { id: id.0, disk, snapshot }),
+            created: self.created,
+            reserved_at: listing.reserved_at.clone(),
+            unconfirmed,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Answer {
+    /// `seen` counts the names given up so far. A later `Publish` brings it back.
+    Found {
+        disk: Option<DiskSummary>,
+        seen: u64,
+    },
+    List(Vec<DiskSummary>),
+    Fate(Fate),
+    Reserved(DiskId),
+    /// Nothing was reserved.
+    Full,
+    /// `false` means that the reservation has lapsed, or that the refusal is on record.
+    Published(Result<bool, Error>),
+    Changed,
+    InDoubt(Vec<Range<DiskId>>),
+    DeletedBy(Option<u64>),
+    /// Nothing was updated, since the disk's listing is of this branch.
+    OtherBranch(Branch),
+    Listing(Listed),
+}
+
+/// A disk's listing as the catalog has it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Listed {
+    pub listing: Listing,
+    /// A salvage may have lost a change to it, and the disk's log has yet to answer.
+    pub is_unconfirmed: bool,
+}
+
+/// What the catalog shows of a disk's own state, as of a position in that disk's log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Listing {
+    pub as_of: Position,
+    pub size: u64,
+    pub flat: bool,
+    pub deleted: bool,
+    pub reserved_at: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// No disk has had this id, in this history.
+    Unissued,
+    Creating,
+    Alive,
+    /// For ever: this is the proof on which its log and objects are freed.
+    Dead,
+}

@@ -1,0 +1,398 @@
+//! One shard's state machine.
+//!
+//! A disk goes `Creating` → `Listed` → `Hidden` → `Buried`, or from `Creating` straight to `Buried`.
+//! An id that was handed out and has no entry is dead too.
+
+mod ids;
+mod recall;
+mod stored;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, VecDeque};
+
+pub(crate) use ids::ID_STRIDE;
+use ids::Ids;
+pub use ids::is_among;
+use kelpie_node_api::{DiskSummary, Error, Refusal};
+use kelpie_types::{Branch, DiskId, LogId, Novelty, Position, Recent};
+pub use recall::Recalled;
+use serde::{Deserialize, Serialize};
+
+use crate::client::{shard_of_disk, shard_of_name};
+use crate::messages::{Answer, Change, Draft, Fate, Listed, Listing, Query};
+
+const DELETIONS_REMEMBERED: usize = 64;
+
+/// The subject under which a refusal to create a disk is remembered among the removals. No disk has this name.
+fn refusal_of(name: &str) -> String {
+    format!("refused {name}")
+}
+
+/// Work that a shard's owner must see to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Chore {
+    /// Abandon it if its maker doesn't finish.
+    Creating(DiskId),
+    /// Lift the dead clone's hold, then forget it.
+    Release { clone: DiskId, parent: DiskId },
+    /// Get the disk's listing from its log again, which tells of a change only once.
+    Repeat { disk: DiskId, salvage: u16 },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Phase {
+    Creating,
+    Listed,
+    /// Deleted, but clones need its snapshots.
+    Hidden,
+    Buried,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    phase: Phase,
+    draft: Draft,
+    listing: Listing,
+    /// The branch of the disk's log that the listing is from.
+    branch: Branch,
+    /// The command that published it.
+    ticket: Option<u64>,
+    /// The salvage that may have lost a change to its listing, until that has been repeated.
+    unconfirmed_since: Option<u16>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Shard {
+    ids: Ids,
+    entries: BTreeMap<DiskId, Entry>,
+    /// Of exactly the entries that are listed.
+    names: BTreeMap<String, DiskId>,
+    /// Names that were given up, so that a late create can't bring a deleted disk back.
+    removals: Recent,
+    /// The last disks to be buried, each with the ticket that deleted it. Their logs can no longer tell.
+    deletions: VecDeque<(DiskId, u64)>,
+}
+
+impl Entry {
+    fn new(phase: Phase, draft: Draft, listing: Listing) -> Self {
+        Self { phase, draft, listing, branch: Branch::ZERO, ticket: None, unconfirmed_since: None }
+    }
+
+    fn summary(&self) -> DiskSummary {
+        self.draft.summary(&self.listing, self.unconfirmed_since.is_some())
+    }
+}
+
+impl Shard {
+    pub fn new(log: LogId) -> Self {
+        Self {
+            ids: Ids::new(log),
+            entries: BTreeMap::new(),
+            names: BTreeMap::new(),
+            removals: Recent::default(),
+            deletions: VecDeque::new(),
+        }
+    }
+
+    /// In place of one of which nothing is left.
+    pub fn after_total_loss(log: LogId, prefix: u64) -> Self {
+        let mut shard = Self::new(log);
+        shard.apply(&Change::Branched { prefix, salvage: Some(0) });
+        shard
+    }
+
+    /// Whether changes could have made this of the new shard of `log`. The assertions here rely on that.
+    pub fn is_possible(&self, log: LogId) -> bool {
+        let ids_were_handed_out = self.entries.keys().all(|&disk| self.ids.fate(disk) == Fate::Dead);
+        let listed = || self.entries.iter().filter(|(_, entry)| entry.phase == Phase::Listed);
+        let names_are_of_the_listed = listed().count() == self.names.len()
+            && listed().all(|(disk, entry)| self.names.get(&entry.draft.name) == Some(disk));
+        self.ids.is_possible(log) && ids_were_handed_out && names_are_of_the_listed
+    }
+
+    pub fn answer(&mut self, query: &Query) -> Answer {
+        let summary = |disk| self.entries[disk].summary();
+        match query {
+            Query::LookUp(name) => {
+                Answer::Found { disk: self.names.get(name).map(summary), seen: self.removals.count() }
+            }
+            Query::List => Answer::List(self.listed()),
+            Query::ReservedAt(node) => {
+                let is_there = |disk: &&DiskId| self.entries[disk].listing.reserved_at.contains(node);
+                Answer::List(self.names.values().filter(is_there).map(summary).collect())
+            }
+            Query::Unpublished => {
+                let reserved = self.entries.values().filter(|entry| entry.phase == Phase::Creating);
+                Answer::List(reserved.map(Entry::summary).collect())
+            }
+            Query::Fate(disk) => Answer::Fate(self.fate(*disk)),
+            Query::DeletedBy(disk) => Answer::DeletedBy(
+                self.deletions.iter().find(|(dead, _)| dead == disk).map(|&(_, ticket)| ticket),
+            ),
+            Query::Change(change) => self.apply(change),
+            Query::InDoubt => Answer::InDoubt(self.ids.in_doubt()),
+            Query::Unconfirmed => {
+                Answer::List(self.names.values().map(summary).filter(|disk| disk.unconfirmed).collect())
+            }
+            Query::Listing(disk) => {
+                let listed = |entry: &Entry| Listed {
+                    listing: entry.listing.clone(),
+                    is_unconfirmed: entry.unconfirmed_since.is_some(),
+                };
+                let entry = self.entries.get(disk).filter(|entry| entry.phase == Phase::Listed);
+                Answer::Listing(entry.map(listed).unwrap_or_default())
+            }
+            Query::Clones(parent) => {
+                let is_clone =
+                    |entry: &&Entry| entry.draft.parent.as_ref().is_some_and(|it| it.id == *parent);
+                let clones =
+                    self.entries.values().filter(is_clone).filter(|entry| entry.phase != Phase::Buried);
+                Answer::List(clones.map(Entry::summary).collect())
+            }
+        }
+    }
+
+    fn phase(&self, disk: DiskId) -> Option<Phase> {
+        self.entries.get(&disk).map(|entry| entry.phase)
+    }
+
+    fn fate(&self, disk: DiskId) -> Fate {
+        match self.phase(disk) {
+            Some(Phase::Listed | Phase::Hidden) => Fate::Alive,
+            Some(Phase::Buried) => Fate::Dead,
+            Some(Phase::Creating) => Fate::Creating,
+            None => self.ids.fate(disk),
+        }
+    }
+
+    /// Any change may be repeated, or come late.
+    pub fn apply(&mut self, change: &Change) -> Answer {
+        match *change {
+            Change::Reserve(ref draft) => return Answer::Reserved(self.reserve(draft)),
+            Change::Publish { disk, ref name, ticket, seen } => {
+                return Answer::Published(self.publish(disk, name, ticket, seen));
+            }
+            Change::Refuse { ref name, ticket, seen } => {
+                return Answer::Published(self.refuse(name, ticket, seen));
+            }
+            Change::Branched { prefix, salvage } => {
+                self.ids.count_on_from(prefix);
+                if let Some(number) = salvage {
+                    self.ids.doubt_all_others();
+                    self.doubt_entries(number);
+                }
+            }
+            Change::SalvagedV9 { rank } => {
+                self.ids.skip_as_format_9(rank);
+                self.doubt_entries(rank);
+            }
+            Change::Repeated { disk, salvage } => {
+                if let Some(entry) = self.entries.get_mut(&disk) {
+                    entry.unconfirmed_since.take_if(|since| *since == salvage);
+                }
+            }
+            Change::Abandon(disk) => self.abandon(disk),
+            Change::Doubt(disk) => self.doubt(disk),
+            Change::UpdateV9(disk, ref listing) => {
+                return self.update(disk, listing, Branch::ZERO, Branch::ZERO);
+            }
+            Change::Update { disk, ref listing, branch, replaces } => {
+                return self.update(disk, listing, branch, replaces);
+            }
+            Change::Detach { disk, ref node, position } => self.detach(disk, node, position),
+            Change::Bury(disk, deleted_by) => {
+                self.note_deletion(disk, deleted_by);
+                self.bury(disk);
+            }
+            Change::Forget(disk) => self.forget(disk),
+            Change::Relist { ref draft, ref listing } => self.relist(draft, listing),
+            Change::Unlist(disk) => self.unlist(disk),
+        }
+        Answer::Changed
+    }
+
+    fn reserve(&mut self, draft: &Draft) -> DiskId {
+        let (disk, mut draft) = (self.ids.hand_out(), draft.clone());
+        draft.id = disk.0;
+        let entry = Entry::new(Phase::Creating, draft, Listing::default());
+        let replaced = self.entries.insert(disk, entry);
+        assert!(replaced.is_none(), "id {disk} is handed out twice");
+        disk
+    }
+
+    /// The outcome rests on the name, not on the reservation, which a copy of this message may have ended.
+    fn publish(&mut self, disk: DiskId, name: &str, ticket: u64, seen: u64) -> Result<bool, Error> {
+        let is_ours = self.entries.get(&disk).is_some_and(|entry| entry.ticket == Some(ticket));
+        let was_refused = matches!(
+            self.removals.judge(ticket, seen, &refusal_of(name)),
+            Novelty::Repeat | Novelty::Superseded
+        );
+        let is_superseded = self.removals.judge(ticket, seen, name) == Novelty::Superseded;
+        let is_reserved = |entry: &&mut Entry| entry.phase == Phase::Creating && entry.draft.name == name;
+        let outcome = match self.was_published(name, ticket, seen) {
+            _ if is_ours => Ok(true),
+            Ok(false) if self.names.contains_key(name) => Err(Refusal::NameTaken.into()),
+            Ok(false) if is_superseded || was_refused => Err(Refusal::Superseded.into()),
+            Ok(false) => match self.entries.get_mut(&disk).filter(is_reserved) {
+                Some(entry) => {
+                    (entry.phase, entry.ticket) = (Phase::Listed, Some(ticket));
+                    self.list(name.into(), disk);
+                    Ok(true)
+                }
+                None => Ok(false),
+            },
+            earlier => earlier,
+        };
+        self.abandon(disk);
+        outcome
+    }
+
+    /// Whether another try of this very command got there first, even if its disk has been deleted since.
+    fn was_published(&self, name: &str, ticket: u64, seen: u64) -> Result<bool, Error> {
+        if self.names.get(name).is_some_and(|disk| self.entries[disk].ticket == Some(ticket)) {
+            return Ok(true);
+        }
+        match self.removals.judge(ticket, seen, name) {
+            Novelty::Repeat => Ok(true),
+            Novelty::Forgotten => Err(Error::Unknown),
+            Novelty::Fresh | Novelty::Superseded => Ok(false),
+        }
+    }
+
+    fn refuse(&mut self, name: &str, ticket: u64, seen: u64) -> Result<bool, Error> {
+        let was_published = self.was_published(name, ticket, seen)?;
+        // A late try that is barred already would only bar other commands, begun since the first refusal.
+        let is_barred = self.removals.judge(ticket, seen, &refusal_of(name)) != Novelty::Fresh;
+        if !was_published && !is_barred {
+            self.removals.record(ticket, &refusal_of(name));
+        }
+        Ok(was_published)
+    }
+
+    fn list(&mut self, name: String, disk: DiskId) {
+        let previous = self.names.insert(name, disk);
+        assert_eq!(previous, None, "{disk} would take another disk's name");
+    }
+
+    /// How many disks it has an entry for, in any phase.
+    pub fn entries(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Ends a reservation that hasn't been published.
+    fn abandon(&mut self, disk: DiskId) {
+        if self.phase(disk) == Some(Phase::Creating) {
+            self.bury(disk);
+        }
+    }
+
+    /// Ends a reservation without a tombstone, which would free the other disk.
+    fn doubt(&mut self, disk: DiskId) {
+        if self.phase(disk) == Some(Phase::Creating) {
+            self.entries.remove(&disk);
+            self.ids.doubt(disk);
+        }
+    }
+
+    fn update(&mut self, disk: DiskId, listing: &Listing, branch: Branch, replaces: Branch) -> Answer {
+        let Some(entry) = self.entries.get_mut(&disk) else { return Answer::Changed };
+        if entry.branch != branch && entry.branch != replaces {
+            return Answer::OtherBranch(entry.branch);
+        }
+        if entry.branch != branch || entry.listing.as_of < listing.as_of {
+            (entry.listing, entry.branch, entry.draft.size) = (listing.clone(), branch, listing.size);
+            if listing.deleted {
+                self.unlist(disk);
+            }
+        }
+        Answer::Changed
+    }
+
+    /// It leaves `as_of` alone, so that whatever else the log has changed can still be listed.
+    fn detach(&mut self, disk: DiskId, node: &str, position: Position) {
+        if let Some(entry) = self.entries.get_mut(&disk).filter(|entry| entry.listing.as_of < position) {
+            entry.listing.reserved_at.retain(|other| other != node);
+        }
+    }
+
+    fn unlist(&mut self, disk: DiskId) {
+        if let Some(entry) = self.entries.get_mut(&disk).filter(|entry| entry.phase == Phase::Listed) {
+            entry.phase = Phase::Hidden;
+            let named = self.names.remove(&entry.draft.name);
+            assert_eq!(named, Some(disk), "a listed disk has its name");
+            self.removals.record(entry.ticket.unwrap_or_default(), &entry.draft.name);
+        }
+    }
+
+    fn note_deletion(&mut self, disk: DiskId, ticket: Option<u64>) {
+        if let Some(ticket) = ticket.filter(|_| self.fate(disk) == Fate::Alive) {
+            self.deletions.push_back((disk, ticket));
+        }
+        if self.deletions.len() > DELETIONS_REMEMBERED {
+            self.deletions.pop_front();
+        }
+    }
+
+    /// A clone keeps its entry until its hold on its parent has been lifted.
+    fn bury(&mut self, disk: DiskId) {
+        self.unlist(disk);
+        match self.entries.get_mut(&disk) {
+            Some(entry) if entry.draft.parent.is_some() => entry.phase = Phase::Buried,
+            _ => drop(self.entries.remove(&disk)),
+        }
+    }
+
+    fn forget(&mut self, disk: DiskId) {
+        if self.phase(disk) == Some(Phase::Buried) {
+            self.entries.remove(&disk);
+        }
+    }
+
+    /// Lost records may have changed any listing. They may have published any reserved id too, so none of those may be
+    /// abandoned and freed.
+    fn doubt_entries(&mut self, salvage: u16) {
+        let reserved = self.entries.extract_if(.., |_, entry| entry.phase == Phase::Creating);
+        reserved.for_each(|(disk, _)| self.ids.doubt(disk));
+        self.entries.values_mut().for_each(|entry| entry.unconfirmed_since = Some(salvage));
+    }
+
+    /// The id is then no longer in doubt, so a repeat does nothing, even after the disk's deletion.
+    fn relist(&mut self, draft: &Draft, listing: &Listing) {
+        let (disk, mut draft) = (DiskId(draft.id), draft.clone());
+        if !self.ids.is_unaccounted_for(disk) {
+            return;
+        }
+        self.ids.account_for(disk);
+
+        // A name is looked for in the shard that it hashes to, which must be the disk's.
+        draft.name = (0u64..)
+            .map(|attempt| format!("recovered-{}-{attempt}", disk.0))
+            .find(|name| shard_of_name(name) == shard_of_disk(disk) && !self.names.contains_key(name))
+            .expect("the candidates never run out");
+        self.list(draft.name.clone(), disk);
+        let entry = Entry::new(Phase::Listed, draft, listing.clone());
+        let replaced = self.entries.insert(disk, entry);
+        assert!(replaced.is_none(), "{disk} was in doubt, and had an entry");
+        if listing.deleted {
+            self.unlist(disk);
+        }
+    }
+
+    pub fn listed(&self) -> Vec<DiskSummary> {
+        self.names.values().map(|disk| self.entries[disk].summary()).collect()
+    }
+
+    pub fn name_of(&self, disk: DiskId) -> Option<&str> {
+        self.entries.get(&disk).map(|entry| entry.draft.name.as_str())
+    }
+
+    pub fn chores(&self) -> impl Iterator<Item = Chore> {
+        self.entries.iter().filter_map(|(&disk, entry)| match (entry.phase, &entry.draft.parent) {
+            (Phase::Creating, _) => Some(Chore::Creating(disk)),
+            (Phase::Buried, Some(parent)) => Some(Chore::Release { clone: disk, parent: parent.id }),
+            (Phase::Listed, _) => entry.unconfirmed_since.map(|salvage| Chore::Repeat { disk, salvage }),
+            _ => None,
+        })
+    }
+}

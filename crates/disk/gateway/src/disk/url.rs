@@ -1,0 +1,47 @@
+//! Finding out what a new URL must know of its disk, without delaying its client's takeover.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_catalog::Fate;
+use kelpie_log::TakeoverError;
+use kelpie_node_api::Refusal;
+use kelpie_types::Position;
+
+use super::{Disk, RETRY, RETRY_MAX};
+use crate::messages::{Command, Reply, Request};
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Disk {
+    /// The position of the last rollback. It tries for as long as the caller waits.
+    ///
+    /// It seeks the writer as a client does, and not as a command does. So a log whose writer is dead is taken over
+    /// here, where it is about to be needed. By way of a keeper, that took two takeovers and over 5 s.
+    pub async fn find_last_rollback(self: Rc<Self>) -> Result<Position, Refusal> {
+        let (gateway, rt, mut pause) = (&self.gateway, self.gateway.rt(), RETRY / 4);
+        loop {
+            let request = Request { disk: self.id, command: Command::FindLastRollback };
+            let reply = match self.acquire().await {
+                Ok(session) if session.writer.confirm().await.is_err() => None,
+                Ok(_) | Err(TakeoverError::Stopped) => {
+                    gateway.clone().answer(gateway.peers.me(), request).await
+                }
+                Err(TakeoverError::HasWriter { node, .. }) => {
+                    gateway.peers.call_unless_dead(node, request, ANSWER_TIMEOUT).await.ok().flatten()
+                }
+                Err(TakeoverError::Unavailable) => {
+                    let is_deleted =
+                        gateway.catalog.fate(self.id, rt.now() + RETRY_MAX).await == Ok(Fate::Dead);
+                    is_deleted.then_some(Reply::Refused(Refusal::NoSuchDisk))
+                }
+            };
+            match reply {
+                Some(Reply::RolledBackAt(position)) => return Ok(position),
+                Some(Reply::Refused(refusal) | Reply::Stopped { refusal, .. }) => return Err(refusal),
+                _ => rt.sleep(rt.jitter(pause)).await,
+            }
+            pause = (pause * 2).min(RETRY_MAX / 2);
+        }
+    }
+}

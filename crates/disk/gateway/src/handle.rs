@@ -1,0 +1,228 @@
+//! What a front end holds: any kind of open export, with its refusals, failures and slow requests logged.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use kelpie_env::{Instant, Wait};
+use kelpie_node_api::{
+    Error, Extent, IoError, OutagePolicy, Refusal, Relay, ReservedExport, Volume, VolumeInfo,
+};
+use kelpie_types::DiskId;
+
+use crate::Gateway;
+use crate::disk::{Client, Connection};
+use crate::image::BLOCK;
+use crate::url::{Target, Url, ended_if_gone};
+use crate::volume::Direct;
+
+/// A longer trim than NBD can ask for goes in pieces, so that the memory bound can hold it up between them.
+const ZEROING_MAX: u64 = 4 << 30;
+
+pub struct Handle {
+    gateway: Rc<Gateway>,
+    disk: DiskId,
+    name: String,
+    export: Export,
+    /// Holding it keeps it from lapsing.
+    _url: Option<Rc<Url>>,
+    /// How long the next request has waited in the front end.
+    queued: Cell<Duration>,
+}
+
+enum Export {
+    /// A disk or a snapshot, by a URL.
+    Named(Direct),
+    Reserved(Connection),
+}
+
+/// Evaluates `$body` with whichever volume the handle has.
+macro_rules! with_volume {
+    ($handle:expr, |$volume:ident| $body:expr) => {
+        match &$handle.export {
+            Export::Named($volume) => $body,
+            Export::Reserved($volume) => $body,
+        }
+    };
+}
+
+impl Gateway {
+    pub async fn open_url(self: &Rc<Self>, url: Rc<Url>, deadline: Instant) -> Result<Handle, Error> {
+        let volume = match &url.target {
+            Target::Disk { .. } => {
+                let client = self.attach_by_url(&url, deadline).await;
+                client.map(|client| Direct::live(self.clone(), client, OutagePolicy::Fail))
+            }
+            Target::Snapshot { name, id } => {
+                let snapshot = self.snapshot_by_id(url.disk, name, *id, deadline).await;
+                snapshot.map(|snapshot| Direct::snapshot(self.clone(), snapshot))
+            }
+        };
+        let volume = volume
+            .map_err(ended_if_gone)
+            .inspect_err(|error| self.log_refusal(url.disk, &url.name, error))?;
+        let handle = self.handle(url.disk, &url.name, Export::Named(volume));
+        Ok(Handle { _url: Some(url), ..handle })
+    }
+
+    async fn attach_by_url(self: &Rc<Self>, url: &Url, deadline: Instant) -> Result<Client, Error> {
+        let attaching = self.disk(url.disk).attach_by(&url.name, None, Some(url));
+        let attached = self.rt().deadline(deadline, attaching).await.unwrap_or(Err(Error::Unavailable));
+        match attached {
+            Ok(_) => url.is_used.set(true),
+            // A gateway that won't give way doesn't say whether this URL has ended, which is the better answer.
+            Err(Error::Refused(Refusal::InUse { .. })) if url.is_used.get() => {
+                self.describe_url(url, deadline).await?;
+            }
+            Err(_) => {}
+        }
+        attached
+    }
+
+    pub async fn open_reserved(
+        self: &Rc<Self>,
+        export: ReservedExport,
+        relay: Option<Relay>,
+        deadline: Instant,
+    ) -> Result<Handle, Error> {
+        let disk = export.disk;
+        let meta = self.look_up(export, deadline).await;
+        let reservation = meta.as_ref().ok().and_then(|meta| meta.reservation.as_ref());
+        let name = reservation.map_or_else(|| disk.to_string(), |held| held.disk_name.clone());
+        let connection = async { self.connect(export, &meta?, relay, deadline).await };
+        let connection = connection.await.inspect_err(|error| self.log_refusal(disk, &name, error))?;
+        Ok(self.handle(disk, &name, Export::Reserved(connection)))
+    }
+
+    /// Looks at a reserved export without opening it.
+    pub async fn describe_reserved(
+        &self,
+        export: ReservedExport,
+        deadline: Instant,
+    ) -> Result<VolumeInfo, Error> {
+        let meta = self.look_up(export, deadline).await?;
+        self.pass_for(export, None, &meta).map(|_| VolumeInfo { size: meta.size, read_only: false })
+    }
+
+    fn handle(self: &Rc<Self>, disk: DiskId, name: &str, export: Export) -> Handle {
+        Handle { gateway: self.clone(), disk, name: name.into(), export, _url: None, queued: Cell::default() }
+    }
+
+    fn log_refusal(&self, id: DiskId, disk: &str, cause: &Error) {
+        if let Some(skipped) = self.events.admit(id, "refusal") {
+            tracing::info!(disk, %cause, skipped, "refused a client");
+        }
+    }
+}
+
+impl Handle {
+    /// It is no `async fn`, which would hold a second copy of the large `request`.
+    fn run<T>(
+        &self,
+        kind: &'static str,
+        bytes: u64,
+        request: impl Future<Output = Result<T, IoError>>,
+    ) -> impl Future<Output = Result<T, IoError>> {
+        let queued = self.queued.take();
+        self.gateway.rt().timed(request).map(move |(outcome, mut breakdown)| {
+            breakdown.charge(Wait::Queued, queued);
+            self.gateway.slow_requests.note(&self.name, kind, bytes, &breakdown);
+            self.report(kind, outcome)
+        })
+    }
+
+    fn report<T>(&self, request: &str, outcome: Result<T, IoError>) -> Result<T, IoError> {
+        // A request that meets a shutdown goes unanswered, and its client sends it again.
+        outcome.inspect_err(|&cause| {
+            if cause == IoError::ShuttingDown {
+                return;
+            }
+            self.gateway.traffic.borrow_mut().errors += 1;
+            if let Some(skipped) = self.gateway.events.admit(self.disk, "failure") {
+                tracing::warn!(disk = self.name, request, %cause, skipped, "failed a guest's request");
+            }
+        })
+    }
+}
+
+async fn zero_in_pieces(volume: &impl Volume, mut start: u64, length: u64, fua: bool) -> Result<(), IoError> {
+    let end =
+        start.checked_add(length).filter(|&end| end <= volume.info().size).ok_or(IoError::OutOfRange)?;
+    while end - start > ZEROING_MAX {
+        let cut = (start + ZEROING_MAX) / BLOCK * BLOCK;
+        volume.zero(start, cut - start, fua).await?;
+        start = cut;
+    }
+    volume.zero(start, end - start, fua).await
+}
+
+impl Volume for Handle {
+    fn info(&self) -> VolumeInfo {
+        with_volume!(self, |volume| volume.info())
+    }
+
+    fn snapshot_id(&self) -> Option<u64> {
+        with_volume!(self, |volume| volume.snapshot_id())
+    }
+
+    fn is_throttled(&self) -> bool {
+        with_volume!(self, |volume| volume.is_throttled())
+    }
+
+    fn outage(&self) -> OutagePolicy {
+        with_volume!(self, |volume| volume.outage())
+    }
+
+    fn doubt(&self) -> Option<u64> {
+        with_volume!(self, |volume| volume.doubt())
+    }
+
+    fn dispel_doubt(&self, doubt: u64) {
+        with_volume!(self, |volume| volume.dispel_doubt(doubt));
+    }
+
+    fn keeps_old_serial(&self) -> bool {
+        with_volume!(self, |volume| volume.keeps_old_serial())
+    }
+
+    fn last_writer(&self) -> u64 {
+        with_volume!(self, |volume| volume.last_writer())
+    }
+
+    fn note_overdue(&self, cause: IoError) {
+        let _ = self.report::<()>("queued", Err(cause));
+    }
+
+    fn note_queued(&self, time: Duration) {
+        self.queued.set(time);
+    }
+
+    async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
+        self.run("read", length as u64, async {
+            with_volume!(self, |volume| volume.read(offset, length).await)
+        })
+        .await
+    }
+
+    async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
+        let bytes = data.len() as u64;
+        self.run("write", bytes, async { with_volume!(self, |volume| volume.write(offset, data, fua).await) })
+            .await
+    }
+
+    async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
+        let zeroing =
+            async { with_volume!(self, |volume| zero_in_pieces(volume, offset, length, fua).await) };
+        self.run("zero", length, zeroing).await
+    }
+
+    async fn flush(&self) -> Result<(), IoError> {
+        self.run("flush", 0, async { with_volume!(self, |volume| volume.flush().await) }).await
+    }
+
+    async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
+        self.report("extents", with_volume!(self, |volume| volume.extents(offset, length).await))
+    }
+}

@@ -1,0 +1,173 @@
+//! Measuring one disk's traffic, for reports and against the operator's limits.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::{Instant, Pacer, Rt};
+use kelpie_node_api::Limits;
+use kelpie_types::DiskId;
+
+use crate::order::overlap;
+
+const WINDOW: Duration = Duration::from_secs(2);
+/// A little slack makes up for timers that fire late.
+const BURST_MIN: Duration = Duration::from_millis(20);
+/// As long as the front ends give any request before they take its queue to have stopped moving.
+const RELEASE_MEMORY: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tally {
+    pub requests: u64,
+    pub bytes: u64,
+}
+
+/// What a request asks of its disk.
+#[derive(Default)]
+pub(crate) struct Demand {
+    pub bytes: u64,
+    pub blocks: Range<u64>,
+    pub is_write: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Windows {
+    /// When the present one began.
+    began: Instant,
+    present: Tally,
+    previous: Tally,
+}
+
+impl Windows {
+    fn as_of(self, now: Instant) -> Self {
+        if now - self.began >= 2 * WINDOW {
+            Self { began: now, ..Self::default() }
+        } else if now - self.began >= WINDOW {
+            Self { began: self.began + WINDOW, present: Tally::default(), previous: self.present }
+        } else {
+            self
+        }
+    }
+}
+
+pub(crate) struct Meter {
+    rt: Rt,
+    windows: Cell<Windows>,
+    ledger: RefCell<Rc<Ledger>>,
+}
+
+/// What has been charged under one set of limits. New limits start afresh, and let go all that were waiting.
+pub(crate) struct Ledger {
+    limits: Limits,
+    requests: Pacer,
+    bytes: Pacer,
+    /// The blocks of writes that are being held back, and until when.
+    delayed: RefCell<Vec<(Range<u64>, Instant)>>,
+    /// When the last request that they have held back goes ahead.
+    last_release: Cell<Option<Instant>>,
+    /// When all that was charged will have been paid for, and the whole burst saved up again.
+    refilled_at: Cell<Instant>,
+}
+
+/// The ledgers of a node's disks. They outlive attachments, or a client could refill its burst by reconnecting.
+#[derive(Default)]
+pub(crate) struct Ledgers(RefCell<BTreeMap<DiskId, Rc<Ledger>>>);
+
+impl Ledgers {
+    fn open(&self, rt: &Rt, disk: DiskId, limits: Limits) -> Rc<Ledger> {
+        let (mut ledgers, now) = (self.0.borrow_mut(), rt.now());
+        // One that is unused and has refilled is no different from a new one.
+        ledgers.retain(|_, ledger| Rc::strong_count(ledger) > 1 || now < ledger.refilled_at.get());
+        if ledgers.get(&disk).is_none_or(|ledger| ledger.limits != limits) {
+            ledgers.insert(disk, Ledger::new(rt, limits));
+        }
+        ledgers[&disk].clone()
+    }
+}
+
+impl Meter {
+    pub fn new(rt: &Rt) -> Self {
+        Self { rt: rt.clone(), windows: Cell::default(), ledger: Ledger::new(rt, Limits::default()).into() }
+    }
+
+    /// `limits` are the disk's, if they are known just now.
+    pub fn ledger(&self, limits: Option<Limits>, ledgers: &Ledgers, disk: DiskId) -> Rc<Ledger> {
+        let mut ledger = self.ledger.borrow_mut();
+        if let Some(limits) = limits.filter(|&limits| limits != ledger.limits) {
+            *ledger = ledgers.open(&self.rt, disk, limits);
+        }
+        ledger.clone()
+    }
+
+    pub fn count(&self, now: Instant, bytes: u64) {
+        let mut windows = self.windows.get().as_of(now);
+        windows.present.requests += 1;
+        windows.present.bytes += bytes;
+        self.windows.set(windows);
+    }
+
+    /// The rate during the last whole window, unless that was idle.
+    pub fn per_second(&self, now: Instant) -> Option<Tally> {
+        let (Tally { requests, bytes }, seconds) = (self.windows.get().as_of(now).previous, WINDOW.as_secs());
+        (requests > 0).then_some(Tally { requests: requests / seconds, bytes: bytes / seconds })
+    }
+}
+
+impl Ledger {
+    fn new(rt: &Rt, limits: Limits) -> Rc<Self> {
+        let pacer = || Pacer::new(rt.clone(), Duration::ZERO);
+        Rc::new(Self {
+            limits,
+            requests: pacer(),
+            bytes: pacer(),
+            delayed: RefCell::default(),
+            last_release: Cell::new(None),
+            refilled_at: Cell::default(),
+        })
+    }
+
+    /// Whether the limits are holding a request back, or have so lately that it may not have ended yet.
+    pub fn is_holding_back(&self, now: Instant) -> bool {
+        self.last_release.get().is_some_and(|release| now < release + RELEASE_MEMORY)
+    }
+
+    pub fn note_delay(&self, until: Instant) {
+        self.last_release.update(|release| release.max(Some(until)));
+    }
+
+    /// Charges a request to the limits, if there are any, and says when it may go ahead.
+    pub fn charge(&self, bytes: u64) -> Option<Instant> {
+        let limits = self.limits;
+        let burst = || Duration::from_secs(limits.burst_seconds.into()).max(BURST_MIN);
+        let by_count = limits.iops.map(|rate| self.requests.charge_with_burst(1, rate, burst()));
+        let by_size = limits.bytes_per_second.map(|rate| self.bytes.charge_with_burst(bytes, rate, burst()));
+        by_count.max(by_size).inspect(|&due| self.refilled_at.set(due + burst()))
+    }
+
+    pub fn delay_write(&self, blocks: Range<u64>, until: Instant) {
+        self.delayed.borrow_mut().push((blocks, until));
+    }
+
+    /// When the last write to any of `blocks` that is being held back may go ahead.
+    pub fn delayed_until(&self, blocks: &Range<u64>, now: Instant) -> Option<Instant> {
+        let mut delayed = self.delayed.borrow_mut();
+        delayed.retain(|&(_, until)| until > now);
+        delayed.iter().filter(|(other, _)| overlap(other, blocks)).map(|&(_, until)| until).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_rate_is_that_of_the_last_whole_window_and_ends_with_the_traffic() {
+        let meter = Meter::new(&kelpie_sim_env::World::new(1).rt());
+        let at = |windows: u32| Instant::default() + WINDOW * windows;
+        let rate = |windows| meter.per_second(at(windows)).map(|rate| (rate.requests, rate.bytes));
+        (0..10).for_each(|_| meter.count(at(0), 100));
+        assert_eq!([rate(0), rate(1), rate(2)], [None, Some((5, 500)), None]);
+    }
+}

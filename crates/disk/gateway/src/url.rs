@@ -1,0 +1,133 @@
+//! What a tool's URL stands for, and when it may still have its disk.
+//!
+//! An NBD client that reconnects sends the same export name as it did at first, and nothing else. So the name must
+//! die when the client is replaced. The disk's log names the last URL that has had the disk, in `Meta::last_url`. A
+//! URL that has been used gets in again only while the log still names it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use kelpie_env::Instant;
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_inode::Meta;
+use kelpie_node_api::{Error, Refusal, VolumeInfo};
+use kelpie_types::{DiskId, Position};
+
+use crate::snapshot::OpenSnapshot;
+use crate::{Gateway, Settle};
+
+/// It lives only in the memory of the process that made it.
+pub struct Url {
+    /// What the log calls it. This is no secret, and opens nothing.
+    pub(crate) id: u64,
+    pub disk: DiskId,
+    /// `NAME` or `NAME@SNAP` as it was asked for, for reports.
+    pub(crate) name: String,
+    pub(crate) target: Target,
+    /// Whether a client has had the disk by it.
+    pub(crate) is_used: Cell<bool>,
+}
+
+pub(crate) enum Target {
+    /// The disk itself, since the rollback at this position.
+    Disk { rolled_back: Position },
+    /// The snapshot with this name and [id](kelpie_inode::Snapshot::id).
+    Snapshot { name: Rc<str>, id: u64 },
+}
+
+impl Url {
+    /// For `NAME@SNAP`, while that has this id. No log ever names such a URL.
+    pub fn of_snapshot(disk: DiskId, name: &str, id: u64) -> Option<Self> {
+        let target = Target::Snapshot { name: name.split_once('@')?.1.into(), id };
+        Some(Self { id: 0, disk, name: name.into(), target, is_used: Cell::new(false) })
+    }
+
+    pub fn snapshot_id(&self) -> Option<u64> {
+        match self.target {
+            Target::Disk { .. } => None,
+            Target::Snapshot { id, .. } => Some(id),
+        }
+    }
+
+    pub fn is_for_snapshot(&self) -> bool {
+        matches!(self.target, Target::Snapshot { .. })
+    }
+
+    /// What it leads to in this state of its disk. A refusal that rests on a committed state is final.
+    pub(crate) fn check(&self, meta: &Meta) -> Result<VolumeInfo, Refusal> {
+        let info = match &self.target {
+            Target::Disk { rolled_back } => {
+                let is_replaced =
+                    self.is_used.get() && meta.last_url != Some(self.id) && !broken(Rule::ReviveUrls);
+                let is_good = !meta.deleted && meta.rolled_back == *rolled_back && !is_replaced;
+                is_good.then_some(VolumeInfo { size: meta.size, read_only: false })
+            }
+            Target::Snapshot { name, id } => meta
+                .snapshot(name)
+                .filter(|snapshot| snapshot.id() == *id)
+                .map(|snapshot| VolumeInfo { size: snapshot.size, read_only: true }),
+        };
+        info.ok_or(Refusal::UrlEnded)
+    }
+}
+
+/// A URL's client isn't told whether some disk or snapshot has the name now.
+pub(crate) fn ended_if_gone(error: Error) -> Error {
+    match error {
+        Error::Refused(Refusal::NoSuchDisk | Refusal::NoSuchSnapshot) => Refusal::UrlEnded.into(),
+        other => other,
+    }
+}
+
+impl Gateway {
+    /// It changes nothing in the disk's log.
+    pub async fn make_url(
+        self: &Rc<Self>,
+        disk: DiskId,
+        name: &str,
+        snapshot: Option<&str>,
+        deadline: Instant,
+    ) -> Result<Rc<Url>, Error> {
+        let target = match snapshot {
+            None => {
+                let found = self.rt().deadline(deadline, self.disk(disk).find_last_rollback()).await;
+                Target::Disk { rolled_back: found.map_err(|_| Error::Unavailable)?? }
+            }
+            Some(snapshot) => {
+                let meta = self.describe(disk, Settle::No, deadline).await?.meta;
+                let snapshot = meta.snapshot(snapshot).ok_or(Refusal::NoSuchSnapshot)?;
+                Target::Snapshot { name: snapshot.name.clone(), id: snapshot.id() }
+            }
+        };
+        Ok(Rc::new(Url {
+            id: self.rt().random(),
+            disk,
+            name: name.into(),
+            target,
+            is_used: Cell::new(false),
+        }))
+    }
+
+    /// Looks at what a URL leads to, which doesn't count as using it.
+    pub async fn describe_url(&self, url: &Url, deadline: Instant) -> Result<VolumeInfo, Error> {
+        loop {
+            let was_used = url.is_used.get();
+            let meta = self.describe(url.disk, Settle::No, deadline).await.map_err(ended_if_gone)?.meta;
+            // Otherwise the description may be from before its first use.
+            if was_used == url.is_used.get() {
+                return Ok(url.check(&meta)?);
+            }
+        }
+    }
+
+    pub(crate) async fn snapshot_by_id(
+        &self,
+        disk: DiskId,
+        name: &str,
+        id: u64,
+        deadline: Instant,
+    ) -> Result<OpenSnapshot, Error> {
+        let snapshot = self.readable_snapshot(disk, name, deadline).await?;
+        if snapshot.id_in_disk() == id { Ok(snapshot) } else { Err(Refusal::NoSuchSnapshot.into()) }
+    }
+}

@@ -1,0 +1,189 @@
+//! The operator's commands on nodes, including the one for when a majority is gone for good.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kelpie_epoch::{Member, State, View};
+use kelpie_membership::{Awaited, Request, RequestError};
+use kelpie_node_api::{ClusterCommand, Error, Refusal};
+use kelpie_peers::{Call, Handling, Kind};
+use kelpie_types::{COPIES, LogId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+
+const SALVAGE_PATIENCE: Duration = Duration::from_secs(300);
+const SILENCE: Duration = Duration::from_secs(5);
+const SALVAGE_PAUSE: Duration = Duration::from_millis(2500);
+const SALVAGE_ROUNDS: usize = 4;
+const LOGS_AT_ONCE: usize = 16;
+
+/// Has a node take over the stranded logs that it keeps. The reply is how many it couldn't.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Salvage {
+    /// The epoch in which the loss was accepted.
+    epoch: u64,
+}
+
+impl Call for Salvage {
+    const KIND: Kind = Kind::Salvage;
+    /// It may take a log over, and a takeover that is longer than its caller waits must still end.
+    const HANDLING: Handling = Handling::Long;
+    type Reply = u64;
+}
+
+pub(crate) fn id_of(view: &View, name: &str) -> Result<NodeId, Refusal> {
+    view.members.iter().find(|member| member.name == name).map(|member| member.id).ok_or(Refusal::NoSuchNode)
+}
+
+/// Leaves out the nodes that `accept-loss` has removed already.
+pub(crate) fn ids_to_give_up(view: &View, names: &[String]) -> Result<Vec<NodeId>, Refusal> {
+    names.iter().filter(|&name| !view.given_up.contains(name)).map(|name| id_of(view, name)).collect()
+}
+
+impl Node {
+    pub(crate) async fn change_cluster(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error> {
+        let view = self.peers.view();
+        let request = match command {
+            ClusterCommand::Drain { node, on } => {
+                let node = id_of(&view, &node)?;
+                if on {
+                    self.check_room_without(&view, node).await?;
+                }
+                Request::Drain { node, on }
+            }
+            ClusterCommand::Maintenance { node, on } => {
+                Request::Maintenance { node: id_of(&view, &node)?, on }
+            }
+            ClusterCommand::Remove { nodes, yes } => {
+                let nodes = nodes.iter().filter(|&name| !view.given_up.contains(name));
+                let checks = nodes.map(|name| self.removable(&view, name));
+                let nodes = futures::future::try_join_all(checks).await?;
+                if !yes && !self.work_out_stakes(&view, &nodes).await.is_harmless() {
+                    return Err(Refusal::Unconfirmed.into());
+                }
+                Request::Remove { nodes }
+            }
+            ClusterCommand::RecoveryRate { rate } => Request::RecoveryRate(rate),
+            ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),
+            ClusterCommand::DismissLoss => Request::DismissLosses { serial: view.losses.serial },
+            ClusterCommand::ConfirmVoter => match self.membership.awaited_voters().await {
+                Some(Awaited { unconfirmed: Some(incarnations), .. }) => {
+                    Request::ConfirmVoters { incarnations }
+                }
+                Some(_) => return Err(Error::Unavailable),
+                None => return Ok(()),
+            },
+            ClusterCommand::AcceptLoss { lost } => return self.accept_loss(&view, &lost, epoch_seen).await,
+        };
+        self.request(request, epoch_seen).await
+    }
+
+    async fn request(&self, request: Request, epoch_seen: u64) -> Result<(), Error> {
+        self.membership.request_as_of(request, epoch_seen).await.map_err(|error| match error {
+            RequestError::Unavailable => Error::Unavailable,
+            RequestError::Unknown => Error::Unknown,
+            RequestError::Superseded => Refusal::Superseded.into(),
+            RequestError::Refused(why) => Refusal::Unsafe { why }.into(),
+        })
+    }
+
+    /// Refuses a drain that would fill the other hosts, and so stop guests' writes. It goes only by what is known:
+    /// a host that doesn't answer may have any amount of room, and a failing one must still be possible to drain.
+    async fn check_room_without(&self, view: &View, node: NodeId) -> Result<(), Refusal> {
+        let takes_data = |member: &Member| member.state != State::Out && !member.draining;
+        let reports = self.reports(view, |member| member.state == State::Up, &[]).await;
+        let (mut used, mut room_by_host) = (0, BTreeMap::<&str, u64>::new());
+        for (member, report) in view.members.iter().zip(reports) {
+            let usage = report.map(|report| report.holder.usage());
+            used += usage.map_or(0, |usage| usage.used);
+            if member.id == node {
+                if !takes_data(member) || usage.is_none_or(|usage| usage.used == 0) {
+                    return Ok(());
+                }
+            } else if takes_data(member) {
+                let room = room_by_host.entry(&member.host).or_default();
+                *room = room.saturating_add(usage.map_or(u64::MAX, |usage| usage.recovery_limit()));
+            }
+        }
+        // A host has at most one copy of anything, however large it is.
+        let one_copy = used.div_ceil(COPIES as u64);
+        let room: u64 = room_by_host.values().map(|&room| room.min(one_copy)).sum();
+        // The voters have a better reason to refuse if too few hosts are left.
+        if room >= used || room_by_host.len() < COPIES {
+            return Ok(());
+        }
+        let (name, lacking) = (view.name_of(node), (used - room).div_ceil(1 << 20));
+        Err(Refusal::Unsafe {
+            why: format!(
+                "the other hosts lack {lacking}M of room for the copies on {name}; first delete data or add a node"
+            ),
+        })
+    }
+
+    async fn removable(&self, view: &View, name: &str) -> Result<NodeId, Refusal> {
+        let node = id_of(view, name)?;
+        let report = self.ask_for_report(node, Vec::new()).await;
+        match report.map(|report| (report.holder.objects, report.keeper.logs)) {
+            None | Some((0, 0)) => Ok(node),
+            Some((objects, logs)) => Err(Refusal::Unsafe {
+                why: format!("{name} still has {objects} objects and {logs} logs; drain it first"),
+            }),
+        }
+    }
+
+    async fn accept_loss(&self, view: &View, names: &[String], epoch_seen: u64) -> Result<(), Error> {
+        let lost = ids_to_give_up(view, names)?;
+        let reports = self.reports(view, |_| true, &[]).await;
+        for (member, report) in view.members.iter().zip(reports) {
+            let why = match (lost.contains(&member.id), report) {
+                (true, Some(_)) => format!("{} still answers, so it isn't lost", member.name),
+                (false, None) => {
+                    format!("{} doesn't answer either; bring it back, or name it as lost too", member.name)
+                }
+                (false, Some(_)) | (true, None) => continue,
+            };
+            return Err(Refusal::Unsafe { why }.into());
+        }
+        self.request(Request::AcceptLoss { lost }, epoch_seen).await?;
+
+        // One node at a time, or they would fight over the logs that they share.
+        for _ in 0..SALVAGE_ROUNDS {
+            let (view, mut left) = (self.peers.view(), 0);
+            // One that is down or sick may be the last keeper of some log, so the work isn't done without it.
+            // The sick come last, and so are left only what nobody else could do.
+            let mut members = Vec::from_iter(&view.members);
+            members.sort_by_key(|member| member.sickness.is_some());
+            for member in members {
+                let salvage = Salvage { epoch: view.number };
+                let reply = self.peers.call_while_alive(member.id, salvage, SALVAGE_PATIENCE, SILENCE).await;
+                left += reply.unwrap_or(1);
+            }
+            // Keepers speak only for the logs that they have.
+            left += u64::from(!self.catalog.replace_lost_shards().await);
+            if left == 0 {
+                return Ok(());
+            }
+            self.rt().sleep(SALVAGE_PAUSE).await;
+        }
+        Err(Error::Unknown)
+    }
+
+    pub(crate) async fn salvage(self: Rc<Self>, _: NodeId, salvage: Salvage) -> u64 {
+        if self.peers.view().number != salvage.epoch {
+            return 1;
+        }
+        // Accepting the loss made a new epoch, so what was found hopeless before is looked at again.
+        let looks =
+            stream::iter(self.keeper.stranded()).map(|log| self.keeper.retire_if_left_out(&self.logs, log));
+        looks.buffer_unordered(LOGS_AT_ONCE).count().await;
+        let salvage_one = async |log: LogId| match log.disk() {
+            Some(disk) => self.gateway.salvage(disk).await,
+            None => self.catalog.salvage(log).await,
+        };
+        let outcomes = stream::iter(self.keeper.stranded()).map(salvage_one).buffer_unordered(LOGS_AT_ONCE);
+        outcomes.fold(0, async |left, salvaged| left + u64::from(!salvaged)).await
+    }
+}

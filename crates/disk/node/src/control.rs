@@ -1,0 +1,269 @@
+//! The two front-end traits: from names to ids, and on to whoever does the work.
+
+use kelpie_env::Instant;
+use kelpie_gateway::{Handle, Settle};
+use kelpie_inode::{Action, Inode};
+use kelpie_node_api::{
+    CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, DiskUrl,
+    DriveCommand, Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal, Relay,
+    RelayFault, ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status, Ticket, VolumeInfo,
+    check_name, check_size, is_reserved, is_url,
+};
+use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Slot};
+
+use crate::Node;
+use crate::cluster::ids_to_give_up;
+use crate::status::Scope;
+
+/// A misspelt one is refused like any other, and isn't repeated in the refusal.
+fn parse_reserved(export: &str) -> Result<ReservedExport, Refusal> {
+    ReservedExport::parse(export).ok_or(Refusal::ExportEnded)
+}
+
+impl Node {
+    pub(crate) async fn find(&self, name: &str, deadline: Instant) -> Result<DiskSummary, Error> {
+        check_name(name)?;
+        let (found, _) = self.catalog.look_up(name, deadline).await.map_err(|_| Error::Unavailable)?;
+        Ok(found.ok_or(Refusal::NoSuchDisk)?)
+    }
+
+    /// The object that an inode has a block in, unless that is a hole or a page can't be read.
+    async fn object_with(&self, inode: &Inode, block: u64) -> Option<ObjectId> {
+        let (slot, index) = (Slot::of_block(block), (block % BLOCKS_PER_OBJECT as u64) as u16);
+        let layers = inode.layers_of(&*self.gateway, slot).await.ok()?;
+        layers.iter().find(|layer| layer.blocks.contains(index)).map(|layer| layer.object)
+    }
+}
+
+impl Control for Node {
+    type Transfer = Handle;
+
+    async fn url(&self, name: &str, node: Option<&str>) -> Result<DiskUrl, Error> {
+        self.ask_for_url(name, node).await
+    }
+
+    async fn open_by_name(&self, name: &str) -> Result<Handle, Error> {
+        self.open_once(name).await
+    }
+
+    async fn ticket(&self, disk: &str) -> Result<Ticket, Error> {
+        check_name(disk)?;
+        let deadline = self.deadline();
+        loop {
+            let (found, catalog_seen) =
+                self.catalog.look_up(disk, deadline).await.map_err(|_| Error::Unavailable)?;
+            let mut ticket = Ticket {
+                id: self.rt().random() >> (u64::BITS - f64::MANTISSA_DIGITS),
+                disk: None,
+                catalog_seen,
+                disk_seen: 0,
+                name_checksum: Ticket::checksum_of(disk),
+            };
+            let Some(found) = found else { return Ok(ticket) };
+            if self.is_log_gone(DiskId(found.id)).await {
+                return Ok(Ticket { disk: Some(found.id), ..ticket });
+            }
+            match self.gateway.commands_seen(DiskId(found.id), deadline).await {
+                Ok(seen) => (ticket.disk, ticket.disk_seen) = (Some(found.id), seen),
+                // It was being deleted, and by now the catalog knows, unless a salvage has made it forget.
+                Err(Error::Refused(Refusal::NoSuchDisk)) => {
+                    self.catalog.unlist(DiskId(found.id), deadline).await.map_err(|_| Error::Unavailable)?;
+                    continue;
+                }
+                Err(error) => return Err(error),
+            }
+            return Ok(ticket);
+        }
+    }
+
+    async fn execute(&self, name: &str, command: DiskCommand, ticket: Ticket) -> Result<(), Error> {
+        check_name(name)?;
+        ticket.check_is_for(name)?;
+        let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk), self.deadline());
+        let named = |snapshot: String| check_name(&snapshot).map(|()| snapshot);
+        let action = match command {
+            DiskCommand::Create { size } => {
+                return self.settle_creation(name, ticket, self.create(name, size, ticket).await).await;
+            }
+            DiskCommand::Clone { parent, snapshot } => {
+                let outcome = self.create_clone(name, &parent, &named(snapshot)?, ticket).await;
+                return self.settle_creation(name, ticket, outcome).await;
+            }
+            DiskCommand::Flatten => return self.gateway.flatten(disk?, deadline).await,
+            DiskCommand::Resize { size } => check_size(size).map(|()| Action::Resize { size })?,
+            DiskCommand::SetLimits { limits } => Action::SetLimits(Limits {
+                iops: limits.iops.filter(|&rate| rate > 0),
+                bytes_per_second: limits.bytes_per_second.filter(|&rate| rate > 0),
+                ..limits
+            }),
+            DiskCommand::Delete { .. } | DiskCommand::ForceDelete { .. }
+                if self.is_log_gone(disk.clone()?).await =>
+            {
+                return self.delete_without_log(name, disk?).await;
+            }
+            DiskCommand::Delete { with_snapshots } => Action::Delete { with_snapshots },
+            DiskCommand::ForceDelete { with_snapshots } => {
+                return self.gateway.force_delete(disk?, ticket, with_snapshots, deadline).await;
+            }
+            DiskCommand::CreateSnapshot { snapshot } => {
+                Action::Snapshot { name: named(snapshot)?, created: self.rt().unix_time() }
+            }
+            DiskCommand::DeleteSnapshot { snapshot } => Action::DeleteSnapshot { name: named(snapshot)? },
+            DiskCommand::Rollback { snapshot } => Action::Rollback { name: named(snapshot)? },
+        };
+        self.gateway.act(disk?, ticket.id, ticket.disk_seen, action, deadline).await
+    }
+
+    async fn reserve(
+        &self,
+        name: &str,
+        command: ReservationCommand,
+        ticket: Ticket,
+    ) -> Result<Option<Grant>, Error> {
+        self.change_reservation(name, command, ticket).await
+    }
+
+    async fn administer(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error> {
+        self.change_cluster(command, epoch_seen).await
+    }
+
+    async fn stakes(&self, nodes: &[String]) -> Result<Stakes, Error> {
+        let view = self.peers.view();
+        Ok(self.work_out_stakes(&view, &ids_to_give_up(&view, nodes)?).await)
+    }
+
+    async fn drives(&self, node: &str) -> Result<NodeDrives, Error> {
+        self.ask_for_drives(node).await
+    }
+
+    async fn change_drive(&self, node: &str, command: DriveCommand) -> Result<(), Error> {
+        self.send_drive_command(node, command).await
+    }
+
+    async fn disks(&self) -> Result<Vec<DiskSummary>, Error> {
+        self.catalog.list(self.deadline()).await.map_err(|_| Error::Unavailable)
+    }
+
+    async fn disk(&self, name: &str) -> Result<DiskDetails, Error> {
+        let deadline = self.deadline();
+        let summary = self.find(name, deadline).await?;
+        loop {
+            let description = self.gateway.describe(DiskId(summary.id), Settle::IfPossible, deadline).await?;
+            let meta = &description.meta;
+            // A newer checkpoint may have freed the root.
+            let Ok(allocation) = meta.inode.allocation(&*self.gateway, meta.disk).await else { continue };
+            let bytes = |blocks: i64| (blocks as u64).saturating_mul(BLOCK_SIZE as u64).min(meta.size);
+            return Ok(DiskDetails {
+                name: summary.name,
+                id: summary.id,
+                size: meta.size,
+                parent: summary.parent.filter(|_| meta.inherits),
+                allocated: bytes(allocation.mapped),
+                shared: bytes(allocation.inherited),
+                attached_to: description.attached_to.map(|node| self.peers.view().name_of(node)),
+                reservation: meta.reservation_info(),
+                snapshots: meta.visible_snapshots().count() as u64,
+                limits: meta.limits,
+            });
+        }
+    }
+
+    async fn snapshots(&self, name: &str) -> Result<Vec<SnapshotInfo>, Error> {
+        let deadline = self.deadline();
+        let disk = DiskId(self.find(name, deadline).await?.id);
+        let meta = self.gateway.describe(disk, Settle::No, deadline).await?.meta;
+        let describe = |snapshot: &kelpie_inode::Snapshot| SnapshotInfo {
+            name: snapshot.name.to_string(),
+            size: snapshot.size,
+            created: snapshot.created,
+            clones: snapshot.holds.len() as u64,
+        };
+        Ok(meta.visible_snapshots().map(describe).collect())
+    }
+
+    async fn locate(&self, name: &str, offset: u64) -> Result<Location, Error> {
+        let deadline = self.deadline();
+        let summary = self.find(name, deadline).await?;
+        if offset >= summary.size {
+            return Err(Refusal::PastTheEnd { size: summary.size }.into());
+        }
+        let disk = DiskId(summary.id);
+        let block = offset / BLOCK_SIZE as u64;
+        let mut object = ObjectId::first_in(disk, Slot::of_block(block));
+        // A block that a clone hasn't written is with its ancestor's holders.
+        if summary.parent.is_some() {
+            let inode = self.gateway.describe(disk, Settle::IfPossible, deadline).await?.meta.inode;
+            object = self.object_with(&inode, block).await.unwrap_or(object);
+        }
+        let keepers = self.logs.keepers(disk.into()).await.map_err(|_| Error::Unavailable)?;
+        let view = self.peers.view();
+        let names = |nodes: kelpie_epoch::Nodes| nodes.into_iter().map(|node| view.name_of(node)).collect();
+        Ok(Location { holders: names(view.holders(object.partition())), log_keepers: names(keepers) })
+    }
+
+    async fn status(&self) -> Status {
+        self.assess(&self.peers.view(), Scope::Everything).await
+    }
+
+    async fn check_disk(&self, name: &str, options: CheckOptions) -> Result<CheckReport, Error> {
+        self.check_copies(name, DiskId(self.find(name, self.deadline()).await?.id), options).await
+    }
+
+    async fn check_leaks(&self, repair: bool) -> Result<CheckReport, Error> {
+        Ok(self.check_all_for_leaks(repair).await)
+    }
+
+    async fn metrics(&self) -> NodeMetrics {
+        self.own_metrics().await
+    }
+}
+
+impl Node {
+    async fn open_reserved(&self, export: ReservedExport, relay: Option<Relay>) -> Result<Handle, Error> {
+        let deadline = self.deadline();
+        let listed = self.rt().deadline(deadline, self.membership.until_listed_here()).await;
+        listed.map_err(|_| Error::Unavailable)?;
+        self.gateway.open_reserved(export, relay, deadline).await
+    }
+}
+
+impl Exports for Node {
+    type Volume = Handle;
+
+    async fn describe(&self, export: &str) -> Result<VolumeInfo, Error> {
+        if is_url(export) {
+            return self.describe_url(export).await;
+        }
+        if let Some(snapshot) = self.snapshot_of_socket(export) {
+            return self.gateway.describe_url(&*snapshot?, self.deadline()).await;
+        }
+        if is_reserved(export) {
+            return self.gateway.describe_reserved(parse_reserved(export)?, self.deadline()).await;
+        }
+        Err(Refusal::BareName.into())
+    }
+
+    async fn open(&self, export: &str) -> Result<Handle, Error> {
+        if is_url(export) {
+            return self.open_url(export).await;
+        }
+        if let Some(snapshot) = self.snapshot_of_socket(export) {
+            return self.gateway.open_url(snapshot?, self.deadline()).await;
+        }
+        if is_reserved(export) {
+            return self.open_reserved(parse_reserved(export)?, None).await;
+        }
+        Err(Refusal::BareName.into())
+    }
+
+    async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<Handle, Error> {
+        if !is_reserved(export) || kelpie_node_api::is_snapshot(export) {
+            return self.open(export).await;
+        }
+        self.open_reserved(parse_reserved(export)?, Some(relay)).await
+    }
+
+    async fn report_relay(&self, export: &str, relay: u64, fault: RelayFault) -> Result<(), Error> {
+        self.gateway.report_relay(parse_reserved(export)?, relay, fault, self.deadline()).await
+    }
+}

@@ -1,0 +1,185 @@
+//! Running the holder and its stores on a thread of their own.
+//!
+//! Write-back, repair and scrubbing are most of a node's work, and on one thread they stood in the way of its
+//! gateway and its keeper. The holder has its own [`Peers`]. It learns of an epoch
+//! a moment after the node does, which is no different from a node that hears of it late.
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_drives::{Config, Drives, StartError};
+use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service, Thread};
+use kelpie_epoch::{Epoch, View, Views};
+use kelpie_holder::{Auditor, Holder, HolderReport};
+use kelpie_membership::Membership;
+use kelpie_node_api::DriveStatus;
+use kelpie_peers::{Peers, Sent, Sibling};
+use kelpie_types::{DiskId, EpochId, History, NodeId, ObjectId, Position};
+use tokio::sync::{oneshot, watch};
+
+use crate::Node;
+
+type Moved = BTreeMap<NodeId, Address>;
+
+/// What lives on the holder's thread.
+pub(crate) struct HolderThread {
+    pub holder: Rc<Holder>,
+    pub folder: Rc<dyn Folder>,
+    peers: Peers,
+    views: watch::Sender<Rc<View>>,
+    moved: Rc<RefCell<Moved>>,
+    node: OnceCell<Remote<Node>>,
+}
+
+/// The holder's state at one instant.
+pub(crate) struct HolderState {
+    /// The newest that it has acted on.
+    pub epoch: u64,
+    pub report: HolderReport,
+    pub drives: Vec<DriveStatus>,
+    pub ruined_copies: u64,
+    pub write_time: Duration,
+    pub sent: Sent,
+}
+
+/// What the membership found in the folder.
+struct Start {
+    me: NodeId,
+    epoch: Epoch,
+    history: History,
+}
+
+/// The membership, as the holder's calls see it.
+struct Members {
+    membership: Remote<Membership>,
+    moved: Rc<RefCell<Moved>>,
+}
+
+impl kelpie_peers::Membership for Members {
+    fn heard_of(&self, epoch: EpochId, from: &Address) {
+        let from = from.clone();
+        self.membership.post(move |membership| membership.heard_of(epoch, &from));
+    }
+
+    fn moved_to(&self, node: NodeId) -> Option<Address> {
+        self.moved.borrow().get(&node).cloned()
+    }
+}
+
+impl Service for HolderThread {
+    fn handle(&self, request: Bytes) -> Local<'static, Message> {
+        self.peers.handle(request)
+    }
+
+    fn is_cancellable(&self, request: &[u8]) -> bool {
+        self.peers.is_cancellable(request)
+    }
+}
+
+impl Auditor for HolderThread {
+    fn audit(&self, objects: Vec<ObjectId>) -> Local<'_, ()> {
+        let node = self.node.get().expect("it is told of the node before it runs");
+        Box::pin(node.ask(async move |node| node.audit(objects).await))
+    }
+
+    fn salvaged_at(&self, disk: DiskId, losses_accepted: u64) -> Local<'_, Option<Position>> {
+        let node = self.node.get().expect("it is told of the node before it runs");
+        Box::pin(node.ask(async move |node| {
+            // In this order, so that a salvage which ends between the two is seen by the second.
+            (!node.logs.may_need_salvage(disk.into(), losses_accepted).await).then_some(())?;
+            let salvages = node.logs.salvages(disk.into()).await.ok()?;
+            Some(salvages.last().map_or(Position::ZERO, |salvage| salvage.intact_through()))
+        }))
+    }
+}
+
+impl HolderThread {
+    /// Opens the drives there. Also gives what the node's [`Peers`] needs to reach the holder.
+    pub async fn start(
+        env: &Env,
+        membership: &Membership,
+        config: Config,
+        scrub_period: Duration,
+    ) -> Result<(Remote<Self>, Sibling), StartError> {
+        let (me, mut views) = (membership.identity().node, membership.views());
+        let epoch = Epoch::clone(&views.borrow_and_update());
+        let start = Start { me, epoch, history: membership.history() };
+        let membership = Remote::new(&env.rt, Rc::new(membership.clone()));
+        let (sender, opened) = oneshot::channel();
+        env.threads.spawn_holder(Box::new(move |thread| {
+            Box::pin(async move {
+                drop(sender.send(Self::open(thread, start, membership, config, scrub_period).await))
+            })
+        }));
+        let (remote, sibling) = opened.await.expect("the thread lasts for as long as the process")?;
+        env.rt.spawn(Self::pass_epochs_on(views, remote.clone()));
+        Ok((remote, sibling))
+    }
+
+    async fn open(
+        Thread { rt, network, folder, mounts, serve }: Thread,
+        Start { me, epoch, history }: Start,
+        membership: Remote<Membership>,
+        config: Config,
+        scrub_period: Duration,
+    ) -> Result<(Remote<Self>, Sibling), StartError> {
+        let store = Drives::open(rt.clone(), folder.clone(), mounts, config, history).await?;
+        let (views, receiver) = watch::channel(View::new(epoch));
+        let moved = Rc::<RefCell<Moved>>::default();
+        let peers =
+            Peers::new(rt.clone(), me, network, receiver, Members { membership, moved: moved.clone() });
+        let holder = Holder::start(peers.clone(), store, folder.clone(), scrub_period);
+        let sibling = peers.introduce();
+        let this = Rc::new(Self { holder, folder, peers, views, moved, node: OnceCell::new() });
+        serve(this.clone());
+        Ok((Remote::new(&rt, this), sibling))
+    }
+
+    async fn pass_epochs_on(mut views: Views, remote: Remote<Self>) {
+        while views.changed().await.is_ok() {
+            let epoch = Epoch::clone(&views.borrow_and_update());
+            remote.post(|this| this.adopt(epoch));
+        }
+    }
+
+    fn adopt(&self, epoch: Epoch) {
+        self.holder.store().set_cluster(epoch.cluster);
+        self.views.send_replace(View::new(epoch));
+    }
+
+    pub fn rt(&self) -> &Rt {
+        self.peers.rt()
+    }
+
+    pub fn meet(&self, sibling: Sibling) {
+        self.peers.meet(sibling);
+    }
+
+    /// Starts the background work. `epoch` is the node's own, which may not have been passed on yet.
+    pub fn run(self: &Rc<Self>, node: Remote<Node>, epoch: Epoch) {
+        self.adopt(epoch);
+        self.node.get_or_init(|| node);
+        self.holder.run(self.clone());
+        self.rt().spawn(self.clone().time_drive());
+    }
+
+    /// Takes in what only the node's thread sees. Both are hints, so they may be a moment old.
+    pub fn learn(&self, last_append: Instant, moved: Moved) {
+        self.holder.note_guest(last_append);
+        self.moved.replace(moved);
+    }
+
+    pub fn state(&self) -> HolderState {
+        HolderState {
+            epoch: self.holder.epoch(),
+            report: self.holder.report(),
+            drives: self.holder.store().describe().drives,
+            ruined_copies: self.holder.ruined_copies(),
+            write_time: self.holder.write_time(),
+            sent: self.peers.sent(),
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! What a disk's inodes name, for `kelpie check` and the survey. The disk may be in use meanwhile.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use kelpie_gateway::Settle;
+use kelpie_holder::Remains;
+use kelpie_inode::{Census, Inode, Meta, Pages, Region, Suspect};
+use kelpie_node_api::Error;
+use kelpie_types::{DiskId, ObjectId, Position, Slot};
+
+use crate::Node;
+
+pub(crate) const OBJECTS_AT_ONCE: usize = 16;
+const WRITE_BACK_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Objects, and the highest version that is needed of each.
+pub(crate) type Named = BTreeMap<ObjectId, Position>;
+
+pub(crate) struct Inventory {
+    pub meta: Meta,
+    as_of: Position,
+    pub named: Named,
+    /// If not, an inode page can't be read, and `named` is just that page.
+    pub is_whole: bool,
+    /// Some changes are only in the log, or in staged objects, and write-back isn't getting them out.
+    pub is_behind: bool,
+    /// It is behind because the drives are full, and so not for want of anything that was lost.
+    pub lacks_room: bool,
+    dirty_slots: Vec<RangeInclusive<Slot>>,
+}
+
+impl Inventory {
+    /// A writer that has no room for a checkpoint frees what that would have, although the last one still names it.
+    pub async fn may_have_freed(&self, object: ObjectId, pages: &impl Pages) -> bool {
+        if !self.named.contains_key(&object) {
+            return true;
+        }
+        let Self { meta, as_of, dirty_slots, .. } = self;
+        let nth = dirty_slots.partition_point(|slots| *slots.end() < object.slot);
+        let is_dirty = dirty_slots.get(nth).is_some_and(|slots| slots.contains(&object.slot));
+        if object.disk != meta.disk || object.slot.is_inode() || !(is_dirty || meta.rolled_back > *as_of) {
+            return false;
+        }
+        let snapshots = meta.snapshots.iter().map(|snapshot| Inode::stored(snapshot.root));
+        let pins = Census { meta, as_of: *as_of, pages }.pins_on(object, snapshots).await;
+        pins.unwrap_or_default().is_empty()
+    }
+}
+
+impl Node {
+    /// What the disk's inodes name in a region, once write-back has caught up with this moment, or has had its time.
+    pub(crate) async fn inventory(&self, disk: DiskId, region: &Region) -> Result<Inventory, Error> {
+        let (mut unreadable, mut due) = (None, None);
+        let give_up = self.rt().now() + WRITE_BACK_PATIENCE;
+        loop {
+            let mut description = self.gateway.describe(disk, Settle::IfPossible, self.deadline()).await?;
+            let (as_of, due) = (description.settled, *due.get_or_insert(description.pending));
+            // The root is the checkpoint's, and the one that was rolled back to may be named nowhere.
+            let is_behind = as_of < due.max(description.meta.rolled_back);
+            if is_behind && self.rt().now() < give_up {
+                continue;
+            }
+            let lacks_room = is_behind && description.is_out_of_space;
+            let dirty_slots = std::mem::take(&mut description.dirty_slots);
+            let meta = description.stored();
+            let (named, is_whole) =
+                match (Census { meta: &meta, as_of, pages: &*self.gateway }).named(region).await {
+                    Ok(named) => (named, true),
+                    // A newer checkpoint may have freed it, but then it isn't named a second time.
+                    Err(page) if unreadable.replace(page.0) != Some(page.0) => continue,
+                    Err(page) => (Named::from([(page.0, page.0.birth)]), false),
+                };
+            return Ok(Inventory { meta, as_of, named, is_whole, is_behind, lacks_room, dirty_slots });
+        }
+    }
+
+    /// The objects from before a branch in which records that were lost have replaced or freed blocks that the disk
+    /// names. Unless it `is_thorough`, only those that are seen to have later writes are looked into.
+    pub(crate) async fn outrun(
+        &self,
+        disk: DiskId,
+        region: &Region,
+        is_thorough: bool,
+    ) -> Result<Vec<ObjectId>, Error> {
+        let mut found = None;
+        // The disk is live, so they count only if its inodes still name the same blocks afterwards.
+        loop {
+            let Inventory { mut meta, as_of, mut named, is_whole, is_behind, .. } =
+                self.inventory(disk, region).await?;
+            // Taken out, since a census says nothing of the objects that a branch keeps.
+            let branches = std::mem::take(&mut meta.branches);
+            // The last checkpoint also names blocks that the tail has rightly replaced.
+            if !is_whole || (is_behind && !branches.was_salvaged) {
+                return Ok(Vec::new());
+            }
+            named.retain(|&object, _| {
+                branches.predates_last(object)
+                    && (object.disk, object.slot.is_inode()) == (disk, false)
+                    && found.as_ref().is_none_or(|found: &BTreeMap<_, _>| found.contains_key(&object))
+            });
+            if !is_thorough {
+                named = self.gateway.objects().written_beyond(named).await;
+            }
+            let suspects: Vec<_> = named.into_keys().map(Suspect::whole).collect();
+            let census = Census { meta: &meta, as_of, pages: &*self.gateway };
+            let Ok((proofs, _)) = census.judge(&suspects, usize::MAX).await else { continue };
+            let pins: BTreeMap<_, _> = proofs.into_iter().map(|proof| (proof.object, proof.pins)).collect();
+            if pins.is_empty() || found.as_ref() == Some(&pins) {
+                return Ok(pins.into_keys().collect());
+            }
+            let looks = stream::iter(pins).map(async |(object, pins)| {
+                let is_outrun = self.gateway.objects().is_outrun(object, &pins).await;
+                Ok::<_, Error>(is_outrun.ok_or(Error::Unavailable)?.then_some((object, pins)))
+            });
+            let outrun: Vec<_> = looks.buffer_unordered(OBJECTS_AT_ONCE).try_collect().await?;
+            found = Some(outrun.into_iter().flatten().collect());
+        }
+    }
+
+    /// The same, once the copies have given each other what they can.
+    pub(crate) async fn outrun_for_good(
+        &self,
+        disk: DiskId,
+        region: &Region,
+        is_thorough: bool,
+    ) -> Result<Vec<ObjectId>, Error> {
+        let outrun = self.outrun(disk, region, is_thorough).await?;
+        if outrun.is_empty() {
+            return Ok(outrun);
+        }
+        let dispute = |object| self.gateway.objects().dispute(object);
+        stream::iter(outrun).for_each_concurrent(OBJECTS_AT_ONCE, dispute).await;
+        self.outrun(disk, region, is_thorough).await
+    }
+
+    /// What is left, block by block, of data objects that some home has less than all of.
+    ///
+    /// An object whose older part is lost never becomes whole. It is sound all the same, once the inodes need
+    /// only what was written since.
+    pub(crate) async fn remains(
+        &self,
+        disk: DiskId,
+        region: &Region,
+        mut objects: Vec<ObjectId>,
+        counts_gone: bool,
+    ) -> Result<BTreeMap<ObjectId, Remains>, Error> {
+        let mut found = BTreeMap::new();
+        objects.retain(|object| !object.slot.is_inode());
+        // A newer checkpoint may free a page meanwhile. One that is lost leaves the inventory short.
+        while !objects.is_empty()
+            && let Inventory { meta, as_of, is_whole: true, .. } = self.inventory(disk, region).await?
+        {
+            let census = Census { meta: &meta, as_of, pages: &*self.gateway };
+            let looks = stream::iter(&objects).map(async |&object| {
+                let live = census.pins_on(object, [meta.inode.clone()].into_iter()).await.ok()?;
+                let snapshots = meta.snapshots.iter().map(|snapshot| Inode::stored(snapshot.root));
+                let snapshots = census.pins_on(object, snapshots).await.ok()?;
+                Some((object, self.gateway.objects().remains(object, &live, &snapshots, counts_gone).await))
+            });
+            found.extend(
+                looks.buffer_unordered(OBJECTS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten(),
+            );
+            objects.retain(|object| !found.contains_key(object));
+        }
+        Ok(found)
+    }
+
+    /// The same for objects that are [outrun](Self::outrun). A guest's write may rightly free a block during one look,
+    /// but the next then doesn't ask for it.
+    pub(crate) async fn remains_of_outrun(
+        &self,
+        disk: DiskId,
+        region: &Region,
+        objects: &[ObjectId],
+    ) -> Result<BTreeMap<ObjectId, Remains>, Error> {
+        let first = self.remains(disk, region, objects.to_vec(), true).await?;
+        let mut second = self.remains(disk, region, first.keys().copied().collect(), true).await?;
+        for (object, remains) in &mut second {
+            remains.lost.intersect(&first[object].lost);
+            remains.is_unsure |= first[object].is_unsure;
+        }
+        Ok(second)
+    }
+
+    /// The disk is live, so something that is missing may have been rightly freed since.
+    pub(crate) async fn drop_unnamed<T>(
+        &self,
+        disk: DiskId,
+        region: &Region,
+        faulty: &mut BTreeMap<ObjectId, T>,
+    ) -> Result<(), Error> {
+        if !faulty.is_empty()
+            && let Inventory { named, is_whole: true, is_behind: false, .. } =
+                self.inventory(disk, region).await?
+        {
+            faulty.retain(|object, _| named.contains_key(object));
+        }
+        Ok(())
+    }
+}

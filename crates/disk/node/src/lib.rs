@@ -1,0 +1,357 @@
+//! One whole node: membership, keeper, holder, catalog and gateway wired together, behind the
+//! [`Control`](kelpie_node_api::Control) and [`Exports`](kelpie_node_api::Exports) traits.
+//!
+//! The binary and the simulator both start exactly this, each with its own [`Env`].
+
+mod adoption;
+mod balancing;
+mod check;
+mod cluster;
+mod control;
+mod create;
+mod drive_timing;
+mod drive_watch;
+mod drives;
+mod event_loop;
+mod holder_thread;
+mod inventory;
+mod label;
+mod leaks;
+mod nameless;
+mod report;
+mod reservations;
+mod snapshot_sockets;
+mod sockets;
+mod speed;
+mod stakes;
+mod status;
+mod survey;
+mod upkeep;
+mod urls;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use holder_thread::HolderThread;
+use kelpie_catalog::Catalog;
+pub use kelpie_drives::{Config as DrivesConfig, DRIVES_MAX};
+use kelpie_env::{Address, Env, Folder, Instant, Local, Message, Remote, Rt, Service};
+use kelpie_epoch::Epoch;
+use kelpie_gateway::Gateway;
+pub use kelpie_gateway::{Handle, StagingPolicy};
+use kelpie_log::{Keeper, Logs};
+use kelpie_membership::{Contents, Heartbeats, Membership, OldLogs};
+use kelpie_node_api::{Histogram, PATIENCE, UrlTemplate};
+use kelpie_peers::Peers;
+use kelpie_types::{EpochId, NodeId};
+use kelpie_wal::Wal;
+pub use urls::URLS_MAX;
+
+/// Other nodes that are stopping at the same moment may still need this one as a keeper.
+const LINGER: Duration = Duration::from_millis(200);
+
+pub const SCRUB_PERIOD_DEFAULT: Duration = Duration::from_secs(14 * 24 * 3600);
+
+pub struct Config {
+    pub membership: kelpie_membership::Config,
+    pub drives: DrivesConfig,
+    /// The gateway's memory for data, clean and dirty.
+    pub cache_size: u64,
+    pub staging: StagingPolicy,
+    /// Guests' requests that take this long are logged.
+    pub slow_request: Duration,
+    /// The scrubber reads all that the node holds within this long.
+    pub scrub_period: Duration,
+    /// Unset if it has no NBD address.
+    pub url_template: Option<UrlTemplate>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Membership(#[from] kelpie_membership::StartError),
+    #[error("can't open the keeper's files: {0}")]
+    Wal(#[from] kelpie_wal::OpenError),
+    #[error(transparent)]
+    Drives(#[from] kelpie_drives::StartError),
+}
+
+pub struct Node {
+    membership: Membership,
+    peers: Peers,
+    folder: Rc<dyn Folder>,
+    wal: Wal,
+    keeper: Rc<Keeper>,
+    logs: Logs,
+    holder: Remote<HolderThread>,
+    catalog: Rc<Catalog>,
+    gateway: Rc<Gateway>,
+    sockets: sockets::Sockets,
+    urls: urls::Urls,
+    scrub_period: Duration,
+    stopping: Cell<bool>,
+    /// Of what recovery brings in.
+    recovery_speed: RefCell<speed::Speed>,
+    drive_watch: drive_watch::DriveWatch,
+    /// If this node is the surveyor, the disks that it last found wanting.
+    harmed_disks: RefCell<Vec<String>>,
+    /// How many of the copies that the holder has found ruined the epoch's losses account for.
+    ruined_copies_reported: Cell<u64>,
+    /// An epoch that shows the last of them.
+    damage_reported_by: Cell<u64>,
+    /// The last epoch that every node has told this one that it has.
+    epoch_known_to_all: Cell<u64>,
+    event_loop_delays: RefCell<Histogram>,
+    lasting_delay: RefCell<event_loop::LastingDelay>,
+    check_permits: tokio::sync::Semaphore,
+    /// Has a permit if some node has asked this one, as the surveyor, to look at the balance.
+    balance_due: tokio::sync::Notify,
+}
+
+/// A node that has loaded its folder and is yet to find its cluster.
+pub struct Opening(Rc<Node>);
+
+impl StartError {
+    /// Whether the node has only now learnt that it needs a new identity, which another start would give it.
+    pub fn calls_for_restart(&self, is_rejoining: bool) -> bool {
+        use kelpie_membership::StartError::{IdentityGivenUp, Removed, Replaced};
+        match self {
+            Self::Membership(IdentityGivenUp) => true,
+            Self::Membership(Removed | Replaced) => is_rejoining,
+            _ => false,
+        }
+    }
+}
+
+/// Logs that are kept count as unproven, since the new identity has a marker of its own.
+async fn ready_for_new_id(env: &Env, logs: OldLogs) -> Result<(), kelpie_env::FileError> {
+    match logs {
+        OldLogs::Erase => Wal::erase(&*env.folder).await,
+        OldLogs::Keep => Ok(()),
+    }
+}
+
+impl Node {
+    /// Before [`open`](Self::open): turns a node that knows that it was removed or replaced, or whose identity is
+    /// lost, into a new one that has only its objects. In the last case it waits until its own cluster answers.
+    pub async fn prepare_to_rejoin(env: &Env, config: &Config) -> Result<(), StartError> {
+        let contents = label::contents_of(&*env.folder).await?;
+        let give_up_logs = async |logs| ready_for_new_id(env, logs).await;
+        Ok(kelpie_membership::renew_identity(env, &config.membership, &contents, give_up_logs).await?)
+    }
+
+    /// Touches only the folder, unless that has files of an unknown era. The caller runs the heartbeats, on a thread of their own if it has threads.
+    pub async fn open(env: Env, config: Config) -> Result<(Opening, Heartbeats), StartError> {
+        let contents = label::contents_of(&*env.folder).await?;
+        let cluster = contents.check(&env).await?;
+        let give_up_logs = async |logs| ready_for_new_id(&env, logs).await;
+        let (membership, heartbeats) = Membership::open(env.clone(), config.membership, give_up_logs).await?;
+        membership.check_files(&contents.epochs()).await?;
+        let marker = env.run_dir.marker(&format!("keeper-{}", membership.identity().node));
+        let (wal, store) = futures::join!(
+            Wal::open(env.rt.clone(), env.folder.clone(), marker),
+            HolderThread::start(&env, &membership, config.drives, config.scrub_period)
+        );
+        let ((wal, recovered), (holder, sibling)) = (wal?, store?);
+        // A bad read may have hidden the files' labels until now.
+        let store_label = holder.read(|there| there.holder.store().cluster_of_data_store()).await;
+        let store_epoch = holder.read(|there| there.holder.store().epoch_of_data_store()).await;
+        let contents = Contents {
+            logs_label: wal.cluster(),
+            store_label,
+            logs_epoch: wal.epoch(),
+            store_epoch,
+            ..contents
+        };
+        if let Some(cluster) = cluster {
+            contents.check_files(cluster)?;
+        }
+        // A node stores nothing before its first epoch, so somebody has put these here since.
+        if cluster.is_none() && holder.read(|there| there.holder.store().usage().objects).await > 0 {
+            return Err(kelpie_membership::StartError::Unlabelled.into());
+        }
+        membership.set_keeper_incarnation(recovered.incarnation);
+        let (identity, views) = (membership.identity().clone(), membership.views());
+        let peers = Peers::new(env.rt, identity.node, env.network, views, Members(membership.clone()));
+        let logs = Logs::new(peers.clone(), identity.life);
+        let catalog = Catalog::start(peers.clone(), logs.clone());
+        let node = Rc::new(Self {
+            keeper: Keeper::start(
+                peers.clone(),
+                identity.life,
+                wal.clone(),
+                recovered,
+                membership.is_on_copy(),
+            ),
+            folder: env.folder.clone(),
+            wal,
+            holder,
+            gateway: Gateway::start(
+                peers.clone(),
+                logs.clone(),
+                catalog.clone(),
+                config.cache_size,
+                config.staging,
+                config.slow_request,
+            ),
+            membership,
+            peers: peers.clone(),
+            logs,
+            catalog,
+            sockets: sockets::Sockets::new(env.folder.clone()),
+            urls: urls::Urls::new(config.url_template),
+            scrub_period: config.scrub_period,
+            stopping: Cell::new(false),
+            recovery_speed: RefCell::default(),
+            harmed_disks: RefCell::default(),
+            drive_watch: drive_watch::DriveWatch::default(),
+            ruined_copies_reported: Cell::new(0),
+            damage_reported_by: Cell::new(0),
+            epoch_known_to_all: Cell::new(0),
+            event_loop_delays: RefCell::default(),
+            lasting_delay: RefCell::default(),
+            check_permits: tokio::sync::Semaphore::new(check::REGIONS_AT_ONCE),
+            balance_due: Default::default(),
+        });
+        node.gateway.find_clones_with(Rc::<Self>::downgrade(&node));
+        peers.serve(&node, Self::report);
+        peers.serve(&node, Self::check_for_peer);
+        peers.serve(&node, Self::find_leaks);
+        peers.serve(&node, Self::salvage);
+        peers.serve(&node, Self::survey);
+        peers.serve(&node, Self::rebalance);
+        peers.serve(&node, Self::find_nameless);
+        peers.serve(&node, Self::check_socket);
+        peers.serve(&node, Self::update_socket);
+        peers.serve(&node, Self::change_own_snapshot_sockets);
+        peers.serve(&node, Self::issue_url_for_peer);
+        peers.serve(&node, Self::list_own_drives);
+        peers.serve(&node, Self::change_own_drive);
+        node.serve_stakes();
+        peers.meet(sibling);
+        let sibling = peers.introduce();
+        node.holder.read(|there| there.meet(sibling)).await;
+        node.label_with_epochs(&contents);
+        node.rt().spawn(node.clone().label_folder(contents));
+        Ok((Opening(node), heartbeats))
+    }
+
+    /// Returns once this node has been removed or replaced. Nobody can call it any more, so it must then shut down,
+    /// or the logs that it writes would be out of everybody's reach.
+    pub async fn until_former(&self) -> StartError {
+        let reason = self.membership.until_former().await;
+        tracing::warn!("stopping, since {reason}");
+        reason.into()
+    }
+
+    /// Whether it has any object or log, as a node that has been drained hasn't.
+    pub async fn has_contents(&self) -> bool {
+        self.keeper.report(&[]).logs > 0 || self.holder.read(HolderThread::state).await.report.objects > 0
+    }
+
+    /// Returns if this node's cluster was founded by mistake, and holds nothing. The process must then be
+    /// started again, and will join the real cluster.
+    pub async fn until_abandoned(&self) {
+        let holds_nothing = async || {
+            let objects = self.holder.read(HolderThread::state).await.report.objects;
+            let keeper = self.keeper.report(&[]);
+            let keeps_only_the_catalog = keeper.logs == keeper.shards.len() as u64;
+            keeps_only_the_catalog && objects == 0
+        };
+        self.membership.until_abandoned(holds_nothing).await
+    }
+
+    /// The names in each set that this node knows of: the voters, and the keepers of the logs that it keeps.
+    pub fn known_sets(&self) -> Vec<Vec<String>> {
+        let view = self.peers.view();
+        let logs = self.keeper.kept_logs();
+        let keepers = logs.iter().flat_map(|kept| &kept.roster).flat_map(|roster| roster.sets());
+        let sets = keepers.chain([view.voters.clone()]);
+        sets.map(|set| set.into_iter().map(|node| view.name_of(node)).collect()).collect()
+    }
+
+    /// The nodes that a guest's next request may need. A disk has objects on all of them.
+    pub fn peers_of_guests(&self) -> Vec<Address> {
+        let (view, has_guests) = (self.peers.view(), self.gateway.has_clients());
+        let others = view.members.iter().filter(|member| has_guests && member.id != self.peers.me());
+        others
+            .filter(|member| member.state == kelpie_epoch::State::Up)
+            .map(|member| member.address.clone())
+            .collect()
+    }
+
+    /// Lets go the requests that disks' limits are holding back, so that none delays the dismissal of the guests.
+    pub fn lift_limits(&self) {
+        self.gateway.lift_limits();
+    }
+
+    /// Hands over all logs. The process should then end.
+    pub async fn shutdown(&self) {
+        self.stopping.set(true);
+        self.gateway.shut_down().await;
+        self.rt().sleep(LINGER).await;
+        self.catalog.shut_down().await;
+        self.holder.ask(async |there| there.holder.store().close_stores().await).await;
+    }
+
+    fn rt(&self) -> &Rt {
+        self.peers.rt()
+    }
+
+    /// When a command that begins now must end.
+    fn deadline(&self) -> Instant {
+        self.rt().now() + PATIENCE
+    }
+}
+
+impl Opening {
+    /// What answers other nodes. It must be listening before [`join`](Self::join) is called.
+    pub fn service(&self) -> Rc<dyn Service> {
+        self.0.clone()
+    }
+
+    /// Founds or joins the cluster, and starts the node's background work.
+    pub async fn join(self) -> Result<Rc<Node>, StartError> {
+        let node = self.0;
+        node.membership.set_capacity(node.holder.read(|there| there.holder.usage()).await.capacity);
+        node.membership.join(async || node.keeper.found(Catalog::founding_logs()).await).await?;
+        let (remote, epoch) = (Remote::new(node.rt(), node.clone()), Epoch::clone(&node.peers.view()));
+        node.holder.post(|there| there.run(remote, epoch));
+        node.start_upkeep();
+        Ok(node)
+    }
+}
+
+/// The membership, as calls between nodes see it.
+struct Members(Membership);
+
+impl kelpie_peers::Membership for Members {
+    fn heard_of(&self, epoch: EpochId, from: &Address) {
+        self.0.heard_of(epoch, from);
+    }
+
+    fn is_contested(&self) -> bool {
+        self.0.is_contested()
+    }
+
+    fn moved_to(&self, node: NodeId) -> Option<Address> {
+        self.0.moved_to(node)
+    }
+}
+
+impl Service for Node {
+    fn handle(&self, request: Bytes) -> Local<'static, Message> {
+        if request.first() == Some(&kelpie_membership::SERVICE) {
+            Box::pin(self.membership.handle(request).map(Message::from))
+        } else {
+            self.peers.handle(request)
+        }
+    }
+
+    fn is_cancellable(&self, request: &[u8]) -> bool {
+        self.peers.is_cancellable(request)
+    }
+}

@@ -1,0 +1,189 @@
+//! What one node says of itself, to the others and in its metrics, and asking for that.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_epoch::{Member, State, View};
+use kelpie_holder::{HolderReport, ScrubReport};
+use kelpie_log::KeeperReport;
+use kelpie_node_api::{DiskLoad, DriveStatus, NodeMetrics, ScrubProgress, Traffic};
+use kelpie_peers::{Call, Kind};
+use kelpie_types::{LogId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::holder_thread::{HolderState, HolderThread};
+
+const PATIENCE: Duration = Duration::from_millis(1500);
+/// What is left of a status's two seconds for asking again which logs the silent nodes have stranded.
+pub(crate) const SECOND_PATIENCE: Duration = Duration::from_millis(400);
+/// How many of the busiest disks are named.
+pub(crate) const BUSIEST: usize = 10;
+/// How many stopped logs are named, by one node and by a status.
+pub(crate) const STOPPED_MAX: usize = 100;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// Nodes to count as down, whatever the epoch says: it may be unable to change.
+    absent: Vec<NodeId>,
+}
+
+impl Call for Report {
+    const KIND: Kind = Kind::Report;
+    type Reply = NodeReport;
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    /// The epoch whose consequences the rest takes into account.
+    pub epoch: u64,
+    pub holder: HolderReport,
+    pub drives: Vec<DriveStatus>,
+    pub keeper: KeeperReport,
+    pub shards: Vec<LogId>,
+    /// Some of the logs that it can't replay, and why.
+    pub stopped: Vec<(LogId, String)>,
+    pub problems: Vec<String>,
+    pub harmed_disks: Vec<String>,
+    pub has_unreported_damage: bool,
+    /// The nodes that it reaches only by way of a third.
+    pub relayed: Vec<NodeId>,
+    pub writes_lack_space: bool,
+    /// Where its data is, and how long a small synced write takes there.
+    pub drive: String,
+    pub write_time: Duration,
+    /// How late its event loop has been running for some seconds.
+    pub event_loop_delay: Duration,
+    pub recovery_speed: Option<u64>,
+    pub attached_disks: u64,
+    pub traffic: Traffic,
+    pub busiest: Vec<DiskLoad>,
+}
+
+pub(crate) fn scrub_progress(report: ScrubReport) -> ScrubProgress {
+    let ScrubReport { percent_done, round_seconds, period_seconds, last_finished, .. } = report;
+    ScrubProgress { percent_done, round_seconds, period_seconds, last_finished }
+}
+
+impl Node {
+    pub(crate) async fn report(self: Rc<Self>, _: NodeId, request: Report) -> NodeReport {
+        let is_drive_stalling = self.is_drive_stalling().await;
+        let holder = self.holder.read(HolderThread::state).await;
+        let mut metrics = NodeMetrics::default();
+        self.gateway.measure(&mut metrics);
+        let (view, relayed, mut problems) =
+            (self.peers.view(), self.peers.relayed(), self.membership.problems());
+        // A neighbour that answers by a relay is alive. Any other may be about to be marked down.
+        for suspect in self.membership.suspects().into_iter().filter(|node| !relayed.contains(node)) {
+            self.peers.miss(suspect);
+            let (me, suspect) = (view.name_of(self.peers.me()), view.name_of(suspect));
+            problems.push(format!("{me} gets no answer from {suspect}"));
+        }
+        if is_drive_stalling {
+            let me = view.name_of(self.peers.me());
+            problems.push(format!("{me} has a write overdue on its drive, and may soon be marked down"));
+        }
+        if self.keeper.reread_failed() {
+            problems.push(format!(
+                "{} can't read its logs' files back; if this lasts, replace its drive before you restart another node",
+                view.name_of(self.peers.me())
+            ));
+        } else if self.keeper.has_rot() {
+            problems.push(format!(
+                "{} is mending damage in its logs' files; if this lasts, see that it has room, and then restart it alone",
+                view.name_of(self.peers.me())
+            ));
+        }
+        NodeReport {
+            epoch: holder.epoch,
+            holder: holder.report,
+            drives: holder.drives,
+            keeper: self.keeper_report(&request.absent),
+            shards: self.catalog.served(),
+            stopped: self.logs.list_stopped(STOPPED_MAX),
+            problems,
+            relayed,
+            harmed_disks: self.harmed_disks.borrow().clone(),
+            // A report that speaks for an earlier epoch mustn't pass with the others' from before they compared.
+            has_unreported_damage: self.is_unreported(holder.ruined_copies)
+                || holder.epoch < self.damage_reported_by.get(),
+            writes_lack_space: self.gateway.lacks_space(),
+            drive: self.folder.location(),
+            write_time: holder.write_time,
+            event_loop_delay: self.lasting_delay.borrow().get(),
+            recovery_speed: self.recovery_speed.borrow().bytes_per_second(),
+            attached_disks: metrics.attached_disks,
+            traffic: metrics.traffic,
+            busiest: self.gateway.busiest(BUSIEST),
+        }
+    }
+
+    /// Only its writer knows when a log's homes lack their pointers.
+    fn keeper_report(&self, absent: &[NodeId]) -> KeeperReport {
+        let mut report = self.keeper.report(absent);
+        report.unsettled += self.logs.lacking_pointers();
+        report
+    }
+
+    pub(crate) async fn ask_for_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
+        let is_expected = absent.is_empty() && self.peers.view().is_up(node);
+        let patience = if is_expected { PATIENCE } else { SECOND_PATIENCE };
+        self.peers.call_repeatedly(node, Report { absent }, patience).await.ok()
+    }
+
+    /// One entry for each member, in order.
+    pub(crate) async fn reports(
+        &self,
+        view: &View,
+        ask: impl Fn(&Member) -> bool,
+        absent: &[NodeId],
+    ) -> Vec<Option<NodeReport>> {
+        let report = async |member: &Member| {
+            if ask(member) { self.ask_for_report(member.id, absent.to_vec()).await } else { None }
+        };
+        join_all(view.members.iter().map(report)).await
+    }
+
+    pub(crate) async fn own_metrics(&self) -> NodeMetrics {
+        let HolderState { report: holder, sent, drives, .. } = self.holder.read(HolderThread::state).await;
+        let sent = sent + self.peers.sent();
+        let (view, keeper) = (self.peers.view(), self.keeper_report(&[]));
+        let count = |state| view.members.iter().filter(|member| member.state == state).count() as u64;
+        let mut metrics = NodeMetrics {
+            epoch: view.number,
+            nodes_up: count(State::Up),
+            nodes_down: count(State::Down),
+            critical_racks: view.critical_racks().len() as u64,
+            logs: keeper.logs,
+            logs_unsettled: keeper.unsettled,
+            log_bytes: keeper.bytes,
+            objects: holder.objects,
+            used_bytes: holder.used_bytes,
+            free_bytes: holder.free_bytes,
+            damaged_objects: holder.damaged + holder.seen_damaged + holder.beyond_repair,
+            drives,
+            recovery_objects_left: holder.objects_left,
+            recovery_bytes_copied: holder.bytes_copied,
+            scrubbed_bytes: holder.scrub.bytes_read,
+            scrub: scrub_progress(holder.scrub),
+            checked_bytes: holder.checked_bytes,
+            peer_bytes_sent: sent.bytes,
+            relayed_calls: sent.relayed_calls,
+            contended_steps: kelpie_env::contended_steps(),
+            hedged_appends: self.logs.hedges(),
+            confirmation_rounds: self.logs.confirmation_rounds(),
+            peer_calls: sent.calls_by_name(),
+            bounds_reached: self
+                .rt()
+                .bounds_reached()
+                .iter()
+                .map(|(bound, &count)| (bound.to_string(), count))
+                .collect(),
+            event_loop_delays: self.event_loop_delays.borrow().clone(),
+            ..NodeMetrics::default()
+        };
+        self.gateway.measure(&mut metrics);
+        metrics
+    }
+}

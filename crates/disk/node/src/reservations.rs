@@ -1,0 +1,163 @@
+//! `disk attach`, `migrate` and `detach`, at the node that is asked, which may be any.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_gateway::ReservationOutcome;
+use kelpie_inode::{Application, Reservation, ReservationChange};
+use kelpie_node_api::{
+    Error, Grant, GuestSocket, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name,
+};
+use kelpie_types::{DiskId, NodeId};
+
+use crate::Node;
+use crate::sockets::{CheckSocket, UpdateSocket};
+
+const OWNER_LENGTH_MAX: usize = 256;
+/// What a Unix socket's address has room for.
+const PATH_LENGTH_MAX: usize = 107;
+const SOCKET_CALL_TIMEOUT: Duration = Duration::from_secs(8);
+const SILENCE: Duration = Duration::from_secs(1);
+
+impl Node {
+    pub(crate) async fn change_reservation(
+        &self,
+        name: &str,
+        command: ReservationCommand,
+        ticket: Ticket,
+    ) -> Result<Option<Grant>, Error> {
+        if kelpie_node_api::is_snapshot(name) {
+            return self.change_snapshot_sockets(name, command).await;
+        }
+        check_name(name)?;
+        ticket.check_is_for(name)?;
+        let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.deadline());
+        let change = self.prepare(name, command, ticket)?;
+        let objection = self.check_target(disk, &change).await.err();
+        let is_checked = objection.is_none();
+        let outcome =
+            self.gateway.change_reservation(disk, ticket, change.clone(), objection, deadline).await;
+        if is_checked && matches!(outcome, Ok(None) | Err(Error::Refused(_))) {
+            self.give_up_path(disk, &change).await;
+        }
+        let Some(ReservationOutcome { before, after }) = outcome? else { return Ok(None) };
+        let failed = self.update_sockets(disk, &change, before.as_ref(), after.as_ref()).await;
+        let (node, granted) = match &change {
+            ReservationChange::Attach(application) => {
+                let is_own =
+                    |held: &Reservation| held.ticket == ticket.id || held.is_repeated_by(application);
+                (&application.node, after.filter(is_own))
+            }
+            ReservationChange::Migrate { to, .. } => (to, after),
+            ReservationChange::Detach { node, .. } => {
+                // A node that has been removed can be detached, but a misspelt one shouldn't seem to be.
+                let had_part = before.is_some_and(|held| held.part_at(node).is_some());
+                return if had_part {
+                    Ok(None)
+                } else {
+                    self.node_named(node).map(|_| None).map_err(Error::from)
+                };
+            }
+        };
+        // An earlier copy of this command may have been carried out, and since been undone.
+        let reservation = granted.ok_or(Error::Unknown)?;
+        let part = reservation.part_at(node).filter(|part| !part.is_ended).ok_or(Error::Unknown)?;
+        if part.socket.is_some() && failed.contains(node) {
+            return Err(Error::Unknown);
+        }
+        let export = ReservedExport { disk, token: part.token }.name();
+        Ok(Some(Grant { export, reservation: reservation.info() }))
+    }
+
+    /// Makes the checks whose outcome can never change.
+    fn prepare(
+        &self,
+        name: &str,
+        command: ReservationCommand,
+        ticket: Ticket,
+    ) -> Result<ReservationChange, Error> {
+        let token = Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
+        match command {
+            ReservationCommand::Attach { node, owner, socket, outage, force } => {
+                owner.as_deref().map_or(Ok(()), check_owner)?;
+                check_form(&node, socket.as_ref())?;
+                let (ticket, disk_name) = (ticket.id, name.into());
+                let (socket, outage) = (socket.map(Into::into), outage.map(Into::into));
+                let application =
+                    Application { token, ticket, disk_name, node, owner, socket, outage, force };
+                Ok(ReservationChange::Attach(application))
+            }
+            ReservationCommand::Migrate { to, socket } => {
+                check_form(&to, socket.as_ref())?;
+                Ok(ReservationChange::Migrate { to, token, socket: socket.map(Into::into) })
+            }
+            ReservationCommand::Detach { node, force } => Ok(ReservationChange::Detach { node, force }),
+        }
+    }
+
+    fn node_named(&self, name: &str) -> Result<NodeId, Refusal> {
+        Ok(self.peers.view().named(name).ok_or(Refusal::NoSuchNode)?.id)
+    }
+
+    /// The node needn't be running, unless it is to say whether it can serve a socket.
+    async fn check_target(&self, disk: DiskId, change: &ReservationChange) -> Result<(), Refusal> {
+        if matches!(change, ReservationChange::Detach { .. }) {
+            return Ok(());
+        }
+        let (node, id) = (change.node(), self.node_named(change.node())?);
+        let Some(socket) = change.socket().cloned().map(Into::into) else { return Ok(()) };
+        let call = self.peers.call_by_any_way(id, CheckSocket { disk, socket }, SOCKET_CALL_TIMEOUT, SILENCE);
+        let verdict = call.await.unwrap_or_else(|error| Err(format!("node {node} can't be asked: {error}")));
+        verdict.map_err(|why| Refusal::BadSocket { why })
+    }
+
+    /// Ends the claim that `check_target` made, for a change that has come to nothing.
+    async fn give_up_path(&self, disk: DiskId, change: &ReservationChange) {
+        if change.socket().is_some()
+            && let Ok(id) = self.node_named(change.node())
+        {
+            let request = UpdateSocket { disk, released: None };
+            let _ = self.peers.call_by_any_way(id, request, SOCKET_CALL_TIMEOUT, SILENCE).await;
+        }
+    }
+
+    /// Has each node with a socket in these reservations look at the disk. Returns those that didn't.
+    async fn update_sockets(
+        &self,
+        disk: DiskId,
+        change: &ReservationChange,
+        before: Option<&Reservation>,
+        after: Option<&Reservation>,
+    ) -> Vec<String> {
+        let released_at = |node: &str| {
+            let is_unforced = matches!(change, ReservationChange::Detach { force: false, .. });
+            let has_gone = after.is_none_or(|held| held.part_at(node).is_none());
+            let part = before.filter(|_| is_unforced && has_gone)?.part_at(node)?;
+            Some((part.socket.clone()?.into(), part.token))
+        };
+        let parts =
+            before.into_iter().chain(after).flat_map(|held| &held.parts).filter(|part| part.socket.is_some());
+        let nodes: BTreeSet<_> = parts.map(|part| part.node.clone()).collect();
+        let failure = async |node: String| {
+            let Ok(id) = self.node_named(&node) else { return Some(node) };
+            let request = UpdateSocket { disk, released: released_at(&node) };
+            let call = self.peers.call_by_any_way(id, request, SOCKET_CALL_TIMEOUT, SILENCE);
+            (call.await != Ok(true)).then_some(node)
+        };
+        join_all(nodes.into_iter().map(failure)).await.into_iter().flatten().collect()
+    }
+}
+
+fn check_form(node: &str, socket: Option<&GuestSocket>) -> Result<(), Refusal> {
+    check_name(node).map_err(|_| Refusal::NoSuchNode)?;
+    if socket.is_some_and(|socket| socket.path.len() > PATH_LENGTH_MAX) {
+        return Err(Refusal::BadSocket { why: format!("its path is longer than {PATH_LENGTH_MAX} bytes") });
+    }
+    Ok(())
+}
+
+fn check_owner(owner: &str) -> Result<(), Refusal> {
+    let is_good = (1..=OWNER_LENGTH_MAX).contains(&owner.len()) && !owner.contains(char::is_control);
+    if is_good { Ok(()) } else { Err(Refusal::BadOwner) }
+}

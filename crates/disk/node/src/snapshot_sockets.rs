@@ -1,0 +1,134 @@
+//! `disk attach NAME@SNAP`: a socket that gives a VM a snapshot.
+//!
+//! Nothing is reserved, since a snapshot never changes and any number may read it. So no log knows of the socket, and
+//! only the node's listeners remember it. Its export names the snapshot by its place in its disk's log, and so never
+//! leads to a later one of the same name. It is good only while a socket of this node serves it.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_gateway::Url;
+use kelpie_node_api::{
+    Error, Grant, GuestSocket, Listening, OutagePolicy, PATIENCE, Refusal, ReservationCommand,
+    ReservationInfo, ReservedExport, ReservedNode, Token, check_export_name,
+};
+use kelpie_peers::{Call, Handling, Kind};
+use kelpie_types::{DiskId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+
+const SILENCE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum ChangeSnapshotSockets {
+    Open {
+        name: String,
+        socket: GuestSocket,
+        outage: OutagePolicy,
+    },
+    /// Several VMs may have the snapshot, so without `force` this spares the sockets that have a client.
+    Close {
+        name: String,
+        force: bool,
+    },
+}
+
+impl Call for ChangeSnapshotSockets {
+    const KIND: Kind = Kind::ChangeSnapshotSockets;
+    const HANDLING: Handling = Handling::Long;
+    /// The export that was opened.
+    type Reply = Result<Option<String>, Error>;
+}
+
+/// A reserved export's name, `@`, and the snapshot's id.
+fn parse(export: &str) -> Option<(DiskId, u64)> {
+    let (reserved, id) = export.split_once('@')?;
+    Some((ReservedExport::parse(reserved)?.disk, id.parse().ok()?))
+}
+
+impl Node {
+    pub(crate) async fn change_snapshot_sockets(
+        &self,
+        name: &str,
+        command: ReservationCommand,
+    ) -> Result<Option<Grant>, Error> {
+        check_export_name(name)?;
+        let name = name.to_owned();
+        let (node, socket, outage) = match command {
+            ReservationCommand::Attach { node, socket, outage, .. } => {
+                (node, socket, outage.unwrap_or_default())
+            }
+            ReservationCommand::Migrate { to, socket, .. } => (to, socket, OutagePolicy::default()),
+            ReservationCommand::Detach { node, force } => {
+                return self
+                    .ask_node(&node, ChangeSnapshotSockets::Close { name, force })
+                    .await
+                    .map(|_| None);
+            }
+        };
+        let why = "a snapshot needs --socket or --vhost; for a tool, use `kelpie disk url`".into();
+        let socket = socket.ok_or(Refusal::BadSocket { why })?;
+        let export = self
+            .ask_node(&node, ChangeSnapshotSockets::Open { name, socket: socket.clone(), outage })
+            .await?;
+        let nodes = vec![ReservedNode { node, socket: Some(socket), is_ended: false, relay_fault: None }];
+        Ok(export.map(|export| Grant { export, reservation: ReservationInfo { owner: None, outage, nodes } }))
+    }
+
+    async fn ask_node(&self, node: &str, change: ChangeSnapshotSockets) -> Result<Option<String>, Error> {
+        let node = self.peers.view().named(node).ok_or(Refusal::NoSuchNode)?.id;
+        self.peers.call_by_any_way(node, change, PATIENCE, SILENCE).await.map_err(|_| Error::Unknown)?
+    }
+
+    pub(crate) async fn change_own_snapshot_sockets(
+        self: Rc<Self>,
+        _: NodeId,
+        change: ChangeSnapshotSockets,
+    ) -> Result<Option<String>, Error> {
+        let bad_socket = |why| Error::from(Refusal::BadSocket { why });
+        let listeners = self.sockets.listeners().map_err(bad_socket)?;
+        let (name, socket, outage) = match change {
+            ChangeSnapshotSockets::Open { name, socket, outage } => (name, socket, outage),
+            ChangeSnapshotSockets::Close { name, force } => {
+                let is_due = |it: &Listening| it.disk == name && (force || !it.has_client);
+                for Listening { socket, export, .. } in listeners.listening().into_iter().filter(is_due) {
+                    listeners.close(&socket, &export);
+                    if !force {
+                        listeners.release(&socket, &export);
+                    }
+                }
+                return Ok(None);
+            }
+        };
+        let url = self.resolve(&name, self.deadline()).await?;
+        let id = url.snapshot_id().expect("its name has an @");
+        let is_repeat = |it: &Listening| {
+            let is_same_socket =
+                it.socket.protocol == socket.protocol && listeners.is_same_path(&it.socket, &socket);
+            is_same_socket && parse(&it.export) == Some((url.disk, id))
+        };
+        if let Some(open) = listeners.listening().into_iter().find(is_repeat) {
+            return listeners.renew(&open.socket).map(|()| Some(open.export)).map_err(bad_socket);
+        }
+        let token = Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
+        let export = format!("{}@{id}", ReservedExport { disk: url.disk, token }.name());
+        self.clone().check_unlogged_socket(&socket).await.map_err(bad_socket)?;
+        listeners.open(&socket, &name, &export, outage).map(|()| Some(export)).map_err(bad_socket)
+    }
+
+    /// What the export leads to, if it has the form of a snapshot socket's.
+    pub(crate) fn snapshot_of_socket(&self, export: &str) -> Option<Result<Rc<Url>, Error>> {
+        let (disk, id) = parse(export)?;
+        let listening = self.sockets.listeners().map(|listeners| listeners.listening());
+        // A node's listeners are handed to it just after it has joined.
+        let Ok(listening) = listening else { return Some(Err(Error::Unavailable)) };
+        let found = listening.into_iter().find(|it| it.export == export);
+        Some(
+            found
+                .and_then(|it| Url::of_snapshot(disk, &it.disk, id))
+                .map(Rc::new)
+                .ok_or(Refusal::ExportEnded.into()),
+        )
+    }
+}

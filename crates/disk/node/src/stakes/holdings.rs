@@ -1,0 +1,223 @@
+//! One node's answers to somebody who is working out what is at stake.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_gateway::Gateway;
+use kelpie_holder::{Needs, StagedWrite};
+use kelpie_inode::{Census, Checkpoint, Inode, Op, Region, Step, Unreadable, slot_runs};
+use kelpie_log::{KeptLog, KnownRoster, Mark};
+use kelpie_node_api::DiskRef;
+use kelpie_peers::{Call, Handling, Kind};
+use kelpie_types::{BlockMask, DiskId, Life, LogId, NodeId, ObjectId, Position, Slot, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::holder_thread::{HolderState, HolderThread};
+
+/// A busy disk frees objects while it is looked at, so a copy counts as missing only if it is so twice running.
+const LOOKS_MAX: usize = 4;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ListHoldings;
+
+impl Call for ListHoldings {
+    const KIND: Kind = Kind::Holdings;
+    type Reply = Holdings;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Holdings {
+    /// It is sure of that, which takes all its drives.
+    has_no_copies: bool,
+    pub logs: Vec<KeptLog>,
+    pub pointers: Vec<(LogId, KnownRoster)>,
+    /// The objects that those logs' records point to, which no inode names yet.
+    pub staged: Vec<StagedWrite>,
+    /// The records that it keeps of the catalog's shards, which their checkpoints may not cover yet.
+    pub catalog_records: Vec<(LogId, Vec<Bytes>)>,
+    pub in_use: Vec<DiskRef>,
+    /// In some way that the epoch's losses don't show.
+    pub may_have_lost_copies: bool,
+    pub is_on_copy: bool,
+    /// The epoch doesn't list it in its present incarnation, as after a reboot.
+    pub is_unproven_voter: bool,
+    pub life: Life,
+}
+
+impl Holdings {
+    pub fn is_empty(&self) -> bool {
+        self.has_no_copies && self.logs.is_empty()
+    }
+}
+
+/// Has a keeper find out whether the nodes that aren't `absent` have all that a takeover of a disk would need.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Examine {
+    pub disk: DiskId,
+    /// Those that stay. None has a newer mark than the one that is asked.
+    pub keepers: Vec<NodeId>,
+    pub staged: Vec<StagedWrite>,
+    pub absent: Vec<NodeId>,
+    pub roster: Option<KnownRoster>,
+    /// Every process that could still write the log. `None` if a node that isn't leaving is silent.
+    pub running: Option<Vec<Life>>,
+}
+
+impl Call for Examine {
+    const KIND: Kind = Kind::Examine;
+    const HANDLING: Handling = Handling::Cancellable;
+    type Reply = Verdict;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Verdict {
+    Safe,
+    LosesData,
+    Unknown,
+}
+
+impl Node {
+    pub(super) async fn list_holdings(self: Rc<Self>, _: NodeId, _: ListHoldings) -> Holdings {
+        let HolderState { report: holder, ruined_copies, .. } = self.holder.read(HolderThread::state).await;
+        let (logs, view) = (self.keeper.kept_logs(), self.peers.view());
+        let life = self.membership.identity().life;
+        let has_unreported_restart = view.member(self.peers.me()).is_none_or(|me| me.life != life);
+        Holdings {
+            has_no_copies: holder.objects == 0 && holder.all_drives_serve,
+            staged: logs
+                .iter()
+                .filter_map(|kept| kept.log.disk())
+                .flat_map(|disk| self.staged_in_log(disk))
+                .collect(),
+            catalog_records: logs
+                .iter()
+                .filter(|kept| kept.log.disk().is_none())
+                .map(|kept| {
+                    (kept.log, self.keeper.record_heads(kept.log).into_iter().map(|(_, head)| head).collect())
+                })
+                .collect(),
+            logs,
+            pointers: self.keeper.pointers(),
+            in_use: self.gateway.disks_in_use(),
+            may_have_lost_copies: has_unreported_restart
+                || !holder.all_drives_serve
+                || holder.damaged + holder.seen_damaged + holder.beyond_repair > 0
+                || holder.has_unread_copies
+                || self.is_unreported(ruined_copies),
+            is_on_copy: self.membership.is_on_copy(),
+            is_unproven_voter: self.membership.is_unproven_voter(),
+            life,
+        }
+    }
+
+    fn staged_in_log(&self, disk: DiskId) -> impl Iterator<Item = StagedWrite> + use<> {
+        self.keeper.record_heads(disk.into()).into_iter().filter_map(move |(position, head)| {
+            let Op::Staged { block, origin, .. } = codec::decode(&head).ok()? else { return None };
+            Some(StagedWrite { object: origin.object(disk, Slot::of_block(block)), position })
+        })
+    }
+
+    pub(super) async fn examine(self: Rc<Self>, _: NodeId, request: Examine) -> Verdict {
+        let mut lost_before = Vec::new();
+        for _ in 0..LOOKS_MAX {
+            if let Some(lost) = self.look_for_copies(&request).await {
+                if lost.is_empty() {
+                    return Verdict::Safe;
+                }
+                if let Some(object) = lost.iter().find(|object| lost_before.contains(*object)) {
+                    tracing::warn!(disk = %request.disk, %object, "the nodes that would stay lack a part of an object");
+                    return Verdict::LosesData;
+                }
+                lost_before = lost;
+            }
+            self.rt().sleep(BETWEEN_LOOKS).await;
+        }
+        Verdict::Unknown
+    }
+
+    /// Some of the objects that would have no copy. `None` if the checkpoint can't be read just now.
+    async fn look_for_copies(&self, request: &Examine) -> Option<Vec<ObjectId>> {
+        let disk = request.disk;
+        let mark = self.logs.read_mark_from(self.peers.me(), disk.into()).await?;
+        let (through, state) =
+            self.logs.newest_checkpoint(disk.into(), mark.clone(), &request.keepers).await?;
+        let meta = match codec::decode::<Checkpoint>(&state).ok()?.load(&*self.gateway).await {
+            Ok(meta) => meta,
+            Err(Unreadable(list)) => return Some(vec![list]),
+        };
+        let census = Census { meta: &meta, as_of: through, pages: &*self.gateway };
+        let mut named = match census.named(&Region::ALL).await {
+            Ok(named) => named,
+            Err(Unreadable(page)) => return Some(vec![page]),
+        };
+        let is_unspent =
+            |write: &StagedWrite| write.position > through && write.object.birth >= meta.staging_horizon;
+        let staged: Vec<_> = request.staged.iter().copied().filter(is_unspent).collect();
+        let lost_among = async |named| {
+            let needs = Needs { disk, through, named, staged: staged.clone() };
+            self.gateway.objects().lost_without(needs, &request.absent).await
+        };
+        let lost = lost_among(named.clone()).await;
+        if lost.is_empty() {
+            return Some(lost);
+        }
+        let steps = self.lasting_steps(request, &mark, through).await.unwrap_or_default();
+        let slots = named.keys().map(|object| object.slot).filter(|slot| !slot.is_inode()).collect();
+        let (replaced, count) = (replaced_by(&steps, &slots), named.len());
+        for object in Vec::from_iter(named.keys().copied()) {
+            if let Some(blocks) = replaced.get(&object.slot)
+                && needs_only(&census, object, blocks).await == Ok(true)
+            {
+                named.remove(&object);
+            }
+        }
+        Some(if named.len() < count { lost_among(named).await } else { lost })
+    }
+
+    /// The records after the checkpoint that the next writer is sure to have, up to the first command. That might be a
+    /// snapshot, which would need what later records replace.
+    async fn lasting_steps(&self, request: &Examine, mark: &Mark, through: Position) -> Option<Vec<Step>> {
+        let Examine { disk, absent, roster, running, .. } = request;
+        let records = self
+            .logs
+            .lasting_records((*disk).into(), mark, roster.as_ref()?, absent, running.as_ref()?)
+            .await?;
+        let steps = records.into_iter().filter(|&(position, _)| position > through).map_while(
+            |(position, payload)| {
+                Some(Step { position, op: codec::decode(&payload.head).ok()?, body: payload.body })
+            },
+        );
+        Some(steps.take_while(|step| step.op.action().is_none()).collect())
+    }
+}
+
+/// The blocks of some slots that `steps` write or trim.
+fn replaced_by(steps: &[Step], slots: &BTreeSet<Slot>) -> BTreeMap<Slot, BlockMask> {
+    let mut replaced = BTreeMap::<Slot, BlockMask>::new();
+    for blocks in steps.iter().filter_map(Step::blocks).filter(|blocks| !blocks.is_empty()) {
+        // A trim can span terabytes, so this goes by the slots that have something.
+        for &slot in slots.range(Slot::of_block(blocks.start)..=Slot::of_block(blocks.end - 1)) {
+            let rest = blocks.start.max(slot.block(0))..blocks.end;
+            slot_runs(rest)
+                .take(1)
+                .for_each(|(_, indices)| replaced.entry(slot).or_default().insert(indices));
+        }
+    }
+    replaced
+}
+
+/// Whether no snapshot needs the object, and the live disk needs no more of it than these blocks.
+async fn needs_only(
+    census: &Census<'_, Gateway>,
+    object: ObjectId,
+    blocks: &BlockMask,
+) -> Result<bool, Unreadable> {
+    let live = census.pins_on(object, [census.meta.inode.clone()].into_iter()).await?;
+    let snapshots = census.meta.snapshots.iter().map(|snapshot| Inode::stored(snapshot.root));
+    Ok(live.iter().all(|pin| blocks.includes(&pin.blocks))
+        && census.pins_on(object, snapshots).await?.is_empty())
+}

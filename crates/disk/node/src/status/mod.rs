@@ -1,0 +1,244 @@
+//! The cluster's status, put together from what every node says of itself. A missing report is never ok.
+
+mod drives;
+mod figures;
+mod problems;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_env::Instant;
+use kelpie_epoch::{Member, State, View};
+use kelpie_log::KeeperReport;
+use kelpie_membership::Awaited;
+use kelpie_node_api::{Health, Status};
+use kelpie_types::{LogId, NodeId};
+
+use crate::Node;
+use crate::report::{NodeReport, SECOND_PATIENCE, STOPPED_MAX};
+
+/// A status is promised within two seconds.
+const PATIENCE: Duration = Duration::from_millis(1950);
+
+/// What counts against health.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Scope {
+    Everything,
+    /// Only what is wrong with the copies that exist, and not that some may be lost.
+    WithoutLosses,
+}
+
+/// The logs that no takeover can have, from all keepers' reports.
+#[derive(Default)]
+struct Stranded {
+    logs: BTreeSet<LogId>,
+    awaited: BTreeSet<NodeId>,
+    has_lost_too_many: bool,
+}
+
+impl Stranded {
+    fn add(&mut self, report: &KeeperReport) {
+        self.logs.extend(&report.stranded);
+        self.awaited.extend(&report.awaited);
+        self.has_lost_too_many |= report.has_lost_too_many;
+    }
+}
+
+/// The members of one epoch, and what each has answered.
+struct RollCall<'a> {
+    view: &'a View,
+    /// One for each member, in order.
+    reports: Vec<Option<NodeReport>>,
+    /// The voters without whom no epoch can be agreed.
+    awaited: Option<Awaited>,
+    /// The neighbours that don't answer this node's heartbeats.
+    suspects: Vec<NodeId>,
+    /// The members that sent no report, and whose names new folders answer to.
+    emptied: Vec<NodeId>,
+}
+
+impl RollCall<'_> {
+    fn all(&self) -> impl Iterator<Item = (&Member, Option<&NodeReport>)> {
+        self.view.members.iter().zip(self.reports.iter().map(Option::as_ref))
+    }
+
+    fn answered(&self) -> impl Iterator<Item = (&Member, &NodeReport)> {
+        self.all().filter_map(|(member, report)| Some((member, report?)))
+    }
+
+    fn answers(&self) -> impl Iterator<Item = &NodeReport> {
+        self.reports.iter().flatten()
+    }
+
+    fn unheard(&self) -> impl Iterator<Item = &Member> {
+        self.all().filter(|(_, report)| report.is_none()).map(|(member, _)| member)
+    }
+
+    /// Those that didn't answer although the epoch has them up.
+    fn silent(&self) -> impl Iterator<Item = &Member> {
+        let silent = self.all().filter(|(member, report)| member.state == State::Up && report.is_none());
+        silent.map(|(member, _)| member)
+    }
+
+    /// The awaited voters that have sent no report either, so that one lost message alarms nobody.
+    fn missing_voters(&self) -> impl Iterator<Item = &Member> {
+        self.all().filter(|(member, report)| report.is_none() && self.is_awaited(member)).map(|(it, _)| it)
+    }
+
+    fn is_awaited(&self, member: &Member) -> bool {
+        self.awaited.as_ref().is_some_and(|awaited| awaited.voters.contains(&member.id))
+    }
+
+    /// A voter that agreement waits for can't be marked down, so the heartbeats' verdict is shown instead.
+    fn state(&self, member: &Member) -> State {
+        let is_missing =
+            self.suspects.contains(&member.id) && self.missing_voters().any(|it| it.id == member.id);
+        if is_missing { State::Down } else { member.state }
+    }
+
+    fn sum(&self, figure: impl Fn(&NodeReport) -> u64) -> u64 {
+        self.answers().map(figure).fold(0, u64::saturating_add)
+    }
+}
+
+impl Node {
+    pub(crate) async fn assess(&self, view: &View, scope: Scope) -> Status {
+        let deadline = self.rt().now() + PATIENCE;
+        let reports = self.current_reports(view);
+        let ((reports, are_outdated), awaited) = futures::join!(reports, self.membership.awaited_voters());
+        let suspects = self.membership.suspects();
+        let mut roll = RollCall { view, reports, awaited, suspects, emptied: Vec::new() };
+        let of_those_out =
+            self.reports(view, |member| view.losses.accepted && member.state == State::Out, &[]);
+        let (stranded, (running, emptied), of_those_out) =
+            futures::join!(self.stranded_logs(&roll), self.running_after_all(&roll), of_those_out);
+        roll.emptied = emptied;
+        if scope == Scope::WithoutLosses {
+            // One that is out has no copies that count, and may be waiting for the losses to be cleared.
+            roll.emptied.retain(|&id| view.member(id).is_some_and(|member| member.state != State::Out));
+        }
+
+        let mut problems = roll.outages(&stranded);
+        problems.extend(self.stopped_logs(&roll, deadline).await);
+        let is_unavailable = !problems.is_empty();
+        if scope == Scope::Everything && view.losses.is_grave() {
+            problems.push(roll.loss());
+            problems.extend(roll.drives_that_may_have_lost_data(&of_those_out));
+        }
+        problems.extend(roll.waits(&stranded, &running));
+        problems.extend(roll.absences());
+        problems.extend(roll.awaited_drives());
+        problems.extend(roll.shortcomings());
+        if are_outdated {
+            problems.push("some nodes were too slow to report again, now that all have the epoch".into());
+        }
+        if scope == Scope::Everything && problems.is_empty() {
+            problems.extend(roll.unrecorded_repair());
+        }
+        Status {
+            health: match (is_unavailable, problems.is_empty()) {
+                (true, _) => Health::Unavailable,
+                (false, false) => Health::Degraded,
+                (false, true) => Health::Ok,
+            },
+            epoch: view.number,
+            voters: view.voters.iter().map(|&voter| view.name_of(voter)).collect(),
+            nodes: roll.nodes(),
+            recovery: roll.recovery(),
+            problems,
+            warnings: [
+                roll.sicknesses(State::Out, "out"),
+                roll.critical_racks(),
+                roll.broken_links(),
+                roll.slow_drives(),
+                roll.starved_nodes(),
+                roll.overdue_scrubs(),
+                roll.ailing_drives(),
+                roll.nearly_full(),
+            ]
+            .concat(),
+            stranded: self.name_logs(stranded.logs, deadline).await,
+            traffic: roll.traffic(),
+            busiest_disks: roll.busiest_disks(),
+        }
+    }
+
+    /// A node that lacks the epoch can give others work after they have reported, and get it before it reports itself.
+    /// So reports show that all is well only if everybody was known to have the epoch before the first was made.
+    /// Also says whether some are from before that, for want of time.
+    async fn current_reports(&self, view: &View) -> (Vec<Option<NodeReport>>, bool) {
+        let deadline = self.rt().now() + (PATIENCE - SECOND_PATIENCE);
+        // While agreement is halted, a node that is down may well be back. The operator must see that.
+        let is_asked = |member: &Member| member.state != State::Out;
+        let was_known_to_all = self.epoch_known_to_all.get() == view.number;
+        let reports = self.reports(view, is_asked, &[]).await;
+        let has_epoch = |(member, report): (&Member, &Option<NodeReport>)| {
+            !is_asked(member) || report.as_ref().is_some_and(|report| report.epoch == view.number)
+        };
+        if was_known_to_all || !view.members.iter().zip(&reports).all(has_epoch) {
+            return (reports, false);
+        }
+        self.epoch_known_to_all.set(view.number);
+        let again = view.members.iter().map(async |member| {
+            let report = is_asked(member).then(|| self.ask_for_report(member.id, Vec::new()))?;
+            self.rt().deadline(deadline, report).await.ok()?
+        });
+        let both: Vec<_> = join_all(again).await.into_iter().zip(reports).collect();
+        let are_outdated = both.iter().any(|(second, first)| second.is_none() && first.is_some());
+        (both.into_iter().map(|(second, first)| second.or(first)).collect(), are_outdated)
+    }
+
+    /// What the keepers say, if the silent nodes count as down too.
+    async fn stranded_logs(&self, roll: &RollCall<'_>) -> Stranded {
+        let mut stranded = Stranded::default();
+        roll.answers().for_each(|report| stranded.add(&report.keeper));
+        let silent: Vec<NodeId> = roll.silent().map(|member| member.id).collect();
+        if !silent.is_empty() {
+            let is_heard = |member: &Member| member.state == State::Up && !silent.contains(&member.id);
+            let again = self.reports(roll.view, is_heard, &silent).await;
+            again.iter().flatten().for_each(|report| stranded.add(&report.keeper));
+        }
+        stranded
+    }
+
+    /// The nodes that sent no report but answer a ping, if anything may be waiting for them. One was only late,
+    /// and one that is out wasn't asked. Also gives those that run on an empty folder.
+    async fn running_after_all(&self, roll: &RollCall<'_>) -> (Vec<NodeId>, Vec<NodeId>) {
+        let has_waits = roll.answers().any(|report| !report.keeper.awaited.is_empty());
+        let may_be_kept_out = roll.unheard().any(|member| roll.view.is_third_replacement(member, &[]));
+        if !has_waits && !may_be_kept_out && roll.awaited.is_none() && roll.silent().next().is_none() {
+            return Default::default();
+        }
+        let unheard = || roll.unheard().map(|member| member.id);
+        let pings = unheard().map(async |node| self.peers.ping(node, SECOND_PATIENCE).await.then_some(node));
+        let greetings = unheard()
+            .map(async |node| self.membership.is_emptied(node, SECOND_PATIENCE).await.then_some(node));
+        let (running, emptied) = futures::join!(join_all(pings), join_all(greetings));
+        (running.into_iter().flatten().collect(), emptied.into_iter().flatten().collect())
+    }
+
+    /// A sentence for each log that can't be replayed.
+    async fn stopped_logs(&self, roll: &RollCall<'_>, deadline: Instant) -> Vec<String> {
+        let stopped = roll.answers().flat_map(|report| report.stopped.clone());
+        let causes: BTreeMap<_, _> = stopped.take(STOPPED_MAX).collect();
+        let names = self.name_logs(causes.keys().copied().collect(), deadline).await;
+        let describe = |(name, (log, cause)): (String, (LogId, String))| {
+            let way_out =
+                if log.disk().is_some() { ", or `kelpie disk delete --with-snapshots`" } else { "" };
+            format!("{name} is stopped, because {cause}; it needs the release that wrote it{way_out}")
+        };
+        names.into_iter().zip(causes).map(describe).collect()
+    }
+
+    async fn name_logs(&self, logs: BTreeSet<LogId>, deadline: Instant) -> Vec<String> {
+        let disks: Vec<_> = logs.iter().filter_map(|log| log.disk()).collect();
+        let names = self.catalog.recall_names(&disks, deadline).await;
+        let name = |log: LogId| match log.disk().map(|disk| names.get(&disk)) {
+            Some(Some(name)) => format!("disk {name}"),
+            Some(None) => format!("the disk with id {}", log.0),
+            None => format!("catalog shard {}", log.0),
+        };
+        logs.into_iter().map(name).collect()
+    }
+}

@@ -1,0 +1,209 @@
+//! Finding out whether losses have left anything without a copy, which recovery can't notice.
+//!
+//! The epoch lists the hosts that may have lost copies since all was well. One node, the surveyor, empties that
+//! list once all is well again. If it may have cost every copy of something, the surveyor first has
+//! each disk's inodes compared with the copies, and until then health isn't ok.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kelpie_epoch::{State, View};
+use kelpie_inode::{Action, Region};
+use kelpie_membership::Request;
+use kelpie_node_api::{Error, Health, Refusal};
+use kelpie_peers::{Call, Handling, Kind};
+use kelpie_types::{DiskId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::inventory::Inventory;
+use crate::status::Scope;
+
+const INTERVAL: Duration = Duration::from_secs(2);
+/// Disks that were found harmed are looked at again this often, for the operator may have seen to them.
+const HARMED_INTERVAL: Duration = Duration::from_secs(10);
+const DISKS_PER_NODE: usize = 2;
+const DISKS_AT_ONCE_MAX: usize = 256;
+const PATIENCE: Duration = Duration::from_secs(600);
+const SILENCE: Duration = Duration::from_secs(2);
+const NAMES_MAX: usize = 1000;
+
+/// Has a node look over one disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Survey(DiskId);
+
+impl Call for Survey {
+    const KIND: Kind = Kind::Survey;
+    const HANDLING: Handling = Handling::Cancellable;
+    type Reply = Verdict;
+}
+
+/// In rising order, so that a disk's verdict is the greatest of its regions'.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    /// Everything in it has a copy.
+    Sound,
+    /// Nothing was found to be lost, but its latest changes can't be looked over until there is room for them.
+    Unfinished,
+    Harmed,
+    /// What it had may live on in a clone that is newer than the list of disks.
+    Deleted,
+}
+
+/// What the surveyor has found since the epoch's losses last changed.
+#[derive(Default)]
+struct Findings {
+    serial: u64,
+    sound: BTreeSet<u64>,
+    /// One list of the disks has been gone through, and none of them was harmed or deleted.
+    all_sound: bool,
+}
+
+impl Node {
+    pub(crate) async fn account_for_losses(self: Rc<Self>) {
+        let (mut views, mut findings) = (self.peers.views(), Findings::default());
+        loop {
+            let view = views.borrow_and_update().clone();
+            let is_due = view.surveyor() == Some(self.peers.me()) && !view.losses.is_empty();
+            if !is_due || findings.serial != view.losses.serial {
+                findings = Findings { serial: view.losses.serial, ..Findings::default() };
+                self.harmed_disks.take();
+            }
+            if is_due && view.members.iter().all(|member| member.state != State::Down) {
+                self.try_to_clear(&view, &mut findings).await;
+                let is_harmed = !self.harmed_disks.borrow().is_empty();
+                self.rt().sleep(if is_harmed { HARMED_INTERVAL } else { INTERVAL }).await;
+            } else if views.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Whether the holder has found more copies ruined than the epoch's losses account for.
+    pub(crate) fn is_unreported(&self, ruined_copies: u64) -> bool {
+        ruined_copies > self.ruined_copies_reported.get()
+    }
+
+    /// A copy that is dropped as ruined leaves no trace, so the same on three hosts would go unnoticed.
+    pub(crate) async fn report_damage(self: Rc<Self>) {
+        loop {
+            self.rt().sleep(INTERVAL).await;
+            let ruined = self.holder.read(|there| there.holder.ruined_copies()).await;
+            let request = Request::ReportDamage { node: self.peers.me() };
+            if self.is_unreported(ruined) && self.membership.request(request).await.is_ok() {
+                self.ruined_copies_reported.set(ruined);
+                self.damage_reported_by.set(self.peers.view().number);
+            }
+        }
+    }
+
+    async fn try_to_clear(&self, view: &View, findings: &mut Findings) {
+        let status = self.assess(view, Scope::WithoutLosses).await;
+        tracing::debug!(problems = ?status.problems, all_sound = findings.all_sound, "accounting for losses");
+        if view.losses.is_grave() && !findings.all_sound {
+            // Lost data can itself keep health from being ok, so this waits only for the copying.
+            if status.health == Health::Unavailable || status.recovery.objects_left > 0 {
+                return;
+            }
+            self.survey_all(view, findings).await;
+        }
+        // Having a copy isn't enough, or the next loss would count as the first and take that copy.
+        if status.health == Health::Ok && (findings.all_sound || !view.losses.is_grave()) {
+            let _ = self.membership.request(Request::ClearLosses { serial: findings.serial }).await;
+        }
+    }
+
+    /// Deals out to all nodes the disks that aren't yet known to be sound.
+    async fn survey_all(&self, view: &View, findings: &mut Findings) {
+        let all_listed = self.list_nameless_disks(view).await;
+        let Ok(mut disks) = self.catalog.list(self.deadline()).await else { return };
+        disks.retain(|disk| !findings.sound.contains(&disk.id));
+        let nodes: Vec<_> = view.members.iter().filter(|member| member.state == State::Up).collect();
+        let calls = disks.into_iter().zip(nodes.iter().cycle()).map(async |(disk, node)| {
+            let survey = Survey(DiskId(disk.id));
+            (disk, self.peers.call_while_alive(node.id, survey, PATIENCE, SILENCE).await)
+        });
+        let at_once = (nodes.len() * DISKS_PER_NODE).min(DISKS_AT_ONCE_MAX);
+        let mut replies = stream::iter(calls).buffer_unordered(at_once);
+        let (mut harmed, mut all_sound) = (Vec::new(), all_listed);
+        while let Some((disk, verdict)) = replies.next().await {
+            tracing::debug!(disk = disk.name, ?verdict, "surveyed a disk");
+            all_sound &= matches!(verdict, Ok(Verdict::Sound));
+            match verdict {
+                Ok(Verdict::Sound) => drop(findings.sound.insert(disk.id)),
+                Ok(Verdict::Harmed) => harmed.push(disk.name),
+                Ok(Verdict::Unfinished | Verdict::Deleted) | Err(_) => {}
+            }
+        }
+        harmed.truncate(NAMES_MAX);
+        findings.all_sound = all_sound;
+        self.harmed_disks.replace(harmed);
+    }
+
+    pub(crate) async fn survey(self: Rc<Self>, _: NodeId, Survey(disk): Survey) -> Verdict {
+        match self.judge_disk(disk).await {
+            Ok(verdict) => verdict,
+            Err(Error::Refused(Refusal::NoSuchDisk)) => {
+                // If this fails, the disk is on the next list again.
+                let _ = self.catalog.unlist(disk, self.deadline()).await;
+                Verdict::Deleted
+            }
+            Err(_) => Verdict::Harmed,
+        }
+    }
+
+    /// It goes a region at a time. A walk starts again whenever a checkpoint frees a page that it was about to read,
+    /// so one of a large and busy disk might never end.
+    async fn judge_disk(&self, disk: DiskId) -> Result<Verdict, Error> {
+        let (mut verdict, mut next) = (Verdict::Sound, Some(Region::FIRST));
+        while let Some(region) = next {
+            let inventory = self.inventory(disk, &region).await?;
+            let meta = &inventory.meta;
+            next = region.next(meta.snapshots.iter().map(|it| it.size).fold(meta.size, u64::max));
+            // Each region would wait for write-back again, and without that no page is freed.
+            if inventory.is_behind && next.is_some() {
+                let inventory = self.inventory(disk, &Region::ALL).await?;
+                return self.judge_region(disk, &Region::ALL, inventory).await;
+            }
+            verdict = verdict.max(self.judge_region(disk, &region, inventory).await?);
+        }
+        Ok(verdict)
+    }
+
+    async fn judge_region(
+        &self,
+        disk: DiskId,
+        region: &Region,
+        inventory: Inventory,
+    ) -> Result<Verdict, Error> {
+        let Inventory { meta, named, is_whole, is_behind, lacks_room, .. } = inventory;
+        let mut missing = self.gateway.objects().missing(named, &[]).await;
+        self.drop_unnamed(disk, region, &mut missing).await?;
+        let remains = self.remains(disk, region, missing.keys().copied().collect(), false).await?;
+        missing.retain(|object, _| remains.get(object).is_none_or(|remains| remains.sufficient.is_empty()));
+        if lacks_room && !missing.is_empty() {
+            let later = self.inventory(disk, region).await?;
+            for object in Vec::from_iter(missing.keys().copied()) {
+                if later.is_whole && later.may_have_freed(object, &*self.gateway).await {
+                    missing.remove(&object);
+                }
+            }
+        }
+        // Writes then go to new objects, which can be whole.
+        if missing.keys().any(|&object| !object.slot.is_inode() && meta.is_writable(object)) {
+            self.gateway.act(disk, 0, 0, Action::Freeze, self.deadline()).await?;
+        }
+        let has_copies = is_whole && (!is_behind || lacks_room) && missing.is_empty();
+        // Every power cut makes a branch, and is followed by a survey.
+        let is_thorough = meta.branches.was_salvaged || self.peers.view().losses.found;
+        let may_be_outrun = meta.branches.may_have_gone_back();
+        if !has_copies
+            || (may_be_outrun && !self.outrun_for_good(disk, region, is_thorough).await?.is_empty())
+        {
+            return Ok(Verdict::Harmed);
+        }
+        Ok(if is_behind { Verdict::Unfinished } else { Verdict::Sound })
+    }
+}

@@ -1,0 +1,327 @@
+//! Every path that the server answers, and the OpenAPI description made from them.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use axum::http::header::CACHE_CONTROL;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router, middleware};
+use kelpie_node_api::{
+    CheckOptions, CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, DiskUrl, DriveCommand,
+    Grant, Health, Location, NodeDrives, NodeMetrics, SnapshotInfo, Stakes, Status, Ticket,
+    check_export_name, check_name,
+};
+use serde::Deserialize;
+use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
+use utoipa::{IntoParams, OpenApi};
+
+use super::guard::{self, Guard};
+use super::link::Link;
+use super::strict::{self, Body, Operations, Query};
+use super::{dashboard, metrics, session};
+use crate::bodies::{Execute, Reserve};
+use crate::fault::Failure;
+use crate::{About, Fault, Key, LossPreview};
+
+pub(super) type Node<N> = State<Arc<Link<N>>>;
+type Answer<T> = Result<Json<T>, Fault>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Kelpie"),
+    security(("signature" = [])),
+    paths(
+        nonce, about, counters, status, administer, stakes, loss_preview, note_loss_preview,
+        drives, change_drive, check_leaks, disks, disk, snapshots, locate,
+        url, ticket, execute, reserve, check_disk, session::open, metrics::scrape
+    )
+)]
+struct Description;
+
+/// The API's OpenAPI description, as JSON.
+pub fn openapi() -> String {
+    let mut description = Description::openapi();
+    let how = "`Kelpie NONCE.SALT.BODY_DIGEST.SIGNATURE`; see docs/api.md";
+    let scheme = SecurityScheme::ApiKey(ApiKey::Header(ApiKeyValue::with_description("Authorization", how)));
+    description.components.get_or_insert_default().add_security_scheme("signature", scheme);
+    description.to_pretty_json().expect("the description has only string keys")
+}
+
+pub(super) fn router<N: Control>(link: Arc<Link<N>>, key: Key) -> Router {
+    let guard = Arc::new(Guard::new(key));
+    // Anybody may ask for it, and building it each time would let a stranger take up the API's one thread.
+    let description = ([("content-type", "application/json")], Bytes::from(openapi()));
+    let strict =
+        middleware::from_fn_with_state(Arc::new(Operations::of(&Description::openapi())), strict::check);
+    let open = Router::new()
+        .route("/v1/nonce", get(nonce))
+        .route("/metrics", get(metrics::scrape::<N>))
+        .route_layer(strict.clone())
+        .route("/openapi.json", get(move || std::future::ready(description.clone())))
+        .merge(dashboard::router());
+    Router::new()
+        .route("/v1/node", get(about::<N>))
+        .route("/v1/node/counters", get(counters::<N>))
+        .route("/v1/status", get(status::<N>))
+        .route("/v1/cluster/commands", post(administer::<N>))
+        .route("/v1/cluster/stakes", post(stakes::<N>))
+        .route("/v1/cluster/loss-preview", get(loss_preview::<N>).post(note_loss_preview::<N>))
+        .route("/v1/cluster/check", post(check_leaks::<N>))
+        .route("/v1/nodes/{name}/drives", get(drives::<N>).post(change_drive::<N>))
+        .route("/v1/disks", get(disks::<N>))
+        .route("/v1/disks/{name}", get(disk::<N>))
+        .route("/v1/disks/{name}/snapshots", get(snapshots::<N>))
+        .route("/v1/disks/{name}/location", get(locate::<N>))
+        .route("/v1/disks/{name}/url", post(url::<N>))
+        .route("/v1/disks/{name}/ticket", post(ticket::<N>))
+        .route("/v1/disks/{name}/commands", post(execute::<N>))
+        .route("/v1/disks/{name}/reservation", post(reserve::<N>))
+        .route("/v1/disks/{name}/check", post(check_disk::<N>))
+        .route("/v1/exports/{export}/transfer", post(session::open::<N>))
+        .route_layer(strict)
+        .layer(middleware::from_fn_with_state(guard.clone(), guard::check))
+        .merge(open)
+        .layer(Extension(guard))
+        .with_state(link)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Repair {
+    /// Whether to mend what is found.
+    #[serde(default)]
+    repair: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Offset {
+    /// In bytes.
+    offset: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct EpochSeen {
+    /// From `/v1/node/counters`. The command is superseded if a later epoch has changed the same thing.
+    epoch: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct AtNode {
+    /// The node that is to serve it. The default is the one that is asked.
+    node: Option<String>,
+}
+
+/// A nonce for one signed request to this node, good for 30 seconds.
+#[utoipa::path(get, path = "/v1/nonce", security(()), responses((status = 200, body = String)))]
+async fn nonce(Extension(guard): Extension<Arc<Guard>>) -> impl IntoResponse {
+    ([(CACHE_CONTROL, "no-store")], guard.nonces.issue())
+}
+
+/// The node that is being asked.
+#[utoipa::path(get, path = "/v1/node", responses((status = 200, body = About)))]
+async fn about<N: Control>(State(link): Node<N>) -> Json<About> {
+    Json(link.about())
+}
+
+/// What `/metrics` shows, as JSON.
+#[utoipa::path(get, path = "/v1/node/counters",
+    responses((status = 200, body = NodeMetrics), (status = "default", body = Failure)))]
+async fn counters<N: Control>(State(link): Node<N>) -> Answer<NodeMetrics> {
+    Ok(Json(link.ask(|node| async move { node.metrics().await }).await?))
+}
+
+/// The cluster's health, nodes, repairs and traffic.
+#[utoipa::path(get, path = "/v1/status",
+    responses((status = 200, body = Status), (status = "default", body = Failure)))]
+async fn status<N: Control>(State(link): Node<N>) -> Answer<Status> {
+    match link.ask(|node| async move { node.status().await }).await {
+        Err(Fault::Joining) => Ok(Json(Status {
+            health: Health::Unavailable,
+            epoch: 0,
+            voters: Vec::new(),
+            nodes: Vec::new(),
+            recovery: Default::default(),
+            problems: vec![format!("node {} has not joined its cluster yet", link.about().name)],
+            warnings: Vec::new(),
+            stranded: Vec::new(),
+            traffic: Default::default(),
+            busiest_disks: Vec::new(),
+        })),
+        status => status.map(Json),
+    }
+}
+
+/// Changes a member's standing, or the pace of background work.
+#[utoipa::path(post, path = "/v1/cluster/commands", params(EpochSeen), request_body = ClusterCommand,
+    responses((status = 200, description = "Done"), (status = "default", body = Failure)))]
+async fn administer<N: Control>(
+    State(link): Node<N>,
+    Query(seen): Query<EpochSeen>,
+    Body(command): Body<ClusterCommand>,
+) -> Answer<()> {
+    tracing::info!(?command, "cluster command");
+    Ok(Json(link.tell(move |node| async move { node.administer(command, seen.epoch).await }).await??))
+}
+
+/// Which disks would lose data, or their VM, if the named nodes were given up. It changes nothing.
+#[utoipa::path(post, path = "/v1/cluster/stakes", request_body = Vec<String>,
+    responses((status = 200, body = Stakes), (status = "default", body = Failure)))]
+async fn stakes<N: Control>(State(link): Node<N>, Body(nodes): Body<Vec<String>>) -> Answer<Stakes> {
+    Ok(Json(link.await_long(move |node| async move { node.stakes(&nodes).await }).await??))
+}
+
+/// The nodes that were in every preview since this node started, and the epoch of the last. Null before the first.
+#[utoipa::path(get, path = "/v1/cluster/loss-preview", responses((status = 200, body = Option<LossPreview>)))]
+async fn loss_preview<N: Control>(State(link): Node<N>) -> Json<Option<LossPreview>> {
+    Json(link.loss_preview.lock().expect("a panic aborts").clone())
+}
+
+/// Notes which nodes an operator has been shown as lost. It changes nothing in the cluster.
+#[utoipa::path(post, path = "/v1/cluster/loss-preview", request_body = LossPreview,
+    responses((status = 200, description = "Noted")))]
+async fn note_loss_preview<N: Control>(
+    State(link): Node<N>,
+    Body(mut preview): Body<LossPreview>,
+) -> Json<()> {
+    let mut noted = link.loss_preview.lock().expect("a panic aborts");
+    // Operators can't be told apart, so what one is shown must not widen what another is about to confirm.
+    if let Some(earlier) = noted.as_ref() {
+        preview.lost.retain(|name| earlier.lost.contains(name));
+    }
+    *noted = Some(preview);
+    Json(())
+}
+
+/// Looks on every node for copies that no disk or snapshot names. It has no time limit.
+#[utoipa::path(post, path = "/v1/cluster/check", params(Repair),
+    responses((status = 200, body = CheckReport), (status = "default", body = Failure)))]
+async fn check_leaks<N: Control>(State(link): Node<N>, Query(query): Query<Repair>) -> Answer<CheckReport> {
+    Ok(Json(link.await_long(move |node| async move { node.check_leaks(query.repair).await }).await??))
+}
+
+/// One node's drives, and the revision that a command on them must name.
+#[utoipa::path(get, path = "/v1/nodes/{name}/drives", params(("name" = String, Path)),
+    responses((status = 200, body = NodeDrives), (status = "default", body = Failure)))]
+async fn drives<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> Answer<NodeDrives> {
+    check_name(&name)?;
+    Ok(Json(link.ask(|node| async move { node.drives(&name).await }).await??))
+}
+
+/// Adds, drains or removes one of a node's drives.
+#[utoipa::path(post, path = "/v1/nodes/{name}/drives", params(("name" = String, Path)),
+    request_body = DriveCommand,
+    responses((status = 200, description = "Done"), (status = "default", body = Failure)))]
+async fn change_drive<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Body(command): Body<DriveCommand>,
+) -> Answer<()> {
+    check_name(&name)?;
+    tracing::info!(node = name, ?command, "drive command");
+    Ok(Json(link.tell(move |node| async move { node.change_drive(&name, command).await }).await??))
+}
+
+/// Every disk, by name.
+#[utoipa::path(get, path = "/v1/disks",
+    responses((status = 200, body = Vec<DiskSummary>), (status = "default", body = Failure)))]
+async fn disks<N: Control>(State(link): Node<N>) -> Answer<Vec<DiskSummary>> {
+    Ok(Json(link.ask(|node| async move { node.disks().await }).await??))
+}
+
+/// One disk.
+#[utoipa::path(get, path = "/v1/disks/{name}", params(("name" = String, Path)),
+    responses((status = 200, body = DiskDetails), (status = "default", body = Failure)))]
+async fn disk<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> Answer<DiskDetails> {
+    check_name(&name)?;
+    Ok(Json(link.ask(|node| async move { node.disk(&name).await }).await??))
+}
+
+/// A disk's snapshots, oldest first.
+#[utoipa::path(get, path = "/v1/disks/{name}/snapshots", params(("name" = String, Path)),
+    responses((status = 200, body = Vec<SnapshotInfo>), (status = "default", body = Failure)))]
+async fn snapshots<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> Answer<Vec<SnapshotInfo>> {
+    check_name(&name)?;
+    Ok(Json(link.ask(|node| async move { node.snapshots(&name).await }).await??))
+}
+
+/// The nodes that hold one byte of a disk, and those that keep its log.
+#[utoipa::path(get, path = "/v1/disks/{name}/location", params(("name" = String, Path), Offset),
+    responses((status = 200, body = Location), (status = "default", body = Failure)))]
+async fn locate<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Query(query): Query<Offset>,
+) -> Answer<Location> {
+    check_name(&name)?;
+    Ok(Json(link.ask(move |node| async move { node.locate(&name, query.offset).await }).await??))
+}
+
+/// A new NBD URL for `NAME` or `NAME@SNAP`. Asking for one moves nothing.
+#[utoipa::path(post, path = "/v1/disks/{name}/url", params(("name" = String, Path), AtNode),
+    responses((status = 200, body = DiskUrl), (status = "default", body = Failure)))]
+async fn url<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Query(at): Query<AtNode>,
+) -> Answer<DiskUrl> {
+    check_export_name(&name)?;
+    Ok(Json(link.ask(|node| async move { node.url(&name, at.node.as_deref()).await }).await??))
+}
+
+/// The first step of any change to a disk, including its creation. It changes nothing.
+#[utoipa::path(post, path = "/v1/disks/{name}/ticket", params(("name" = String, Path)),
+    responses((status = 200, body = Ticket), (status = "default", body = Failure)))]
+async fn ticket<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> Answer<Ticket> {
+    check_name(&name)?;
+    Ok(Json(link.ask(|node| async move { node.ticket(&name).await }).await??))
+}
+
+/// The second step: creates, clones, resizes, limits, snapshots, rolls back, flattens or deletes.
+#[utoipa::path(post, path = "/v1/disks/{name}/commands", params(("name" = String, Path)),
+    request_body = Execute,
+    responses((status = 200, description = "Done"), (status = "default", body = Failure)))]
+async fn execute<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Body(Execute { command, ticket }): Body<Execute>,
+) -> Answer<()> {
+    check_name(&name)?;
+    tracing::info!(disk = name, ?command, "disk command");
+    Ok(Json(link.tell(move |node| async move { node.execute(&name, command, ticket).await }).await??))
+}
+
+/// The second step of reserving a disk for a VM, migrating it or detaching it. A detach answers `null`.
+#[utoipa::path(post, path = "/v1/disks/{name}/reservation", params(("name" = String, Path)),
+    request_body = Reserve,
+    responses((status = 200, body = Option<Grant>), (status = "default", body = Failure)))]
+async fn reserve<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Body(Reserve { command, ticket }): Body<Reserve>,
+) -> Answer<Option<Grant>> {
+    check_export_name(&name)?;
+    let (disk, asked) = (name.clone(), command.clone());
+    let outcome = link.tell(move |node| async move { node.reserve(&name, command, ticket).await }).await?;
+    match &outcome {
+        Ok(_) => tracing::info!(disk, command = ?asked, "reservation command done"),
+        Err(cause) => tracing::info!(disk, command = ?asked, %cause, "reservation command failed"),
+    }
+    Ok(Json(outcome?))
+}
+
+/// Checks every copy of everything that a disk and its snapshots map. It has no time limit.
+#[utoipa::path(post, path = "/v1/disks/{name}/check", params(("name" = String, Path), CheckOptions),
+    responses((status = 200, body = CheckReport), (status = "default", body = Failure)))]
+async fn check_disk<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Query(options): Query<CheckOptions>,
+) -> Answer<CheckReport> {
+    check_name(&name)?;
+    Ok(Json(link.await_long(move |node| async move { node.check_disk(&name, options).await }).await??))
+}

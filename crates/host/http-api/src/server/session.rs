@@ -1,0 +1,307 @@
+//! The server's side of a transfer: one volume, open for as long as one connection lasts.
+
+use std::cell::Cell;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::http::header::{CONNECTION, UPGRADE};
+use axum::response::IntoResponse;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use hyper_util::rt::TokioIo;
+use kelpie_node_api::{Control, IoError, Volume};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{sleep, timeout};
+
+use super::guard::Guard;
+use super::link::in_time;
+use super::routes::Node;
+use crate::Fault;
+use crate::fault::Failure;
+use crate::signing::Credential;
+use crate::transfer::{self, CHUNK_SIZE, Outcome, PROTOCOL, Receiver, Reply, Request, Run, Sender};
+
+pub(super) const SESSIONS_MAX: usize = 32;
+/// Requests that run at once in one session. Each may hold a chunk.
+const WINDOW: usize = 4;
+/// Requests without data that are read before they can run. The client sends no more, so its leaving is seen at once.
+const READ_AHEAD: usize = 16;
+/// A client that vanished keeps its disk for this long.
+const IDLE_LIMIT: Duration = Duration::from_secs(120);
+/// How often a waiting client is told that the disk's limits are at work.
+const LIMITS_LOOK_EVERY: Duration = Duration::from_secs(2);
+const EXTENTS_MAX: usize = 16 << 10;
+
+type Job = (Request, oneshot::Sender<Outcome>);
+
+/// Opens `NAME` or `NAME@SNAP` as a new URL would, and upgrades the connection to carry its contents.
+#[utoipa::path(post, path = "/v1/exports/{export}/transfer", params(("export" = String, Path)),
+    responses((status = 101, description = "Frames follow"), (status = "default", body = Failure)))]
+pub(super) async fn open<N: Control>(
+    State(link): Node<N>,
+    Path(export): Path<String>,
+    Extension(guard): Extension<Arc<Guard>>,
+    Extension(credential): Extension<Credential>,
+    request: axum::extract::Request,
+) -> Result<impl IntoResponse, Fault> {
+    if request.headers().get(UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
+        return Err(Fault::Malformed { why: format!("it must upgrade to {PROTOCOL}") });
+    }
+    let permit = link.sessions.clone().try_acquire_owned().map_err(|_| Fault::Busy)?;
+    let (requests, incoming) = mpsc::channel(1);
+    let (throttling, throttled) = watch::channel(());
+    let (open, closed) = oneshot::channel::<()>();
+    let opened = link.start(|node, opened: oneshot::Sender<_>| async move {
+        let _open = open;
+        match node.open_by_name(&export).await {
+            Ok(volume) => {
+                let _ = opened.send(Ok(()));
+                run(volume, incoming, throttling).await;
+            }
+            Err(error) => drop(opened.send(Err(error))),
+        }
+    })?;
+    in_time(opened).await.ok_or(Fault::Busy)??;
+
+    tokio::spawn(async move {
+        let _permit = permit;
+        let Ok(Ok(stream)) = timeout(IDLE_LIMIT, hyper::upgrade::on(request)).await else { return };
+        let key = |sender| guard.key.transfer_key(&credential, sender);
+        let mut connection = transfer::split(TokioIo::new(stream), key("server"), key("client"));
+        relay(&mut connection, requests, throttled).await;
+        // The connection outlasts the volume, so its end tells the client that the disk is free.
+        in_time(closed).await;
+    });
+    Ok((StatusCode::SWITCHING_PROTOCOLS, [(CONNECTION, "upgrade"), (UPGRADE, PROTOCOL)]))
+}
+
+/// Carries requests to the node and outcomes back, until the connection ends.
+async fn relay<S: AsyncRead + AsyncWrite>(
+    (sender, receiver): &mut (Sender<S>, Receiver<S>),
+    node: mpsc::Sender<Job>,
+    throttled: watch::Receiver<()>,
+) {
+    let (awaited, outcomes) = mpsc::channel(WINDOW);
+    let (ahead, requests) = mpsc::channel(READ_AHEAD);
+    let _ = tokio::try_join!(
+        read_ahead(receiver, ahead),
+        take_requests(requests, node, awaited, throttled.clone()),
+        give_outcomes(outcomes, sender, throttled)
+    );
+}
+
+async fn read_ahead(from: &mut Receiver<impl AsyncRead>, ahead: mpsc::Sender<Request>) -> io::Result<()> {
+    loop {
+        let request = from.receive().await?;
+        let holds_chunk = matches!(request, Request::Write { .. });
+        ahead.send(request).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
+        if holds_chunk {
+            // Until it has been taken, so that only one is in memory.
+            drop(ahead.reserve_many(READ_AHEAD).await);
+        }
+    }
+}
+
+async fn take_requests(
+    mut from: mpsc::Receiver<Request>,
+    node: mpsc::Sender<Job>,
+    awaited: mpsc::Sender<oneshot::Receiver<Outcome>>,
+    mut throttled: watch::Receiver<()>,
+) -> io::Result<()> {
+    while let Ok(room) = awaited.reserve().await {
+        // A client that is waiting for the disk's limits isn't idle.
+        let idle = async { while let Ok(Ok(())) = timeout(IDLE_LIMIT, throttled.changed()).await {} };
+        let request = tokio::select! {
+            biased;
+            request = from.recv() => request.ok_or(io::ErrorKind::BrokenPipe)?,
+            () = idle => return Err(io::ErrorKind::TimedOut.into()),
+        };
+        let (answer, answered) = oneshot::channel();
+        node.send((request, answer)).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
+        room.send(answered);
+    }
+    Ok(())
+}
+
+async fn give_outcomes(
+    mut awaited: mpsc::Receiver<oneshot::Receiver<Outcome>>,
+    to: &mut Sender<impl AsyncWrite>,
+    mut throttled: watch::Receiver<()>,
+) -> io::Result<()> {
+    while let Some(mut answered) = awaited.recv().await {
+        let outcome = loop {
+            tokio::select! {
+                biased;
+                outcome = &mut answered => break outcome.map_err(io::Error::other)?,
+                Ok(()) = throttled.changed() => {}
+            }
+            timeout(IDLE_LIMIT, to.send(&Outcome::Ok(Reply::Throttled))).await??;
+        };
+        timeout(IDLE_LIMIT, to.send(&outcome)).await??;
+    }
+    Ok(())
+}
+
+/// Runs on the node's thread, and never waits for the client in the middle of a request.
+///
+/// No request is begun once one has failed. The client has given up by then, and each that it had sent ahead
+/// could keep the disk in use for as long again. For the same reason, those under way are dropped when it leaves.
+async fn run(volume: impl Volume, mut requests: mpsc::Receiver<Job>, throttled: watch::Sender<()>) {
+    let (volume, throttled, failure) = (&volume, &throttled, &Cell::new(None));
+    futures::stream::poll_fn(|context| requests.poll_recv(context))
+        .for_each_concurrent(None, |(request, mut answer)| async move {
+            let outcome = match failure.get() {
+                Some(error) => Err(error),
+                None => tokio::select! {
+                    biased;
+                    () = answer.closed() => return,
+                    outcome = perform(volume, request) => outcome,
+                    never = report_throttling(volume, throttled) => match never {},
+                },
+            };
+            failure.update(|first| first.or(outcome.as_ref().err().copied()));
+            let _ = answer.send(outcome.map_err(|error| error.to_string()));
+        })
+        .await;
+}
+
+async fn report_throttling(volume: &impl Volume, throttled: &watch::Sender<()>) -> Infallible {
+    loop {
+        sleep(LIMITS_LOOK_EVERY).await;
+        if volume.is_throttled() {
+            throttled.send_replace(());
+        }
+    }
+}
+
+async fn perform(volume: &impl Volume, request: Request) -> Result<Reply, IoError> {
+    match request {
+        Request::Size => return Ok(Reply::Size(volume.info().size)),
+        Request::Read { length, .. } if length as usize > CHUNK_SIZE => return Err(IoError::OutOfRange),
+        Request::Read { offset, length } => {
+            let data = volume.read(offset, length as usize).await?.concat().into();
+            return Ok(Reply::Data(Run { offset, data }));
+        }
+        Request::Extents { offset, length } => {
+            let (mut data, mut end) = (Vec::new(), offset);
+            for extent in volume.extents(offset, length).await?.into_iter().take(EXTENTS_MAX) {
+                data.extend((!extent.hole).then_some(end..end + extent.length));
+                end += extent.length;
+            }
+            return Ok(Reply::Extents { data, end });
+        }
+        Request::Write { runs } => {
+            try_join_all(runs.into_iter().map(|run| volume.write(run.offset, run.data, false))).await?;
+        }
+        Request::Zero { offset, length } => volume.zero(offset, length, false).await?,
+        Request::Flush => volume.flush().await?,
+    }
+    Ok(Reply::Done)
+}
+
+#[cfg(test)]
+mod tests {
+    use kelpie_node_api::{Exports, PATIENCE};
+    use kelpie_ramdisk::{RamDisk, RamDisks};
+    use tokio::io::DuplexStream;
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::Key;
+    use crate::client::receive;
+
+    const READ: Request = Request::Read { offset: 0, length: 512 };
+
+    /// Says how long the disk was in use.
+    async fn transfer(
+        client: impl AsyncFnOnce(&RamDisk, Sender<DuplexStream>, Receiver<DuplexStream>),
+    ) -> Duration {
+        let (disks, key, began) = (RamDisks::default(), Key::new(b"secret"), Instant::now());
+        let disk = disks.add("disk", 1 << 20);
+        let tag = key.transfer_key(&key.sign_request("00", "POST", "/", b""), "either");
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let (sender, receiver) = transfer::split(near, tag, tag);
+        let ((requests, incoming), (throttling, throttled)) = (mpsc::channel(1), watch::channel(()));
+        let node = async {
+            run(disks.open("disk").await.unwrap(), incoming, throttling).await;
+            began.elapsed()
+        };
+        let server = async { relay(&mut transfer::split(far, tag, tag), requests, throttled).await };
+        tokio::join!(biased; client(&disk, sender, receiver), server, node).2
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_transfer_that_has_failed_leaves_the_disk_without_trying_what_was_sent_ahead() {
+        let in_use = transfer(async |disk, mut sender, mut receiver| {
+            disk.begin_outage();
+            for _ in 0..16 {
+                let runs = vec![Run { offset: 0, data: vec![1; 512].into() }];
+                sender.send(&Request::Write { runs }).await.unwrap();
+            }
+            sender.close().await.unwrap();
+            assert!(receive(&mut receiver).await.is_err());
+            while let Ok(outcome) = receiver.receive::<Outcome>().await {
+                assert!(outcome.is_err());
+            }
+        });
+        assert_eq!(in_use.await.as_secs(), PATIENCE.as_secs());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_transfer_waits_for_the_disks_limits_however_long_they_take() {
+        transfer(async |disk, mut sender, mut receiver| {
+            disk.claim_throttled();
+            disk.hold(0..1);
+            sender.send(&READ).await.unwrap();
+            let release = async {
+                sleep(3 * IDLE_LIMIT).await;
+                disk.hold(0..0);
+            };
+            let (reply, ()) = tokio::join!(receive(&mut receiver), release);
+            assert!(matches!(reply, Ok(Reply::Data(_))), "{reply:?}");
+        })
+        .await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_interrupted_export_leaves_the_disk_without_waiting_for_its_limits() {
+        let in_use = transfer(async |disk, mut sender, _receiver| {
+            disk.claim_throttled();
+            disk.hold(0..1);
+            for _ in 0..17 {
+                sender.send(&READ).await.unwrap();
+            }
+            sleep(Duration::from_secs(3)).await;
+            sender.close().await.unwrap();
+            sleep(IDLE_LIMIT).await;
+            disk.hold(0..0);
+        });
+        assert_eq!(in_use.await.as_secs(), 3);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_still_gives_up_on_a_node_that_is_stuck_without_limits() {
+        transfer(async |disk, mut sender, mut receiver| {
+            disk.hold(0..1);
+            sender.send(&READ).await.unwrap();
+            assert!(timeout(2 * PATIENCE, receive(&mut receiver)).await.unwrap().is_err());
+            disk.hold(0..0);
+        })
+        .await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_client_loses_a_disk_that_is_throttled_for_others() {
+        let in_use = transfer(async |disk, _sender, _receiver| {
+            disk.claim_throttled();
+            sleep(3 * IDLE_LIMIT).await;
+        });
+        assert_eq!(in_use.await.as_secs(), IDLE_LIMIT.as_secs());
+    }
+}

@@ -1,0 +1,59 @@
+//! How a command fails: a sentence for the person, and an exit status for the script.
+
+use std::fmt::Display;
+use std::path::Path;
+
+use kelpie_http_api::ClientError;
+use kelpie_node_api::Refusal;
+
+pub type Result<T = ()> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    /// Nothing was changed.
+    #[error("{0}")]
+    Failed(String),
+    #[error("{0}")]
+    Usage(String),
+    /// Something was changed, or may have been, but the command did not finish.
+    #[error("{0}")]
+    Unfinished(String),
+}
+
+impl Error {
+    pub fn exit_code(&self) -> u8 {
+        match self {
+            Self::Client(error) if error.may_have_happened() => 3,
+            Self::Client(_) | Self::Failed(_) => 1,
+            Self::Usage(_) => 2,
+            Self::Unfinished(_) => 3,
+        }
+    }
+
+    pub fn failed(why: impl Display) -> Self {
+        Self::Failed(why.to_string())
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        Self::Client(refusal.into())
+    }
+}
+
+/// Says what was being attempted.
+pub trait Context<T>: Sized {
+    fn doing(self, action: impl Display) -> Result<T>;
+
+    fn on(self, action: &str, path: &Path) -> Result<T> {
+        self.doing(format_args!("{action} {}", path.display()))
+    }
+}
+
+impl<T, E: Display> Context<T> for std::result::Result<T, E> {
+    fn doing(self, action: impl Display) -> Result<T> {
+        self.map_err(|error| Error::Failed(format!("can't {action}: {error}")))
+    }
+}

@@ -1,0 +1,58 @@
+//! The one binary: a node, a local cluster of them, and the commands that manage a cluster.
+
+mod allocator;
+mod bench;
+mod cli;
+mod environment;
+mod error;
+mod local;
+mod manage;
+mod node;
+mod output;
+mod secret;
+mod signals;
+mod target;
+mod units;
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::cli::{Cli, Command};
+use crate::error::Result;
+
+fn main() -> ExitCode {
+    if std::env::args_os().next().is_some_and(|name| Path::new(&name).ends_with(kelpie_vhost::PROGRAM_NAME)) {
+        return kelpie_vhost::run_relay();
+    }
+    let cli = Cli::parse();
+    kelpie_os::raise_file_limit();
+    let is_node = matches!(cli.command, Command::Node(_));
+    let outcome = kelpie_os::run(|rt| run(rt, cli));
+    if is_node {
+        kelpie_os::prepare_to_exit();
+    }
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output::note(format_args!("kelpie: {error}"));
+            ExitCode::from(error.exit_code())
+        }
+    }
+}
+
+async fn run(rt: kelpie_env::Rt, Cli { target, output, command }: Cli) -> Result {
+    match command {
+        Command::Up(up) => local::up(up, output).await,
+        Command::Down(folder) => local::down(folder, output).await,
+        Command::Secret => secret::print(),
+        Command::DashboardKey => output::write(format_args!("{}\n", target.key()?.dashboard_key())),
+        Command::Node(flags) => node::run(rt, flags.settle(target)?).await,
+        Command::Manage(command) => command.run(&target, output).await,
+        Command::Bench(bench) => bench.run(output),
+        Command::Completions { shell } => cli::completions(shell),
+        Command::Man { dir } => cli::man(dir),
+        Command::Openapi => output::write(format_args!("{}\n", kelpie_http_api::openapi())),
+    }
+}

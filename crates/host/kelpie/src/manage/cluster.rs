@@ -1,0 +1,113 @@
+//! `kelpie cluster`: the last resorts, for when nodes or data are gone for good.
+
+use kelpie_http_api::{Client, LossPreview};
+use kelpie_node_api::{ClusterCommand, Health, Stakes, Status};
+use serde_json::json;
+
+use super::stakes;
+use crate::error::{Error, Result};
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Remove the nodes that don't answer and carry on, although saved writes may be lost
+    AcceptLoss {
+        /// The nodes that are gone for good; it is refused if any other is silent [default: those just previewed]
+        nodes: Vec<String>,
+        /// Really do it; otherwise only show what is at stake
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Let health be ok again although data is lost; `kelpie check` still shows the loss
+    DismissLoss,
+    /// With fewer than five voters, when `status` asks for it: say that the nodes it lists are the present members
+    ConfirmVoter,
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, output: Output) -> Result {
+        match self {
+            Self::AcceptLoss { nodes, yes } => accept_loss(client, nodes, yes, output).await,
+            Self::ConfirmVoter => {
+                client.administer(ClusterCommand::ConfirmVoter).await?;
+                output.done("The voters can agree on epochs.")
+            }
+            Self::DismissLoss => {
+                client.administer(ClusterCommand::DismissLoss).await?;
+                output.done("Health no longer counts lost data, until a check finds it again.")
+            }
+        }
+    }
+}
+
+/// The nodes that don't answer, and what giving them up would cost.
+///
+/// Their states say nothing of that: with a majority of the voters gone, no epoch can mark the dead as down, nor
+/// one that has returned as up.
+async fn silent_nodes(client: &Client, status: &Status) -> Result<(Vec<String>, Stakes)> {
+    let unheard = status.nodes.iter().filter(|node| !node.reporting);
+    let mut lost: Vec<_> = unheard.map(|node| node.name.clone()).collect();
+    let stakes = client.stakes(&lost).await?;
+    if stakes.answering.is_empty() {
+        return Ok((lost, stakes));
+    }
+    // A status doesn't ask the nodes that are out.
+    lost.retain(|name| !stakes.answering.contains(name));
+    let stakes = client.stakes(&lost).await?;
+    Ok((lost, stakes))
+}
+
+/// Silence can't tell a lost node from one that is restarting, so only the operator can say which these are.
+async fn was_previewed(client: &Client, silent: &LossPreview) -> Result<bool> {
+    let preview = client.loss_preview().await?.filter(|preview| preview.epoch == silent.epoch);
+    Ok(preview.map(|preview| preview.lost).unwrap_or_default() == silent.lost)
+}
+
+async fn accept_loss(client: &Client, named: Vec<String>, yes: bool, output: Output) -> Result {
+    let status = client.status().await?;
+    let is_bare = named.is_empty();
+    let (lost, stakes) = if is_bare {
+        silent_nodes(client, &status).await?
+    } else {
+        let stakes = client.stakes(&named).await?;
+        (named, stakes)
+    };
+    // Nodes that came back with empty folders are up, yet what they had is gone.
+    if lost.is_empty() && status.health == Health::Ok {
+        return Err(Error::failed("no node is known to be missing, so there is no loss to accept"));
+    }
+    let mut lines = vec![match lost.is_empty() {
+        true => "No node is missing. Whatever none of them has would be given up for good.".into(),
+        false => format!("These nodes would be given up for good: {}.", lost.join(", ")),
+    }];
+    lines.extend(stakes::describe(&stakes));
+    // This also knows of keepers that answer, but can't be trusted.
+    if !status.stranded.is_empty() {
+        lines.push("These are stopped, and would go on from what is left of their logs:".into());
+        lines.extend(status.stranded.iter().map(|log| format!("  - {log}")));
+    } else if !stakes.risks_data() {
+        lines.push("No disk is known to lose anything.".into());
+    }
+    let shown = LossPreview { epoch: status.epoch, lost: lost.iter().cloned().collect() };
+    let is_confirmed = yes && (!is_bare || was_previewed(client, &shown).await?);
+    let report =
+        stakes::report(&stakes, json!({"done": is_confirmed, "lost": lost, "stranded": status.stranded}));
+    if !is_confirmed {
+        output.show(&report, |_| lines.join("\n"))?;
+        // A refusal is no preview, or a script that repeats the command would confirm what nobody has read.
+        let why = if yes {
+            ", since without names `--yes` takes only what this node has just previewed"
+        } else {
+            client.note_loss_preview(&shown).await?;
+            ""
+        };
+        let names: String = lost.iter().map(|name| format!("{name} ")).collect();
+        let advice = format!(
+            "If any of those nodes can be started, do that instead; if not, run `kelpie cluster accept-loss {names}--yes`"
+        );
+        return Err(Error::failed(format!("nothing was done{why}. {advice}")));
+    }
+    client.administer(ClusterCommand::AcceptLoss { lost }).await?;
+    lines.push("Done. Run `kelpie check`, and have the guests check their filesystems.".into());
+    output.show_changed(&report, |_| lines.join("\n"))
+}

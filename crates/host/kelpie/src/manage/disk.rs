@@ -1,0 +1,239 @@
+//! `kelpie disk`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use kelpie_http_api::Client;
+use kelpie_node_api::{DiskCommand, DiskDetails, DiskSummary, NodeState, NodeStatus, Parent, check_size};
+use kelpie_types::COPIES;
+
+use super::removed::Cache;
+use super::snapshot::SnapshotName;
+use super::transfer::{Reading, export, import};
+use super::{limit, reserve, tree};
+use crate::error::{Error, Result};
+use crate::output::{Output, bytes_bar, headed, table};
+use crate::units::{Size, date};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make an empty disk; it takes space only where it is written
+    Create {
+        name: String,
+        /// A multiple of 512 bytes, such as 10G
+        #[arg(long)]
+        size: Size,
+        #[command(flatten)]
+        cache: Cache,
+    },
+    /// List every disk
+    #[command(visible_alias = "ls")]
+    List,
+    /// Show one disk in detail
+    Show { name: String },
+    /// Show which nodes hold a byte of a disk, and which keep its log
+    Locate {
+        name: String,
+        #[arg(long, value_name = "BYTES", default_value = "0")]
+        offset: Size,
+    },
+    /// Print a new NBD URL for a tool; it ends once anybody else has had the disk
+    Url {
+        #[arg(value_name = "NAME[@SNAP]")]
+        name: String,
+        /// The node that is to serve it [default: the one that is asked]
+        #[arg(long)]
+        node: Option<String>,
+    },
+    /// Reserve a disk for one VM, and print the secret export name under which the VM opens it
+    Attach(reserve::Attach),
+    /// Give a second node a part in a reservation, for a live migration, and print that node's export
+    Migrate(reserve::Migrate),
+    /// End one node's part in a reservation, and the reservation with its last part
+    Detach(reserve::Detach),
+    /// Grow a disk, even while it is in use
+    Resize {
+        name: String,
+        #[arg(long)]
+        size: Size,
+    },
+    /// Delete a disk; clones of its snapshots are unharmed
+    #[command(visible_alias = "rm")]
+    Delete {
+        name: String,
+        /// Delete its snapshots too
+        #[arg(long)]
+        with_snapshots: bool,
+        /// Your word that no VM has it, if it is stopped and `disk list` says that it is unconfirmed
+        #[arg(long)]
+        force: bool,
+    },
+    /// Make a disk that starts as a snapshot, and shares its data
+    Clone {
+        #[arg(value_name = "NAME@SNAP")]
+        from: SnapshotName,
+        new: String,
+        #[command(flatten)]
+        cache: Cache,
+    },
+    /// Give a clone its own copy of all that it shares
+    Flatten { name: String },
+    /// Show which disks were cloned from which snapshots
+    Tree {
+        /// Only this disk and its descendants
+        name: Option<String>,
+    },
+    /// Make a disk from an image, a block device, or - for stdin
+    Import {
+        file: PathBuf,
+        name: String,
+        #[arg(long, default_value = "auto")]
+        format: Reading,
+        #[command(flatten)]
+        cache: Cache,
+    },
+    /// Copy a disk or snapshot to a sparse raw image, a device, or - for stdout
+    Export {
+        #[arg(value_name = "NAME[@SNAP]")]
+        name: String,
+        file: PathBuf,
+    },
+    /// Show or change the caps on a disk's traffic, even while it is in use
+    Limit {
+        name: String,
+        #[command(flatten)]
+        change: limit::Change,
+    },
+}
+
+impl Command {
+    pub async fn run(self, client: &Client, output: Output) -> Result {
+        match self {
+            Self::Create { name, size, cache: _ } => {
+                check_size(size.0)?;
+                client.change(&name, DiskCommand::Create { size: size.0 }).await?;
+                output.done(format!("Created {name}, {size}."))
+            }
+            Self::List => output.show(&client.disks().await?, |disks| list(disks)),
+            Self::Show { name } => output.show(&client.disk(&name).await?, show),
+            Self::Locate { name, offset } => output.show(&client.locate(&name, offset.0).await?, |place| {
+                format!(
+                    "Holders      {}\nLog keepers  {}",
+                    place.holders.join(" "),
+                    place.log_keepers.join(" ")
+                )
+            }),
+            Self::Url { name, node } => {
+                output.show(&client.url(&name, node.as_deref()).await?, |given| given.url.clone())
+            }
+            Self::Attach(attach) => attach.run(client, output).await,
+            Self::Migrate(migrate) => migrate.run(client, output).await,
+            Self::Detach(detach) => detach.run(client, output).await,
+            Self::Resize { name, size } => {
+                check_size(size.0)?;
+                client.change(&name, DiskCommand::Resize { size: size.0 }).await?;
+                output.done(format!("{name} is now {size}."))
+            }
+            Self::Delete { name, with_snapshots, force } => {
+                let delete = if force {
+                    DiskCommand::ForceDelete { with_snapshots }
+                } else {
+                    DiskCommand::Delete { with_snapshots }
+                };
+                client.change(&name, delete).await?;
+                output.done(format!("Deleted {name}."))
+            }
+            Self::Clone { from, new, cache: _ } => {
+                let (parent, snapshot) = from.checked()?;
+                client.change(&new, DiskCommand::Clone { parent, snapshot }).await?;
+                output.done(format!("Cloned {from} to {new}."))
+            }
+            Self::Flatten { name } => {
+                flatten(client, &name).await?;
+                output.done(format!("{name} shares nothing with a parent."))
+            }
+            Self::Tree { name } => tree::run(client, name, output).await,
+            Self::Import { file, name, format, cache: _ } => {
+                import::run(client, &file, &name, format, output).await
+            }
+            Self::Export { name, file } => export::run(client, &name, &file, output).await,
+            Self::Limit { name, change } => limit::run(client, &name, change, output).await,
+        }
+    }
+}
+
+pub async fn flatten(client: &Client, name: &str) -> Result {
+    let mut disk = client.disk(name).await?;
+    let total = disk.shared;
+    let bar = bytes_bar("Flattening", total);
+    let unfinished =
+        |error: Error| Error::Unfinished(format!("{error}\nFlattening was begun, and is safe to repeat."));
+    let mut has_begun = false;
+    while disk.parent.is_some() {
+        // At every step, since others take room too, and nodes that share a drive each report all of its room.
+        let step = async {
+            check_room(&client.status().await?.nodes, disk.shared)?;
+            Ok(client.change(name, DiskCommand::Flatten).await?)
+        };
+        step.await.map_err(|error| if has_begun { unfinished(error) } else { error })?;
+        has_begun = true;
+        disk = client.disk(name).await.map_err(|error| unfinished(error.into()))?;
+        bar.set_position(total.saturating_sub(disk.shared));
+    }
+    Ok(())
+}
+
+/// A flatten frees nothing until its end, so one that can't end would leave the drives full for every guest.
+fn check_room(nodes: &[NodeStatus], bytes: u64) -> Result {
+    let mut free_by_host = BTreeMap::<&str, u64>::new();
+    for node in nodes.iter().filter(|node| node.state != NodeState::Out && !node.draining) {
+        *free_by_host.entry(&node.host).or_default() += if node.reporting { node.free_bytes } else { bytes };
+    }
+    // No host takes more than one of the copies.
+    let room = free_by_host.values().map(|&free| free.min(bytes)).sum::<u64>() / COPIES as u64;
+    if room < bytes {
+        let (bytes, room) = (Size(bytes), Size(room));
+        return Err(Error::failed(format!(
+            "{bytes} is to be copied, and the drives have room for {room}; make room"
+        )));
+    }
+    Ok(())
+}
+
+fn list(disks: &[DiskSummary]) -> String {
+    if disks.is_empty() {
+        return "No disks yet. Make one with `kelpie disk create NAME --size 10G`.".into();
+    }
+    let row = |disk: &DiskSummary| {
+        [
+            disk.name.clone(),
+            Size(disk.size).to_string(),
+            parent(&disk.parent),
+            match (disk.reserved_at.join(","), disk.unconfirmed) {
+                (nodes, true) => format!("{nodes} (unconfirmed)").trim().into(),
+                (nodes, false) if nodes.is_empty() => "-".into(),
+                (nodes, false) => nodes,
+            },
+            date(disk.created),
+        ]
+    };
+    headed(["NAME", "SIZE", "PARENT", "RESERVED", "CREATED"], disks.iter().map(row))
+}
+
+fn show(disk: &DiskDetails) -> String {
+    let rows = [
+        ("Name", disk.name.clone()),
+        ("Size", format!("{} ({} bytes)", Size(disk.size), disk.size)),
+        ("Allocated", format!("{}, of which {} is shared", Size(disk.allocated), Size(disk.shared))),
+        ("Attached to", disk.attached_to.clone().unwrap_or("-".into())),
+        ("Reserved at", disk.reservation.as_ref().map_or("-".into(), reserve::describe)),
+        ("Parent", parent(&disk.parent)),
+        ("Snapshots", disk.snapshots.to_string()),
+        ("Limits", limit::describe(&disk.limits)),
+    ];
+    table(rows.into_iter().map(|(label, value)| [label.into(), value]))
+}
+
+fn parent(parent: &Option<Parent>) -> String {
+    parent.as_ref().map_or("-".into(), |parent| format!("{}@{}", parent.disk, parent.snapshot))
+}

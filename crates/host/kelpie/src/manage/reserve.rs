@@ -1,0 +1,135 @@
+//! `kelpie disk attach`, `migrate` and `detach`.
+
+use kelpie_http_api::Client;
+use kelpie_node_api::{
+    Grant, GuestSocket, OutagePolicy, Protocol, RelayFault, ReservationCommand, ReservationInfo, ReservedNode,
+};
+
+use crate::error::{Error, Result};
+use crate::output::{Output, note};
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Outage {
+    /// A request that can't be served fails after 25 seconds
+    Fail,
+    /// It waits for as long as it takes
+    Wait,
+}
+
+#[derive(clap::Args)]
+struct Socket {
+    /// Also serve this reservation over NBD at this Unix socket on the node
+    #[arg(long, value_name = "PATH", conflicts_with = "vhost")]
+    socket: Option<String>,
+    /// Also serve this reservation over vhost-user at this Unix socket on the node
+    #[arg(long, value_name = "PATH")]
+    vhost: Option<String>,
+}
+
+impl Socket {
+    fn chosen(self) -> Option<GuestSocket> {
+        let nbd = self.socket.map(|path| GuestSocket { protocol: Protocol::Nbd, path });
+        nbd.or(self.vhost.map(|path| GuestSocket { protocol: Protocol::Vhost, path }))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Attach {
+    name: String,
+    /// The node that the VM will connect to
+    #[arg(long)]
+    node: String,
+    /// Who the VM is, such as its UUID; repeating the command with it gives the same export
+    #[arg(long, value_name = "ID")]
+    owner: Option<String>,
+    #[command(flatten)]
+    socket: Socket,
+    /// End any earlier reservation or client
+    #[arg(long)]
+    force: bool,
+    /// What becomes of a request that can't be served [default: as last given for this disk, or fail]
+    #[arg(long)]
+    outage: Option<Outage>,
+}
+
+#[derive(clap::Args)]
+pub struct Migrate {
+    name: String,
+    /// The node that the VM is moving to
+    #[arg(long, value_name = "NODE")]
+    to: String,
+    #[command(flatten)]
+    socket: Socket,
+    #[command(flatten)]
+    force: super::removed::MigrateForce,
+}
+
+#[derive(clap::Args)]
+pub struct Detach {
+    name: String,
+    /// The node whose part ends
+    #[arg(long)]
+    node: String,
+    /// Even if the node has a client on the disk, or doesn't answer
+    #[arg(long)]
+    force: bool,
+}
+
+impl Attach {
+    pub async fn run(self, client: &Client, output: Output) -> Result {
+        let Self { name, node, owner, socket, force, outage } = self;
+        let outage = outage.map(|outage| match outage {
+            Outage::Fail => OutagePolicy::Fail,
+            Outage::Wait => OutagePolicy::Wait,
+        });
+        let command = ReservationCommand::Attach { node, owner, socket: socket.chosen(), outage, force };
+        show_grant(&name, client.reserve(&name, command).await?, output)
+    }
+}
+
+impl Migrate {
+    pub async fn run(self, client: &Client, output: Output) -> Result {
+        let command = ReservationCommand::Migrate { to: self.to, socket: self.socket.chosen() };
+        show_grant(&self.name, client.reserve(&self.name, command).await?, output)
+    }
+}
+
+impl Detach {
+    pub async fn run(self, client: &Client, output: Output) -> Result {
+        let Self { name, node, force } = self;
+        client.reserve(&name, ReservationCommand::Detach { node: node.clone(), force }).await?;
+        output.done(format!("{name} is not reserved at {node}."))
+    }
+}
+
+/// For people, only the export goes to stdout, so that a shell can capture it.
+fn show_grant(name: &str, grant: Option<Grant>, output: Output) -> Result {
+    let grant =
+        grant.ok_or_else(|| Error::Unfinished("the node named no export; repeat the command".into()))?;
+    if !output.json {
+        note(format!("{name} is reserved at {}.", describe(&grant.reservation)));
+    }
+    output.show_changed(&grant, |grant| grant.export.clone())
+}
+
+pub fn describe(reservation: &ReservationInfo) -> String {
+    let mut text = reservation.nodes.iter().map(describe_part).collect::<Vec<_>>().join(", migrating to ");
+    if let Some(owner) = &reservation.owner {
+        text += &format!(", for {owner}");
+    }
+    if reservation.outage == OutagePolicy::Wait {
+        text += "; requests wait out an outage";
+    }
+    text
+}
+
+fn describe_part(part: &ReservedNode) -> String {
+    let fault = part.relay_fault.map(|fault| match fault {
+        RelayFault::Died => "its relay has died, so the VM hangs: destroy it and boot it",
+        RelayFault::Stale => "the VM was restored over newer data, and gets only errors: boot it again",
+    });
+    let path = part.socket.as_ref().map(|socket| socket.path.as_str());
+    let notes: Vec<_> =
+        [path, part.is_ended.then_some("its export has ended"), fault].into_iter().flatten().collect();
+    if notes.is_empty() { part.node.clone() } else { format!("{} ({})", part.node, notes.join("; ")) }
+}

@@ -1,0 +1,48 @@
+//! The node as its front ends see it, from before it has joined its cluster.
+//!
+//! A node that starts on an empty folder in an outage can't join until that is over. Its guests must
+//! still be greeted, so that their requests are timed like any others.
+
+use std::rc::Rc;
+
+use kelpie_node::{Handle, Node};
+use kelpie_node_api::{Error, Exports, PATIENCE, Relay, RelayFault, VolumeInfo};
+use tokio::sync::SetOnce;
+
+#[derive(Default)]
+pub struct Joining(SetOnce<Rc<Node>>);
+
+impl Joining {
+    pub fn finish(&self, node: Rc<Node>) {
+        assert!(self.0.set(node).is_ok(), "a node joins once");
+    }
+
+    /// Unless it has yet to join.
+    pub fn node(&self) -> Option<&Rc<Node>> {
+        self.0.get()
+    }
+
+    async fn joined(&self) -> Result<&Rc<Node>, Error> {
+        tokio::time::timeout(PATIENCE, self.0.wait()).await.map_err(|_| Error::Unavailable)
+    }
+}
+
+impl Exports for Joining {
+    type Volume = Handle;
+
+    async fn describe(&self, export: &str) -> Result<VolumeInfo, Error> {
+        self.joined().await?.describe(export).await
+    }
+
+    async fn open(&self, export: &str) -> Result<Handle, Error> {
+        self.joined().await?.open(export).await
+    }
+
+    async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<Handle, Error> {
+        self.joined().await?.open_for_relay(export, relay).await
+    }
+
+    async fn report_relay(&self, export: &str, relay: u64, fault: RelayFault) -> Result<(), Error> {
+        self.joined().await?.report_relay(export, relay, fault).await
+    }
+}

@@ -1,0 +1,205 @@
+//! `kelpie node`: joins the protocols to this machine's sockets, files and signals.
+//!
+//! A node's life: settle its `settings`, take its `claims`, open its folder, serve while `joining` the cluster and after, save, and stop.
+
+mod address;
+mod claims;
+mod joining;
+mod logging;
+mod settings;
+mod sockets;
+mod systemd;
+
+use std::os::unix::process::CommandExt;
+use std::pin::pin;
+use std::process::Command;
+use std::rc::Rc;
+
+use futures::FutureExt;
+use futures::future::try_join_all;
+use kelpie_env::{Env, Rt};
+use kelpie_node::{Config, DrivesConfig, Node};
+use kelpie_os::{Destination, HolderThread, PeerNetwork, RunDirectory};
+use tokio::signal::unix::{SignalKind, signal};
+
+pub use settings::{Flags, VHOST_DIR_HAS_GONE, drive_name};
+
+use self::claims::{Claims, FrontEnds};
+use self::joining::Joining;
+use self::settings::Settings;
+use self::sockets::Sockets;
+use crate::error::{Context, Result};
+use crate::secret::api_key;
+use crate::signals::stop_request;
+
+/// How a node is asked to stop serving.
+#[derive(PartialEq, Eq)]
+enum Ending {
+    /// SIGTERM, SIGINT, removal or replacement: dismiss the clients, save their writes, close the API, and exit.
+    Stop,
+    /// SIGUSR1: the same, but answer peers until told to stop. That lets a whole cluster stop safely.
+    Retire,
+    /// Removal or replacement of a node that is to rejoin: the same as a stop, and then start again.
+    Rejoin,
+}
+
+pub async fn run(rt: Rt, settings: Settings) -> Result {
+    let mut stop = pin!(stop_request()?);
+    let mut retire = signal(SignalKind::user_defined1()).doing("catch SIGUSR1")?;
+    let mut ending = Box::pin(async {
+        tokio::select! {
+            () = &mut stop => Ending::Stop,
+            _ = retire.recv() => Ending::Retire,
+        }
+    });
+    logging::start(settings.log_format)?;
+    kelpie_os::set_bounds(crate::environment::bounds()?);
+    if let Some(timeout) = crate::environment::watchdog_timeout()? {
+        rt.spawn(systemd::feed_watchdog(timeout));
+    }
+    kelpie_os::shorten_time_slice();
+    rt.spawn(crate::allocator::tend(rt.clone(), settings.cache_size));
+
+    let Claims { secret, folder, peers, heartbeats: socket, api, front_ends, socket_directories } =
+        Claims::take(&rt, &settings)?;
+    let (api, calls) =
+        kelpie_http_api::Server::start(api, api_key(&secret), &settings.name).doing("start the API")?;
+    let version = env!("CARGO_PKG_VERSION");
+    tracing::info!(name = settings.name, address = settings.advertise, version, "starting");
+
+    let run_dir = Rc::new(RunDirectory::open(&settings.run_dir, &settings.data));
+    let network = PeerNetwork::new(rt.clone(), &secret);
+    let holder_thread = HolderThread::new(network.clone(), folder.clone());
+    let env =
+        Env { rt: rt.clone(), network: network.clone(), folder, run_dir, threads: holder_thread.clone() };
+    let opened = async {
+        if settings.rejoin {
+            Node::prepare_to_rejoin(&env, &config(&settings, &front_ends))
+                .await
+                .on("rejoin with", &settings.data)?;
+        }
+        Node::open(env, config(&settings, &front_ends)).await.on("start on", &settings.data)
+    };
+    let (opening, heartbeats) = tokio::select! {
+        opened = opened => opened?,
+        _ = &mut ending => return Ok(()),
+    };
+    let beat = move || kelpie_os::run(|rt| heartbeats.run(rt.clone(), socket.start(rt)));
+    std::thread::Builder::new().name("heartbeats".into()).spawn(beat).doing("start a thread")?;
+    peers.serve(&secret, Destination::new(&rt, opening.service()), holder_thread.destination());
+
+    // Guests are let in only now, or the time limits of their requests would run during a slow start.
+    let exports = Rc::new(Joining::default());
+    let nbd = kelpie_nbd::Server::new(exports.clone(), front_ends.nbd_options.clone());
+    // Before systemd is told, since it then starts the VMs that need these sockets.
+    let sockets = Sockets::start(&settings, socket_directories, exports.clone(), nbd.clone());
+    if let Err(error) = systemd::notify_ready() {
+        tracing::warn!(%error, "cannot tell systemd that the node has started");
+    }
+
+    let joining = async {
+        let node = match opening.join().await {
+            // It is already running under its old identity.
+            Err(error) if error.calls_for_restart(settings.rejoin) => return start_again(),
+            outcome => outcome.doing("join the cluster")?,
+        };
+        exports.finish(node.clone());
+        node.serve_sockets(sockets.clone()).await;
+        rt.spawn(node.clone().watch_event_loop());
+        let caller = node.clone();
+        rt.spawn(network.keep_connected(move || caller.peers_of_guests()));
+        rt.spawn(calls.serve(node.clone()));
+        tracing::info!(api = %settings.api, "serving");
+        tokio::select! {
+            // It may only now hear of a removal from before its start, if the first to answer it knew no better.
+            // A node that answers is removed only once it is empty, and that one is meant to stop.
+            reason = node.until_former() => match reason.calls_for_restart(settings.rejoin && node.has_contents().await) {
+                true => Ok(Ending::Rejoin),
+                false => Ok(Ending::Stop),
+            },
+            () = node.until_abandoned() => start_again(),
+        }
+    };
+    // A node that is told to stop gives up joining, and so has nothing to save.
+    let ending = async {
+        tokio::select! {
+            outcome = joining => outcome,
+            ending = ending => Ok(ending),
+        }
+    };
+    let (ending, dismissed) = serve_guests(&exports, &nbd, &sockets, front_ends, ending).await?;
+    let Some(node) = exports.node() else { return dismissed };
+    node.shutdown().await;
+    // `kelpie down` takes a closed API to mean that the node has handed its logs over.
+    drop(api);
+    if ending == Ending::Retire {
+        stop.await;
+    } else if ending == Ending::Rejoin && stop.now_or_never().is_none() {
+        if let Err(error) = dismissed {
+            tracing::error!("{error}");
+        }
+        return start_again();
+    }
+    dismissed
+}
+
+/// Serves until `ending` or a failure, and then dismisses every guest. Also returns how that went, since the node
+/// must hand its logs over either way.
+async fn serve_guests(
+    node: &Rc<Joining>,
+    nbd: &Rc<kelpie_nbd::Server<Joining>>,
+    sockets: &Sockets,
+    FrontEnds { nbd: listeners, .. }: FrontEnds,
+    ending: impl Future<Output = Result<Ending>>,
+) -> Result<(Ending, Result)> {
+    let failure = async {
+        try_join_all(listeners.into_iter().map(|listener| nbd.serve(listener))).await.doing("serve disks")?;
+        std::future::pending().await
+    };
+    let (ending, served) = tokio::select! {
+        failure = failure => (Ending::Stop, failure),
+        ending = ending => (ending?, Ok(())),
+    };
+
+    tracing::info!("stopping, once the requests under way are answered");
+    if let Some(node) = node.node() {
+        node.lift_limits();
+    }
+    tokio::join!(sockets.stop(), nbd.stop());
+    Ok((ending, served))
+}
+
+/// Replaces this process by a new one with the same id and command line. It returns only if that fails.
+fn start_again<T>() -> Result<T> {
+    let program = std::env::current_exe().doing("find this program")?;
+    Err(Command::new(program).args(std::env::args_os().skip(1)).exec()).doing("start again")
+}
+
+fn config(settings: &Settings, front_ends: &FrontEnds) -> Config {
+    let endpoints: Vec<_> = front_ends.nbd.iter().map(|listener| listener.endpoint().clone()).collect();
+    let (host, _port) = settings.advertise.rsplit_once(':').expect("an address is HOST:PORT");
+    let membership = kelpie_membership::Config {
+        name: settings.name.clone(),
+        address: settings.advertise.as_str().into(),
+        nbd_addresses: settings.nbd.iter().chain(&settings.vm_nbd).map(ToString::to_string).collect(),
+        host: settings.host.clone(),
+        rack: settings.rack.clone(),
+        weight: settings.weight,
+        join: settings.join.iter().map(|address| address.as_str().into()).collect(),
+        bootstrap: settings.bootstrap,
+        repair_after: settings.repair_after,
+    };
+    Config {
+        membership,
+        drives: DrivesConfig {
+            data_path: settings.data_path.clone(),
+            paths: settings.drives.clone(),
+            repair_after: settings.repair_after,
+        },
+        cache_size: settings.cache_size,
+        staging: settings.staging,
+        slow_request: settings.slow_request,
+        scrub_period: settings.scrub_period,
+        url_template: kelpie_nbd::url_template(&endpoints, host, settings.nbd_tls_psk.is_some()),
+    }
+}

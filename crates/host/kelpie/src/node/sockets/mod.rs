@@ -1,0 +1,242 @@
+//! The Unix sockets that each serve one reservation, for `disk attach --socket` and `--vhost`.
+//!
+//! The node says which there should be, through [`Listeners`]. `directories` says where they may be, and
+//! `socket` runs one. A vhost-user client is passed on to one of the `relays`.
+//! Each has a `note` beside it, so that it is back before the node has joined its
+//! cluster, and so that a replaced VM's `process` can't come back through it.
+
+mod directories;
+mod note;
+mod process;
+mod relays;
+mod socket;
+#[cfg(test)]
+mod tests;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::rc::Rc;
+
+use kelpie_node_api::{GuestSocket, Listeners, Listening, OutagePolicy, is_snapshot};
+use kelpie_vhost::Launcher;
+use tokio::sync::watch;
+use tracing::{info, warn};
+
+pub use self::directories::Directories;
+use self::note::{Note, Service};
+use self::socket::{Servers, Socket};
+use super::joining::Joining;
+use super::settings::Settings;
+
+/// It is still this release after an upgrade has replaced the file.
+const OWN_PROGRAM: &str = "/proc/self/exe";
+
+#[derive(Debug, thiserror::Error)]
+enum SocketError {
+    #[error("the path must be absolute, with no `..`")]
+    NotPlain,
+    #[error("the node doesn't serve from that directory; see its --socket-dir")]
+    Outside,
+    #[error("the path is too long for a socket")]
+    TooLong,
+    #[error("there is a file there that isn't a socket")]
+    NotASocket,
+    #[error("something is listening there already")]
+    InUse,
+    #[error("it is a socket of node {0}")]
+    OtherNode(String),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+pub struct Sockets {
+    node_name: String,
+    directories: Directories,
+    servers: Rc<Servers>,
+    /// By real path. One that has been closed stays for as long as it has connections.
+    by_path: RefCell<BTreeMap<PathBuf, Rc<Socket>>>,
+}
+
+impl Sockets {
+    /// Listens again wherever this node's last process did.
+    pub fn start(
+        settings: &Settings,
+        directories: Directories,
+        exports: Rc<Joining>,
+        nbd: Rc<kelpie_nbd::Server<Joining>>,
+    ) -> Rc<Self> {
+        let launcher =
+            settings.relay_service.clone().map_or(Launcher::Program(OWN_PROGRAM.into()), Launcher::Service);
+        let servers = Rc::new(Servers {
+            exports,
+            nbd,
+            launcher,
+            old_serials: RefCell::default(),
+            stopping: watch::Sender::new(false),
+        });
+        let sockets =
+            Self { node_name: settings.name.clone(), directories, servers, by_path: RefCell::default() };
+        let sockets = Rc::new(sockets);
+        for path in sockets.directories.noted_sockets() {
+            if let Err(cause) = sockets.recover(&path) {
+                warn!(path = %path.display(), %cause, "cannot serve a VM's socket");
+            }
+        }
+        sockets
+    }
+
+    fn recover(&self, path: &Path) -> Result<(), SocketError> {
+        let Some(note) = Note::load(path)?.filter(|note| note.node == self.node_name) else { return Ok(()) };
+        let socket = self.at(path)?;
+        socket.find_relays(&self.servers);
+        let Some(service) = note.service else { return Ok(socket.close()?) };
+        // No log knows of a snapshot's socket, so the note is the last word on that.
+        let is_confirmed = is_snapshot(&service.disk);
+        socket.listen(service, &self.servers)?;
+        if is_confirmed {
+            socket.confirm();
+        }
+        Ok(())
+    }
+
+    fn at(&self, path: &Path) -> Result<Rc<Socket>, SocketError> {
+        let mut by_path = self.by_path.borrow_mut();
+        by_path.retain(|_, socket| Rc::strong_count(socket) > 1);
+        if let Some(socket) = by_path.get(path) {
+            return Ok(socket.clone());
+        }
+        let note = Note::load(path)?.unwrap_or_else(|| Note::new(&self.node_name));
+        if note.node != self.node_name && note.service.is_some() {
+            return Err(SocketError::OtherNode(note.node));
+        }
+        let socket = Socket::new(path, Note { node: self.node_name.clone(), service: None, ..note });
+        Ok(by_path.entry(path.into()).or_insert(socket).clone())
+    }
+
+    fn try_check(&self, wanted: &GuestSocket) -> Result<(), SocketError> {
+        self.at(&self.directories.resolve(Path::new(&wanted.path))?)?.check_free()
+    }
+
+    fn try_open(&self, service: Service) -> Result<(), SocketError> {
+        let socket = self.at(&self.directories.resolve(Path::new(&service.socket.path))?)?;
+        if socket.service().is_some() && socket.is_confirmed() {
+            return Err(SocketError::InUse);
+        }
+        let is_only_noted = is_snapshot(&service.disk);
+        socket.listen(service, &self.servers)?;
+        socket.confirm();
+        if is_only_noted {
+            note::sync_soon(&socket.path);
+        }
+        Ok(())
+    }
+
+    /// A note is written before its socket serves anybody, so it is newer than a folder that was restored.
+    fn try_expect(&self, service: Service) -> Result<(), SocketError> {
+        let socket = self.at(&self.directories.resolve(Path::new(&service.socket.path))?)?;
+        let has_export = |other: &Rc<Socket>| other.service().is_some_and(|it| it.export == service.export);
+        let is_noted = socket.service().is_some() || self.by_path.borrow().values().any(has_export);
+        if is_noted { Ok(()) } else { socket.listen(service, &self.servers) }
+    }
+
+    fn close_where(&self, is_unwanted: impl Fn(&Service) -> bool) {
+        for socket in self.by_path.borrow().values() {
+            let Some(Service { disk, socket: GuestSocket { path, .. }, .. }) =
+                socket.service().filter(&is_unwanted)
+            else {
+                continue;
+            };
+            match socket.close() {
+                Ok(()) => info!(disk, path, "closed a VM's socket"),
+                Err(cause) => warn!(disk, path, %cause, "cannot remove a VM's socket"),
+            }
+        }
+    }
+
+    /// Takes no more clients from the moment that it is called. The future ends when no relay has a link.
+    /// The sockets' files stay, for the next process.
+    pub fn stop(&self) -> impl Future<Output = ()> {
+        self.servers.stopping.send_replace(true);
+        self.servers.stopping.closed()
+    }
+}
+
+impl Listeners for Sockets {
+    fn check(&self, socket: &GuestSocket) -> Result<(), String> {
+        self.try_check(socket).map_err(|cause| format!("{}: {cause}", socket.path))
+    }
+
+    fn open(
+        &self,
+        socket: &GuestSocket,
+        disk: &str,
+        export: &str,
+        outage: OutagePolicy,
+    ) -> Result<(), String> {
+        let service = Service { socket: socket.clone(), disk: disk.into(), export: export.into(), outage };
+        self.try_open(service).map_err(|cause| format!("{}: {cause}", socket.path))?;
+        info!(disk, path = socket.path, "serving a VM's socket");
+        Ok(())
+    }
+
+    fn expect(
+        &self,
+        socket: &GuestSocket,
+        disk: &str,
+        export: &str,
+        outage: OutagePolicy,
+    ) -> Result<(), String> {
+        let service = Service { socket: socket.clone(), disk: disk.into(), export: export.into(), outage };
+        self.try_expect(service).map_err(|cause| format!("{}: {cause}", socket.path))
+    }
+
+    fn listening(&self) -> Vec<Listening> {
+        let describe = |socket: &Rc<Socket>| {
+            let Service { socket: at, disk, export, .. } = socket.service()?;
+            Some(Listening { has_client: socket.has_client(&export), socket: at, disk, export })
+        };
+        self.by_path.borrow().values().filter_map(describe).collect()
+    }
+
+    fn expected(&self) -> Vec<(GuestSocket, String)> {
+        let by_path = self.by_path.borrow();
+        let services = by_path.values().filter(|it| !it.is_confirmed()).filter_map(|it| it.service());
+        services.map(|service| (service.socket, service.export)).collect()
+    }
+
+    fn expected_at(&self, socket: &GuestSocket) -> Option<(GuestSocket, String)> {
+        let path = self.directories.resolve(Path::new(&socket.path)).ok()?;
+        let service = self.by_path.borrow().get(&path).filter(|it| !it.is_confirmed())?.service()?;
+        Some((service.socket, service.export))
+    }
+
+    fn is_same_path(&self, one: &GuestSocket, other: &GuestSocket) -> bool {
+        let (one, other) = (Path::new(&one.path), Path::new(&other.path));
+        let real = |path| self.directories.resolve(path).ok();
+        let has_same_name = one.file_name() == other.file_name();
+        one == other || (has_same_name && real(one).is_some_and(|path| Some(path) == real(other)))
+    }
+
+    fn renew(&self, socket: &GuestSocket) -> Result<(), String> {
+        let found = self.directories.resolve(Path::new(&socket.path)).and_then(|path| self.at(&path));
+        let renewed = found.and_then(|found| Ok(found.renew(&self.servers)?));
+        renewed.map_err(|cause| format!("{}: {cause}", socket.path))
+    }
+
+    fn has_qemu(&self, export: &str) -> bool {
+        self.by_path.borrow().values().any(|socket| socket.has_qemu(export))
+    }
+
+    fn close(&self, socket: &GuestSocket, export: &str) {
+        self.close_where(|service| service.socket == *socket && service.export == export);
+    }
+
+    fn release(&self, socket: &GuestSocket, export: &str) {
+        let found = self.directories.resolve(Path::new(&socket.path)).and_then(|path| self.at(&path));
+        if let Err(cause) = found.and_then(|found| Ok(found.release(export)?)) {
+            warn!(path = socket.path, %cause, "cannot note that a VM has given up its socket");
+        }
+    }
+}

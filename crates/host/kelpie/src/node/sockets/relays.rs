@@ -1,0 +1,74 @@
+//! Passing a vhost-user client on to a relay, and serving that for as long as this process runs.
+
+use kelpie_event_loop::GuardedStream;
+use kelpie_nbd::Departure;
+use kelpie_node::Handle;
+use kelpie_node_api::{ReservedExport, Volume, is_snapshot};
+use kelpie_vhost::{RelaySocket, Serial, Served, attend, serial_number};
+use tracing::error;
+
+use super::note::{NotedRelay, Service};
+use super::process::Process;
+use super::socket::{Servers, Socket};
+
+impl Socket {
+    /// Starts the relay for a new `client`. Without one, it is running already.
+    pub async fn serve_relay(
+        &self,
+        NotedRelay { id, service }: &NotedRelay,
+        client: Option<GuardedStream>,
+        connection: u64,
+        servers: &Servers,
+    ) {
+        let Service { disk, export, .. } = service;
+        let relay = RelaySocket::new(&self.path, *id);
+        let mut stopping = servers.stopping.subscribe();
+        let qemu = match client {
+            None => None,
+            Some(client) => match servers.launcher.start(&relay, client, is_snapshot(disk)).await {
+                Ok(qemu) => Some(qemu),
+                Err(cause) => {
+                    error!(disk, %cause, "cannot start a relay for a vhost-user client");
+                    return self.note_departure(connection, Departure::Unopened, disk);
+                }
+            },
+        };
+        let process = self.client_of(*id);
+        let present = || self.service().filter(|present| present.export == *export);
+        let served = Served {
+            exports: &*servers.exports,
+            nbd: &servers.nbd,
+            disk,
+            export,
+            serial: &|volume| self.serial(*id, service, volume, servers),
+            outage: &|| present().map_or(service.outage, |present| present.outage),
+            is_qemu_running: &|| process.is_some_and(Process::is_running),
+        };
+        tokio::select! {
+            () = attend(served, &relay, qemu, |departure| self.note_departure(connection, departure, disk)) => {}
+            // It sends again whatever goes unanswered, so there is nothing to wait for.
+            _ = stopping.wait_for(|&is_stopping| is_stopping) => {}
+        }
+        servers.old_serials.borrow_mut().remove(id);
+    }
+
+    /// A disk keeps the serial number that an earlier release gave it, unless its VM has another disk with the same.
+    fn serial(
+        &self,
+        relay: u64,
+        Service { disk, export, .. }: &Service,
+        volume: &Handle,
+        servers: &Servers,
+    ) -> Serial {
+        let id = volume.snapshot_id().or_else(|| Some(ReservedExport::parse(export)?.disk.0));
+        let id = id.expect("a socket serves a snapshot or a reservation");
+        let old = (self.client_of(relay), serial_number(disk, id, true));
+        let mut given = servers.old_serials.borrow_mut();
+        let is_taken = old.0.is_some() && given.iter().any(|(&other, its)| other != relay && *its == old);
+        let keeps_old = volume.keeps_old_serial() && !is_taken;
+        if keeps_old {
+            given.insert(relay, old);
+        }
+        serial_number(disk, id, keeps_old)
+    }
+}

@@ -1,0 +1,49 @@
+//! The files that hold a secret: making them, reading them, and keeping them from other users.
+
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use kelpie_http_api::Key;
+use kelpie_os::Secret;
+use rustix::fs::{FileType, Mode, fchmod, fstat};
+
+use crate::error::{Context, Result};
+use crate::output;
+
+/// The shell makes the file in `kelpie secret > FILE`, and usually lets everyone read it.
+pub fn print() -> Result {
+    let stdout = std::io::stdout();
+    if let Ok(status) = fstat(&stdout)
+        && FileType::from_raw_mode(status.st_mode).is_file()
+    {
+        // If the file isn't ours to change, the node that reads it will warn.
+        let _ = fchmod(&stdout, Mode::from_raw_mode(status.st_mode) - Mode::RWXG - Mode::RWXO);
+    }
+    output::write(format_args!("{}\n", Secret::generate().reveal()))
+}
+
+/// Never replaces a file.
+pub fn write_new_secret(path: &Path) -> std::io::Result<()> {
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    writeln!(file, "{}", Secret::generate().reveal())?;
+    file.sync_all()
+}
+
+pub fn read_secret(path: &Path) -> Result<Secret> {
+    let contents = std::fs::read_to_string(path).on("read the secret file", path)?;
+    // Some editors begin a file with a byte-order mark.
+    Secret::parse(contents.trim_start_matches('\u{feff}')).on("use the secret file", path)
+}
+
+pub fn api_key(secret: &Secret) -> Key {
+    Key::new(secret.reveal().as_bytes())
+}
+
+/// Not a refusal: container runtimes mount secrets this way, in a folder that is private.
+pub fn warn_if_exposed(path: &Path) {
+    if path.metadata().is_ok_and(|metadata| metadata.permissions().mode() & 0o066 != 0) {
+        tracing::warn!(file = %path.display(), "other users of this machine can read or change this key; run chmod go= on it");
+    }
+}

@@ -1,0 +1,263 @@
+//! QEMU, running the guest that scripts/guest-image builds, with one disk.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use rustix::process::{Signal, set_parent_process_death_signal};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::harness::{GIVE_UP, eventually, until};
+
+/// Emulation works everywhere, which KVM doesn't.
+///
+/// The memory is 8 KiB short of 256 MiB. If it is a multiple of 256 KiB, QEMU before 9.0 misses some of an emulated
+/// CPU's writes during a migration, and the guest may crash.
+const MACHINE: &str = "-accel tcg -m 262136K -nodefaults -display none -no-reboot -serial stdio \
+    -object memory-backend-memfd,id=ram,size=262136K,share=on -machine q35,memory-backend=ram";
+/// Debian's kernel clears new pages. That has QEMU send them again, and hides any that the node wrote unlogged.
+const KERNEL_OPTIONS: &str = "console=ttyS0 loglevel=1 panic=-1 no_timer_check init_on_alloc=0";
+
+pub struct Vm {
+    child: Child,
+    console: Receiver<String>,
+    folder: TempDir,
+}
+
+impl Vm {
+    pub fn boot(arguments: &str) -> Self {
+        let vm = Self::launch(arguments);
+        vm.read_until("<<ready>>");
+        vm
+    }
+
+    /// Starts a second QEMU, which waits for `migrate_to`.
+    pub fn await_migration(arguments: &str) -> Self {
+        let vm = Self::launch(&format!("{arguments} -incoming defer"));
+        vm.command("migrate-incoming", vm.migration_address());
+        vm
+    }
+
+    fn launch(arguments: &str) -> Self {
+        let built =
+            Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/guest-image")).output();
+        let built = built.unwrap();
+        assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+        let image = String::from_utf8(built.stdout).unwrap();
+        let (image, folder) = (image.trim(), tempfile::tempdir().unwrap());
+
+        let mut qemu = Command::new("qemu-system-x86_64");
+        qemu.args(MACHINE.split_whitespace().chain(arguments.split_whitespace()))
+            .args(["-kernel", &format!("{image}/vmlinuz"), "-initrd", &format!("{image}/initrd")])
+            .args(["-append", KERNEL_OPTIONS])
+            .args(["-qmp", &format!("unix:{}/qmp,server=on,wait=off", folder.path().display())])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped());
+        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+        unsafe { qemu.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let mut child = qemu.spawn().expect("qemu-system-x86 is installed");
+        let ((lines, console), output) = (channel(), BufReader::new(child.stdout.take().unwrap()));
+        std::thread::spawn(move || {
+            output.lines().map_while(Result::ok).try_for_each(|line| lines.send(line))
+        });
+        Self { child, console, folder }
+    }
+
+    /// Runs a shell command in the guest, which must succeed, and returns its output.
+    #[track_caller]
+    pub fn run(&self, command: &str) -> String {
+        writeln!(self.child.stdin.as_ref().unwrap(), "{command}").unwrap();
+        let output = self.read_until("<<done ");
+        let Some(output) = output.strip_suffix("<<done 0>>\n") else {
+            panic!("`{command}` failed: {output}")
+        };
+        output.trim().to_owned()
+    }
+
+    #[track_caller]
+    fn read_until(&self, marker: &str) -> String {
+        let mut output = String::new();
+        loop {
+            let line = self.console.recv_timeout(GIVE_UP);
+            let Ok(line) = line else { panic!("the guest has ended or is stuck: {output}") };
+            output += &format!("{line}\n");
+            if line.contains(marker) {
+                return output;
+            }
+        }
+    }
+
+    #[track_caller]
+    pub fn command(&self, name: &str, arguments: Value) -> Value {
+        let reply = read_reply(self.send(name, arguments)).expect("QEMU has ended or is stuck");
+        reply.get("return").unwrap_or_else(|| panic!("{name}: {reply}")).clone()
+    }
+
+    #[track_caller]
+    fn send(&self, name: &str, arguments: Value) -> UnixStream {
+        let mut qmp = eventually("QEMU's monitor", || UnixStream::connect(self.folder.path().join("qmp")));
+        qmp.set_read_timeout(Some(GIVE_UP)).unwrap();
+        let request = json!({"execute": name, "arguments": arguments, "id": "ours"});
+        write!(qmp, "{}{request}", json!({"execute": "qmp_capabilities"})).unwrap();
+        qmp
+    }
+
+    /// Waits for a guest that has been sent here to run.
+    #[track_caller]
+    pub fn await_arrival(&self) {
+        until(
+            "the guest to arrive",
+            || self.command("query-status", json!({})),
+            |state| state["running"] == true,
+        );
+    }
+
+    /// Whether QEMU answers the command within this time. One whose relay has died blocks.
+    pub fn obeys_within(&self, name: &str, arguments: Value, time: Duration) -> bool {
+        let qmp = self.send(name, arguments);
+        qmp.set_read_timeout(Some(time)).unwrap();
+        read_reply(qmp).is_some()
+    }
+
+    pub fn has_ended(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_some()
+    }
+
+    fn migration_address(&self) -> Value {
+        json!({"uri": format!("unix:{}/migration", self.folder.path().display())})
+    }
+
+    #[track_caller]
+    pub fn migrate_to(&self, destination: &Self) {
+        self.begin_migration(destination);
+        self.finish_migration(destination);
+    }
+
+    /// Copies memory so slowly that the guest goes on running here.
+    #[track_caller]
+    pub fn begin_migration(&self, destination: &Self) {
+        self.begin_sending(destination.migration_address());
+    }
+
+    #[track_caller]
+    pub fn begin_sending(&self, address: Value) {
+        self.command("migrate-set-parameters", json!({"max-bandwidth": 100_000, "downtime-limit": 1}));
+        self.command("migrate", address);
+        self.await_migration_status(&["active"]);
+    }
+
+    /// Goes slowly again afterwards, so that the pass lasts as a large VM's does.
+    #[track_caller]
+    pub fn send_most_memory(&self) {
+        self.command("migrate-set-parameters", json!({"max-bandwidth": 64 << 20}));
+        let remaining = || self.command("query-migrate", json!({}))["ram"]["remaining"].as_u64().unwrap();
+        until("most memory to be sent", remaining, |&bytes| bytes < 48 << 20);
+        self.command("migrate-set-parameters", json!({"max-bandwidth": 100_000}));
+    }
+
+    #[track_caller]
+    pub fn finish_migration(&self, destination: &Self) {
+        self.finish_sending();
+        destination.await_completion();
+    }
+
+    #[track_caller]
+    pub fn finish_sending(&self) {
+        // However slow this machine is, the guest mustn't be able to dirty its memory faster for ever.
+        self.hurry(Duration::from_secs(5));
+        self.await_completion();
+    }
+
+    #[track_caller]
+    pub fn hurry(&self, downtime: Duration) {
+        let limits = json!({"max-bandwidth": 128 << 20, "downtime-limit": downtime.as_millis()});
+        self.command("migrate-set-parameters", limits);
+    }
+
+    #[track_caller]
+    pub fn await_completion(&self) {
+        let state = self.await_migration_status(&["completed", "failed"]);
+        assert_eq!(state["status"], "completed", "{state}");
+    }
+
+    /// Whether the guest's shell answers within this time.
+    pub fn runs_within(&self, time: Duration) -> bool {
+        writeln!(self.child.stdin.as_ref().unwrap(), "true").unwrap();
+        self.console.recv_timeout(time).is_ok()
+    }
+
+    #[track_caller]
+    pub fn cancel_migration(&self) {
+        self.command("migrate_cancel", json!({}));
+        self.await_migration_status(&["cancelled"]);
+    }
+
+    #[track_caller]
+    fn await_migration_status(&self, wanted: &[&str]) -> Value {
+        let is_wanted = |state: &Value| wanted.iter().any(|status| state["status"] == *status);
+        until(
+            &format!("the migration to be {wanted:?}"),
+            || self.command("query-migrate", json!({})),
+            is_wanted,
+        )
+    }
+
+    /// To RAM.
+    #[track_caller]
+    pub fn suspend(&self) {
+        writeln!(self.child.stdin.as_ref().unwrap(), "echo mem >/sys/power/state").unwrap();
+        let status = || self.command("query-status", json!({}));
+        until("the guest to suspend", status, |state| state["status"] == "suspended");
+    }
+
+    /// Migrates a suspended guest, which runs its first instruction after that at `destination`.
+    ///
+    /// QEMU before 9.0 asks its main loop to wake the guest, and saves the CPU without waiting for that. If the saving
+    /// comes first, the guest polls for its waking for ever. A pause between the two lets the main loop go first.
+    #[track_caller]
+    pub fn send_suspended(&self, destination: &Self, meanwhile: impl FnOnce()) {
+        self.send_suspended_to(destination.migration_address(), meanwhile);
+    }
+
+    #[track_caller]
+    pub fn send_suspended_to(&self, address: Value, meanwhile: impl FnOnce()) {
+        let pause = json!({"capability": "pause-before-switchover", "state": true});
+        self.command("migrate-set-capabilities", json!({"capabilities": [pause]}));
+        self.begin_sending(address);
+        meanwhile();
+        self.hurry(Duration::from_secs(5));
+        self.await_migration_status(&["pre-switchover"]);
+        // The main loop accepts each command's connection, so it has gone round since the last.
+        self.command("migrate-continue", json!({"state": "pre-switchover"}));
+        self.await_completion();
+    }
+
+    #[track_caller]
+    pub fn await_waking(&self) {
+        self.read_until("<<done 0>>");
+    }
+
+    /// Resets the machine, in the same QEMU.
+    #[track_caller]
+    pub fn reboot(&self) {
+        self.command("set-action", json!({"reboot": "reset"}));
+        self.command("system_reset", json!({}));
+        self.read_until("<<ready>>");
+    }
+}
+
+fn read_reply(qmp: UnixStream) -> Option<Value> {
+    let mut messages = serde_json::Deserializer::from_reader(qmp).into_iter::<Value>().map_while(Result::ok);
+    messages.find(|message| message["id"] == "ours")
+}
+
+/// Pulls the plug.
+impl Drop for Vm {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}

@@ -1,0 +1,262 @@
+//! What `disk import` makes of other formats, and what `disk export` does to its target.
+
+use std::fs;
+use std::io::Read;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use kelpie_node_api::IoError;
+
+use crate::Rig;
+
+impl Rig {
+    /// With the file `raw`: a sparse image of 40 MiB and a bit, with more data than one batch takes.
+    fn with_image() -> Self {
+        let rig = Self::new();
+        let (file, mut data) = (fs::File::create(rig.path("raw")).unwrap(), vec![0; 1 << 16]);
+        for mib in (0..10).chain(30..40) {
+            fastrand::Rng::with_seed(mib).fill(&mut data);
+            file.write_all_at(&data, (mib << 20) + 8192).unwrap();
+        }
+        file.set_len((40 << 20) + 4096).unwrap();
+        rig
+    }
+
+    fn with_disk() -> Self {
+        let rig = Self::with_image();
+        rig.run(0, "disk import raw a");
+        rig
+    }
+
+    fn script(&self, script: &str) -> Command {
+        let mut command = Command::new("unshare");
+        let script = format!("kelpie() {{ '{}' \"$@\"; }}\n{script}", env!("CARGO_BIN_EXE_kelpie"));
+        command.args(rustix::process::geteuid().is_root().then_some("--fork").or(Some("--map-root-user")));
+        command.args(["--mount", "bash", "-eo", "pipefail", "-c", &script]).current_dir(&self.dir);
+        command.env("KELPIE_API", &self.address).env("KELPIE_SECRET_FILE", self.path("secret"));
+        command
+    }
+
+    /// Runs commands with mounts of their own, checks the exit status, and returns stderr.
+    #[track_caller]
+    fn shell(&self, code: i32, script: &str) -> String {
+        let output = self.script(script).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr).into_owned();
+        assert_eq!(output.status.code(), Some(code), "{script}: {said}");
+        said
+    }
+
+    fn files(&self) -> Vec<String> {
+        let name = |entry: std::io::Result<fs::DirEntry>| entry.unwrap().file_name().into_string().unwrap();
+        let mut names: Vec<_> = fs::read_dir(&self.dir).unwrap().map(name).collect();
+        names.sort();
+        names
+    }
+}
+
+#[test]
+fn images_are_converted_and_unpacked_from_files_and_pipes() {
+    let rig = Rig::with_image();
+    let convert = |format| format!("qemu-img convert -f raw -O {format} raw image");
+    for recipe in [
+        "cp raw image".into(),
+        convert("qcow2"),
+        convert("qcow2 -c -o compat=0.10"),
+        convert("vmdk"),
+        convert("vhdx"),
+        convert("vdi"),
+        convert("vpc -o force_size=on"),
+        convert("vpc -o force_size=on,subformat=fixed"),
+        "(head -c 1M raw | gzip -1; tail -c +1048577 raw | gzip -1) >image".into(),
+        "xz -0 <raw >image".into(),
+        "zstd <raw >image".into(),
+        "bzip2 -1 <raw >image".into(),
+        "tar --sparse -czf image raw".into(),
+        convert("qcow2") + "; xz -0 image; mv image.xz image",
+        convert("vmdk -o subformat=streamOptimized")
+            + "; mv image d.vmdk; echo '<?xml' >d.ovf; echo >d.mf; tar -cf image d.ovf d.vmdk d.mf",
+    ] {
+        rig.shell(0, &format!("rm -f image; {recipe}"));
+        for import in ["kelpie disk import image a", "cat image | kelpie disk import - a"] {
+            rig.shell(
+                0,
+                &format!("# {recipe}\n{import}; kelpie disk export a - | cmp - raw; kelpie disk delete a"),
+            );
+        }
+    }
+}
+
+#[test]
+fn format_raw_takes_the_bytes_as_they_are() {
+    Rig::with_image().shell(
+        0,
+        "qemu-img convert -O qcow2 raw image; qemu-img convert -O vpc -o subformat=fixed raw fixed
+         truncate -s %512 image
+         kelpie disk import image a --format raw; kelpie disk export a - | cmp - image
+         kelpie disk import <(cat fixed) b --format raw; kelpie disk export b - | cmp - fixed",
+    );
+}
+
+#[test]
+fn a_guests_bytes_inside_a_container_are_not_unpacked_again() {
+    Rig::with_image().shell(
+        0,
+        "gzip <raw >inner; truncate -s %512 inner; qemu-img convert -f raw -O qcow2 inner image
+         kelpie disk import image a; kelpie disk export a - | cmp - inner",
+    );
+}
+
+#[test]
+fn an_image_that_cannot_be_read_whole_is_refused_by_name_and_leaves_no_disk() {
+    let rig = Rig::with_image();
+    for (recipe, words) in [
+        ("qemu-img convert -O qed raw image", "QED"),
+        ("qemu-img convert -O parallels raw image", "Parallels"),
+        (r"printf 'PK\3\4' | cat - raw >image", "zip"),
+        (r"printf '\4\42\115\30' | cat - raw | gzip >image", "lz4"),
+        ("cp raw other; tar -cf image raw other", "several disks"),
+        ("ln -sf secret link; tar -cf image link", "no disk"),
+        ("tar -cf image raw; truncate -s 35M image", "end of file"),
+        ("gzip <raw >image; truncate -s -100 image", "can't read image"),
+        ("zstd <raw >image; truncate -s -100 image", "can't read image"),
+        ("xz -0 <raw >image; truncate -s -100 image", "can't read image"),
+        ("qemu-img convert -O qcow2 raw image; truncate -s 1M image", "qcow2"),
+        ("qemu-img convert -O vmdk raw image; truncate -s 1M image", "vmdk"),
+        ("qemu-img convert -O vdi raw image; truncate -s 9M image", "vdi"),
+        ("qemu-img convert -O vhdx raw image; truncate -s 20M image", "vhdx"),
+        ("qemu-img convert -O vpc raw image; truncate -s 9M image", "vhd"),
+        ("gzip <raw | gzip | gzip | gzip | gzip >image", "packed more than"),
+        ("gzip </dev/null >image", "multiple of 512"),
+    ] {
+        let said = rig.shell(1, &format!("rm -f image; {recipe}; kelpie disk import image a"));
+        assert!(said.contains(words), "{recipe}: {said}");
+        assert!(rig.node.state().disks.is_empty(), "{recipe}");
+    }
+}
+
+/// The file that each names becomes a FIFO, so opening it would fail in another way, or hang.
+#[test]
+fn an_image_never_has_another_file_opened() {
+    let rig = Rig::with_image();
+    let descriptor =
+        r#"printf 'CID=1\nparentCID=ffffffff\ncreateType="monolithicFlat"\nRW 8 FLAT "%s" 0\n' $PWD/private"#;
+    for recipe in [
+        "qemu-img create -f qcow2 -b $PWD/private -F raw image".into(),
+        "qemu-img create -f qcow2 -o data_file=$PWD/private,data_file_raw=on image 1M".into(),
+        "qemu-img create -f vmdk private 1M; qemu-img create -f vmdk -b $PWD/private -F vmdk image".into(),
+        "qemu-img create -f qed -b $PWD/private -F raw image".into(),
+        "qemu-img create -f vmdk -o subformat=twoGbMaxExtentSparse x 1M; mv x-s001 image".into(),
+        format!("(echo '# Disk DescriptorFile'; {descriptor}) >image"),
+        format!(r"printf 'KDMV\1%23s\1' | tr ' ' '\0' >image; truncate -s 512 image; {descriptor} >>image"),
+    ] {
+        rig.shell(0, &format!("rm -f image private; cp raw private; {recipe}; rm private; mkfifo private"));
+        for import in ["kelpie disk import image a", "gzip <image >packed; kelpie disk import packed a"] {
+            let said = rig.shell(1, import);
+            assert!(said.contains("other files") || said.contains("QED"), "{recipe}: {said}");
+        }
+    }
+}
+
+#[test]
+fn an_export_through_links_replaces_the_file_and_keeps_what_belongs_to_it() {
+    let rig = Rig::with_disk();
+    rig.shell(0, "mkdir d; echo old >d/backup; chmod 4646 d/backup; ln -s backup d/near; ln -s d/near far");
+    rig.shell(0, "ln -s d/new dangling; chown 1234:5678 d/backup 2>/dev/null || true");
+    xattr::set(rig.path("d/backup"), "user.note", b"kept").unwrap();
+    let before = fs::metadata(rig.path("d/backup")).unwrap();
+    rig.run(0, "disk export a far");
+    rig.run(0, "disk export a dangling");
+    rig.shell(0, "test -L far -a -L d/near -a -L dangling; cmp raw d/backup; cmp raw d/new");
+    let after = fs::metadata(rig.path("d/backup")).unwrap();
+    assert_eq!((after.mode(), after.uid(), after.gid()), (before.mode(), before.uid(), before.gid()));
+    assert_eq!(xattr::get(rig.path("d/backup"), "user.note").unwrap().unwrap(), b"kept");
+    assert!(after.blocks() * 512 < 4 << 20, "it isn't sparse");
+}
+
+#[test]
+fn an_export_that_cannot_succeed_is_refused_before_anything_is_read() {
+    let rig = Rig::with_disk();
+    rig.node.state().read_failure = Some(IoError::TimedOut);
+    for (set_up, words) in [
+        ("ln d/old d/other", "hard links"),
+        ("cp d/old d/other; mount --bind d/other d/old", "mount point"),
+        ("mount -o remount,ro d", "Read-only"),
+        ("mount -o remount,size=1m d", "there is room for"),
+        ("trap '' XFSZ; ulimit -f 2048", "too large"),
+    ] {
+        let said = rig.shell(
+            0,
+            &format!(
+                "mkdir -p d; mount -t tmpfs d d; echo precious >d/old; ln -sf d/old link; {set_up}
+                 before=$(ls -A d); status=0; kelpie disk export a link || status=$?
+                 test $status = 1; grep -qx precious d/old; test \"$(ls -A d)\" = \"$before\""
+            ),
+        );
+        assert!(said.contains(words), "{set_up}: {said}");
+    }
+    for (target, words) in [("d", "directory"), ("none/", "directory"), ("none/file", "No such file")] {
+        assert!(rig.run(1, &format!("disk export a {target}")).contains(words), "{target}");
+    }
+}
+
+#[test]
+fn an_export_that_is_killed_leaves_the_old_file_or_the_new_and_nothing_else() {
+    let rig = Rig::with_disk();
+    let (image, mut interrupted) = (fs::read(rig.path("raw")).unwrap(), 0);
+    fs::write(rig.path("backup"), "precious").unwrap();
+    let files = rig.files();
+    for millis in 0..40 {
+        fs::write(rig.path("backup"), "precious").unwrap();
+        let mut export = rig.command("disk export a backup").stdout(Stdio::null()).spawn().unwrap();
+        std::thread::sleep(Duration::from_millis(millis));
+        export.kill().and_then(|()| export.wait()).unwrap();
+        let backup = fs::read(rig.path("backup")).unwrap();
+        assert!(backup == b"precious" || backup == image);
+        interrupted += usize::from(backup != image);
+        // Between the link and the rename there is a second name, but only for the whole file.
+        let is_whole = |name: &String| fs::read(rig.path(name)).unwrap() == image;
+        assert!(rig.files().iter().all(|name| files.contains(name) || is_whole(name)));
+    }
+    assert!(interrupted > 0);
+    fs::write(rig.path(".kelpie-export-abandoned"), "part").unwrap();
+    rig.run(0, "disk export a backup");
+    assert_eq!(rig.files(), files);
+}
+
+#[test]
+fn a_device_is_not_touched_unless_the_whole_disk_fits_and_can_be_read() {
+    let rig = Rig::with_disk();
+    if !rig.script("losetup --find").output().unwrap().status.success()
+        || !rustix::process::geteuid().is_root()
+    {
+        return eprintln!("SKIPPED: loop devices need root");
+    }
+    let onto_device = |code, size, check| {
+        let script = format!(
+            "(yes || true) | head -c {size} >old; cp old backing; device=$(losetup --find --show backing)
+             trap 'losetup -d $device' EXIT; status=0; kelpie disk export a $device || status=$?
+             test $status = {code}; {check}"
+        );
+        rig.shell(0, &script)
+    };
+    assert!(onto_device(1, "8M", "cmp old $device").contains("there is room for 8M"));
+    onto_device(0, "48M", "cmp -n $(stat -c %s raw) raw $device");
+    rig.node.state().read_failure = Some(IoError::TimedOut);
+    onto_device(1, "48M", "cmp old $device");
+}
+
+/// A node ends a transfer that has been idle for two minutes.
+#[test]
+fn the_other_end_of_a_pipe_may_pause_for_longer_than_a_transfer_may_be_idle() {
+    let rig = Rig::with_disk();
+    let import = "(head -c 35M raw; sleep 125; tail -c +36700161 raw) | kelpie disk import - b
+                  kelpie disk export b - | cmp - raw";
+    let mut import = rig.script(import).spawn().unwrap();
+    let mut export = rig.command("disk export a -").stdout(Stdio::piped()).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(125));
+    let mut copy = Vec::new();
+    export.stdout.take().unwrap().read_to_end(&mut copy).unwrap();
+    assert!(export.wait().unwrap().success() && copy == fs::read(rig.path("raw")).unwrap());
+    assert!(import.wait().unwrap().success());
+}

@@ -1,0 +1,241 @@
+//! Turns the client's bytes into pieces, in order, as fast as the connection's account allows.
+//!
+//! Long reads and writes are cut up so that no client needs 32 MiB at once in order to make progress.
+//! Cuts fall between blocks, which are the unit of atomicity.
+
+use std::task::{Context, Poll, ready};
+
+use kelpie_event_loop::Account;
+use kelpie_nbd_wire::transmission::{Command, Request};
+use kelpie_node_api::{BLOCK_SIZE, IoError, Volume};
+use tokio::io::AsyncRead;
+
+use crate::Hangup;
+use crate::backlog::Refusal;
+use crate::gate::Arrival;
+use crate::inbox::Inbox;
+use crate::piece::{EXTENTS_SIZE_MAX, OVERHEAD, Piece, Verdict};
+use crate::request::{Agreement, Failure, is_oversized};
+
+const PIECE_SIZE_MAX: usize = 1 << 20;
+/// Pieces under way on one connection.
+pub const RUNNING_MAX: usize = 256;
+/// Refusals that a draining connection may have beside those, whatever its allowance.
+const DRAINING_MAX: usize = 64;
+
+/// What the next piece has to fit beside.
+#[derive(Clone, Copy)]
+pub struct Load {
+    pub running: usize,
+    /// The gate or the witness needs the rest of the present write, whether it fits or not.
+    pub is_wanted: bool,
+    /// The connection is draining its backlog.
+    pub drain: Option<Refusal>,
+}
+
+pub enum Next {
+    Piece(Arrival),
+    /// Nothing more can start until a piece finishes or a reply is sent.
+    Full,
+    Closed,
+}
+
+/// The request being taken in.
+struct Current {
+    request: Request,
+    refusal: Option<Failure>,
+    /// The rest of a refused write's payload.
+    to_skip: usize,
+    /// How much of it earlier pieces covered.
+    done: usize,
+    verdict: Option<Verdict>,
+    /// The next piece, once it is paid for, and its payload so far.
+    filling: Option<(Piece, Vec<u8>)>,
+}
+
+pub struct Intake {
+    pub inbox: Inbox,
+    agreement: Agreement,
+    current: Option<Current>,
+    /// The last piece handed out must finish before another starts.
+    alone: bool,
+    closed: bool,
+    fenced: bool,
+}
+
+impl Intake {
+    pub fn new(inbox: Inbox, agreement: Agreement) -> Self {
+        Self { inbox, agreement, current: None, alone: false, closed: false, fenced: false }
+    }
+
+    /// Reads no more. A long read that has begun is still seen through.
+    pub fn close(&mut self) {
+        self.closed = true;
+        let cut_short = self.current.take_if(|current| current.request.command == Command::Write);
+        if let Some(verdict) = cut_short.and_then(|current| current.verdict) {
+            // Otherwise the pieces that did arrive would answer for the whole write.
+            verdict.set(Some(IoError::ShuttingDown.into()));
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed
+    }
+
+    /// Whether a long unbroken read is keeping every other request waiting.
+    pub fn is_monopolised(&self) -> bool {
+        self.alone
+    }
+
+    /// Whether part of a write has yet to be read.
+    pub fn is_midway(&self) -> bool {
+        self.current.as_ref().is_some_and(|current| current.request.command == Command::Write)
+    }
+
+    /// Whether a write has some pieces that have been handed out, and some that haven't.
+    pub fn is_between_pieces(&self) -> bool {
+        self.is_midway() && self.current.as_ref().is_some_and(|current| current.done > 0)
+    }
+
+    /// The request that has begun to be read, if it has pieces yet to start.
+    pub fn next_command(&self) -> Option<Command> {
+        let current = self.current.as_ref().filter(|current| !current.is_abandoned(self.agreement));
+        current.map(|current| current.request.command)
+    }
+
+    /// Refuses every later request.
+    pub fn fence(&mut self) {
+        self.fenced = true;
+    }
+
+    pub fn poll_next(
+        &mut self,
+        cx: &mut Context<'_>,
+        stream: &mut (impl AsyncRead + Unpin),
+        volume: &impl Volume,
+        account: &mut Account,
+        load: Load,
+    ) -> Poll<Result<Next, Hangup>> {
+        self.current.take_if(|current| current.is_abandoned(self.agreement));
+        if self.current.is_none() && !self.closed {
+            let header = ready!(self.inbox.poll_array(cx, stream))?;
+            self.begin(Request::decode(&header).ok_or(Hangup::Protocol("bad request magic"))?, volume);
+        }
+        let Some(current) = &mut self.current else { return Poll::Ready(Ok(Next::Closed)) };
+
+        self.alone &= load.running > 0;
+        if let Some(error) = load.drain.and_then(|refusal| refusal.of(current.request.command)) {
+            current.refuse_rest(error, self.agreement);
+        }
+        ready!(self.inbox.poll_skip(cx, stream, &mut current.to_skip))?;
+        if current.filling.is_none() && !self.alone {
+            current.filling = current.cut(self.agreement, account, load).map(|piece| (piece, Vec::new()));
+        }
+        let Some((piece, payload)) = &mut current.filling else { return Poll::Ready(Ok(Next::Full)) };
+        if current.request.command == Command::Write {
+            payload.reserve_exact(piece.length - payload.len());
+            ready!(self.inbox.poll_payload(cx, stream, payload, piece.length))?;
+        }
+
+        let (mut piece, payload) = current.filling.take().expect("it was just filled");
+        let input = current.refusal.map_or(Ok(payload.into()), Err);
+        self.alone = current.must_run_alone(self.agreement, piece.length);
+        current.done += piece.length;
+        if current.is_divisible() && current.done < current.request.length as usize {
+            piece.verdict = Some(current.verdict.get_or_insert_default().clone());
+        } else {
+            piece.verdict = current.verdict.take();
+            self.current = None;
+        }
+        Poll::Ready(Ok(Next::Piece((piece, input))))
+    }
+
+    fn begin(&mut self, request: Request, volume: &impl Volume) {
+        if request.command == Command::Disconnect {
+            self.closed = true;
+            return;
+        }
+        let refusal = if self.fenced {
+            Some(IoError::Fenced.into())
+        } else {
+            self.agreement.check(&request, volume.info()).err()
+        };
+        let mut to_skip = 0;
+        let outsizes_disk = is_oversized(&request) && u64::from(request.length) > volume.info().size;
+        if request.command == Command::Write && outsizes_disk {
+            // More likely garbage than the start of gigabytes worth waiting for.
+            self.closed = true;
+        } else if request.command == Command::Write && refusal.is_some() {
+            to_skip = request.length as usize;
+        }
+        self.current = Some(Current { request, refusal, to_skip, done: 0, verdict: None, filling: None });
+    }
+}
+
+impl Current {
+    fn is_divisible(&self) -> bool {
+        self.refusal.is_none() && matches!(self.request.command, Command::Read | Command::Write)
+    }
+
+    /// Does nothing in the middle of a piece, or of a reply that can't be broken off.
+    fn refuse_rest(&mut self, error: IoError, agreement: Agreement) {
+        let is_replying = agreement.is_unbroken_read(&self.request) && self.done > 0;
+        if self.refusal.is_none() && self.filling.is_none() && !is_replying {
+            self.refusal = Some(error.into());
+            if self.request.command == Command::Write {
+                self.to_skip = self.request.length as usize - self.done;
+            }
+        }
+    }
+
+    /// An unbroken read whose first piece failed has had its answer.
+    fn is_abandoned(&self, agreement: Agreement) -> bool {
+        agreement.is_unbroken_read(&self.request)
+            && self.verdict.as_ref().is_some_and(|verdict| verdict.get().is_some())
+    }
+
+    /// No other reply may come between the pieces of an unbroken read.
+    fn must_run_alone(&self, agreement: Agreement, length: usize) -> bool {
+        self.refusal.is_none()
+            && agreement.is_unbroken_read(&self.request)
+            && length < self.request.length as usize
+    }
+
+    /// Sizes the next piece and pays for it, if it can start now.
+    fn cut(&self, agreement: Agreement, account: &mut Account, load: Load) -> Option<Piece> {
+        let request = self.request;
+        let offset = request.offset + self.done as u64;
+        let unbroken = agreement.is_unbroken_read(&request);
+        let left = request.length as usize - self.done;
+        let limit = if unbroken { account.allowance() } else { account.allowance().min(PIECE_SIZE_MAX) };
+        let length = match request.command {
+            _ if self.refusal.is_some() => 0,
+            Command::Read | Command::Write | Command::Cache if left <= limit => left,
+            Command::Read | Command::Write | Command::Cache => {
+                let limit = limit.min(PIECE_SIZE_MAX);
+                limit - ((offset + limit as u64) % BLOCK_SIZE) as usize
+            }
+            Command::BlockStatus => EXTENTS_SIZE_MAX,
+            _ => 0,
+        };
+        let running_max = if self.must_run_alone(agreement, length) { 1 } else { RUNNING_MAX };
+        let cost = length + OVERHEAD;
+        let is_paid_for = match load {
+            Load { is_wanted: true, .. } => account.try_overdraw(cost),
+            // The requests that a drain leaves running may have the whole allowance.
+            Load { running, drain: Some(_), .. } if self.refusal.is_some() => {
+                (running < RUNNING_MAX + DRAINING_MAX).then(|| account.take(cost)).is_some()
+            }
+            Load { running, .. } => running < running_max && account.try_take(cost),
+        };
+        is_paid_for.then_some(Piece {
+            request,
+            offset,
+            length,
+            cost,
+            verdict: None,
+            queued_since: None,
+            first_in_line_since: None,
+        })
+    }
+}

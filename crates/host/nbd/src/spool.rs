@@ -1,0 +1,209 @@
+//! The part of a stuck connection's queue that [`crate::read_ahead`] has no memory for.
+//!
+//! Only by reading a request does a node learn when it came. If an outage lifts and returns, nothing else
+//! tells one that has waited through both from one that was sent a moment ago. So the bytes go to a file
+//! that has no name and is never synced, and their times stay in memory.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_event_loop::Account;
+use kelpie_types::crc32c;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::Instant;
+use tracing::warn;
+
+use crate::read_ahead::{CHUNK_SIZE_MAX, STUCK_AFTER};
+
+/// The file is written and read in pages of at most this size. Each takes that much of it, however short.
+const PAGE_SIZE: usize = 128 << 10;
+/// A page has one time, that of its last byte, so it is closed when it is this old.
+const PAGE_AGE_MAX: Duration = Duration::from_millis(250);
+
+/// Where queues are spooled.
+#[derive(Clone)]
+pub struct SpoolDirectory {
+    pub path: Arc<Path>,
+    /// The drive is the node's own, and saving writes comes first.
+    pub free_space_min: u64,
+}
+
+impl SpoolDirectory {
+    pub fn new(path: &Path) -> Self {
+        Self { path: path.into(), free_space_min: 2 << 30 }
+    }
+
+    /// Blocks. It makes the file if there is none yet, and gives it back.
+    pub(crate) fn write(&self, file: Option<Arc<File>>, offset: u64, bytes: &[u8]) -> io::Result<Arc<File>> {
+        let file = file.map_or_else(|| tempfile::tempfile_in(&self.path).map(Arc::new), Ok)?;
+        let drive = rustix::fs::fstatvfs(&*file)?;
+        if drive.f_bavail.saturating_mul(drive.f_frsize) < self.free_space_min {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        file.write_all_at(bytes, offset)?;
+        Ok(file)
+    }
+}
+
+pub struct Spool {
+    directory: Option<SpoolDirectory>,
+    /// Holds the length of the file, which shrinks only by being dropped.
+    account: Account,
+    file: Option<Arc<File>>,
+    /// The queue is these pages, and then `last`.
+    written: VecDeque<WrittenPage>,
+    last: Option<LastPage>,
+    reading: Option<JoinHandle<io::Result<Vec<u8>>>>,
+    /// A write has failed, so it takes no more until it has been emptied.
+    has_failed: bool,
+}
+
+#[derive(Clone, Copy)]
+struct WrittenPage {
+    arrived: Instant,
+    offset: u64,
+    length: usize,
+    checksum: u32,
+}
+
+/// It stays in memory until it is in the file, so a write that fails or hangs loses nothing.
+struct LastPage {
+    begun: Instant,
+    arrived: Instant,
+    bytes: Arc<Vec<u8>>,
+    writing: Option<Writing>,
+}
+
+struct Writing {
+    since: Instant,
+    job: JoinHandle<io::Result<(Arc<File>, WrittenPage)>>,
+}
+
+impl Spool {
+    /// Without a directory, it is always full.
+    pub fn new(directory: Option<SpoolDirectory>, account: Account) -> Self {
+        let written = VecDeque::new();
+        Self { directory, account, file: None, written, last: None, reading: None, has_failed: false }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.written.is_empty() && self.last.is_none()
+    }
+
+    pub fn is_full(&self) -> bool {
+        let writing = self.last.as_ref().and_then(|last| last.writing.as_ref());
+        let has_hung = writing.is_some_and(|it| !it.job.is_finished() && it.since.elapsed() >= STUCK_AFTER);
+        let has_no_allowance = self.account.held() + PAGE_SIZE > self.account.allowance();
+        self.directory.is_none() || self.has_failed || has_no_allowance || has_hung
+    }
+
+    /// Makes room for a chunk, and says whether it could.
+    pub fn poll_room(&mut self, cx: &mut Context<'_>) -> Poll<bool> {
+        let Some(directory) = self.directory.as_ref().filter(|_| !self.has_failed) else {
+            return Poll::Ready(false);
+        };
+        if let Some(last) = &mut self.last {
+            let is_young = last.begun.elapsed() < PAGE_AGE_MAX;
+            if last.writing.is_none() && is_young && last.bytes.len() + CHUNK_SIZE_MAX <= PAGE_SIZE {
+                return Poll::Ready(true);
+            }
+            let writing = last.writing.get_or_insert_with(|| {
+                let (directory, file, bytes) = (directory.clone(), self.file.clone(), last.bytes.clone());
+                let (offset, arrived) = ((self.account.held() - PAGE_SIZE) as u64, last.arrived);
+                let job = spawn_blocking(move || write_page(&directory, file, offset, &bytes, arrived));
+                Writing { since: Instant::now(), job }
+            });
+            match ready!(poll_job(&mut writing.job, cx)) {
+                Ok((file, page)) => {
+                    (self.file, self.last) = (Some(file), None);
+                    self.written.push_back(page);
+                }
+                Err(error) => {
+                    warn!(%error, "cannot spool an NBD client's queue, so the rest of it is timed less exactly");
+                    (last.writing, self.has_failed) = (None, true);
+                }
+            }
+        }
+        Poll::Ready(!self.is_full())
+    }
+
+    /// Follows a [`Self::poll_room`] that found some.
+    pub fn push(&mut self, chunk: &[u8], now: Instant) {
+        let last = self.last.get_or_insert_with(|| {
+            self.account.take(PAGE_SIZE);
+            LastPage { begun: now, arrived: now, bytes: Arc::default(), writing: None }
+        });
+        Arc::get_mut(&mut last.bytes).expect("a page that has room isn't being written").extend(chunk);
+        last.arrived = now;
+    }
+
+    /// Takes out the oldest page, with the time by which it had arrived.
+    pub fn poll_pop(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Option<(Instant, Bytes)>>> {
+        let page = match self.written.front() {
+            Some(&page) => {
+                let reading = self.reading.get_or_insert_with(|| {
+                    let file = self.file.clone().expect("a page has been written");
+                    spawn_blocking(move || read_page(&file, page))
+                });
+                let bytes = ready!(poll_job(reading, cx));
+                self.reading = None;
+                self.written.pop_front();
+                Some((page.arrived, bytes?))
+            }
+            None => self.last.take().map(|last| (last.arrived, Arc::unwrap_or_clone(last.bytes))),
+        };
+        if page.is_some() && self.is_empty() {
+            self.reset();
+        }
+        Poll::Ready(Ok(page.map(|(arrived, bytes)| (arrived, bytes.into()))))
+    }
+
+    fn reset(&mut self) {
+        // Freeing a large file's blocks takes too long for the node's own thread.
+        if let Some(file) = self.file.take() {
+            spawn_blocking(move || drop(file));
+        }
+        self.account.give_back(self.account.held());
+        (self.written, self.has_failed) = (VecDeque::new(), false);
+    }
+}
+
+impl Drop for Spool {
+    fn drop(&mut self) {
+        if tokio::runtime::Handle::try_current().is_ok() {
+            self.reset();
+        }
+    }
+}
+
+fn poll_job<T>(job: &mut JoinHandle<io::Result<T>>, cx: &mut Context<'_>) -> Poll<io::Result<T>> {
+    Pin::new(job).poll(cx).map(|outcome| outcome?)
+}
+
+fn write_page(
+    directory: &SpoolDirectory,
+    file: Option<Arc<File>>,
+    offset: u64,
+    bytes: &[u8],
+    arrived: Instant,
+) -> io::Result<(Arc<File>, WrittenPage)> {
+    let file = directory.write(file, offset, bytes)?;
+    Ok((file, WrittenPage { arrived, offset, length: bytes.len(), checksum: crc32c(bytes) }))
+}
+
+fn read_page(file: &File, page: WrittenPage) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; page.length];
+    file.read_exact_at(&mut bytes, page.offset)?;
+    if crc32c(&bytes) != page.checksum {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "its spooled requests were damaged"));
+    }
+    Ok(bytes)
+}

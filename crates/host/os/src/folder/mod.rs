@@ -1,0 +1,257 @@
+//! A node's data folder, and the two engines that move its data.
+//!
+//! Names and space are always handled on the thread pool. The engines differ in reads, writes and syncs:
+//! `ring` is the usual one, and `pool` is the fallback where io_uring or direct I/O is refused.
+
+mod aligned;
+mod directory;
+mod dsync;
+mod file;
+mod mounts;
+mod operation;
+mod pool;
+mod renaming;
+mod ring;
+mod rings;
+mod stored;
+mod syncs;
+
+use std::cell::Cell;
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::rc::{Rc, Weak};
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryFutureExt;
+use kelpie_env::{File, FileError, Folder, Local, Mounts, Rt};
+use kelpie_event_loop::Polling;
+
+use self::directory::Directory;
+use self::file::DataFile;
+use self::pool::Pool;
+pub(crate) use self::renaming::stop_changing_names;
+use self::rings::Rings;
+
+const FREE_SPACE_PERIOD: Duration = Duration::from_secs(1);
+/// With less than this free, the figure is fetched whenever it is wanted.
+const FREE_SPACE_LOW: u64 = 4 << 30;
+
+/// How data moves between memory and the drive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Engine {
+    // Reads a hot block in 1 µs, against 89. Not the default because the gateway caches those anyway, and
+    // write-back, large writes and cold reads take three to ten times the CPU. Choose it if the kernel's
+    // io_uring misbehaves, or to test syncs against the page cache. See `journal/io-engine.md`.
+    /// Blocking calls on a pool of threads, through the page cache.
+    Threads,
+    /// io_uring and direct I/O, driven by the event loop. Gives way to threads where the kernel
+    /// forbids the one or the file system refuses the other.
+    #[default]
+    Uring,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("there is no I/O engine `{0}`: choose `uring` or `threads`")]
+pub struct UnknownEngine(String);
+
+impl FromStr for Engine {
+    type Err = UnknownEngine;
+
+    fn from_str(name: &str) -> Result<Self, UnknownEngine> {
+        match name {
+            "threads" => Ok(Self::Threads),
+            "uring" => Ok(Self::Uring),
+            _ => Err(UnknownEngine(name.to_owned())),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FolderError {
+    #[error("the data folder {0} is in use by another process")]
+    InUse(PathBuf),
+    #[error("can't open the data folder {0}: {1}")]
+    Failed(PathBuf, io::Error),
+}
+
+/// A folder that stays locked until it, its files and their operations are all gone.
+pub struct DataFolder {
+    directory: Arc<Directory>,
+    pool: Pool,
+    ring: Option<Rc<Rings>>,
+    polling: Polling,
+    free_space: Cell<u64>,
+    location: String,
+    /// Whether the keeper shares it. If not, it may hang while the node goes on, so the event loop never waits for it.
+    has_keeper: bool,
+}
+
+/// What the blocking part of opening a folder gives.
+struct Locked {
+    directory: Arc<Directory>,
+    location: String,
+    free_space: u64,
+}
+
+impl Locked {
+    fn take(path: &Path) -> Result<Self, FolderError> {
+        let directory = Directory::open(path).map_err(|error| match error.kind() {
+            ErrorKind::WouldBlock => FolderError::InUse(path.to_owned()),
+            _ => FolderError::Failed(path.to_owned(), error),
+        })?;
+        let free_space =
+            directory.free_space().map_err(|error| FolderError::Failed(path.to_owned(), error))?;
+        let location = match directory.device_name() {
+            Some(device) => format!("{} on {device}", path.display()),
+            None => path.display().to_string(),
+        };
+        Ok(Self { directory: Arc::new(directory), location, free_space })
+    }
+}
+
+impl DataFolder {
+    /// Creates the folder if need be, and locks it.
+    ///
+    /// Unlike the folder's operations this blocks, for up to two seconds if the lock is taken.
+    pub fn open(rt: Rt, path: impl AsRef<Path>) -> Result<Rc<Self>, FolderError> {
+        Self::open_with(rt, path, Engine::default(), Polling::default())
+    }
+
+    /// As [`open`](Self::open), with a choice of engine, and of whether io_uring polls for a lone read.
+    pub fn open_with(
+        rt: Rt,
+        path: impl AsRef<Path>,
+        engine: Engine,
+        polling: Polling,
+    ) -> Result<Rc<Self>, FolderError> {
+        Ok(Self::start(rt, Locked::take(path.as_ref())?, engine, polling, true))
+    }
+
+    fn start(rt: Rt, locked: Locked, engine: Engine, polling: Polling, has_keeper: bool) -> Rc<Self> {
+        let Locked { directory, location, free_space } = locked;
+        let ring = match engine {
+            Engine::Threads => None,
+            Engine::Uring => Rings::start(&rt, polling)
+                .inspect_err(|error| tracing::info!(%error, "no io_uring, so using threads"))
+                .ok(),
+        };
+        let free_space = free_space.into();
+        let folder = Rc::new(Self {
+            directory,
+            pool: Pool::default(),
+            ring,
+            polling,
+            free_space,
+            location,
+            has_keeper,
+        });
+        rt.spawn(watch_free_space(rt.clone(), Rc::downgrade(&folder)));
+        folder
+    }
+
+    /// Gives the same folder, under the same lock, to the thread that calls the result.
+    pub(crate) fn for_another_thread(&self) -> impl FnOnce(Rt) -> Rc<Self> + Send + use<> {
+        let (directory, free_space) = (self.directory.clone(), self.free_space.get());
+        let (engine, polling, location) = (self.engine(), self.polling, self.location.clone());
+        move |rt| Self::start(rt, Locked { directory, location, free_space }, engine, polling, true)
+    }
+
+    /// Opens folders with the same engine as this one. Each has its own ring and threads, so that one which hangs
+    /// holds up no other.
+    pub(crate) fn other_drives(&self, rt: &Rt) -> Rc<dyn Mounts> {
+        Rc::new(mounts::LocalMounts { rt: rt.clone(), engine: self.engine(), polling: self.polling })
+    }
+
+    /// The engine in use, which is threads if io_uring was asked for but forbidden.
+    pub fn engine(&self) -> Engine {
+        if self.ring.is_some() { Engine::Uring } else { Engine::Threads }
+    }
+
+    fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
+    ) -> Local<'static, Result<T, FileError>> {
+        let directory = self.directory.clone();
+        self.pool.run(self.directory.handle.as_raw_fd(), move || work(&directory).map_err(file_error))
+    }
+}
+
+impl Folder for DataFolder {
+    fn open(&self, name: &str) -> Local<'static, Result<Rc<dyn File>, FileError>> {
+        let (name, pool, ring) = (name.to_owned(), self.pool.clone(), self.ring.clone());
+        let direct = ring.is_some();
+        let opened = self.run(move |directory| directory.open_file(&name, direct));
+        Box::pin(opened.map_ok(|stored| Rc::new(DataFile::new(stored, pool, ring)) as Rc<dyn File>))
+    }
+
+    fn list(&self) -> Local<'static, Result<Vec<String>, FileError>> {
+        self.run(Directory::list)
+    }
+
+    fn change_times(&self, prefix: &str) -> Local<'static, Result<Vec<(String, u64)>, FileError>> {
+        let prefix = prefix.to_owned();
+        self.run(move |directory| directory.change_times(&prefix))
+    }
+
+    fn remove(&self, name: &str) -> Local<'static, Result<(), FileError>> {
+        let name = name.to_owned();
+        self.run(move |directory| directory.remove(&name))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> Local<'static, Result<(), FileError>> {
+        let (from, to) = (from.to_owned(), to.to_owned());
+        self.run(move |directory| directory.rename(&from, &to))
+    }
+
+    fn sync(&self) -> Local<'static, Result<(), FileError>> {
+        let handle = self.directory.handle.clone();
+        self.pool.run(self.directory.handle.as_raw_fd(), move || handle.sync_all().map_err(sync_error))
+    }
+
+    fn check_names(&self) -> Local<'static, Result<(), FileError>> {
+        self.run(Directory::check_names)
+    }
+
+    fn location(&self) -> String {
+        self.location.clone()
+    }
+
+    fn free_space(&self) -> u64 {
+        // The keeper's reserve counts on growth that the store could take away within one period.
+        if self.free_space.get() < FREE_SPACE_LOW { self.free_space_now() } else { self.free_space.get() }
+    }
+
+    fn free_space_now(&self) -> u64 {
+        if self.has_keeper
+            && let Ok(exact) = self.directory.free_space()
+        {
+            self.free_space.set(exact);
+        }
+        self.free_space.get()
+    }
+}
+
+async fn watch_free_space(rt: Rt, folder: Weak<DataFolder>) {
+    loop {
+        rt.sleep(FREE_SPACE_PERIOD).await;
+        let Some(folder) = folder.upgrade() else { return };
+        if let Ok(free_space) = folder.run(Directory::free_space).await {
+            folder.free_space.set(free_space);
+        }
+    }
+}
+
+fn file_error(error: io::Error) -> FileError {
+    match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => FileError::Full,
+        _ => FileError::Failed(error.to_string()),
+    }
+}
+
+/// Never `Full`: whatever the cause, a failed sync may have lost data, and waiting for space won't help.
+fn sync_error(error: io::Error) -> FileError {
+    FileError::Failed(format!("sync: {error}"))
+}

@@ -1,0 +1,306 @@
+//! Bringing each object onto the one drive where it belongs.
+//!
+//! Filling a new drive, draining an old one, relieving a full one and taking back one that was away are all this.
+//! A move is a fetch from one store to another, and the source is removed only once the target durably covers it.
+//! So progress needs no record: a crash leaves two copies, which the next pass unites.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_env::{Signal, yield_now};
+use kelpie_store::{Reconciled, WriteError};
+use kelpie_types::{BLOCK_SIZE, Block, Content, Coverage, ObjectId, Position};
+
+use crate::Drives;
+use crate::drive::Volume;
+use crate::placement::Volumes;
+use crate::timeouts::{PASS_PAUSE_MAX, PASS_PAUSE_MIN};
+
+/// Write-back waits in a store behind at most this much for each move.
+const CHUNK_BYTES: usize = 512 << 10;
+const MOVES_AT_ONCE: usize = 4;
+/// How many copies a pass looks at before it lets others run, and how many moves it begins before it looks for
+/// more pressing ones.
+const COPIES_PER_STEP: usize = 128;
+const MOVES_PER_STEP: usize = 4 * MOVES_AT_ONCE;
+/// Any more are left to the next pass.
+const SPLIT_MAX: usize = 65_536;
+
+#[derive(Default)]
+pub struct Mover {
+    /// Objects whose latest writes are on one drive and the rest on another. This node can't serve all of them.
+    split: RefCell<BTreeSet<ObjectId>>,
+    /// The drives that the present pass has yet to go through, the next one last, and where it is in each.
+    pass: RefCell<Vec<(Rc<Volume>, ObjectId)>>,
+    is_pass_wanted: Cell<bool>,
+    work: Signal,
+}
+
+impl Drives {
+    /// Has the mover go through all copies, and drops any pass that is under way.
+    pub(crate) fn start_pass(&self) {
+        let mut volumes = self.serving().to_vec();
+        if volumes.len() == 1 {
+            volumes.clear();
+        }
+        volumes.sort_by_key(|volume| volume.is_shedding());
+        for volume in &volumes {
+            volume.store.incomplete().into_iter().for_each(|object| self.unite_if_split(object));
+        }
+        self.mover.pass.replace(volumes.into_iter().map(|volume| (volume, ObjectId::default())).collect());
+        self.mover.work.notify();
+    }
+
+    /// The same, but after any that is under way.
+    pub(crate) fn request_pass(&self) {
+        self.mover.pass.borrow_mut().sort_by_key(|(volume, _)| volume.is_shedding());
+        self.mover.is_pass_wanted.set(true);
+        self.mover.work.notify();
+    }
+
+    pub(crate) fn unite_if_split(&self, object: ObjectId) {
+        if self.holding(object).len() < 2 {
+            return;
+        }
+        if self.mover.split.borrow().len() < SPLIT_MAX {
+            self.mover.split.borrow_mut().insert(object);
+            self.mover.work.notify();
+        } else {
+            self.request_pass();
+        }
+    }
+
+    pub(crate) fn holding(&self, object: ObjectId) -> Volumes {
+        self.serving.borrow().iter().filter(|volume| volume.store.info(object).is_some()).cloned().collect()
+    }
+
+    pub(crate) async fn move_copies(self: Rc<Self>) {
+        let (mover, mut pause) = (&self.mover, PASS_PAUSE_MIN);
+        let has_work = || !mover.split.borrow().is_empty() || !mover.pass.borrow().is_empty();
+        loop {
+            if !has_work() {
+                if !mover.is_pass_wanted.get() {
+                    pause = PASS_PAUSE_MIN;
+                    mover.work.until(|| (has_work() || mover.is_pass_wanted.get()).then_some(())).await;
+                } else if self.rt.timeout(pause, mover.work.until(|| has_work().then_some(()))).await.is_err()
+                {
+                    pause = (pause * 2).min(PASS_PAUSE_MAX);
+                    mover.is_pass_wanted.set(false);
+                    self.start_pass();
+                }
+                continue;
+            }
+            let moves = stream::iter(self.next_objects()).map(|object| self.settle(object));
+            let outcomes: Vec<bool> = moves.buffer_unordered(MOVES_AT_ONCE).collect().await;
+            if outcomes.contains(&false) {
+                mover.is_pass_wanted.set(true);
+            }
+            if outcomes.contains(&true) {
+                pause = PASS_PAUSE_MIN;
+            }
+            yield_now().await;
+        }
+    }
+
+    /// Some split objects, and the next that the pass finds out of place.
+    fn next_objects(&self) -> BTreeSet<ObjectId> {
+        let mut split = self.mover.split.borrow_mut();
+        let mut objects: BTreeSet<_> =
+            std::iter::from_fn(|| split.pop_first()).take(MOVES_PER_STEP - 1).collect();
+        let mut pass = self.mover.pass.borrow_mut();
+        let Some((volume, from)) = pass.last_mut() else { return objects };
+        let copies = volume.store.scan(*from, COPIES_PER_STEP + 1);
+        for (seen, object) in copies.into_iter().map(|copy| copy.object).enumerate() {
+            if seen == COPIES_PER_STEP || objects.len() == MOVES_PER_STEP {
+                *from = object;
+                return objects;
+            }
+            if self.needs_move(volume, object) {
+                objects.insert(object);
+            }
+        }
+        pass.pop();
+        objects
+    }
+
+    fn needs_move(&self, volume: &Rc<Volume>, object: ObjectId) -> bool {
+        // Of two copies, at least one isn't on the preferred drive. So that one's drive finds the pair.
+        let is_preferred = self.order(object).first().is_some_and(|first| Rc::ptr_eq(first, volume));
+        if is_preferred && !volume.is_shedding() {
+            return false;
+        }
+        // A staged object will soon be dead, and is of most use where it is.
+        let may_stay = object.is_staged() && !volume.is_draining.get();
+        self.holding(object).len() > 1 || !(may_stay || Rc::ptr_eq(&self.destination(object, volume), volume))
+    }
+
+    /// Says whether the object is then on one drive alone, the right one.
+    async fn settle(&self, object: ObjectId) -> bool {
+        let Some((current, best)) = self.best(object) else { return true };
+        // A block that fails today may read tomorrow, but only where it is. Peers will have replaced it sooner.
+        let target = if best.damaged { current.clone() } else { self.destination(object, &current) };
+        let mut sources = self.holding(object);
+        sources.retain(|source| !Rc::ptr_eq(source, &target));
+        // Damage that is only listed doesn't keep a source from being dropped, and that may be the good copy.
+        if !sources.is_empty() && target.seen_damage.finding(object).is_some() {
+            target.attempt(target.store.verify(object)).await;
+        }
+        let mut is_settled = !best.damaged;
+        let (mut has_come_back, mut has_gained, mut pause) = (false, false, Duration::ZERO);
+        let had_copy = target.store.info(object).is_some() || sources.len() > 1;
+        for source in &sources {
+            pause += self.copy_between(source, &target, object).await.unwrap_or_default();
+            let reconciled = reconcile(source, &target, object).await;
+            has_gained |= reconciled.as_ref().is_some_and(|it| it.has_gained);
+            // The holder may have dropped it meanwhile, and doesn't expect to have it again.
+            has_come_back |= source.store.info(object).is_none();
+            let serves_all = reconciled.is_some_and(|it| it.lacking.is_empty());
+            is_settled &= drop_source(source, &target, object, serves_all);
+        }
+        if had_copy && !sources.is_empty() {
+            self.filled.add(object);
+        }
+        // A lesser copy may have had blocks that the best had replaced.
+        has_gained |= has_come_back || (had_copy && is_settled && !Rc::ptr_eq(&target, &current));
+        if self.info(object).is_some_and(|now| has_gained || now.coverage != best.coverage) {
+            self.changes.borrow_mut().gained.insert(object.partition());
+            self.changed.notify();
+        }
+        // Only now, so that the source has no time to grow between the copy and its removal.
+        self.rt.sleep(pause).await;
+        is_settled
+    }
+
+    /// Gives the target what it lacks of the source's copy. `None` if that was cut short.
+    ///
+    /// Guests have the drives for at least half of the time, however quick those are. So each chunk is followed by
+    /// a pause as long as it took. The last one's is returned, for the caller to make.
+    async fn copy_between(&self, source: &Volume, target: &Volume, object: ObjectId) -> Option<Duration> {
+        let (transfer, wanted) = (target.store.transfer(object), source.store.info(object)?.coverage);
+        let sound = target.store.info(object).filter(|copy| !copy.damaged).map(|copy| copy.coverage);
+        if sound.as_ref().is_some_and(|sound| sound.includes(&wanted)) {
+            return Some(Duration::ZERO);
+        }
+        let (except, mut from) = (sound.unwrap_or_default(), Some((0, Position::ZERO)));
+        let mut pause = None;
+        while let Some(start) = from {
+            if let Some(pause) = pause {
+                self.rt.sleep(pause).await;
+            }
+            let began = self.rt.now();
+            let chunk =
+                source.attempt(source.store.export(object, &except, start, CHUNK_BYTES)).await?.ok()?;
+            if !chunk.coverage.includes(&wanted) {
+                return None;
+            }
+            from = chunk.next;
+            let has_data = |block: &&Block| matches!(block.content, Content::Data(_));
+            let bytes = chunk.blocks.iter().filter(has_data).count() * BLOCK_SIZE;
+            let gained = if from.is_none() { wanted.clone() } else { Coverage::default() };
+            let stored = target.attempt(transfer.fill(gained, chunk.blocks)).await?;
+            if stored == Err(WriteError::Full) {
+                self.note_refusal(target);
+            }
+            stored.ok()?;
+            source.moved_bytes.update(|total| total + bytes as u64);
+            pause = Some(self.rt.now() - began);
+        }
+        pause
+    }
+}
+
+/// Has the target serve all that the source does, once it covers as much. Either may have a lost record's block in
+/// the place of one that the other has, and that a salvaged disk names.
+async fn reconcile(source: &Volume, target: &Volume, object: ObjectId) -> Option<Reconciled> {
+    target.store.info(object)?.coverage.includes(&source.store.info(object)?.coverage).then_some(())?;
+    let evidence = source.attempt(source.store.evidence(object)).await?.ok()?;
+    let fetch = async |wanted: &[_]| {
+        let blocks = source.attempt(source.store.export_blocks(object, wanted)).await;
+        blocks.and_then(Result::ok).unwrap_or_default()
+    };
+    target.attempt(target.store.reconcile(object, &evidence, fetch)).await?
+}
+
+/// Removes the source's copy if it has nothing that the target's lacks, and says whether it is gone.
+/// Nothing waits between the look and the removal, and a merge that is under way there is refused.
+fn drop_source(source: &Volume, target: &Volume, object: ObjectId, serves_all: bool) -> bool {
+    let Some(old) = source.store.info(object) else { return true };
+    let new = target.store.info(object).filter(|_| target.is_serving());
+    let is_covered = new.is_some_and(|new| {
+        !new.damaged
+            && ((serves_all && new.coverage.includes(&old.coverage)) || broken(Rule::MoveDropsGrownCopy))
+    });
+    if is_covered {
+        source.store.remove(object);
+    }
+    is_covered
+}
+
+#[cfg(test)]
+mod tests {
+    use kelpie_node_api::{DriveAction, DriveCommand};
+    use kelpie_store::Space;
+    use kelpie_types::{BlockData, Change, ClusterId};
+
+    use super::*;
+    use crate::Config;
+
+    /// Drops the node's only copy `delay` after its drive began to drain. Says whether the move brought it back.
+    fn drop_while_moving(blocks: u16, delay: Duration) -> bool {
+        let world = kelpie_sim_env::World::new(0);
+        let (machine, paths) = (world.machine("a:1"), ["/a".to_owned(), "/b".to_owned()]);
+        paths.iter().for_each(|path| drop(machine.mount_new(path)));
+        let process = machine.boot();
+        let (env, mounts) = (process.env(), Rc::new(process.clone()));
+        let config = Config { data_path: "/data".into(), paths: paths.into(), repair_after: Duration::MAX };
+        world.run(async {
+            let drives =
+                Drives::open(env.rt.clone(), env.folder, mounts, config, Default::default()).await.unwrap();
+            drives.set_cluster(ClusterId(1));
+            env.rt.sleep(Duration::from_secs(1)).await;
+            let (object, coverage) = (ObjectId::default(), Coverage::span(Position(4), Position(5)));
+            let block = |index| {
+                let content = Content::Data(BlockData::new(object, index, vec![1; BLOCK_SIZE].into()));
+                Block { index, position: Position(5), floor: Position(4), content }
+            };
+            let blocks = (0..blocks).map(block).collect();
+            drives
+                .merge(vec![Change { object, coverage: coverage.clone(), blocks }], Space::Normal)
+                .await
+                .unwrap();
+
+            let listed = drives.describe();
+            let path = listed.drives.into_iter().find(|drive| drive.objects == 1).unwrap().path;
+            let drain =
+                DriveCommand { path, action: DriveAction::Drain { on: true }, revision: listed.revision };
+            drives.execute(drain).await.unwrap();
+            env.rt.sleep(delay).await;
+            drives.changes.take();
+            assert!(drives.remove_covered(object, &coverage));
+            env.rt.sleep(Duration::from_secs(1)).await;
+            let is_back = drives.info(object).is_some();
+            let is_reported = drives.changes.take().gained.contains(&object.partition());
+            assert_eq!(is_back, is_reported, "after {delay:?}: a copy came back unnoticed");
+            is_back
+        })
+    }
+
+    #[test]
+    fn a_copy_that_a_move_brings_back_after_it_was_dropped_is_reported() {
+        let outcomes: Vec<_> =
+            (0..40).map(|step| drop_while_moving(1, Duration::from_micros(100 * step))).collect();
+        assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
+    }
+
+    #[test]
+    fn so_is_what_is_left_of_a_move_that_was_interrupted() {
+        let blocks = (2 * CHUNK_BYTES / BLOCK_SIZE + 1) as u16;
+        let outcomes: Vec<_> =
+            (0..80).map(|step| drop_while_moving(blocks, Duration::from_micros(100 * step))).collect();
+        assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
+    }
+}

@@ -1,0 +1,113 @@
+//! Hosts of unequal size, and hosts that run out of room.
+
+use kelpie_node_api::{DiskCommand, NodeStatus, Status};
+use kelpie_sim::{Cluster, Guest, Layout};
+
+use crate::rig::*;
+
+const MIB: u64 = 1 << 20;
+
+async fn status(cluster: &Cluster) -> Status {
+    cluster.server(0).status().await.unwrap()
+}
+
+fn percent_full(node: &NodeStatus) -> f64 {
+    100.0 * node.used_bytes as f64 / (node.used_bytes + node.free_bytes) as f64
+}
+
+fn spread(status: &Status) -> f64 {
+    let percents = || status.nodes.iter().map(percent_full);
+    percents().fold(0.0, f64::max) - percents().fold(100.0, f64::min)
+}
+
+/// A disk with `mib` in objects of a MiB, written at about 20 MiB/s.
+async fn fill(cluster: &Cluster, mib: u64) -> Guest {
+    execute(cluster, "disk", DiskCommand::Create { size: mib * SLOT }).await;
+    let guest = cluster.server(0).open("disk").await.unwrap();
+    for slot in 0..mib {
+        guest.write(slot * SLOT, block(1).repeat(256)).await.unwrap();
+        cluster.sleep(secs(1) / 20).await;
+    }
+    cluster.sleep(QUIET).await;
+    guest
+}
+
+#[test]
+fn unequal_hosts_fill_evenly_without_refusing_anything_and_then_the_weights_rest() {
+    let drive_sizes = [600, 600, 600, 1200, 1200].map(|mib| mib * MIB).into();
+    Cluster::simulate(1, Layout { drive_sizes, ..Layout::of(5) }, async |cluster| {
+        let guest = fill(&cluster, 1000).await;
+        cluster.sleep(secs(10)).await;
+        let before = cluster.until_healthy(RECOVERY).await;
+        let moved = before.recovery.bytes_copied / MIB;
+        println!(
+            "{:.1?}, epoch {}, {moved} MiB moved",
+            Vec::from_iter(before.nodes.iter().map(percent_full)),
+            before.epoch
+        );
+        assert!(spread(&before) <= 5.0 && moved < 300, "{before:?}");
+        cluster.start(4);
+        cluster.sleep(secs(60)).await;
+        let after = cluster.until_healthy(RECOVERY).await;
+        assert!(before.nodes.iter().zip(&after.nodes).all(|(old, new)| old.objects == new.objects));
+        expect_slots(&guest, 1000, 1).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+#[test]
+fn a_host_whose_drive_something_else_fills_sheds_data_before_it_is_full() {
+    Cluster::simulate(1, Layout { drive_sizes: vec![600 * MIB; 6], ..Layout::of(6) }, async |cluster| {
+        let guest = fill(&cluster, 600).await;
+        for mib in (200..600).rev().step_by(4) {
+            cluster.machine(5).drive().set_capacity(mib * MIB);
+            cluster.sleep(secs(1)).await;
+            let node = status(&cluster).await.nodes.remove(5);
+            assert!(percent_full(&node) < 90.0, "{node:?}");
+        }
+        cluster.sleep(secs(10)).await;
+        assert!(cluster.until_healthy(RECOVERY).await.nodes[5].used_bytes < 150 * MIB);
+        expect_slots(&guest, 600, 1).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+/// Fills n3's drive, and loses n4, so that n3 is a home of data that it has no room for.
+async fn lose_a_host_beside_a_full_one(cluster: &Cluster) {
+    let drive = cluster.machine(3).drive();
+    drive.set_capacity(drive.used_space());
+    cluster.destroy(4);
+    cluster.sleep(secs(60)).await;
+}
+
+#[test]
+fn recovery_goes_round_a_full_drive_instead_of_looping() {
+    Cluster::simulate(1, Layout { repair_after: secs(5), ..Layout::of(5) }, async |cluster| {
+        let guest = fill(&cluster, 100).await;
+        lose_a_host_beside_a_full_one(&cluster).await;
+        let copied = status(&cluster).await.recovery.bytes_copied / MIB;
+        assert!(copied <= 130, "{copied} MiB were copied for 100 of data");
+        cluster.until_healthy(RECOVERY).await;
+        expect_slots(&guest, 100, 1).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+#[test]
+fn recovery_waits_for_a_full_drive_that_it_cannot_go_round() {
+    Cluster::simulate(1, Layout { repair_after: secs(5), ..Layout::of(5) }, async |cluster| {
+        let guest = fill(&cluster, 100).await;
+        cluster.destroy(2);
+        lose_a_host_beside_a_full_one(&cluster).await;
+        let waiting = status(&cluster).await;
+        assert!(waiting.nodes[3].bytes_copied <= 8 * MIB, "{waiting:?}");
+        assert!(
+            waiting.problems.iter().any(|problem| problem.starts_with("out of space: n3")),
+            "{waiting:?}"
+        );
+        cluster.machine(3).drive().mend();
+        cluster.until_healthy(secs(10)).await;
+        expect_slots(&guest, 100, 1).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}

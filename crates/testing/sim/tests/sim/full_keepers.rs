@@ -1,0 +1,161 @@
+//! "Full drives refuse writes, and nothing else", however often the guest tries again.
+
+use kelpie_node_api::{DiskCommand, IoError};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+/// A guest fills three drives, and then has this many more writes refused. Each refusal costs a takeover.
+fn after_refused_writes(seed: u64, refusals: usize) -> Vec<String> {
+    let layout = Layout { cache_size: 256 << 20, drive_sizes: vec![48 << 20; 3], ..Layout::of(3) };
+    Cluster::simulate(seed, layout, async |cluster| {
+        create(&cluster, "bystander", 1).await.write(0, block(7)).await.unwrap();
+        cluster.sleep(2 * QUIET).await;
+        let hog = create(&cluster, "disk", 0).await;
+        let (mut written, mut refused, mut wrongs) = (0, 0, Vec::new());
+        while refused <= refusals {
+            match hog.write(written * 4 * BLOCK as u64, block(written + 1).repeat(4)).await {
+                Ok(()) => written += 1,
+                Err(IoError::NoSpace) => refused += 1,
+                Err(error) => panic!("{error}"),
+            }
+        }
+        if let Err(error) = hog.read(0, BLOCK).await {
+            wrongs.push(format!("the guest can't read: {error}"));
+        }
+        drop(hog);
+        cluster.sleep(secs(600)).await;
+        let server = cluster.server(2);
+        if let Err(error) = server.open("bystander").await {
+            wrongs.push(format!("another disk can't be opened: {error}"));
+        }
+        if let Err(error) = server.execute("disk", DiskCommand::Delete { with_snapshots: false }).await {
+            wrongs.push(format!("the disk can't be deleted: {error}"));
+        }
+        wrongs
+    })
+}
+
+#[test]
+fn reads_and_deletes_go_on_after_forty_refused_writes() {
+    assert_eq!(after_refused_writes(1, 40), [""; 0]);
+}
+
+/// Among twelve hosts, something else fills the drives of `full` of a busy disk's keepers. Then its gateway dies.
+fn after_the_gateway_dies(seed: u64, full: usize) -> Vec<String> {
+    let layout = Layout { cache_size: 256 << 20, repair_after: secs(60), ..Layout::of(12) };
+    Cluster::simulate(seed, layout, async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        let keepers = draw_log(&cluster, "disk", &guest, 0).await;
+        for &index in keepers.iter().filter(|&&index| index != 0).take(full) {
+            let drive = cluster.machine(index).drive();
+            drive.set_capacity(drive.used_space());
+        }
+        for number in 0..800 {
+            guest.write(number * 4 * BLOCK as u64, block(1).repeat(4)).await.unwrap();
+        }
+        cluster.machine(0).kill();
+        cluster.sleep(secs(600)).await;
+        let (server, mut wrongs) = (cluster.server(2), Vec::new());
+        if let Err(error) = server.open("disk").await {
+            wrongs.push(format!("it can't be opened: {error}"));
+        }
+        if let Err(error) = server.execute("disk", DiskCommand::Delete { with_snapshots: false }).await {
+            wrongs
+                .push(format!("it can't be deleted: {:?}, {error}", server.status().await.unwrap().problems));
+        }
+        wrongs
+    })
+}
+
+#[test]
+fn a_disk_outlives_its_gateway_with_two_full_keepers_and_nine_hosts_that_have_room() {
+    let wrongs = after_the_gateway_dies(1, 2);
+    assert!(wrongs.is_empty(), "two full keepers stop the disk: {wrongs:#?}");
+}
+
+#[test]
+fn a_disk_outlives_its_gateway_with_one_full_keeper() {
+    assert_eq!(after_the_gateway_dies(1, 1), [""; 0]);
+}
+
+/// Before the dead gateway is `out`, placement offers no other keeper.
+#[test]
+fn a_tail_that_two_full_keepers_refuse_is_read_at_once_and_survives_two_more_losses() {
+    Cluster::simulate(
+        2,
+        Layout { cache_size: 256 << 20, repair_after: secs(600), ..Layout::of(9) },
+        async |cluster| {
+            let guest = create(&cluster, "disk", 0).await;
+            let mut others = draw_log(&cluster, "disk", &guest, 0).await;
+            others.retain(|&index| index != 0);
+            for drive in others[..2].iter().map(|&index| cluster.machine(index).drive()) {
+                drive.set_capacity(drive.used_space());
+            }
+            for number in 0..800 {
+                guest.write(number * 4 * BLOCK as u64, block(number + 1).repeat(4)).await.unwrap();
+            }
+            cluster.machine(0).kill();
+            let reader = cluster.nodes().find(|index| *index != 0 && !others.contains(index)).unwrap();
+            let guest = cluster.server(reader).open("disk").await.expect("four hosts have room");
+            assert_eq!(read_number(&guest, 799 * 4 * BLOCK as u64).await, 800);
+            others[2..].iter().for_each(|&index| cluster.destroy(index));
+            cluster.start(0);
+            for number in 0..800 {
+                assert_eq!(read_number(&guest, number * 4 * BLOCK as u64).await, number + 1);
+            }
+        },
+    );
+}
+
+/// Two hosts of three are full, and the third takes writes that never commit. Then the gateway restarts.
+#[test]
+fn writes_that_only_one_keeper_took_do_not_stop_the_next_takeover() {
+    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        write_block(&guest, 0, 1).await;
+        for drive in (1..3).map(|index| cluster.machine(index).drive()) {
+            drive.set_capacity(drive.used_space());
+        }
+        let writes = (1..400).map(|number| guest.write(number * 4 * BLOCK as u64, block(2).repeat(4)));
+        assert!(cluster.rt().timeout(secs(1) / 2, futures::future::join_all(writes)).await.is_err());
+        cluster.machine(0).kill();
+        cluster.start(0);
+        let guest = cluster.server(1).open("disk").await.expect("every keeper answers");
+        assert_eq!(read_number(&guest, 0).await, 1);
+        drop(guest);
+        execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+    });
+}
+
+/// Two hosts of five are full, and a third dies with a long tail. Says whether the disk opens before there is room.
+fn opens_with_room_on_two_hosts() -> bool {
+    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        let drives = [3, 4].map(|index| cluster.machine(index).drive());
+        drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
+        for number in 0..400 {
+            guest.write(number * 4 * BLOCK as u64, block(number + 1).repeat(4)).await.unwrap();
+        }
+        cluster.machine(0).kill();
+        let opens = cluster.server(1).open("disk").await.is_ok();
+        drives[0].mend();
+        let guest = cluster.server(1).open("disk").await.expect("three hosts have room");
+        for number in 0..400 {
+            assert_eq!(read_number(&guest, number * 4 * BLOCK as u64).await, number + 1);
+        }
+        opens
+    })
+}
+
+// Known issue: bug 165.
+#[test]
+#[should_panic(expected = "a takeover waits for room on a third host")]
+fn a_disk_outlives_its_gateway_when_only_two_hosts_have_room() {
+    assert!(opens_with_room_on_two_hosts(), "a takeover waits for room on a third host");
+}
+
+#[test]
+fn a_disk_whose_tail_only_two_hosts_have_room_for_is_whole_once_a_third_has() {
+    opens_with_room_on_two_hosts();
+}

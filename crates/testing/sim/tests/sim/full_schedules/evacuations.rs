@@ -1,0 +1,212 @@
+//! Two keepers are full and the gateway dies. Something more goes wrong while the log is being evacuated.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join;
+use kelpie_node::Node;
+use kelpie_node_api::{Control, Volume};
+use kelpie_sim::{Cluster, Layout};
+use kelpie_sim_env::{Drive, DriveImage};
+
+use super::{fill, restart, sleep_up_to};
+use crate::rig::*;
+
+const WRITES: u64 = 48;
+const PIECE: u64 = 64 << 10;
+const POLL: Duration = Duration::from_micros(500);
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    TakerDies,
+    Rival,
+    Reboot,
+    PowerCut,
+    TwoEmptied,
+    TwoRolledBack,
+}
+
+fn piece(number: u64) -> Vec<u8> {
+    block(number).repeat(PIECE as usize / BLOCK)
+}
+
+/// Opens the disk, and saves one more write. Says whether it did.
+async fn take_over(cluster: &Cluster, node: usize, number: u64) -> bool {
+    let write = async move |node: Rc<Node>| {
+        let disk = node.open_by_name("disk").await.ok()?;
+        disk.write((number - 1) * PIECE, piece(number).into(), true).await.ok()
+    };
+    let Some(server) = cluster.try_server(node) else { return false };
+    server.call(write).await.flatten().is_some()
+}
+
+fn layout(hosts: usize) -> Layout {
+    let mut layout = Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(hosts) };
+    // Every write goes through the log.
+    layout.staging.bytes_min = 1 << 30;
+    layout
+}
+
+/// A log whose gateway, n0, has died with a long tail.
+struct Orphan {
+    /// The drives of two of its keepers.
+    full: Vec<Drive>,
+    /// The two that have the tail.
+    roomy: Vec<usize>,
+    spares: Vec<usize>,
+    /// Of every node, from before the tail.
+    backups: Vec<DriveImage>,
+}
+
+impl Orphan {
+    async fn new(cluster: &Cluster) -> Self {
+        let guest = create(cluster, "disk", 0).await;
+        let mut keepers = draw_log(cluster, "disk", &guest, 0).await;
+        let spares = cluster.nodes().filter(|node| !keepers.contains(node)).collect();
+        keepers.retain(|&node| node != 0);
+        let backups = cluster.nodes().map(|node| cluster.machine(node).drive().copy()).collect();
+        let full: Vec<_> = keepers.drain(..2).map(|node| cluster.machine(node).drive()).collect();
+        full.iter().for_each(|drive| fill(drive, 0));
+        for number in 0..4 * WRITES {
+            guest.write(number % WRITES * PIECE, piece(number % WRITES + 1)).await.unwrap();
+        }
+        cluster.machine(0).kill();
+        Self { full, roomy: keepers, spares, backups }
+    }
+
+    async fn until_spares_are_sent(&self, cluster: &Cluster, bytes: u64) {
+        let written_by = |&node: &usize| cluster.machine(node).drive().counters().bytes_written;
+        let written = || self.spares.iter().map(written_by).sum::<u64>();
+        let (before, began) = (written(), cluster.rt().now());
+        while written() < before + bytes {
+            assert!(cluster.rt().now() - began < secs(20), "the log was never evacuated");
+            cluster.sleep(POLL).await;
+        }
+    }
+
+    /// Says whether the disk opened while the keepers were still full.
+    async fn expect_writes(&self, cluster: &Cluster, later: impl Iterator<Item = u64>) -> bool {
+        cluster.sleep(secs(60)).await;
+        let opens = cluster.any_server().await.open("disk").await.is_ok();
+        if !opens {
+            let problems = cluster.any_server().await.status().await.unwrap().problems;
+            assert!(!problems.is_empty(), "`status` doesn't say that the disk is stopped");
+            self.full.iter().for_each(Drive::mend);
+        }
+        let guest = open(cluster, "disk").await;
+        for number in (1..=WRITES).chain(later) {
+            let bytes = guest.read((number - 1) * PIECE, PIECE as usize).await.unwrap();
+            assert!(bytes == piece(number), "write {number} was lost");
+        }
+        opens
+    }
+}
+
+fn run(seed: u64) {
+    use Fault::*;
+    let fault = [TakerDies, Rival, Reboot, PowerCut, TwoEmptied, TwoRolledBack][seed as usize % 6];
+    Cluster::simulate(seed, layout([6, 7, 9][seed as usize / 6 % 3]), async |cluster| {
+        let (random, orphan) = (cluster.random(), Orphan::new(&cluster).await);
+        let roomy = [&orphan.roomy[..], &orphan.spares].concat();
+        let (taker, one) = (*random.pick(&roomy), random.below(roomy.len() as u64) as usize);
+        let two = [roomy[one], roomy[(one + 1) % roomy.len()]];
+        let trouble = async {
+            orphan.until_spares_are_sent(&cluster, *random.pick(&[1, 1 << 20, 4 << 20])).await;
+            sleep_up_to(&cluster, *random.pick(&[secs(1) / 500, secs(1) / 50, secs(1)])).await;
+            match fault {
+                TakerDies => restart(&cluster, taker).await,
+                Rival => {
+                    cluster.machine(taker).set_isolated(true);
+                    let rival = two.into_iter().find(|&node| node != taker).unwrap();
+                    let rejoin = async {
+                        sleep_up_to(&cluster, secs(6)).await;
+                        cluster.machine(taker).set_isolated(false);
+                    };
+                    return join(take_over(&cluster, rival, WRITES + 2), rejoin).await.0;
+                }
+                Reboot => {
+                    cluster.machine(two[0]).reboot();
+                    cluster.start(two[0]);
+                }
+                PowerCut => {
+                    cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+                    cluster.nodes().for_each(|node| cluster.start(node));
+                }
+                TwoEmptied => {
+                    two.iter().for_each(|&node| cluster.destroy(node));
+                    two.iter().chain([&0]).for_each(|&node| cluster.start(node));
+                }
+                TwoRolledBack => {
+                    for node in two {
+                        cluster.machine(node).power_cut();
+                        cluster.machine(node).drive().restore(&orphan.backups[node]);
+                    }
+                    two.iter().chain([&0]).for_each(|&node| cluster.start(node));
+                }
+            }
+            false
+        };
+        let saved = join(take_over(&cluster, taker, WRITES + 1), trouble).await;
+        let later = saved.0.then_some(WRITES + 1).into_iter().chain(saved.1.then_some(WRITES + 2));
+        let opens = orphan.expect_writes(&cluster, later).await;
+        // Those three may leave it waiting for room, which is bug 220.
+        assert!(opens || matches!(fault, Reboot | TwoEmptied | TwoRolledBack), "stuck after {fault:?}");
+    });
+}
+
+#[test]
+fn no_fault_during_an_evacuation_loses_a_saved_write() {
+    (0..6).for_each(run);
+}
+
+/// Among six hosts, the one that the tail is being sent to comes straight back. Says whether the disk then opens.
+fn opens_after_the_newcomer(reboots: bool) -> bool {
+    Cluster::simulate(1, layout(6), async |cluster| {
+        let orphan = Orphan::new(&cluster).await;
+        let trouble = async {
+            let (newcomer, machine) = (orphan.spares[0], cluster.machine(orphan.spares[0]));
+            let before = machine.received().total_bytes();
+            while machine.received().total_bytes() < before + (1 << 20) {
+                cluster.sleep(POLL).await;
+            }
+            if reboots {
+                machine.reboot();
+            }
+            restart(&cluster, newcomer).await;
+        };
+        join(take_over(&cluster, orphan.roomy[0], WRITES + 1), trouble).await;
+        orphan.expect_writes(&cluster, std::iter::empty()).await
+    })
+}
+
+// Known issue: bug 220.
+#[test]
+#[should_panic(expected = "an evacuation can't seat a keeper anew")]
+fn an_evacuation_outlasts_the_reboot_of_its_newcomer() {
+    assert!(opens_after_the_newcomer(true), "an evacuation can't seat a keeper anew");
+}
+
+#[test]
+fn an_evacuation_outlasts_the_restart_of_its_newcomer() {
+    assert!(opens_after_the_newcomer(false));
+}
+
+/// Four keepers of five lack the tail, but two of those can't vouch for never having had it.
+#[test]
+fn a_tail_is_not_left_out_on_the_word_of_keepers_that_have_forgotten_it() {
+    for are_emptied in [false, true] {
+        Cluster::simulate(1, layout(9), async |cluster| {
+            let orphan = Orphan::new(&cluster).await;
+            for &node in &orphan.roomy {
+                if are_emptied {
+                    cluster.destroy(node);
+                } else {
+                    cluster.machine(node).power_cut();
+                    cluster.machine(node).drive().restore(&orphan.backups[node]);
+                }
+            }
+            orphan.roomy.iter().chain([&0]).for_each(|&node| cluster.start(node));
+            assert!(orphan.expect_writes(&cluster, std::iter::empty()).await);
+        });
+    }
+}

@@ -1,0 +1,62 @@
+//! A network that never stops losing, repeating, resetting and delaying a few of its messages.
+
+use kelpie_node_api::{Control, DiskCommand, Health};
+use kelpie_sim::{Cluster, Layout};
+use kelpie_sim_env::Conditions;
+
+use crate::rig::*;
+
+const ONE_PERCENT: f64 = 0.01;
+
+/// Health needs a report from every node, so one try at each would hardly ever be enough.
+#[test]
+fn a_large_cluster_reports_ok_nearly_every_time() {
+    Cluster::simulate(1, Layout::of(100), async |cluster| {
+        let epoch = cluster.until_healthy(RECOVERY).await.epoch;
+        cluster.world.set_conditions(Conditions::faulty(ONE_PERCENT));
+        let mut complaints = Vec::new();
+        for _ in 0..50 {
+            let status = cluster.any_server().await.status().await.unwrap();
+            assert_eq!(status.epoch, epoch, "a node was marked down");
+            complaints.extend((status.health != Health::Ok).then_some(status.problems));
+        }
+        assert!(complaints.len() <= 2, "{complaints:?}");
+    });
+}
+
+#[test]
+fn repair_finishes_and_every_check_passes() {
+    for seed in 0..4 {
+        Cluster::simulate(seed, Layout { repair_after: secs(5), ..Layout::of(12) }, async |cluster| {
+            cluster.world.set_conditions(Conditions::faulty(ONE_PERCENT));
+            write_slots(&create(&cluster, "disk", 0).await, 200, 1).await;
+            cluster.sleep(QUIET).await;
+            cluster.destroy(11);
+            cluster.sleep(secs(10)).await;
+            cluster.until_healthy(RECOVERY).await;
+            for _ in 0..3 {
+                expect_three_copies(&cluster, "disk").await;
+                let disks = cluster.any_server().await.call(async |node| node.disks().await).await;
+                assert_eq!(disks.unwrap().unwrap().len(), 1);
+            }
+            expect_slots(&open(&cluster, "disk").await, 200, 1).await;
+        });
+    }
+}
+
+/// On three hosts one lost message fails a try at a creation, and the next try has another id.
+#[test]
+fn failed_tries_at_creating_disks_do_not_keep_health_from_being_ok() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        cluster.world.set_conditions(Conditions::faulty(ONE_PERCENT));
+        let mut complaints = 0;
+        for nth in 0..600 {
+            let create = DiskCommand::Create { size: SIZE };
+            execute(&cluster, &format!("disk{nth}"), create).await;
+            cluster.sleep(secs(1) / 2).await;
+            let problems = cluster.server(0).status().await.unwrap().problems;
+            complaints += u32::from(problems.iter().any(|it| it.contains("keeper seats wait")));
+        }
+        assert!(complaints < 150, "seats were waiting after {complaints} creations of 600");
+    });
+}

@@ -1,0 +1,251 @@
+//! `member remove` beside other commands, and beside its own earlier attempts; and the drain before it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kelpie_node::Node;
+use kelpie_node_api::{ClusterCommand, Control, DiskCommand, Error, Refusal, ReservationCommand, Stakes};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+const CREATE: DiskCommand = DiskCommand::Create { size: SIZE };
+
+fn remove_n5() -> ClusterCommand {
+    ClusterCommand::Remove { nodes: vec!["n5".into()], yes: false }
+}
+
+#[test]
+fn a_disk_that_is_created_while_a_dead_node_is_awaited_is_not_at_stake() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        cluster.machine(5).set_isolated(true);
+        cluster.sleep(secs(3)).await;
+        for node in [1, 2] {
+            cluster.start(node);
+            cluster.sleep(secs(10)).await;
+        }
+        let server = cluster.server(0);
+        let creations = async {
+            for name in ["first", "second"] {
+                cluster.sleep(secs(1)).await;
+                assert_eq!(server.execute(name, CREATE).await, Ok(()));
+            }
+        };
+        let stakes = server.call(async |node| node.stakes(&["n5".into()]).await);
+        let stakes = futures::join!(stakes, creations).0.unwrap().unwrap();
+        assert!(stakes.is_harmless(), "{stakes:?}");
+    });
+}
+
+#[test]
+fn a_disk_whose_creation_is_half_done_is_not_at_stake() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        cluster.machine(5).set_isolated(true);
+        cluster.sleep(secs(3)).await;
+        for node in [1, 2] {
+            cluster.start(node);
+            cluster.sleep(secs(10)).await;
+        }
+        let server = cluster.server(0);
+        let ask = async || server.call(async |node| node.stakes(&["n5".into()]).await).await;
+        let calm = ask().await.unwrap().unwrap();
+        assert!(calm.is_harmless(), "{calm:?}");
+
+        // A creation waits a little for its silent keeper, so some are under way whenever the members answer.
+        let is_answered = Cell::new(false);
+        let create = async |client: usize| {
+            for disk in (0..).take_while(|_| !is_answered.get()) {
+                assert_eq!(server.execute(&format!("disk-{client}-{disk}"), CREATE).await, Ok(()));
+                cluster.sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let question = async {
+            cluster.sleep(secs(1)).await;
+            let stakes = ask().await;
+            is_answered.set(true);
+            stakes.unwrap().unwrap()
+        };
+        let (stakes, ..) = futures::join!(question, create(0), create(1), create(2));
+        assert!(stakes.last_copies.is_empty(), "a new disk is said to lose its last copies: {stakes:?}");
+        assert!(stakes.is_harmless(), "{stakes:?}");
+    });
+}
+
+/// Asks again and again what the loss of `nodes` would cost, while three clients create disks.
+async fn stakes_among_creations(cluster: &Cluster, nodes: &[usize]) -> Vec<Stakes> {
+    let (server, is_answered) = (cluster.server(0), Cell::new(false));
+    let create = async |client: usize| {
+        for disk in (0..).take_while(|_| !is_answered.get()) {
+            assert_eq!(server.execute(&format!("disk-{client}-{disk}"), CREATE).await, Ok(()));
+        }
+    };
+    let questions = async {
+        let mut answers = Vec::new();
+        for _ in 0..10 {
+            cluster.sleep(Duration::from_millis(30)).await;
+            let names: Vec<_> = nodes.iter().map(|&node| cluster.member(node).name.clone()).collect();
+            answers.push(server.call(async move |node| node.stakes(&names).await).await.unwrap().unwrap());
+        }
+        is_answered.set(true);
+        answers
+    };
+    futures::join!(questions, create(0), create(1), create(2)).0
+}
+
+/// Everybody answers at once, and a creation waits for the slow keeper.
+#[test]
+fn a_creation_that_outlasts_the_question_is_not_at_stake() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        cluster.machine(4).kill();
+        cluster.sleep(secs(3)).await;
+        cluster.start(1);
+        cluster.sleep(secs(10)).await;
+        let slow = Duration::from_millis(300);
+        cluster.machine(5).drive().set_latency(slow..=slow);
+        for stakes in stakes_among_creations(&cluster, &[5]).await {
+            assert_eq!(stakes.last_copies, []);
+        }
+    });
+}
+
+#[test]
+fn a_disk_that_loses_all_its_keepers_is_at_stake_among_creations() {
+    Cluster::simulate(1, Layout::of(9), async |cluster| {
+        write_block(&create(&cluster, "saved", 0).await, 0, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        let (keepers, _) = locate(&cluster, "saved").await;
+        for stakes in stakes_among_creations(&cluster, &keepers).await {
+            assert!(stakes.last_copies.iter().any(|it| it.name.as_deref() == Some("saved")), "{stakes:?}");
+        }
+    });
+}
+
+#[test]
+fn a_disk_that_is_deleted_while_a_dead_node_is_awaited_is_not_at_stake() {
+    const DISKS: u64 = 40;
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        cluster.machine(5).set_isolated(true);
+        cluster.sleep(secs(3)).await;
+        for node in [1, 2] {
+            cluster.start(node);
+            cluster.sleep(secs(10)).await;
+        }
+        let server = cluster.server(0);
+        for disk in 0..DISKS {
+            assert_eq!(server.execute(&format!("disk-{disk}"), CREATE).await, Ok(()));
+        }
+        // So that the catalog's checkpoints lag its records.
+        let slow = Duration::from_millis(50);
+        (0..5).for_each(|node| cluster.machine(node).drive().set_latency(slow..=slow));
+        let delete = async |disk: u64| {
+            cluster.sleep(Duration::from_millis(1000 + 25 * disk)).await;
+            let command = DiskCommand::Delete { with_snapshots: false };
+            assert_eq!(server.execute(&format!("disk-{disk}"), command).await, Ok(()));
+        };
+        let stakes = server.call(async |node| node.stakes(&["n5".into()]).await);
+        let stakes = futures::join!(stakes, join_all((0..DISKS).map(delete))).0.unwrap().unwrap();
+        assert!(stakes.is_harmless(), "{stakes:?}");
+    });
+}
+
+// Known issue: bug 621.
+#[test]
+#[should_panic(expected = "the first attempt took effect")]
+fn a_removal_cannot_take_effect_after_its_repeat_was_refused() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        let server = cluster.server(0);
+        cluster.machine(5).kill();
+        cluster.sleep(secs(2)).await;
+        let epoch = server.call(async |node| node.metrics().await.epoch).await.unwrap();
+        cluster.start(5);
+        cluster.sleep(secs(5)).await;
+        assert!(matches!(server.administer(remove_n5()).await, Some(Err(Error::Refused(_)))));
+        cluster.machine(5).kill();
+        cluster.sleep(secs(2)).await;
+        let first = server.call(async move |node| node.administer(remove_n5(), epoch).await).await;
+        assert!(first.unwrap().is_err(), "the first attempt took effect");
+    });
+}
+
+// Known issue: bug 624.
+#[test]
+#[should_panic(expected = "the disk is reserved at a removed node")]
+fn a_removal_and_an_attach_at_that_node_do_not_both_succeed() {
+    // The gap is a few messages wide, so one seed can miss it.
+    for (seed, doublings) in (1..=8).flat_map(|seed| (0..8).map(move |doublings| (seed, doublings))) {
+        Cluster::simulate(seed, Layout::of(6), async |cluster| {
+            execute(&cluster, "disk", CREATE).await;
+            administer(&cluster, ClusterCommand::Drain { node: "n5".into(), on: true }).await;
+            cluster.sleep(secs(30)).await;
+            let (server, node) = (cluster.server(0), "n5".into());
+            let command =
+                ReservationCommand::Attach { node, owner: None, socket: None, outage: None, force: false };
+            let attach = async {
+                cluster.sleep(Duration::from_micros(50 << doublings)).await;
+                let reserve =
+                    async |node: Rc<Node>| node.reserve("disk", command, node.ticket("disk").await?).await;
+                server.call(reserve).await.unwrap()
+            };
+            let (removed, attached) = futures::join!(server.administer(remove_n5()), attach);
+            assert!(removed != Some(Ok(())) || attached.is_err(), "the disk is reserved at a removed node");
+        });
+    }
+}
+
+#[test]
+fn a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies() {
+    // In the second, the room is all on a host that has a copy of everything already.
+    for (sizes, fits) in [([100; 4], false), ([1000, 100, 100, 100], false), ([160; 4], true)] {
+        let drive_sizes = sizes.map(|mebibytes: u64| mebibytes << 20).into();
+        Cluster::simulate(1, Layout { drive_sizes, ..Layout::of(4) }, async |cluster| {
+            let guest = create(&cluster, "disk", 0).await;
+            fill_mebibytes(&cluster, &guest, 96, 1).await;
+            cluster.until_healthy(RECOVERY).await;
+            let drain = ClusterCommand::Drain { node: "n3".into(), on: true };
+            match cluster.server(0).administer(drain).await.unwrap() {
+                Err(Error::Refused(Refusal::Unsafe { why })) => {
+                    assert!(!fits && why.contains("room"), "{why}")
+                }
+                outcome => assert!(fits && outcome.is_ok(), "{sizes:?}: {outcome:?}"),
+            }
+            cluster.until_healthy(RECOVERY).await;
+            fill_mebibytes(&cluster, &guest, 4, 2).await;
+        });
+    }
+}
+
+// Known issue: bug 721.
+#[test]
+#[should_panic(expected = "the drain was accepted")]
+fn a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room() {
+    Cluster::simulate(1, Layout { drive_sizes: vec![100 << 20; 4], ..Layout::of(4) }, async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        fill_mebibytes(&cluster, &guest, 96, 1).await;
+        cluster.until_healthy(RECOVERY).await;
+        cluster.machine(3).kill();
+        cluster.sleep(secs(10)).await;
+        let drain = ClusterCommand::Drain { node: "n3".into(), on: true };
+        let outcome = cluster.server(0).administer(drain).await.unwrap();
+        assert!(outcome.is_err(), "the drain was accepted");
+    });
+}
+
+// Known issue: bug 721.
+#[test]
+#[should_panic(expected = "out of space: n2")]
+fn a_drain_on_three_racks_is_refused_or_ends() {
+    let layout = Layout { racks: 3, drive_sizes: vec![100 << 20; 6], ..Layout::of(6) };
+    Cluster::simulate(1, layout, async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        fill_mebibytes(&cluster, &guest, 112, 1).await;
+        cluster.sleep(RECOVERY).await;
+        assert_eq!(cluster.server(0).status().await.unwrap().problems, [""; 0]);
+        let drain = ClusterCommand::Drain { node: "n5".into(), on: true };
+        if cluster.server(0).administer(drain).await.unwrap().is_ok() {
+            cluster.sleep(QUIET).await;
+            cluster.until_healthy(RECOVERY).await;
+        }
+    });
+}

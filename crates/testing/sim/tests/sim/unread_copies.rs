@@ -1,0 +1,234 @@
+//! A node starts with a store whose log names blocks that its data file doesn't have.
+
+use std::time::Duration;
+
+use kelpie_node_api::{CheckOptions, ClusterCommand, Control};
+use kelpie_sim::{Cluster, Layout};
+use kelpie_sim_env::Drive;
+
+use crate::rig::*;
+
+const NODE: usize = 1;
+const DATA: &str = "store-data-0";
+const SLOTS: u64 = 8;
+
+/// Gives the node's data file from before the last writes.
+async fn write_twice(cluster: &Cluster, store: &Drive) -> Vec<u8> {
+    administer(cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+    let guest = create(cluster, "disk", 0).await;
+    fill_mebibytes(cluster, &guest, 4 * SLOTS, 1).await;
+    let earlier = store.read_file(DATA).unwrap().to_vec();
+    write_slots(&guest, SLOTS, 2).await;
+    drop(guest);
+    cluster.sleep(2 * QUIET).await;
+    earlier
+}
+
+/// The same, and the node is left stopped.
+async fn begin(cluster: &Cluster, store: &Drive) -> Vec<u8> {
+    let earlier = write_twice(cluster, store).await;
+    cluster.machine(NODE).kill();
+    earlier
+}
+
+/// Makes the files what a backup has that took the data file first, and the log later.
+fn restore_torn_backup(store: &Drive, mut earlier: Vec<u8>) {
+    earlier.resize(store.read_file(DATA).unwrap().len(), 0);
+    store.write_file(DATA, earlier);
+    store.restore_files(&store.copy());
+}
+
+async fn expect_three_good_copies_once_healthy(cluster: &Cluster) {
+    cluster.start(NODE);
+    cluster.sleep(QUIET).await;
+    cluster.until_healthy(RECOVERY).await;
+    let server = cluster.server(0);
+    let check = server.call(async |node| node.check_disk("disk", CheckOptions::PLAIN).await);
+    let report = check.await.unwrap().unwrap();
+    assert!(report.degraded + report.lost == 0, "health was ok with damaged copies: {report:?}");
+}
+
+fn with_a_drive() -> Layout {
+    Layout { drives: 1, ..Layout::of(3) }
+}
+
+fn store_of(cluster: &Cluster) -> Drive {
+    let machine = cluster.machine(NODE);
+    cluster.layout.drive_paths().first().map_or(machine.drive(), |path| machine.mounted(path).unwrap())
+}
+
+#[test]
+fn health_is_not_ok_until_a_data_file_that_was_lost_or_cut_short_is_made_good() {
+    for layout in [Layout::of(3), with_a_drive()] {
+        for kept in [None, Some(1 << 20), Some(30 << 20)] {
+            Cluster::simulate(1, layout.clone(), async |cluster| {
+                let store = store_of(&cluster);
+                begin(&cluster, &store).await;
+                match kept {
+                    Some(bytes) => store.write_file(DATA, store.read_file(DATA).unwrap()[..bytes].to_vec()),
+                    None => store.remove_file(DATA),
+                }
+                expect_three_good_copies_once_healthy(&cluster).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn health_is_not_ok_until_a_backup_of_a_running_node_is_made_good() {
+    for layout in [Layout::of(3), with_a_drive()] {
+        Cluster::simulate(1, layout, async |cluster| {
+            let (store, data_directory) = (store_of(&cluster), cluster.machine(NODE).drive());
+            restore_torn_backup(&store, begin(&cluster, &store).await);
+            data_directory.restore_files(&data_directory.copy());
+            expect_three_good_copies_once_healthy(&cluster).await;
+        });
+    }
+}
+
+/// By the second start the folder no longer shows that it is a copy.
+#[test]
+fn a_restart_does_not_end_the_reading_of_a_restored_store() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        let store = store_of(&cluster);
+        restore_torn_backup(&store, begin(&cluster, &store).await);
+        store.set_bandwidth(2 << 20);
+        cluster.start(NODE);
+        let is_reading = async || {
+            let problems = cluster.server(0).status().await.unwrap().problems;
+            problems.iter().any(|it| it.contains("being read for damage on: n1"))
+        };
+        let begun = async {
+            while !is_reading().await {
+                cluster.sleep(secs(1)).await;
+            }
+        };
+        cluster.rt().timeout(RECOVERY, begun).await.expect("the copies are never read");
+        cluster.sleep(2 * QUIET).await;
+        assert!(is_reading().await);
+        cluster.machine(NODE).kill();
+        store.set_bandwidth(1 << 30);
+        expect_three_good_copies_once_healthy(&cluster).await;
+        cluster.sleep(QUIET).await;
+        cluster.machine(NODE).kill();
+        assert!(!is_read_at_start(&cluster).await, "it is all read again");
+    });
+}
+
+#[test]
+fn health_is_not_ok_until_a_backup_of_one_running_drive_is_made_good() {
+    Cluster::simulate(1, with_a_drive(), async |cluster| {
+        let store = store_of(&cluster);
+        restore_torn_backup(&store, begin(&cluster, &store).await);
+        expect_three_good_copies_once_healthy(&cluster).await;
+    });
+}
+
+/// The data directory shows that it is a copy only at the first start.
+#[test]
+fn a_restored_drive_is_read_although_its_node_restarts_before_it_opens() {
+    Cluster::simulate(1, with_a_drive(), async |cluster| {
+        let (store, machine) = (store_of(&cluster), cluster.machine(NODE));
+        restore_torn_backup(&store, begin(&cluster, &store).await);
+        machine.drive().restore_files(&machine.drive().copy());
+        let restored = store.copy();
+        store.wipe();
+        store.write_file("not-a-drive", vec![0]);
+        cluster.start(NODE);
+        cluster.sleep(secs(20)).await;
+        machine.kill();
+        store.restore(&restored);
+        expect_three_good_copies_once_healthy(&cluster).await;
+    });
+}
+
+/// The node runs on for so long after the backup, which is then copied over the drive's files.
+fn restore_a_drive_in_place(after: Duration) {
+    Cluster::simulate(1, with_a_drive(), async move |cluster| {
+        let store = store_of(&cluster);
+        let mut earlier = write_twice(&cluster, &store).await;
+        let backup = store.copy();
+        cluster.sleep(after).await;
+        cluster.machine(NODE).kill();
+        store.restore_files_in_place(&backup);
+        earlier.resize(store.read_file(DATA).unwrap().len(), 0);
+        store.write_file(DATA, earlier);
+        expect_three_good_copies_once_healthy(&cluster).await;
+    });
+}
+
+#[test]
+fn health_is_not_ok_until_a_backup_that_was_copied_over_a_drive_is_made_good() {
+    restore_a_drive_in_place(secs(600));
+}
+
+#[test]
+fn health_is_not_ok_until_a_backup_that_was_copied_over_a_drive_at_once_is_made_good() {
+    restore_a_drive_in_place(Duration::ZERO);
+}
+
+async fn bytes_read_at_start(cluster: &Cluster) -> u64 {
+    let store = store_of(cluster);
+    let before = store.counters().bytes_read;
+    cluster.start(NODE);
+    cluster.sleep(secs(30)).await;
+    store.counters().bytes_read - before
+}
+
+/// Starts the node, and says whether it reads as much as it holds of one disk.
+async fn is_read_at_start(cluster: &Cluster) -> bool {
+    bytes_read_at_start(cluster).await >= SLOTS * SLOT
+}
+
+#[test]
+fn a_drive_at_rest_is_not_read_after_a_crash_or_a_power_cut_nor_twice_after_a_restore() {
+    Cluster::simulate(1, with_a_drive(), async |cluster| {
+        let (store, machine) = (store_of(&cluster), cluster.machine(NODE));
+        restore_torn_backup(&store, begin(&cluster, &store).await);
+        expect_three_good_copies_once_healthy(&cluster).await;
+        cluster.sleep(QUIET).await;
+        store.set_bandwidth(2 << 20);
+        for is_power_cut in [false, true, true] {
+            if is_power_cut {
+                machine.power_cut()
+            } else {
+                machine.kill()
+            }
+            assert!(bytes_read_at_start(&cluster).await < SLOTS * SLOT / 4, "it is taken for a copy");
+        }
+    });
+}
+
+#[test]
+fn a_busy_store_is_read_after_a_crash_and_not_after_a_clean_stop() {
+    for (layout, is_clean) in [Layout::of(3), with_a_drive()].iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        Cluster::simulate(1, layout.clone(), async |cluster| {
+            write_twice(&cluster, &store_of(&cluster)).await;
+            let guest = cluster.server(0).open("disk").await.unwrap();
+            guest.write(0, block(3).repeat(64)).await.unwrap();
+            if is_clean {
+                cluster.server(NODE).call(async |node| node.shutdown().await).await.unwrap();
+            }
+            cluster.machine(NODE).power_cut();
+            assert_eq!(is_read_at_start(&cluster).await, !is_clean);
+        });
+    }
+}
+
+/// The start that finds the torn files dies at any moment, and so leaves files that it has itself written to.
+#[test]
+fn no_crash_during_a_start_makes_a_restored_store_pass_for_whole() {
+    for (layout, micros) in
+        [Layout::of(3), with_a_drive()].iter().flat_map(|it| (7..22).map(move |at| (it, 1 << at)))
+    {
+        Cluster::simulate(1, layout.clone(), async |cluster| {
+            let store = store_of(&cluster);
+            restore_torn_backup(&store, begin(&cluster, &store).await);
+            cluster.start(NODE);
+            cluster.sleep(Duration::from_micros(micros)).await;
+            cluster.machine(NODE).kill();
+            expect_three_good_copies_once_healthy(&cluster).await;
+        });
+    }
+}

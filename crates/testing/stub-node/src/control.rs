@@ -1,0 +1,117 @@
+//! The pretend node's answers to management calls.
+
+use kelpie_node_api::{
+    CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, DiskUrl,
+    DriveCommand, Error, Exports, Grant, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand,
+    SECTOR_SIZE, SnapshotInfo, Stakes, Status, Ticket,
+};
+
+use crate::Pretend;
+
+impl Control for Pretend {
+    type Transfer = crate::volume::Handle;
+
+    /// It serves no NBD. URLs are tested on real nodes.
+    async fn url(&self, _: &str, node: Option<&str>) -> Result<DiskUrl, Error> {
+        Err(Refusal::NoNbdAddress { node: node.unwrap_or("n0").into() }.into())
+    }
+
+    async fn open_by_name(&self, name: &str) -> Result<Self::Transfer, Error> {
+        self.open(name).await
+    }
+
+    async fn ticket(&self, disk: &str) -> Result<Ticket, Error> {
+        let rival = self.state().rival.take();
+        rival.map_or(Ok(()), |command| self.state().apply(disk, command))?;
+        Ok(Ticket { disk: self.with(disk, |disk| disk.summary.id).ok(), ..Ticket::default() })
+    }
+
+    async fn execute(&self, disk: &str, command: DiskCommand, _: Ticket) -> Result<(), Error> {
+        let mut state = self.state();
+        if let (DiskCommand::Delete { .. }, Some(error)) = (&command, &state.delete_failure) {
+            return Err(error.clone());
+        }
+        state.failures.pop().map_or_else(|| Ok(state.apply(disk, command)?), Err)
+    }
+
+    /// It has no gateways to keep a reservation. Those are tested on real nodes.
+    async fn reserve(&self, _: &str, _: ReservationCommand, _: Ticket) -> Result<Option<Grant>, Error> {
+        Err(Refusal::NoSuchNode.into())
+    }
+
+    async fn administer(&self, command: ClusterCommand, _: u64) -> Result<(), Error> {
+        self.state().administered.push(command);
+        Ok(())
+    }
+
+    async fn stakes(&self, _: &[String]) -> Result<Stakes, Error> {
+        Ok(self.state().stakes.clone())
+    }
+
+    async fn drives(&self, _: &str) -> Result<NodeDrives, Error> {
+        Ok(NodeDrives::default())
+    }
+
+    async fn change_drive(&self, _: &str, _: DriveCommand) -> Result<(), Error> {
+        Err(Refusal::NoSuchDrive.into())
+    }
+
+    async fn disks(&self) -> Result<Vec<DiskSummary>, Error> {
+        let stale = self.state().stale_listing.take();
+        Ok(stale.unwrap_or_else(|| self.state().disks.values().map(|disk| disk.summary.clone()).collect()))
+    }
+
+    async fn disk(&self, disk: &str) -> Result<DiskDetails, Error> {
+        let executed = self.state().executed;
+        if self.state().unavailable_from.is_some_and(|from| executed >= from) {
+            return Err(Error::Unavailable);
+        }
+        let shared = self.state().shared_bytes;
+        self.with(disk, |disk| {
+            let DiskSummary { name, id, size, parent, .. } = disk.summary.clone();
+            DiskDetails {
+                name,
+                id,
+                size,
+                parent,
+                allocated: disk.sectors.len() as u64 * SECTOR_SIZE,
+                shared,
+                attached_to: (disk.clients > 0).then(|| "n0".into()),
+                reservation: None,
+                snapshots: disk.snapshots.len() as u64,
+                limits: disk.limits,
+            }
+        })
+    }
+
+    async fn snapshots(&self, disk: &str) -> Result<Vec<SnapshotInfo>, Error> {
+        self.with(disk, |disk| {
+            let size = disk.summary.size;
+            disk.snapshots
+                .iter()
+                .map(|name| SnapshotInfo { name: name.clone(), size, created: 0, clones: 0 })
+                .collect()
+        })
+    }
+
+    async fn locate(&self, disk: &str, _: u64) -> Result<Location, Error> {
+        self.with(disk, |_| Location { holders: vec!["n0".into()], log_keepers: vec!["n0".into()] })
+    }
+
+    async fn status(&self) -> Status {
+        self.state().status.clone()
+    }
+
+    async fn check_disk(&self, disk: &str, _: CheckOptions) -> Result<CheckReport, Error> {
+        self.with(disk, |_| ())?;
+        Ok(CheckReport { leaked: 0, ..self.state().report.clone() })
+    }
+
+    async fn check_leaks(&self, _: bool) -> Result<CheckReport, Error> {
+        Ok(CheckReport { leaked: self.state().report.leaked, ..CheckReport::default() })
+    }
+
+    async fn metrics(&self) -> NodeMetrics {
+        NodeMetrics { traffic: self.state().status.traffic.clone(), ..NodeMetrics::default() }
+    }
+}

@@ -1,0 +1,161 @@
+//! A node that exists only in memory, behind a real server: for tests, and for work on the dashboard.
+//!
+//! It keeps just enough state to answer sensibly, and a test may set that state as it likes.
+
+mod control;
+mod volume;
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use kelpie_http_api::{Key, Server};
+use kelpie_node_api::{
+    CheckReport, ClusterCommand, DiskCommand, DiskSummary, Error, Health, IoError, Limits, Parent, Refusal,
+    Stakes, Status, check_size,
+};
+
+#[derive(Clone)]
+pub struct Disk {
+    pub summary: DiskSummary,
+    pub limits: Limits,
+    pub snapshots: Vec<String>,
+    /// By offset. Requests must be aligned to sectors.
+    pub sectors: BTreeMap<u64, Bytes>,
+    pub clients: u32,
+    pub flushed: bool,
+}
+
+pub struct State {
+    pub disks: BTreeMap<String, Disk>,
+    /// What the next listing gives instead, as if the disks changed just after it.
+    pub stale_listing: Option<Vec<DiskSummary>>,
+    pub status: Status,
+    pub report: CheckReport,
+    pub stakes: Stakes,
+    pub administered: Vec<ClusterCommand>,
+    /// What the next disk commands fail with, last first.
+    pub failures: Vec<Error>,
+    pub delete_failure: Option<Error>,
+    /// Somebody else's command, which gets in just before the next ticket for its disk is taken.
+    pub rival: Option<DiskCommand>,
+    pub write_failure: Option<IoError>,
+    pub read_failure: Option<IoError>,
+    /// Once `executed` has reached this, no disk can be shown.
+    pub unavailable_from: Option<u64>,
+    /// Disk commands that took effect.
+    pub executed: u64,
+    /// How often a transfer has asked where a disk has data.
+    pub extent_requests: u64,
+    /// What every disk says that it reads from its ancestors.
+    pub shared_bytes: u64,
+}
+
+#[derive(Clone)]
+pub struct Pretend(Arc<Mutex<State>>);
+
+impl Pretend {
+    /// Serves at `address`, and returns the address that it got.
+    pub fn serve(address: &str, secret: &[u8]) -> (Self, Server, String) {
+        let status = Status {
+            health: Health::Ok,
+            epoch: 1,
+            voters: Vec::new(),
+            nodes: Vec::new(),
+            recovery: Default::default(),
+            problems: Vec::new(),
+            warnings: Vec::new(),
+            stranded: Vec::new(),
+            traffic: Default::default(),
+            busiest_disks: Vec::new(),
+        };
+        let node = Self(Arc::new(Mutex::new(State {
+            disks: BTreeMap::new(),
+            stale_listing: None,
+            status,
+            report: CheckReport::default(),
+            stakes: Stakes::default(),
+            administered: Vec::new(),
+            failures: Vec::new(),
+            delete_failure: None,
+            rival: None,
+            write_failure: None,
+            read_failure: None,
+            unavailable_from: None,
+            executed: 0,
+            extent_requests: 0,
+            shared_bytes: 0,
+        })));
+        let listener = TcpListener::bind(address).expect("the address is free");
+        let address = listener.local_addr().expect("it is bound").to_string();
+        let (server, calls) = Server::start(listener, Key::new(secret), "n0").expect("threads can start");
+        let (served, (started, start)) = (node.clone(), std::sync::mpsc::channel());
+        std::thread::spawn(move || {
+            let runtime =
+                tokio::runtime::Builder::new_current_thread().enable_time().build().expect("it needs no I/O");
+            runtime.block_on(futures::future::join(calls.serve(Rc::new(served)), async { started.send(()) }))
+        });
+        start.recv().expect("the node's thread runs");
+        (node, server, address)
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no test has panicked")
+    }
+
+    fn with<T>(&self, name: &str, look: impl FnOnce(&mut Disk) -> T) -> Result<T, Error> {
+        Ok(look(self.state().disks.get_mut(name).ok_or(Refusal::NoSuchDisk)?))
+    }
+}
+
+impl State {
+    pub fn apply(&mut self, name: &str, command: DiskCommand) -> Result<(), Refusal> {
+        let Some(disk) = self.disks.get_mut(name) else { return self.create(name, command) };
+        match command {
+            DiskCommand::Create { .. } | DiskCommand::Clone { .. } => return Err(Refusal::NameTaken),
+            DiskCommand::Delete { .. } | DiskCommand::ForceDelete { .. } if disk.clients > 0 => {
+                return Err(Refusal::InUse { node: "n0".into() });
+            }
+            DiskCommand::Delete { .. } | DiskCommand::ForceDelete { .. } => drop(self.disks.remove(name)),
+            DiskCommand::Resize { size } => disk.summary.size = size,
+            DiskCommand::SetLimits { limits } => disk.limits = limits,
+            DiskCommand::Flatten => disk.summary.parent = None,
+            DiskCommand::CreateSnapshot { snapshot } => disk.snapshots.push(snapshot),
+            DiskCommand::DeleteSnapshot { snapshot } => disk.snapshots.retain(|name| *name != snapshot),
+            DiskCommand::Rollback { .. } => {}
+        }
+        self.executed += 1;
+        Ok(())
+    }
+
+    fn create(&mut self, name: &str, command: DiskCommand) -> Result<(), Refusal> {
+        let (size, parent) = match command {
+            DiskCommand::Create { size } => (size, None),
+            DiskCommand::Clone { parent, snapshot } => {
+                let from = &self.disks.get(&parent).ok_or(Refusal::NoSuchDisk)?.summary;
+                (from.size, Some(Parent { id: from.id, disk: parent, snapshot }))
+            }
+            _ => return Err(Refusal::NoSuchDisk),
+        };
+        check_size(size)?;
+        self.executed += 1;
+        // Snapshots have no contents of their own here, so a clone gets what its parent has now.
+        let source = parent.as_ref().map(|parent| &self.disks[&parent.disk]);
+        let (sectors, flushed) =
+            source.map_or((BTreeMap::new(), true), |disk| (disk.sectors.clone(), disk.flushed));
+        let summary = DiskSummary {
+            name: name.into(),
+            id: 256 + self.executed,
+            size,
+            parent,
+            created: 0,
+            reserved_at: Vec::new(),
+            unconfirmed: false,
+        };
+        let (limits, snapshots) = Default::default();
+        self.disks.insert(name.into(), Disk { summary, limits, snapshots, sectors, clients: 0, flushed });
+        Ok(())
+    }
+}
