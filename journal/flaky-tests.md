@@ -66,7 +66,10 @@ None of these failed in CI. Each is a time that the system promises or chooses, 
 
 The fuzzers' inputs are random too, and so is where the audit's faults fall.
 
-## The flood's bound is close
+## The flood's bound was close
 
 `floods_on_every_port_...` failed once, with a rise of 257 MiB against its limit of 256. In 22 more runs on a busy 32-core machine the rise was 162 to 249 MiB. The binary of fa0616ac rose by 175 to 226 MiB in six, so this isn't new.
-The limit is unchanged, and where the memory goes hasn't been traced.
+Each flood alone, in one run: the unread reads took 153 MiB, the unfinished writes 105, the handshakes 14, the API's headers 11, and the scrapes nothing.
+
+The first two are 400 connections to one disk. Shares were by connection, so that one disk took all 64 MiB, with the copies and replies in flight that go with them, and left every other disk its floor of 64 KiB.
+That is a fault in itself. Now one URL's connections have a quarter between them. In ten runs the rise was 125 to 148 MiB. The test is unchanged.

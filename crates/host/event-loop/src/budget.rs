@@ -2,24 +2,42 @@
 //!
 //! A connection may hold an eighth of what the others leave, and never less than a small floor. So
 //! stalled clients take ever smaller shares, and a connection only ever waits for its own requests.
+//! What its disk's other connections hold counts several times over, so that however many a client opens, it leaves
+//! most of the memory to other disks.
 //! A few at a time may overdraw, to take in the rest of one write that a front end is holding back.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::rc::Rc;
 
 const FLOOR: usize = 64 << 10;
 const SHARE_DIVISOR: usize = 8;
+/// Beyond their floors, one disk's connections hold no more than this part of what other disks leave.
+const DISK_DIVISOR: usize = 4;
 const OVERDRAFTS_MAX: usize = 4;
+
+/// What several accounts hold together.
+type Sum = Rc<Cell<usize>>;
 
 pub struct Budget {
     total: usize,
     used: Cell<usize>,
     overdrafts: Cell<usize>,
+    disks: RefCell<HashMap<String, Sum>>,
 }
 
 impl Budget {
     pub fn new(total: usize) -> Rc<Self> {
-        Rc::new(Self { total, used: Cell::new(0), overdrafts: Cell::new(0) })
+        Rc::new(Self { total, used: Cell::new(0), overdrafts: Cell::new(0), disks: RefCell::default() })
+    }
+
+    /// An account for one of the connections that give this export's name.
+    pub fn account_for(self: &Rc<Self>, export: &str) -> Account {
+        let mut disks = self.disks.borrow_mut();
+        disks.retain(|_, sum| Rc::strong_count(sum) > 1);
+        let mut account = Account::new(self.clone());
+        account.of_disk = disks.entry(export.into()).or_default().clone();
+        account
     }
 }
 
@@ -29,16 +47,20 @@ pub struct Account {
     held: usize,
     /// Held as well, but not at the others' expense.
     overdraft: usize,
+    /// With its siblings.
+    of_connection: Sum,
+    of_disk: Sum,
 }
 
 impl Account {
     pub fn new(budget: Rc<Budget>) -> Self {
-        Self { budget, held: 0, overdraft: 0 }
+        Self { budget, held: 0, overdraft: 0, of_connection: Sum::default(), of_disk: Sum::default() }
     }
 
-    /// An empty account with the same budget.
+    /// An empty account of the same connection.
     pub fn sibling(&self) -> Self {
-        Self::new(self.budget.clone())
+        let (of_connection, of_disk) = (self.of_connection.clone(), self.of_disk.clone());
+        Self { budget: self.budget.clone(), held: 0, overdraft: 0, of_connection, of_disk }
     }
 
     pub fn held(&self) -> usize {
@@ -46,7 +68,8 @@ impl Account {
     }
 
     pub fn allowance(&self) -> usize {
-        let others = self.budget.used.get() - self.held;
+        let same_disk = self.of_disk.get() - self.of_connection.get();
+        let others = self.budget.used.get() - self.held + (DISK_DIVISOR - 1) * same_disk;
         (self.budget.total.saturating_sub(others) / SHARE_DIVISOR).max(FLOOR)
     }
 
@@ -62,7 +85,11 @@ impl Account {
     /// Ignores the allowance, so the caller must have a bound of its own.
     pub fn take(&mut self, bytes: usize) {
         self.held += bytes;
-        self.budget.used.set(self.budget.used.get() + bytes);
+        self.sums().into_iter().for_each(|sum| sum.update(|held| held + bytes));
+    }
+
+    fn sums(&self) -> [&Cell<usize>; 3] {
+        [&self.of_connection, &self.of_disk, &self.budget.used]
     }
 
     pub fn try_overdraw(&mut self, bytes: usize) -> bool {
@@ -84,7 +111,7 @@ impl Account {
             self.budget.overdrafts.update(|count| count - 1);
         }
         self.held -= bytes - repaid;
-        self.budget.used.set(self.budget.used.get() - (bytes - repaid));
+        self.sums().into_iter().for_each(|sum| sum.update(|held| held - (bytes - repaid)));
     }
 }
 
@@ -111,6 +138,22 @@ mod tests {
         assert!(greedy(&budget).held >= 2 << 20);
         drop(stalled);
         assert_eq!(greedy(&budget).held, 8 << 20);
+    }
+
+    #[test]
+    fn one_disks_connections_leave_most_to_other_disks() {
+        let budget = Budget::new(64 << 20);
+        let greedy_for = |export| {
+            let mut account = budget.account_for(export);
+            while account.try_take(4096) {}
+            account
+        };
+        let loud: Vec<_> = (0..100).map(|_| greedy_for("loud")).collect();
+        assert_eq!(loud[0].held, 8 << 20);
+        assert!(budget.used.get() <= (16 << 20) + 100 * FLOOR);
+        assert!(greedy_for("quiet").held >= 5 << 20);
+        drop(loud);
+        assert_eq!(greedy_for("loud").held, 8 << 20);
     }
 
     #[test]

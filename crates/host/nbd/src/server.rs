@@ -298,15 +298,11 @@ impl<E: Exports> Server<E> {
             // A disk has the connections of only one URL at a time, so they all give the same name.
             // A reserved export has one connection at a node. Its volume knows of any at another.
             let can_be_overtaken = !volume.info().read_only && !is_reserved(&export);
+            let account = self.budget.account_for(&export);
             let lane = self.roads.join(export, can_be_overtaken, socket);
             let spool =
                 Spool::new(self.options.spool_directory.clone(), Account::new(self.spool_budget.clone()));
-            let memory = (
-                Inbox::new(self.spare.clone()),
-                Account::new(self.budget.clone()),
-                spool,
-                self.read_spools.clone(),
-            );
+            let memory = (Inbox::new(self.spare.clone()), account, spool, self.read_spools.clone());
             tokio::select! {
                 biased;
                 end = transmit(&mut stream, volume, agreement, memory, lane, dismissal, self.options.polling) => end?,
