@@ -1,0 +1,1 @@
+"""Scenarios in which a large fleet on one machine is short of CPU. `scripts/starve` runs them."""
