@@ -1,8 +1,6 @@
 # Bug 781: a busy node that is paused twice is said to have a stalled drive
 
-Status: open.
-
-Known issue: if a busy node is paused twice in quick succession, for 4 s or more each time, `status` can say for some seconds that its drive has stalled, and it is marked down for that long. Don't replace a drive for one such report. Nothing is lost.
+Status: fixed.
 
 ## How it showed
 
@@ -12,10 +10,13 @@ An attack on [bug 780](780-ok-just-before-a-stall.md#attack)'s fix found it, on 
 
 By reading: the time of a pause counts towards a write's stall. Two looks are needed so that one pause isn't enough, but each of two pauses can give one (`node/drive_watch.rs`).
 
-## What was tried
+The same mistake had healthy nodes marked down whenever they were short of CPU: a batch is late whether it waits for the drive or for its thread.
 
-Nothing was built. A look that comes late could be left out, but a node that is short of CPU would then never notice a real stall.
+## Fix
+
+A late batch counts only if the drive itself holds an operation. The file layer lists what the kernel has been given and hasn't ended (`Folder::oldest_operation`), and one operation must outlast eight checks, each of which takes a turn of both threads. A node that is short of CPU still notices a real stall, only later.
+With several drives, a look likewise counts only against a drive that has an operation.
 
 ## Tests
 
-`a_busy_node_that_is_paused_again_and_again_is_not_blamed_for_its_drive` is expected to fail.
+`drives::a_busy_node_that_is_paused_again_and_again_is_not_blamed_for_its_drive` and `short_of_cpu::a_starved_node_is_not_blamed_for_its_drive`.

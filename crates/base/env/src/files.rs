@@ -4,6 +4,7 @@
 //! and any change of length. Likewise for names and [`Folder::sync`].
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -72,6 +73,9 @@ pub trait Folder {
     fn check_names(&self) -> Local<'static, Result<(), FileError>>;
     /// Where an operator would find it, and its drive.
     fn location(&self) -> String;
+    /// For how long the drive has had the oldest operation that it hasn't ended, of this folder or its files. Zero if
+    /// there is none. One that still waits in this process, for a thread or for its turn, doesn't count.
+    fn oldest_operation(&self) -> Duration;
     /// Bytes that can still be written to the drive, as of about a second ago at worst.
     fn free_space(&self) -> u64;
     /// The same as of now. It may hold up the thread, so it is only for what the keeper is about to count on.

@@ -3,6 +3,9 @@
 //! Gateways route around a slow drive by themselves. One that has stalled is better marked down, so that
 //! they stop trying it and, in time, its data is copied elsewhere. A node that is idle or down has no
 //! write that could be overdue, so it makes one of its own.
+//!
+//! A write is overdue too on a node that is short of CPU, or was paused. Marking that node down would only make more
+//! work for the others. So a stall counts only if the drive itself is seen to hold an operation.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -16,8 +19,12 @@ use crate::Node;
 pub(crate) const PROBE_FILE: &str = "drive-probe";
 /// A write that takes this long has stalled. It is also the time between looks.
 const STALL: Duration = Duration::from_secs(4);
-/// More than one, because a node that was paused finds a stall that isn't the drive's.
+/// More than one, so that health has warned of it first.
 const STALLED_LOOKS: u32 = 2;
+/// The drive holds an operation if that outlasts so many checks. They are counted and not timed, and each takes a
+/// turn of both threads, so however starved those are, they would have seen the operation end.
+const HOLD_CHECKS: u32 = 8;
+const HOLD_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const LOOKS_PER_PROBE: u64 = 6;
 /// Health may count the copies in an emptied folder for this long. No write is answered meanwhile.
 const NAMES_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,7 +44,7 @@ impl Node {
     pub(crate) async fn watch_drive(self: Rc<Self>) {
         let rt = self.rt();
         let probing_since = &self.drive_watch.probing_since;
-        let mut stalled_looks = 0_u32;
+        let (mut stalled_looks, mut check_time) = (0_u32, Duration::ZERO);
         for look in 1_u64.. {
             let has_stalled = stalled_looks >= STALLED_LOOKS;
             let begins_probe =
@@ -45,11 +52,16 @@ impl Node {
             if begins_probe {
                 self.probe_drive(probing_since.clone());
             }
-            rt.sleep(STALL).await;
+            rt.sleep(if begins_probe { STALL } else { STALL.saturating_sub(check_time) }).await;
             let (stall, has_usable_drive) = self.look_at_drive().await;
             // A drive is fit again only by a probe that has ended before the next look.
             let awaits_proof = has_stalled && !begins_probe;
-            stalled_looks = if stall >= STALL || awaits_proof { stalled_looks + 1 } else { 0 };
+            let is_probe_late = has_stalled && probing_since.get().is_some();
+            let looked_at = rt.now();
+            let is_stalled =
+                awaits_proof || is_probe_late || (stall >= STALL && self.is_drive_at_fault().await);
+            check_time = rt.now() - looked_at;
+            stalled_looks = if is_stalled { stalled_looks + 1 } else { 0 };
             self.drive_watch.doubted_at.set((stalled_looks == 1).then(|| rt.now()));
             match (has_stalled, stalled_looks >= STALLED_LOOKS) {
                 (false, true) => tracing::warn!("the drive has stalled; asking to be marked down"),
@@ -70,6 +82,24 @@ impl Node {
             .read(|there| (there.holder.store().stall(), there.holder.store().has_usable_drive()))
             .await;
         (self.wal.stall().max(store_stall).max(probe_stall), has_usable_drive)
+    }
+
+    /// It has two tries, since a slow drive may end an operation during the first.
+    async fn is_drive_at_fault(&self) -> bool {
+        self.is_operation_held().await || self.is_operation_held().await
+    }
+
+    async fn is_operation_held(&self) -> bool {
+        let began = self.rt().now();
+        for _ in 0..HOLD_CHECKS {
+            self.rt().sleep(HOLD_CHECK_INTERVAL).await;
+            let waited = self.rt().now() - began;
+            let of_stores = self.holder.read(|there| there.holder.store().oldest_operation()).await;
+            if of_stores.max(self.folder.oldest_operation()) < waited {
+                return false;
+            }
+        }
+        true
     }
 
     /// Whether the next look will have this node marked down, unless a write that is under way ends first.

@@ -13,8 +13,8 @@ use kelpie_node_api::DriveState;
 use crate::Drives;
 use crate::drive::{Drive, Volume};
 use crate::timeouts::{
-    BATCH_MAX, LOOK_INTERVAL, OVERDUE, PROBE_INTERVAL_BUSY, PROBE_INTERVAL_IDLE, PROBES_TO_RETURN, STALL,
-    STALLED_LOOKS,
+    BATCH_MAX, HELD_MIN, LOOK_INTERVAL, OVERDUE, PROBE_INTERVAL_BUSY, PROBE_INTERVAL_IDLE, PROBES_TO_RETURN,
+    STALL, STALLED_LOOKS,
 };
 
 const PROBE_FILE: &str = "probe";
@@ -132,7 +132,9 @@ impl Drives {
             }
             let is_awaited = probes.is_under_way.get() || !batch_time.is_zero();
             let is_moving = progress.take() && batch_time < BATCH_MAX;
-            stalled_looks = if is_moving || !is_awaited { 0 } else { stalled_looks + 1 };
+            // A batch may be late for want of CPU, with nothing on the drive at all.
+            let is_at_the_drive = volume.folder.oldest_operation() >= HELD_MIN;
+            stalled_looks = if is_awaited && is_at_the_drive && !is_moving { stalled_looks + 1 } else { 0 };
             if !std::mem::replace(&mut was_awaited, is_awaited) {
                 progress.begin_wait();
             }

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -95,6 +96,10 @@ impl Folder for Tracked<dyn Folder> {
 
     fn location(&self) -> String {
         self.inner.location()
+    }
+
+    fn oldest_operation(&self) -> Duration {
+        self.inner.oldest_operation()
     }
 
     fn free_space(&self) -> u64 {

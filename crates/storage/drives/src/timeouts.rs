@@ -11,6 +11,9 @@ pub const STALL: Duration = LOOK_INTERVAL.saturating_mul(STALLED_LOOKS);
 // The rest of a second is for the gateway, which may pause 200 ms before it sends a refused write again.
 const _: () = assert!(STALL.as_millis() + LOOK_INTERVAL.as_millis() <= 500);
 
+/// A look counts against a drive only if that has had some operation for this long.
+pub const HELD_MIN: Duration = Duration::from_millis(2);
+
 /// A batch that has taken this long may be reading rubbish again and again, so it brings the next probe forward.
 pub const OVERDUE: Duration = Duration::from_millis(150);
 /// However the drive answers its probes. It is less than has a whole node marked down for a batch.

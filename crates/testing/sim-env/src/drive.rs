@@ -58,7 +58,8 @@ pub(crate) struct Device {
     busy_until: Cell<u64>,
     /// While it is frozen, the operations that would have ended.
     frozen: RefCell<Option<Vec<u64>>>,
-    under_way: RefCell<BTreeMap<u64, Operation>>,
+    /// Oldest first, each with the time at which it began.
+    under_way: RefCell<BTreeMap<u64, (u64, Operation)>>,
 }
 
 impl Device {
@@ -71,6 +72,11 @@ impl Device {
         self.capacity.get().saturating_sub(self.used_space())
     }
 
+    pub fn oldest_operation(&self) -> Duration {
+        let began = self.under_way.borrow().values().next().map(|&(began, _)| began);
+        Duration::from_nanos(began.map_or(0, |began| self.executor.now() - began))
+    }
+
     /// Transfers take turns, and a random latency on top lets them finish out of order.
     pub fn start(self: &Rc<Self>, bytes: u64, operation: impl FnOnce(Ending) + 'static) {
         let (executor, device) = (&self.executor, self.clone());
@@ -78,7 +84,7 @@ impl Device {
         self.busy_until.set(self.busy_until.get().max(executor.now()) + transfer);
         let queueing = Duration::from_nanos(self.busy_until.get() - executor.now());
         let id = executor.serial();
-        self.under_way.borrow_mut().insert(id, Box::new(operation));
+        self.under_way.borrow_mut().insert(id, (executor.now(), Box::new(operation)));
         executor.after(queueing + executor.random.duration(&self.latency.borrow()), move || device.end(id));
     }
 
@@ -86,7 +92,7 @@ impl Device {
         if let Some(held) = &mut *self.frozen.borrow_mut() {
             return held.push(id);
         }
-        let Some(operation) = self.under_way.borrow_mut().remove(&id) else { return };
+        let Some((_, operation)) = self.under_way.borrow_mut().remove(&id) else { return };
         operation(Ending::Completed);
     }
 }
@@ -143,7 +149,7 @@ impl Drive {
 
     pub(crate) fn abandon_operations(&self) {
         self.0.busy_until.set(0);
-        for operation in self.0.under_way.take().into_values() {
+        for (_, operation) in self.0.under_way.take().into_values() {
             if self.0.executor.random.chance(0.6) {
                 operation(Ending::Interrupted);
             }

@@ -15,9 +15,10 @@ use std::time::Duration;
 use kelpie_env::Local;
 use rustc_hash::FxHashMap;
 
+use crate::cpu::Core;
 use crate::random::{Random, mix};
 
-type TaskId = u64;
+pub(crate) type TaskId = u64;
 /// When it is due, and a serial number that breaks ties.
 pub(crate) type TimerId = (u64, u64);
 
@@ -27,6 +28,7 @@ const MAIN_TASK: TaskId = 0;
 /// The tasks of one process, which pause and die together.
 #[derive(Default)]
 pub(crate) struct Group {
+    pub core: Core,
     dead: Cell<bool>,
     paused: Cell<bool>,
     tasks: RefCell<BTreeSet<TaskId>>,
@@ -34,6 +36,10 @@ pub(crate) struct Group {
 }
 
 impl Group {
+    pub fn on(core: Core) -> Self {
+        Self { core, ..Self::default() }
+    }
+
     pub fn is_alive(&self) -> bool {
         !self.dead.get()
     }
@@ -100,6 +106,8 @@ impl Wake for Bell {
 struct Task {
     future: Local<'static, ()>,
     group: Rc<Group>,
+    /// Whether it needs the group's core.
+    is_charged: bool,
     bell: Arc<Bell>,
     waker: Waker,
 }
@@ -111,6 +119,8 @@ pub(crate) enum Event {
         clock: u64,
     },
     Run(Box<dyn FnOnce()>),
+    /// Gives the group's core to the first task that waits for it.
+    Dispatch(Rc<Group>),
 }
 
 pub(crate) struct Executor {
@@ -185,12 +195,12 @@ impl Executor {
         }
     }
 
-    pub fn spawn(&self, group: &Rc<Group>, future: Local<'static, ()>) {
+    pub fn spawn(&self, group: &Rc<Group>, future: Local<'static, ()>, is_charged: bool) {
         if group.is_alive() && !self.ended.get() {
             let id = self.serial();
             let bell = self.rung_bell(id);
             group.tasks.borrow_mut().insert(id);
-            let task = Task { future, group: group.clone(), waker: bell.clone().into(), bell };
+            let task = Task { future, group: group.clone(), is_charged, waker: bell.clone().into(), bell };
             self.tasks.borrow_mut().insert(id, task);
         }
     }
@@ -235,7 +245,7 @@ impl Executor {
                         return value;
                     }
                 }
-                Some(id) => self.poll(id),
+                Some(id) => self.poll(id, false),
                 None => self.advance(),
             }
         }
@@ -246,13 +256,31 @@ impl Executor {
         Arc::new(Bell { id, queued: AtomicBool::new(true), ready: self.ready.clone() })
     }
 
-    fn poll(&self, id: TaskId) {
+    fn dispatch(&self, group: Rc<Group>) {
+        let core = &group.core;
+        let id = core.run_queue.borrow_mut().pop_front().expect("a dispatch is for a waiting task");
+        self.poll(id, true);
+        if !core.run_queue.borrow().is_empty() {
+            self.at(core.busy_until(), Event::Dispatch(group.clone()));
+        }
+    }
+
+    fn poll(&self, id: TaskId, has_core: bool) {
         let Some(mut task) = self.tasks.borrow_mut().remove(&id) else { return };
         let group = task.group.clone();
         let mut finished = false;
         if group.is_paused() {
             group.woken_while_paused.borrow_mut().push(id);
+        } else if task.is_charged && !has_core && !group.core.is_free_of_charge() {
+            let mut run_queue = group.core.run_queue.borrow_mut();
+            if run_queue.is_empty() {
+                self.at(group.core.busy_until(), Event::Dispatch(group.clone()));
+            }
+            run_queue.push_back(id);
         } else {
+            if has_core {
+                group.core.charge_poll(self.now());
+            }
             self.note(id);
             task.bell.queued.store(false, Ordering::Relaxed);
             self.polling.replace(Some(group.clone()));
@@ -286,6 +314,7 @@ impl Executor {
         match event {
             Event::Wake { waker, .. } => waker.wake(),
             Event::Run(action) => action(),
+            Event::Dispatch(group) => self.dispatch(group),
         }
     }
 }

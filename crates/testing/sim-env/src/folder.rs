@@ -3,6 +3,7 @@
 use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::{File, FileError, Folder, Local};
@@ -201,6 +202,10 @@ impl Folder for Mount {
 
     fn location(&self) -> String {
         "a simulated drive".into()
+    }
+
+    fn oldest_operation(&self) -> Duration {
+        self.device.oldest_operation()
     }
 
     fn free_space(&self) -> u64 {

@@ -16,6 +16,7 @@
 
 mod clock;
 mod contents;
+mod cpu;
 mod directory;
 mod drive;
 mod executor;
@@ -33,6 +34,7 @@ mod run_dir;
 mod server;
 mod world;
 
+pub use cpu::CpuCosts;
 pub use drive::{Drive, DriveCounters, DriveImage};
 pub use filter::Filter;
 pub use machine::Machine;

@@ -10,13 +10,14 @@ use kelpie_env::Address;
 use crate::clock::Clock;
 use crate::link::Link;
 use crate::network::Fabric;
-use crate::{Drive, Filter, Process, Traffic};
+use crate::{CpuCosts, Drive, Filter, Process, Traffic};
 
 pub(crate) struct Host {
     pub id: u64,
     pub fabric: Rc<Fabric>,
     pub address: RefCell<Address>,
     pub clock: Rc<Clock>,
+    pub cpu_costs: Rc<Cell<CpuCosts>>,
     pub drive: Drive,
     /// Its other drives, by path.
     pub mounts: RefCell<BTreeMap<String, Drive>>,
@@ -65,6 +66,7 @@ impl Machine {
             fabric: fabric.clone(),
             address: RefCell::new(address.clone()),
             clock: Clock::new(executor.clone(), clock_reading),
+            cpu_costs: Rc::default(),
             drive: Drive::new(executor.clone()),
             mounts: RefCell::default(),
             markers: RefCell::default(),
@@ -177,6 +179,11 @@ impl Machine {
     /// Makes the clock gain (or, if negative, lose) this much from now on.
     pub fn set_drift(&self, parts_per_million: i64) {
         self.0.clock.set_drift(parts_per_million);
+    }
+
+    /// For its present process and later ones.
+    pub fn set_cpu_costs(&self, costs: CpuCosts) {
+        self.0.cpu_costs.set(costs);
     }
 
     /// Cuts it off from every other machine, or ends that.

@@ -229,6 +229,7 @@ impl Answer {
         };
         let reply = server.answer_call(arrival, abandoned).await;
         if server.group.is_alive() {
+            server.group.core.charge_message(server.executor().now());
             self.reply = reply;
         }
     }
@@ -272,6 +273,7 @@ impl Network for Running {
         if !self.group.is_alive() {
             return outcome;
         }
+        self.group.core.charge_message(fabric.executor.now());
         let target = fabric.find(to);
         if target.is_none() || fabric.executor.random.chance(fabric.conditions.borrow().reset) {
             let promise = promise.clone();

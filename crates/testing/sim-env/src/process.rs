@@ -12,6 +12,7 @@ use kelpie_env::{
     Bound, BoundCounts, Bounds, Datagrams, Env, Instant, Local, Rt, Runtime, Service, Signal, Thread, Threads,
 };
 
+use crate::cpu::Core;
 use crate::executor::{Executor, Group};
 use crate::machine::Host;
 use crate::promise::Promise;
@@ -66,7 +67,7 @@ impl Runtime for Running {
     }
 
     fn spawn(&self, task: Local<'static, ()>) {
-        self.executor().spawn(&self.group, task);
+        self.executor().spawn(&self.group, task, true);
     }
 
     fn sleep_until(&self, deadline: Instant) -> Local<'static, ()> {
@@ -129,8 +130,8 @@ impl<T> Drop for Joined<T> {
 impl Process {
     pub(crate) fn new(host: Rc<Host>) -> Self {
         Self(Rc::new(Running {
+            group: Rc::new(Group::on(Core::new(host.cpu_costs.clone()))),
             host,
-            group: Rc::default(),
             service: RefCell::default(),
             holder_service: RefCell::default(),
             server: Server::default(),
@@ -175,6 +176,11 @@ impl Process {
             joined.0.keep(Some(future.await));
         }));
         Join(outcome)
+    }
+
+    /// Starts a task that doesn't queue for the process's core, like a thread that mostly sleeps.
+    pub fn spawn_thread(&self, future: impl Future<Output = ()> + 'static) {
+        self.0.executor().spawn(&self.0.group, Box::pin(future), false);
     }
 
     /// Drops its tasks and breaks its connections. What it wrote stays in the page cache, unsynced,

@@ -319,7 +319,7 @@ impl Cluster {
             let joined: Result<_, StartError> = async {
                 let (opening, heartbeats) = Node::open(process.env(), config).await?;
                 process.serve(Rc::new(Filtered { service: opening.service(), agreement_halted }));
-                process.rt().spawn(heartbeats.run(process.rt(), process.datagrams()));
+                process.spawn_thread(heartbeats.run(process.rt(), process.datagrams()));
                 opening.join().await
             }
             .await;

@@ -9,6 +9,7 @@ mod dsync;
 mod file;
 mod mounts;
 mod operation;
+mod outstanding;
 mod pool;
 mod renaming;
 mod ring;
@@ -132,22 +133,15 @@ impl DataFolder {
 
     fn start(rt: Rt, locked: Locked, engine: Engine, polling: Polling, has_keeper: bool) -> Rc<Self> {
         let Locked { directory, location, free_space } = locked;
+        let pool = Pool::default();
         let ring = match engine {
             Engine::Threads => None,
-            Engine::Uring => Rings::start(&rt, polling)
+            Engine::Uring => Rings::start(&rt, polling, pool.outstanding.clone())
                 .inspect_err(|error| tracing::info!(%error, "no io_uring, so using threads"))
                 .ok(),
         };
         let free_space = free_space.into();
-        let folder = Rc::new(Self {
-            directory,
-            pool: Pool::default(),
-            ring,
-            polling,
-            free_space,
-            location,
-            has_keeper,
-        });
+        let folder = Rc::new(Self { directory, pool, ring, polling, free_space, location, has_keeper });
         rt.spawn(watch_free_space(rt.clone(), Rc::downgrade(&folder)));
         folder
     }
@@ -217,6 +211,10 @@ impl Folder for DataFolder {
 
     fn location(&self) -> String {
         self.location.clone()
+    }
+
+    fn oldest_operation(&self) -> Duration {
+        self.pool.outstanding.oldest()
     }
 
     fn free_space(&self) -> u64 {

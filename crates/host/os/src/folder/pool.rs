@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 use kelpie_env::{FileError, Local};
 use tokio::sync::oneshot;
 
+use super::outstanding::Outstanding;
+
 const THREADS_MAX: usize = 64;
 const THREADS_PER_FILE_MAX: usize = 16;
 const IDLE_TIME_MAX: Duration = Duration::from_secs(3);
@@ -20,7 +22,10 @@ const IDLE_TIME_MAX: Duration = Duration::from_secs(3);
 type Job = Box<dyn FnOnce() + Send>;
 
 #[derive(Clone, Default)]
-pub struct Pool(Arc<Mutex<State>>);
+pub struct Pool {
+    state: Arc<Mutex<State>>,
+    pub outstanding: Outstanding,
+}
 
 #[derive(Default)]
 struct State {
@@ -45,7 +50,13 @@ impl Pool {
         work: impl FnOnce() -> Result<T, FileError> + Send + 'static,
     ) -> Local<'static, Result<T, FileError>> {
         let (sender, receiver) = oneshot::channel();
-        let job = Box::new(move || drop(sender.send(work())));
+        let outstanding = self.outstanding.clone();
+        let job = Box::new(move || {
+            let submitted = outstanding.submit();
+            let outcome = work();
+            drop(submitted);
+            drop(sender.send(outcome));
+        });
         let mut state = self.lock();
         state.queues.entry(file).or_default().jobs.push_back(job);
         self.wake_one(state);
@@ -53,7 +64,7 @@ impl Pool {
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("nothing panics under this lock")
+        self.state.lock().expect("nothing panics under this lock")
     }
 
     fn wake_one(&self, mut state: MutexGuard<State>) {
@@ -141,7 +152,11 @@ mod tests {
             .map(|gate| pool.run(stuck.as_raw_fd(), move || Ok(gate.read().is_ok())))
             .collect();
         assert_eq!(crate::run(|_| pool.run(other.as_raw_fd(), || Ok(7))), Ok(7));
+        while pool.outstanding.oldest().is_zero() {
+            thread::yield_now();
+        }
         drop(shut);
         assert_eq!(crate::run(|_| futures::future::try_join_all(jobs)), Ok(vec![true; 2 * THREADS_MAX]));
+        assert_eq!(pool.outstanding.oldest(), Duration::ZERO);
     }
 }

@@ -25,6 +25,7 @@ use tokio::sync::oneshot;
 use super::aligned::Aligned;
 use super::dsync::{Dsync, Trial};
 use super::operation::{Operation, Step, Syncing, Transfer};
+use super::outstanding::{Outstanding, Submitted};
 use super::stored::Stored;
 
 /// The most operations in the kernel at once. The rings have room for them all, so they never overflow.
@@ -54,7 +55,7 @@ struct Queue {
 }
 
 impl Ring {
-    pub fn start(rt: &Rt, polling: Polling) -> io::Result<Rc<Self>> {
+    pub fn start(rt: &Rt, polling: Polling, outstanding: Outstanding) -> io::Result<Rc<Self>> {
         let ring = IoUring::new(DEPTH as u32)?;
         // The kernel's own limit follows the number of cores, and a few slow syncs would fill it.
         // Kernels too old for this call (before 5.15) are left to the thread pool.
@@ -66,6 +67,7 @@ impl Ring {
             ring,
             queues: queues.clone(),
             running: FxHashMap::default(),
+            outstanding,
             last_ticket: 0,
             vigil: Vigil::new(polling, READ_POLL_MAX),
         };
@@ -138,7 +140,8 @@ struct Driver {
     ring: AsyncFd<IoUring>,
     queues: Rc<RefCell<Queues>>,
     /// Keeps each operation's buffer and file alive while the kernel uses them.
-    running: FxHashMap<u64, Operation>,
+    running: FxHashMap<u64, (Operation, Submitted)>,
+    outstanding: Outstanding,
     last_ticket: u64,
     vigil: Vigil,
 }
@@ -164,7 +167,7 @@ impl Driver {
             }
             self.collect();
         }
-        let is_read = |operation: &Operation| matches!(operation.step, Step::Read(_));
+        let is_read = |(operation, _): &(Operation, _)| matches!(operation.step, Step::Read(_));
         if self.running.len() != 1 || !self.running.values().all(is_read) {
             self.vigil.end(Instant::now());
         } else if self.vigil.wait(Instant::now()) {
@@ -188,7 +191,7 @@ impl Driver {
             {
                 self.last_ticket += 1;
                 let entry = operation.entry().user_data(self.last_ticket);
-                self.running.insert(self.last_ticket, operation);
+                self.running.insert(self.last_ticket, (operation, self.outstanding.submit()));
                 queue.running += 1;
                 // SAFETY: the entry points at a heap buffer and a descriptor that the operation owns. It
                 // stays untouched in `running` until the kernel is done, even if the driver is dropped.
@@ -201,7 +204,7 @@ impl Driver {
     fn collect(&mut self) {
         let mut queues = self.queues.borrow_mut();
         for completion in self.ring.get_mut().completion() {
-            let operation =
+            let (operation, _) =
                 self.running.remove(&completion.user_data()).expect("each operation completes once");
             // An emptied queue is kept: descriptors are reused, so there are never many.
             let queue = queues.by_file.entry(operation.descriptor()).or_default();

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use kelpie_env::{FileError, Local, Rt};
 use kelpie_event_loop::Polling;
 
+use super::outstanding::Outstanding;
 use super::ring::Ring;
 use super::stored::Stored;
 use crate::workers::Workers;
@@ -24,12 +25,13 @@ pub struct Rings {
 }
 
 impl Rings {
-    pub fn start(rt: &Rt, polling: Polling) -> io::Result<Rc<Self>> {
-        let make_ring = |rt| Ring::start(&rt, Polling::Off).expect("the kernel has given one ring already");
-        Ok(Rc::new(Self {
-            own: Ring::start(rt, polling)?,
-            workers: Workers::new("kelpie-write", 2, make_ring),
-        }))
+    pub fn start(rt: &Rt, polling: Polling, outstanding: Outstanding) -> io::Result<Rc<Self>> {
+        let own = Ring::start(rt, polling, outstanding.clone())?;
+        let make_ring = move |rt| {
+            Ring::start(&rt, Polling::Off, outstanding.clone())
+                .expect("the kernel has given one ring already")
+        };
+        Ok(Rc::new(Self { own, workers: Workers::new("kelpie-write", 2, make_ring) }))
     }
 
     pub fn read(&self, file: &Arc<Stored>, offset: u64, length: usize) -> Outcome<Bytes> {

@@ -103,6 +103,10 @@ impl Folder for StandIn<Rc<dyn Folder>> {
     fn check_names(&self) -> Done {
         self.real.check_names()
     }
+    fn oldest_operation(&self) -> std::time::Duration {
+        self.real.oldest_operation()
+    }
+
     fn location(&self) -> String {
         self.real.location()
     }

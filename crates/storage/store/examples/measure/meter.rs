@@ -138,6 +138,10 @@ impl Folder for Metered<Rc<dyn Folder>> {
     fn check_names(&self) -> Done {
         self.0.check_names()
     }
+    fn oldest_operation(&self) -> std::time::Duration {
+        self.0.oldest_operation()
+    }
+
     fn location(&self) -> String {
         self.0.location()
     }

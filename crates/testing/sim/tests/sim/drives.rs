@@ -220,9 +220,7 @@ fn health_is_not_ok_just_before_a_node_is_marked_down_for_its_drive() {
     });
 }
 
-// Known issue: bug 781.
 #[test]
-#[should_panic(expected = "a sound drive is blamed")]
 fn a_busy_node_that_is_paused_again_and_again_is_not_blamed_for_its_drive() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let guest = create(&cluster, "disk", 0).await;

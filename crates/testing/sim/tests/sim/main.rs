@@ -54,6 +54,7 @@ mod salvage;
 mod scrubbing;
 mod seeds;
 mod sessions;
+mod short_of_cpu;
 mod sickness;
 mod slow_keepers;
 mod snapshots;
