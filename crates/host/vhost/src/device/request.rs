@@ -36,6 +36,8 @@ pub struct Request {
     pub ring: usize,
     pub head: u16,
     pub taken_at: Instant,
+    /// Its place in the order of arrival. The time doesn't tell that, since all that are taken together share one.
+    pub number: u64,
     chain: Chain,
     /// How much the chain had for the device to write, at first.
     room: u64,
@@ -49,7 +51,17 @@ pub struct Request {
 impl Request {
     pub fn new(ring: usize, head: u16, chain: Chain, taken_at: Instant) -> Self {
         let room = chain.writable.length();
-        Self { ring, head, taken_at, chain, room, command: Command::Unknown, rest: 0..0, later: Vec::new() }
+        Self {
+            ring,
+            head,
+            taken_at,
+            number: 0,
+            chain,
+            room,
+            command: Command::Unknown,
+            rest: 0..0,
+            later: Vec::new(),
+        }
     }
 
     /// Checks the whole request, so that a refused one changes nothing. Says whether it needs the node.

@@ -33,6 +33,7 @@ pub struct Requests {
     unsent: VecDeque<Cookie>,
     /// The present pieces of the writes that are unsent or sent, in the disk's order.
     writing: Vec<Range<u64>>,
+    arrivals: u64,
 }
 
 fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
@@ -44,7 +45,9 @@ impl Requests {
         self.table.len()
     }
 
-    pub fn park(&mut self, request: Request) {
+    pub fn park(&mut self, mut request: Request) {
+        self.arrivals += 1;
+        request.number = self.arrivals;
         self.parked.push_back(self.table.insert((request, Stage::Parked)));
     }
 
@@ -123,13 +126,14 @@ impl Requests {
             *stage = Stage::Unsent;
             self.unsent.push_front(cookie);
         }
-        self.unsent.make_contiguous().sort_by_key(|&cookie| self.table[cookie].0.taken_at);
+        self.unsent.make_contiguous().sort_by_key(|&cookie| self.table[cookie].0.number);
     }
 
     /// Takes out of line the requests that are `due`, which must next be removed. There must be no open link.
     pub fn withdraw(&mut self, is_due: impl Fn(&Request) -> bool) -> Vec<Cookie> {
         let due = self.table.iter().filter(|(_, (request, _))| is_due(request));
-        let due: Vec<_> = due.map(|(cookie, _)| cookie).collect();
+        let mut due: Vec<_> = due.map(|(cookie, _)| cookie).collect();
+        due.sort_by_key(|&cookie| self[cookie].number);
         for line in [&mut self.parked, &mut self.held, &mut self.unsent] {
             line.retain(|&cookie| !is_due(&self.table[cookie].0));
         }

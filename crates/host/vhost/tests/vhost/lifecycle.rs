@@ -15,12 +15,22 @@ fn write_at(sector: u64) -> Call {
 
 #[test]
 fn a_restart_runs_exactly_the_unanswered_requests_in_their_order() {
+    [false, true].into_iter().for_each(resends_in_order);
+}
+
+fn resends_in_order(are_taken_together: bool) {
     run(async |mut node, disk| {
         let socket = node.socket("disk");
         let mut driver = Driver::start(&socket).await;
         disk.hold(0..1024);
+        if are_taken_together {
+            driver.stop_ring().await;
+        }
         for (head, sector) in [(30, 1), (3, 10), (9, 0), (6, 11)] {
             driver.submit(head, OUT, sector, 512);
+        }
+        if are_taken_together {
+            driver.start_ring().await;
         }
         assert_eq!([driver.answer().await, driver.answer().await], [(3, OK, 1), (6, OK, 1)]);
         node.kill().await;
