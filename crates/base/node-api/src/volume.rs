@@ -103,6 +103,11 @@ pub trait Volume: 'static {
     fn last_writer(&self) -> u64 {
         0
     }
+    /// How many records of relays' writes the disk has committed, as of its opening or of the last write that it has
+    /// answered. So it covers every answered write, and goes down only if the cluster has lost one.
+    fn relay_writes(&self) -> u64 {
+        0
+    }
     /// Describes at least one byte, and at most `length`, from `offset` on.
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError>;
 }

@@ -191,6 +191,10 @@ impl Volume for Handle {
         with_volume!(self, |volume| volume.last_writer())
     }
 
+    fn relay_writes(&self) -> u64 {
+        with_volume!(self, |volume| volume.relay_writes())
+    }
+
     fn note_overdue(&self, cause: IoError) {
         let _ = self.report::<()>("queued", Err(cause));
     }

@@ -71,6 +71,8 @@ pub struct Outbox {
     challenge_bytes: usize,
     /// The last write has to be repeated, and under TLS with no fewer bytes.
     is_blocked: bool,
+    /// [`kelpie_node_api::Volume::relay_writes`]. A relay gets it after the reply to each change that succeeds.
+    pub relay_writes: u64,
 }
 
 impl Outbox {
@@ -84,6 +86,7 @@ impl Outbox {
             early_bytes: 0,
             challenge_bytes: 0,
             is_blocked: false,
+            relay_writes: 0,
         }
     }
 
@@ -185,7 +188,12 @@ impl Outbox {
             _ if last && self.early_bytes > 0 && self.agreement.structured => {
                 self.push_chunk_head(request, CHUNK_NONE, true, &[], 0);
             }
-            _ if last => self.push_simple(request, 0),
+            _ if last => {
+                self.push_simple(request, 0);
+                if self.agreement.relay_size.is_some() {
+                    self.push_head(&[&self.relay_writes.to_be_bytes()]);
+                }
+            }
             _ => {}
         }
     }

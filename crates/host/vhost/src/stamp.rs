@@ -1,12 +1,25 @@
-//! Refusing a guest that was saved, if its disk has been written since.
+//! Refusing a guest whose memory doesn't belong with its disk, because that has been written since or has gone back.
 //!
-//! Such a guest's caches are older than its disk, and it would corrupt that. QEMU saves nothing of a back end's, so the
+//! Such a guest's caches are wrong, and it would corrupt its disk. QEMU saves nothing of a back end's, so the
 //! relay leaves a *stamp* in the guest's own used rings whenever they stop. The stamp is a digest of the disk's
-//! last *writer*: a number that the disk's log keeps with each write, and that a relay changes after each stop.
+//! [`Version`]: its last *writer*, which is a number that a relay changes after each stop, and its count of writes.
 //!
 //! Say that a guest writes under writer 7 and is saved. Its stamp is of 7, and so is the log's, wherever it is
 //! restored. If the original is resumed instead, its next write is under 8, and the saved copy no longer fits.
-//! Stopping needs no word with the node, so a VM can be paused, saved or shut down in any outage.
+//! If the cluster goes back to a backup that was made under 7, the count is too low.
+//!
+//! The count comes with each write's answer. So stopping needs no word with the node, and a VM can be paused, saved or
+//! shut down in any outage.
+
+use crate::wire::Version;
+
+/// Writes that failed may land after the stop, so the disk may be this many records ahead under the same writer.
+const LATE_WRITES_MAX: u64 = 1 << 12;
+
+/// An odd factor keeps neighbouring numbers apart in the top bits.
+pub fn mix(number: u64) -> u64 {
+    (number ^ number >> 32).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
 
 /// A used ring has 16 spare bits for certain, and nearly always 32 more.
 #[derive(Clone, Copy, Debug)]
@@ -17,10 +30,16 @@ pub struct Stamp {
 
 impl Stamp {
     /// Saved VMs hold these, so it must be the same in every release.
-    fn of(writer: u64) -> Self {
-        // An odd factor keeps writers with neighbouring numbers apart in the top bits.
-        let mixed = (writer ^ writer >> 32).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    fn of(Version { writer, writes }: Version) -> Self {
+        let mixed = mix(mix(writer).wrapping_add(writes));
         Self { short: (mixed >> 48) as u16, long: Some((mixed >> 16) as u32) }
+    }
+
+    fn fits(self, disk: Version) -> bool {
+        // Sixteen bits are too few to try many counts against.
+        let late_writes = if self.long.is_some() { LATE_WRITES_MAX } else { 0 };
+        let mut counts = (disk.writes.saturating_sub(late_writes)..=disk.writes).rev();
+        counts.any(|writes| self.agrees_with(Self::of(Version { writes, ..disk })))
     }
 
     fn agrees_with(self, other: Self) -> bool {
@@ -34,8 +53,11 @@ pub struct Lineage {
     relay: u64,
     stops: u64,
     has_sent_write: bool,
-    /// The disk's last writer, as far as the guest may know. Unset until a link has been opened under a running guest.
-    known: Option<u64>,
+    /// The disk's version, as far as the guest may know. Unset until a link has been opened.
+    known: Option<Version>,
+    has_started: bool,
+    /// The guest may rely on this many of the disk's writes.
+    writes_seen: u64,
     /// What the rings were last stamped with, by this relay or before they came here.
     stamp: Option<Stamp>,
     /// The stamp isn't this relay's, and has yet to be compared with the disk.
@@ -54,6 +76,8 @@ impl Lineage {
             stops: 0,
             has_sent_write: false,
             known: None,
+            has_started: false,
+            writes_seen: 0,
             stamp: None,
             is_unchecked: false,
             has_arrived: false,
@@ -66,6 +90,10 @@ impl Lineage {
 
     /// A ring starts with this stamp, unless it is blank. Says whether it must wait for a new link.
     pub fn note_start(&mut self, found: Option<Stamp>) -> Result<bool, Stale> {
+        // What a link said before the guest ever ran here is nothing that the guest knows.
+        if !std::mem::replace(&mut self.has_started, true) {
+            self.writes_seen = 0;
+        }
         if let Some(found) = found.filter(|&found| !self.stamp.is_some_and(|own| own.agrees_with(found))) {
             if self.is_unchecked {
                 return Err(Stale);
@@ -76,14 +104,16 @@ impl Lineage {
         Ok(false)
     }
 
-    pub fn note_link(&mut self, last_writer: u64) -> Result<(), Stale> {
-        let is_own = last_writer.wrapping_sub(self.relay) <= self.stops;
+    pub fn note_link(&mut self, disk: Version) -> Result<(), Stale> {
+        let is_own = disk.writer.wrapping_sub(self.relay) <= self.stops;
+        let is_known = self.known.is_some_and(|known| known.writer == disk.writer);
+        let has_gone_back = self.has_started && disk.writes < self.writes_seen;
         let fits = match self.stamp.filter(|_| self.is_unchecked) {
-            Some(stamp) => stamp.agrees_with(Stamp::of(last_writer)),
-            None => !self.has_arrived || is_own || self.known == Some(last_writer),
+            Some(stamp) => stamp.fits(disk),
+            None => !has_gone_back && (!self.has_arrived || is_own || is_known),
         };
         if fits {
-            (self.known, self.is_unchecked) = (Some(last_writer), false);
+            (self.known, self.writes_seen, self.is_unchecked) = (Some(disk), disk.writes, false);
         }
         fits.then_some(()).ok_or(Stale)
     }
@@ -92,19 +122,20 @@ impl Lineage {
         self.has_sent_write = true;
     }
 
-    pub fn note_write_saved(&mut self) {
-        self.known = Some(self.writer());
+    pub fn note_write_saved(&mut self, writes: u64) {
+        (self.known, self.writes_seen) = (Some(Version { writer: self.writer(), writes }), writes);
     }
 
     /// Whether the disk is known to have a write of the present writer's. One that failed may have landed or not.
     pub fn has_written(&self) -> bool {
-        self.known == Some(self.writer())
+        self.known.is_some_and(|known| known.writer == self.writer())
     }
 
     /// The last ring has stopped. Returns what to stamp them all with.
     pub fn note_stop(&mut self) -> Stamp {
         let brought = self.stamp.filter(|_| self.is_unchecked);
-        let stamp = brought.unwrap_or_else(|| Stamp::of(self.known.unwrap_or(self.writer())));
+        let known = self.known.unwrap_or(Version { writer: self.writer(), writes: 0 });
+        let stamp = brought.unwrap_or_else(|| Stamp::of(known));
         self.stops += u64::from(std::mem::take(&mut self.has_sent_write));
         *self.stamp.insert(stamp)
     }
@@ -114,22 +145,49 @@ impl Lineage {
 mod tests {
     use super::*;
 
-    fn write(lineage: &mut Lineage) -> u64 {
-        lineage.note_write_sent();
-        lineage.note_write_saved();
-        lineage.writer()
+    fn by(writer: u64) -> Version {
+        Version { writer, writes: 50 }
     }
 
-    fn restore(stamp: Stamp, last_writer: u64) -> Result<Lineage, Stale> {
+    fn write(lineage: &mut Lineage) -> Version {
+        lineage.note_write_sent();
+        lineage.note_write_saved(lineage.writes_seen + 1);
+        lineage.known.unwrap()
+    }
+
+    fn boot() -> Lineage {
+        let mut lineage = Lineage::new(100);
+        assert_eq!(lineage.note_start(None), Ok(false));
+        lineage.note_link(by(1)).map(|()| lineage).unwrap()
+    }
+
+    fn restore(stamp: Stamp, disk: Version) -> Result<Lineage, Stale> {
         let mut lineage = Lineage::new(5000);
         assert_eq!(lineage.note_start(Some(stamp)), Ok(true));
-        lineage.note_link(last_writer).map(|()| lineage)
+        lineage.note_link(disk).map(|()| lineage)
+    }
+
+    #[test]
+    fn a_disk_may_have_gained_a_guests_failed_writes_but_not_lost_an_answered_one() {
+        let mut original = boot();
+        let (backup, last) = (write(&mut original), write(&mut original));
+        let saved = original.note_stop();
+        assert!(restore(saved, Version { writes: last.writes + 3, ..last }).is_ok());
+        assert!(restore(saved, backup).is_err() && restore(Stamp { long: None, ..saved }, backup).is_err());
+        assert_eq!(original.note_link(backup), Err(Stale));
+    }
+
+    #[test]
+    fn a_guest_that_has_yet_to_run_boots_on_a_disk_that_has_gone_back() {
+        let mut lineage = Lineage::new(100);
+        lineage.note_link(Version { writer: 1, writes: 60 }).unwrap();
+        lineage.note_start(None).unwrap();
+        assert_eq!(lineage.note_link(by(1)), Ok(()));
     }
 
     #[test]
     fn a_saved_guest_fits_only_until_the_next_write() {
-        let mut original = Lineage::new(100);
-        original.note_link(1).unwrap();
+        let mut original = boot();
         let before = write(&mut original);
         let saved = original.note_stop();
         assert_eq!(original.note_start(Some(saved)), Ok(false));
@@ -146,15 +204,15 @@ mod tests {
     #[test]
     fn a_guest_that_is_saved_again_before_it_was_checked_keeps_its_stamp() {
         let mut lineage = Lineage::new(100);
-        lineage.note_start(Some(Stamp::of(7))).unwrap();
-        assert_eq!(lineage.note_link(8), Err(Stale));
+        lineage.note_start(Some(Stamp::of(by(7)))).unwrap();
+        assert_eq!(lineage.note_link(by(8)), Err(Stale));
         let stamp = lineage.note_stop();
-        assert!(restore(stamp, 7).is_ok() && restore(stamp, 8).is_err());
+        assert!(restore(stamp, by(7)).is_ok() && restore(stamp, by(8)).is_err());
     }
 
     #[test]
     fn stamps_are_frozen() {
-        let stamp = Stamp::of(0);
-        assert_eq!((stamp.short, stamp.long), (0x9e37, Some(0x79b9_7f4a)));
+        let stamp = Stamp::of(by(0));
+        assert_eq!((stamp.short, stamp.long), (0xf713, Some(0x15dc_4adf)));
     }
 }

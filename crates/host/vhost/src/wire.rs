@@ -5,7 +5,8 @@
 //!
 //! The node connects, so a relay needs no secret and no access to any file. The node is still NBD's server.
 //! The relay sends its flags and its [`Hello`] without waiting for the greeting, with QEMU's socket attached.
-//! After [`Verdict::Opened`] come ordinary requests and simple replies. Either side may close the link at any time.
+//! After [`Verdict::Opened`] come ordinary requests and simple replies. The reply to a write or a zeroing that has
+//! succeeded is followed by the disk's [`Version::writes`], in eight bytes. Either side may close the link at any time.
 
 use std::time::Duration;
 
@@ -109,11 +110,21 @@ impl Hello {
     }
 }
 
+/// Names a state of a disk's contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Version {
+    /// The [`Hello::writer`] of the disk's last write, or some other number if that wasn't a relay's.
+    pub writer: u64,
+    /// See [`kelpie_node_api::Volume::relay_writes`].
+    pub writes: u64,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Disk {
     pub size: u64,
-    /// The [`Hello::writer`] of the disk's last write, or some other number if that wasn't a relay's.
-    pub last_writer: u64,
+    pub version: Version,
+    /// The disk's or the snapshot's, which is the same at every node.
+    pub id: u64,
     pub serial: Serial,
 }
 
@@ -131,8 +142,9 @@ pub enum Verdict {
 impl Verdict {
     pub fn encode(&self) -> Vec<u8> {
         let (kind, body) = match self {
-            Self::Opened(Disk { size, last_writer, serial }) => {
-                (REPLY_OPENED, [&size.to_be_bytes()[..], &last_writer.to_be_bytes(), serial].concat())
+            Self::Opened(Disk { size, version, id, serial }) => {
+                let numbers = [*size, version.writer, version.writes, *id].map(u64::to_be_bytes);
+                (REPLY_OPENED, [numbers.as_flattened(), serial].concat())
             }
             Self::Overdue => (REPLY_OVERDUE, Vec::new()),
             Self::Ended => (REPLY_ENDED, Vec::new()),
@@ -155,11 +167,15 @@ impl Verdict {
         }
         let Some(mut body) = rest.get(..size) else { return Ok(None) };
         let verdict = match kind {
-            REPLY_OPENED => Some(Self::Opened(Disk {
-                size: body.try_get_u64().map_err(|_| Garbled)?,
-                last_writer: body.try_get_u64().map_err(|_| Garbled)?,
-                serial: *body.first_chunk().ok_or(Garbled)?,
-            })),
+            REPLY_OPENED => {
+                let mut number = || body.try_get_u64().map_err(|_| Garbled);
+                Some(Self::Opened(Disk {
+                    size: number()?,
+                    version: Version { writer: number()?, writes: number()? },
+                    id: number()?,
+                    serial: *body.first_chunk().ok_or(Garbled)?,
+                }))
+            }
             REPLY_OVERDUE => Some(Self::Overdue),
             REPLY_ENDED => Some(Self::Ended),
             _ => None,
@@ -184,9 +200,10 @@ mod tests {
         assert_eq!(Hello::body_size(bytes.first_chunk().unwrap()), Some(16));
         assert_eq!(Hello::decode(&[&bytes[Hello::HEADER_SIZE..], b"a later field"].concat()), Some(hello));
 
-        let opened = Verdict::Opened(Disk { size: 512, last_writer: 9, serial: [b's'; 20] });
+        let version = Version { writer: 9, writes: 3 };
+        let opened = Verdict::Opened(Disk { size: 512, version, id: 5, serial: [b's'; 20] });
         let replies: [(_, &[u8]); 3] = [
-            (opened, b"KLPo\0\0\0\x24\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0\x09ssssssssssssssssssss"),
+            (opened, b"KLPo\0\0\0\x34\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0\x09\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x05ssssssssssssssssssss"),
             (Verdict::Overdue, b"KLPd\0\0\0\0"),
             (Verdict::Ended, b"\x80\0\0\x06\0\0\0\0"),
         ];

@@ -93,7 +93,7 @@ async fn serve_vhost(
             nbd: &nbd,
             disk: name,
             export: name,
-            serial: &|_| [0; 20],
+            serial: &|_, _| [0; 20],
             outage: &OutagePolicy::default,
             is_qemu_running: &|| true,
         };

@@ -99,6 +99,7 @@ pub struct RamDisk {
     /// Each [`Lent`] has a clone.
     loans: Arc<()>,
     last_writer: Cell<u64>,
+    changes: Cell<u64>,
     doubts_per_write: Cell<u32>,
     doubts_raised: Cell<u64>,
     /// Unset until a front end looks for evidence.
@@ -166,6 +167,17 @@ impl RamDisk {
     /// While that is [`Error::Unavailable`], the disk can't be described either.
     pub fn refuse_clients(&self, error: Option<Error>) {
         self.refusal.replace(error);
+    }
+
+    /// Returns what puts the disk back as it is now, as when a whole cluster is restored.
+    pub fn back_up(&self) -> impl FnOnce() {
+        let (blocks, last_writer, changes) =
+            (self.blocks.borrow().clone(), self.last_writer.get(), self.changes.get());
+        move || {
+            self.blocks.replace(blocks);
+            self.last_writer.set(last_writer);
+            self.changes.set(changes);
+        }
     }
 
     /// Every request so far, in the order that they were started.
@@ -278,6 +290,11 @@ struct Writers {
 }
 
 impl RamVolume {
+    fn note_change(&self) {
+        self.0.last_writer.set(self.1.own);
+        self.0.changes.update(|count| count + 1);
+    }
+
     async fn admit(&self, call: Call, offset: u64, length: u64) -> Result<(), IoError> {
         self.0.admit(call, offset, length).await
     }
@@ -296,6 +313,10 @@ impl Volume for RamVolume {
 
     fn last_writer(&self) -> u64 {
         self.1.last
+    }
+
+    fn relay_writes(&self) -> u64 {
+        self.0.changes.get()
     }
 
     fn snapshot_id(&self) -> Option<u64> {
@@ -335,14 +356,14 @@ impl Volume for RamVolume {
             let (doubt, mut dispelled) = (self.0.doubts_raised.get(), self.0.doubts_dispelled.subscribe());
             drop(dispelled.wait_for(|dispelled| dispelled.is_none_or(|dispelled| dispelled >= doubt)).await);
         }
-        self.0.last_writer.set(self.1.own);
+        self.note_change();
         self.0.store(offset, &data);
         Ok(())
     }
 
     async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
         self.admit(Call::Zero { offset, length, fua }, offset, length).await?;
-        self.0.last_writer.set(self.1.own);
+        self.note_change();
         let mut blocks = self.0.blocks.borrow_mut();
         for (block, within) in spans(offset, length) {
             if within.len() == BLOCK_SIZE as usize {

@@ -102,6 +102,10 @@ impl Guest {
         self.request(async move |handle| handle.extents(offset, length).await).await
     }
 
+    pub async fn relay_writes(&self) -> u64 {
+        self.request(async |handle| handle.relay_writes()).await
+    }
+
     pub async fn last_writer(&self) -> u64 {
         self.request(async |handle| handle.last_writer()).await
     }

@@ -29,6 +29,8 @@ pub(crate) struct Client {
     /// The serials of its writes that are waiting for their records to commit.
     pub(super) awaited: RefCell<Vec<RangeInclusive<u64>>>,
     size: Cell<u64>,
+    /// [`kelpie_node_api::Volume::relay_writes`], when a write of its own was last saved.
+    pub(super) relay_writes: Cell<u64>,
     pub(super) reads: Coalescer,
 }
 
@@ -190,6 +192,7 @@ impl Client {
             disk,
             attachment,
             size: Cell::new(meta.size),
+            relay_writes: Cell::new(0),
             reads: Coalescer::default(),
         }
     }

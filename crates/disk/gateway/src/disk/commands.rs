@@ -104,9 +104,9 @@ impl Disk {
         let is_out_of_space = session.out_of_space.get();
         let attached_to = self.has_client().then(|| self.gateway.peers.me());
         session.commit_commands().await?;
-        let last_writer = session.head.borrow().guests.last_writer;
-        meta.guests.last_writer =
-            session.writer_changes.borrow().as_of(session.writer.committed(), last_writer);
+        let committed = session.committed_guests();
+        meta.guests.last_writer = committed.last_writer;
+        meta.guests.relay_writes = committed.relay_writes;
         // Else the name would be listed, and taken, for a disk that is said not to exist.
         if meta.deleted {
             session.catalog_informed(meta.unlisted).await?;

@@ -214,13 +214,13 @@ impl Session {
         if step.op.serial() != 0 && self.head.borrow().next_write_ends_source() {
             self.last_command.set(step.position);
         }
-        let (size, last_writer) = (self.head.borrow().size, self.head.borrow().guests.last_writer);
+        let (size, guests) = (self.head.borrow().size, self.head.borrow().guests);
         self.head.borrow_mut().apply(step.position, &step.op);
         if self.head.borrow().size > size {
             self.growths.borrow_mut().push((step.position, size));
         }
-        if self.head.borrow().guests.last_writer != last_writer {
-            self.writer_changes.borrow_mut().note(step.position, last_writer, self.writer.committed());
+        if self.head.borrow().guests != guests {
+            self.writer_changes.borrow_mut().note(step.position, guests, self.writer.committed());
         }
         match self.run_of(&step) {
             Some(run) => {

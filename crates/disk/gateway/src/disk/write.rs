@@ -225,6 +225,7 @@ impl Client {
             session = self.session_without_withheld().await?;
             position = session.writer.last();
         }
+        self.relay_writes.update(|count| count.max(session.committed_guests().relay_writes));
         Ok(())
     }
 

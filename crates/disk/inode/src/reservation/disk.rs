@@ -16,6 +16,8 @@ pub struct Guests {
     pub writer: Option<u64>,
     /// That of the last change. `None` if there has been none since the disk was made or upgraded.
     pub last_writer: Option<u64>,
+    /// See [`kelpie_node_api::Volume::relay_writes`]. Format 9 had none, so its tail gives one count from any checkpoint.
+    pub relay_writes: u64,
 }
 
 impl Meta {
@@ -49,6 +51,8 @@ impl Meta {
         let Some(attached) = &mut self.attached else { return };
         (attached.serial, attached.position) = (serial, position);
         self.guests.last_writer = Some(self.guests.writer.unwrap_or_else(|| mix(attached.id ^ mix(serial))));
+        self.guests.relay_writes =
+            self.guests.relay_writes.saturating_add(self.guests.writer.is_some().into());
         if let (Some(reservation), Some(part)) = (&mut self.reservation, attached.part) {
             reservation.note_write(part, LastWrite { attachment: attached.id, serial });
         }

@@ -37,11 +37,11 @@ impl From<Garbled> for Broken {
 
 pub enum Event {
     Verdict(Verdict),
-    /// A read's data is in the guest's memory by now.
-    Reply {
-        cookie: Cookie,
-        is_success: bool,
-    },
+    /// Its data is in the guest's memory by now.
+    Read(Cookie),
+    /// With the disk's [`crate::wire::Version::writes`].
+    Changed(Cookie, u64),
+    Failed(Cookie),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -173,9 +173,14 @@ impl Link {
                     if !requests.is_sent(cookie) {
                         return Err(Broken::Link);
                     }
+                    if is_success && requests[cookie].is_change() {
+                        let Some(&writes) = bytes[SimpleReply::SIZE..].first_chunk() else { return Ok(None) };
+                        self.unread.start += SimpleReply::SIZE + writes.len();
+                        return Ok(Some(Event::Changed(cookie, u64::from_be_bytes(writes))));
+                    }
                     self.unread.start += SimpleReply::SIZE;
-                    if !is_success || requests[cookie].is_change() {
-                        return Ok(Some(Event::Reply { cookie, is_success }));
+                    if !is_success {
+                        return Ok(Some(Event::Failed(cookie)));
                     }
                     self.expecting = Expecting::Data(cookie, 0);
                 }
@@ -190,7 +195,7 @@ impl Link {
                     let is_whole = done + count == size;
                     self.expecting =
                         if is_whole { Expecting::Reply } else { Expecting::Data(cookie, done + count) };
-                    return Ok(is_whole.then_some(Event::Reply { cookie, is_success: true }));
+                    return Ok(is_whole.then_some(Event::Read(cookie)));
                 }
             }
         }

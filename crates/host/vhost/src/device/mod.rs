@@ -283,8 +283,12 @@ impl<'a> Device<'a> {
         link.receive(&self.requests, &self.memory)?;
         let outcome = loop {
             match self.link.as_mut().expect("it is still there").next_event(&self.requests, &self.memory) {
-                Ok(Some(Event::Reply { cookie, is_success: true })) => self.advance(cookie),
-                Ok(Some(Event::Reply { cookie, is_success: false })) => self.fail(cookie),
+                Ok(Some(Event::Read(cookie))) => self.advance(cookie),
+                Ok(Some(Event::Changed(cookie, writes))) => {
+                    self.lineage.note_write_saved(writes);
+                    self.advance(cookie);
+                }
+                Ok(Some(Event::Failed(cookie))) => self.fail(cookie),
                 Ok(Some(Event::Verdict(verdict))) => self.heed(verdict)?,
                 end => break end.map(drop),
             }
@@ -300,9 +304,6 @@ impl<'a> Device<'a> {
 
     fn advance(&mut self, cookie: Cookie) {
         self.requests.note_reply(cookie);
-        if self.requests[cookie].is_change() {
-            self.lineage.note_write_saved();
-        }
         if self.requests[cookie].advance(&self.memory) {
             self.requests.queue(cookie);
         } else {
@@ -329,7 +330,7 @@ impl<'a> Device<'a> {
                 // A guest's serial number never changes under it.
                 self.disk = Some(Disk { serial: self.disk.unwrap_or(disk).serial, ..disk });
                 self.announce_size();
-                if let Err(Stale) = self.lineage.note_link(disk.last_writer) {
+                if let Err(Stale) = self.lineage.note_link(disk.version) {
                     self.state = State::Stale;
                 } else if !self.has_started {
                     self.state = State::Idle;

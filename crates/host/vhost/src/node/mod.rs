@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use kelpie_event_loop::{Closer, Guarded, GuardedStream};
 use kelpie_nbd::Departure;
-use kelpie_node_api::{Exports, OutagePolicy, Relay, RelayFault, Volume};
+use kelpie_node_api::{Exports, OutagePolicy, Relay, RelayFault, ReservedExport, Volume};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep};
 use tracing::{error, warn};
@@ -19,7 +19,7 @@ use tracing::{error, warn};
 pub use self::launch::{Launcher, RelaySocket};
 pub use self::serial::serial_number;
 use crate::socket::has_hung_up;
-use crate::wire::{Disk, Hello, REFUSAL_TIMEOUT, Serial, State, Verdict, greeting};
+use crate::wire::{Disk, Hello, REFUSAL_TIMEOUT, Serial, State, Verdict, Version, greeting};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const OVERDUE_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,7 +38,8 @@ pub struct Served<'a, E: Exports> {
     /// For the log.
     pub disk: &'a str,
     pub export: &'a str,
-    pub serial: &'a dyn Fn(&E::Volume) -> Serial,
+    /// It is also given the disk's or the snapshot's id.
+    pub serial: &'a dyn Fn(&E::Volume, u64) -> Serial,
     /// It counts while the disk can't be opened, and so can't say for itself.
     pub outage: &'a dyn Fn() -> OutagePolicy,
     /// For when nothing is left of a relay that an earlier process of this node had.
@@ -191,9 +192,12 @@ impl<E: Exports> Attendant<'_, E> {
             return link.write_all(&Verdict::Ended.encode()).await;
         };
         // A snapshot is never written, but a guest that was saved with one mustn't be restored with another.
-        let last_writer = volume.snapshot_id().unwrap_or_else(|| volume.last_writer());
-        let (size, serial) = (volume.info().size, serial(&volume));
-        link.write_all(&Verdict::Opened(Disk { size, last_writer, serial }).encode()).await?;
+        let writer = volume.snapshot_id().unwrap_or_else(|| volume.last_writer());
+        let version = Version { writer, writes: volume.relay_writes() };
+        let id =
+            volume.snapshot_id().or_else(|| Some(ReservedExport::parse(export)?.disk.0)).unwrap_or_default();
+        let (size, serial) = (volume.info().size, serial(&volume, id));
+        link.write_all(&Verdict::Opened(Disk { size, version, id, serial }).encode()).await?;
         let evidence = self.qemu.get().expect("it came with the hello").as_raw_fd();
         nbd.serve_opened(link, evidence, export.into(), volume, size).await;
         Ok(())

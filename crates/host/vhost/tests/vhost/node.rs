@@ -104,7 +104,7 @@ async fn serve(disks: Rc<RamDisks>, socket: Rc<Socket>, listener: GuardedListene
             nbd: &nbd,
             disk: export,
             export,
-            serial: &|_| serial_number(export, 0, false),
+            serial: &|_, id| serial_number(export, id, false),
             outage: &|| socket.outage,
             is_qemu_running: &|| true,
         };

@@ -143,6 +143,40 @@ fn a_restored_guest_is_refused_if_its_disk_is_written_while_its_node_is_away() {
 }
 
 #[test]
+fn a_guest_that_is_saved_even_without_its_node_is_refused_if_its_disk_has_lost_its_last_write() {
+    for (past, is_lost) in PASTS.into_iter().flat_map(|past| [(past, false), (past, true)]) {
+        run(async |mut node, disk| {
+            let (mut source, _, (_other, there)) = prepare(&node).await;
+            assert_served(&mut source).await;
+            let restore = disk.back_up();
+            assert_served(&mut source).await;
+            read_with_heads(&mut source, past).await;
+            node.kill().await;
+            source.stop_ring().await;
+            if is_lost {
+                restore();
+                assert_refused(&mut arrive(&source, &there).await, &disk).await;
+            } else {
+                assert_served(&mut arrive(&source, &there).await).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_guest_that_runs_on_while_its_disk_goes_back_is_refused() {
+    run(async |mut node, disk| {
+        let (mut guest, ..) = prepare(&node).await;
+        let restore = disk.back_up();
+        assert_served(&mut guest).await;
+        node.kill().await;
+        restore();
+        node.restart();
+        assert_refused(&mut guest, &disk).await;
+    });
+}
+
+#[test]
 fn a_guest_whose_only_write_failed_is_restored() {
     run(async |node, disk| {
         let (mut source, _, (_other, there)) = prepare(&node).await;

@@ -116,9 +116,11 @@ fn a_saved_guest_finds_its_own_mark_unless_its_disk_has_changed() {
                 Nothing | AnotherBootWrites | NbdClientWrites => {}
             }
             let export = reserve(&cluster, "vm", attach(1, OutagePolicy::Wait, None)).await.unwrap();
-            let mark = link(&cluster, 1, &export, new_relay(3)).await.unwrap().last_writer().await;
+            let restored = link(&cluster, 1, &export, new_relay(3)).await.unwrap();
+            let mark = restored.last_writer().await;
             let is_unchanged = matches!(meanwhile, Nothing | Read | Restart | Flatten);
             assert_eq!(mark == new_relay(1).writer, is_unchanged, "{meanwhile:?}");
+            assert!(!is_unchanged || restored.relay_writes().await == 1, "{meanwhile:?}");
         });
     }
 }
@@ -221,14 +223,13 @@ fn a_guest_runs_on_with_no_force_though_its_node_restarted_while_it_was_migrated
     }
 }
 
-// Known issue: bug 840.
 #[test]
-#[should_panic(expected = "a guest that is newer than its disk still fits it")]
 fn a_guest_that_was_saved_after_the_backups_does_not_fit_the_restored_disk() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (export, guest) = boot(&cluster).await;
         let backups: Vec<_> = cluster.nodes().map(|node| cluster.machine(node).drive().copy()).collect();
         write_block(&guest, 0, 3).await;
+        let stamped = guest.relay_writes().await;
         cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
         for node in cluster.nodes() {
             cluster.machine(node).drive().restore_files(&backups[node]);
@@ -239,11 +240,7 @@ fn a_guest_that_was_saved_after_the_backups_does_not_fit_the_restored_disk() {
         cluster.until_healthy(RECOVERY).await;
         let guest = link(&cluster, 0, &export, new_relay(2)).await.unwrap();
         assert_eq!(read_number(&guest, 0).await, 2);
-        assert_ne!(
-            guest.last_writer().await,
-            new_relay(1).writer,
-            "a guest that is newer than its disk still fits it"
-        );
+        assert!(guest.relay_writes().await < stamped, "a guest that is newer than its disk still fits it");
     });
 }
 
@@ -258,6 +255,7 @@ fn a_destinations_relay_is_told_of_no_writer_whose_write_is_not_committed() {
         cluster.nodes().for_each(|node| cluster.machine(node).drive().freeze());
         let mut write = std::pin::pin!(write_block(&source, 0, 2));
         assert!(cluster.rt().timeout(secs(1) / 10, write.as_mut()).await.is_err());
-        assert_eq!(link(&cluster, 1, &export, known_relay(2)).await.unwrap().last_writer().await, before);
+        let destination = link(&cluster, 1, &export, known_relay(2)).await.unwrap();
+        assert_eq!((destination.last_writer().await, destination.relay_writes().await), (before, 0));
     });
 }

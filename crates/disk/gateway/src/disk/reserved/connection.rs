@@ -93,7 +93,9 @@ impl Connection {
                 return Ok(());
             }
             let clearance = self.router.doubts.until_dispelled(offset..offset.saturating_add(length));
-            local.change(offset, length, data.clone(), &serials, clearance).await
+            local.change(offset, length, data.clone(), &serials, clearance).await?;
+            self.router.note_relay_writes(local.client()?.relay_writes.get());
+            Ok(())
         };
         self.run(Need::Log, here, async |_| unreachable!("a write takes the log")).await
     }
@@ -148,6 +150,10 @@ impl Volume for Connection {
 
     fn last_writer(&self) -> u64 {
         self.router.last_writer.get()
+    }
+
+    fn relay_writes(&self) -> u64 {
+        self.router.relay_writes.get()
     }
 
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {

@@ -45,6 +45,7 @@ pub(crate) struct Router {
     /// The client has been given the connection, and with it this [`Volume::last_writer`].
     pub(super) is_open: Cell<bool>,
     pub(super) last_writer: Cell<u64>,
+    pub(super) relay_writes: Cell<u64>,
     pub(super) doubts: Doubts,
     /// [`kelpie_inode::Reservation::moves`], when the connection was opened or last attached.
     moves: Cell<u64>,
@@ -121,6 +122,7 @@ impl Router {
             size: Cell::new(meta.size),
             is_open: Cell::new(false),
             last_writer: Cell::new(meta.last_writer()),
+            relay_writes: Cell::new(meta.guests.relay_writes),
             doubts: Doubts::default(),
             moves: Cell::new(reservation.moves),
             direct: RefCell::default(),
@@ -183,6 +185,10 @@ impl Router {
             self.asked_if_throttled.set(Some(now));
             self.ask_if_throttled(writer).await;
         }
+    }
+
+    pub(super) fn note_relay_writes(&self, committed: u64) {
+        self.relay_writes.update(|count| count.max(committed));
     }
 
     pub(super) fn next_number(&self) -> u64 {
@@ -318,6 +324,8 @@ impl Router {
                 self.doubts.raise(0..u64::MAX);
             }
         }
+        // It covers the last attachment's writes that are now found to have landed.
+        self.note_relay_writes(session.committed_guests().relay_writes);
         self.writer.set(None);
         self.attachment.replace(Some(client.attachment.clone()));
         self.direct.replace(Some(Rc::new(Direct::live(self.disk.gateway.clone(), client, self.outage))));

@@ -3,7 +3,7 @@
 use kelpie_event_loop::GuardedStream;
 use kelpie_nbd::Departure;
 use kelpie_node::Handle;
-use kelpie_node_api::{ReservedExport, Volume, is_snapshot};
+use kelpie_node_api::{Volume, is_snapshot};
 use kelpie_vhost::{RelaySocket, Serial, Served, attend, serial_number};
 use tracing::error;
 
@@ -40,7 +40,7 @@ impl Socket {
             nbd: &servers.nbd,
             disk,
             export,
-            serial: &|volume| self.serial(*id, service, volume, servers),
+            serial: &|volume, disk_id| self.serial(*id, disk, disk_id, volume, servers),
             outage: &|| present().map_or(service.outage, |present| present.outage),
             is_qemu_running: &|| process.is_some_and(Process::is_running),
         };
@@ -53,15 +53,7 @@ impl Socket {
     }
 
     /// A disk keeps the serial number that an earlier release gave it, unless its VM has another disk with the same.
-    fn serial(
-        &self,
-        relay: u64,
-        Service { disk, export, .. }: &Service,
-        volume: &Handle,
-        servers: &Servers,
-    ) -> Serial {
-        let id = volume.snapshot_id().or_else(|| Some(ReservedExport::parse(export)?.disk.0));
-        let id = id.expect("a socket serves a snapshot or a reservation");
+    fn serial(&self, relay: u64, disk: &str, id: u64, volume: &Handle, servers: &Servers) -> Serial {
         let old = (self.client_of(relay), serial_number(disk, id, true));
         let mut given = servers.old_serials.borrow_mut();
         let is_taken = old.0.is_some() && given.iter().any(|(&other, its)| other != relay && *its == old);

@@ -48,6 +48,8 @@ struct Host {
     relay: Option<Relay>,
     earlier_relay: Option<Relay>,
     connection: Option<(Server, Rc<Handle>)>,
+    /// The last [`Volume::relay_writes`] of its last connection.
+    relay_writes: u64,
     client: Option<Busy>,
     /// The run of the node that last served it.
     last_server: Option<Server>,
@@ -66,6 +68,7 @@ impl Host {
             relay,
             earlier_relay,
             connection,
+            relay_writes: 0,
             client,
             last_server,
         }
@@ -75,7 +78,14 @@ impl Host {
         self.client.as_ref().is_some_and(Busy::is_well)
     }
 
+    fn note_relay_writes(&mut self) {
+        if let Some((_, handle)) = &self.connection {
+            self.relay_writes = handle.relay_writes();
+        }
+    }
+
     fn hang_up(&mut self) {
+        self.note_relay_writes();
         (self.client, self.connection) = (None, None);
     }
 }
@@ -221,6 +231,7 @@ impl Tenant {
     async fn client_on(&mut self, vm: &mut Vm, which: usize, watched_era: Option<Era>) -> Option<Rc<Client>> {
         let (stage, host) = (self.stage.clone(), &mut vm.hosts[which]);
         let size = self.disk().size;
+        host.note_relay_writes();
         host.connection.take_if(|(server, _)| !server.process.is_alive());
         if host.connection.is_none() {
             let (server, began) = (stage.cluster.try_server(host.index)?, stage.tick());
@@ -238,6 +249,8 @@ impl Tenant {
                     );
                     host.relay.iter_mut().for_each(|relay| relay.is_new = false);
                     assert_eq!(handle.info().size, size, "wrong answer: the size of {}", self.name);
+                    let has_gone_back = handle.relay_writes() < host.relay_writes;
+                    assert!(!has_gone_back, "needless error: {}: a relay would refuse its guest", self.name);
                     host.connection = Some((server, Rc::new(handle)));
                 }
                 Some(Err(Error::Refused(Refusal::ExportEnded))) if host.ending.get() != Ending::NotYet => {}
