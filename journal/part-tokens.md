@@ -32,7 +32,7 @@ A list of all earlier ids would grow for ever, and a number handed out by the lo
 ## Saved guests
 
 The first plan was a version of the disk's data, which a relay would ask for when its guest stopped. That was dropped before it was built: a pause or a save would have needed the node, and so blocked QEMU in an outage.
-Instead the relay picks a number beforehand, and its writes leave that on the disk. The number is in the log once for each change of it, and not in each write. What that misses is [bug 840](bugs/840-saved-guest-fits-a-restored-disk.md).
+Instead the relay picks a number beforehand, and its writes leave that on the disk. The number is in the log once for each change of it, and not in each write. That missed [bug 840](bugs/840-saved-guest-fits-a-restored-disk.md), so the log also counts those writes.
 
 ## The model
 

@@ -44,7 +44,7 @@ The relay hangs up only before a ring has ever started, when QEMU has nothing to
 | **The log keeps the last write's *writer*, and the relay changes writers after each stop** | The relay already knows it, and stamps it into the used rings. The gateway checks again whenever it attaches, so a source and a destination can't both win. |
 
 A ring has 16 spare bits for certain and nearly always 48, so a stale guest passes once in 65,536 times at worst. The stamp also refuses what the old rule let in: a write by a tool, or a rollback.
-It misses a guest that was suspended ([bug 860](bugs/860-suspended-guest-is-not-checked.md)). It also misses a cluster that goes back to a backup made while that guest was writing, since the writer is the same; a hand-over would have been lost with the rest.
+At first it missed a guest that was suspended ([bug 860](bugs/860-suspended-guest-is-not-checked.md)), and a cluster that went back to a backup ([bug 840](bugs/840-saved-guest-fits-a-restored-disk.md)). So it now has a second place, and covers a count of writes.
 
 **A write waits behind an unanswered one that it overlaps.** If that one fails, those behind it fail with it, or in an outage each would wait 25 s in turn. So a hot block takes one write at a time.
 

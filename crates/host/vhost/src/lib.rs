@@ -19,6 +19,7 @@ mod process;
 mod ring;
 mod socket;
 mod stamp;
+mod stamp_page;
 mod wire;
 
 pub use node::{Launcher, RelaySocket, Served, attend, serial_number};

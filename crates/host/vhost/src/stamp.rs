@@ -1,8 +1,8 @@
 //! Refusing a guest whose memory doesn't belong with its disk, because that has been written since or has gone back.
 //!
 //! Such a guest's caches are wrong, and it would corrupt its disk. QEMU saves nothing of a back end's, so the
-//! relay leaves a *stamp* in the guest's own used rings whenever they stop. The stamp is a digest of the disk's
-//! [`Version`]: its last *writer*, which is a number that a relay changes after each stop, and its count of writes.
+//! relay leaves a *stamp* in the guest's own used rings, and in its `stamp_page`, whenever they stop. The stamp is a digest
+//! of the disk's [`Version`]: its last *writer*, which is a number that a relay changes after each stop, and its count of writes.
 //!
 //! Say that a guest writes under writer 7 and is saved. Its stamp is of 7, and so is the log's, wherever it is
 //! restored. If the original is resumed instead, its next write is under 8, and the saved copy no longer fits.
@@ -116,6 +116,10 @@ impl Lineage {
             (self.known, self.writes_seen, self.is_unchecked) = (Some(disk), disk.writes, false);
         }
         fits.then_some(()).ok_or(Stale)
+    }
+
+    pub fn has_arrived(&self) -> bool {
+        self.has_arrived
     }
 
     pub fn note_write_sent(&mut self) {

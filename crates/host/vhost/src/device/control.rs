@@ -20,9 +20,9 @@ use super::Device;
 use crate::config::{self, PROTOCOL_FEATURES, QUEUES_MAX};
 use crate::memory::Region;
 use crate::ring::Ring;
-use crate::stamp::Stale;
+use crate::stamp::{Stale, Stamp};
 use crate::wire::State;
-use crate::{Fault, socket};
+use crate::{Fault, socket, stamp_page};
 
 const PROTOCOL_VERSION: u32 = 1;
 const HEADER_SIZE: usize = 12;
@@ -119,7 +119,7 @@ impl Device<'_> {
             }
             SET_PROTOCOL_FEATURES => self.protocol_features = message.u64()?,
             SET_BACKEND_REQ_FD => self.notices = Some(message.file()?),
-            SET_MEM_TABLE => self.memory.set_table(message.memory_table()?)?,
+            SET_MEM_TABLE => self.memory.set_table(message.memory_table()?, self.is_pc)?,
             SET_LOG_BASE => {
                 let (size, offset) = (message.u64()?, message.u64()?);
                 self.memory.set_log(message.file()?.into(), offset, size)?;
@@ -226,6 +226,7 @@ impl Device<'_> {
         ring.start(&self.memory, self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0)?;
         let is_restarted_alone = std::mem::take(&mut ring.awaits_stamp);
         let stamp = ring.found_stamp(&self.memory).filter(|_| !is_restarted_alone);
+        let stamp = stamp.or(self.take_spare_stamp());
         // A destination's first link was opened while its source was still writing.
         let is_first_ever = !std::mem::replace(&mut self.has_started, true);
         if is_first {
@@ -245,6 +246,18 @@ impl Device<'_> {
         self.close_link()
     }
 
+    pub(super) fn take_spare_stamp(&self) -> Option<Stamp> {
+        // This isn't logged: no copy of the guest is complete before the next stop.
+        self.memory.stamp_page.as_ref()?.take(self.disk.as_ref()?)
+    }
+
+    fn put_spare_stamp(&self, stamp: Stamp) {
+        if let Some((page, disk)) = self.memory.stamp_page.as_ref().zip(self.disk) {
+            page.put(&disk, stamp);
+            self.memory.mark_written(stamp_page::ADDRESS, stamp_page::SIZE);
+        }
+    }
+
     /// Every request that was taken is answered first, so the index tells all that another QEMU needs to know.
     fn stop_ring(&mut self, index: usize) -> Result<u16, Fault> {
         self.ring(index as u64)?.enabled = false;
@@ -260,6 +273,10 @@ impl Device<'_> {
                 if std::mem::take(&mut ring.awaits_stamp) && is_in_use {
                     ring.stamp(&self.memory, stamp);
                 }
+            }
+            self.has_been_used |= is_in_use || self.lineage.has_arrived();
+            if self.has_been_used {
+                self.put_spare_stamp(stamp);
             }
             self.memory.close_log();
             if self.memory.logging && self.state == State::Serving {

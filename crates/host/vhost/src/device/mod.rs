@@ -20,10 +20,11 @@ use self::link::{Broken, Event, Link};
 use self::request::{Failure, Request};
 use self::requests::{Cookie, Requests};
 use crate::memory::Memory;
+use crate::process::Peer;
 use crate::ring::Ring;
 use crate::stamp::{Lineage, Stale};
 use crate::wire::{Disk, Hello, REFUSAL_TIMEOUT, State, Verdict};
-use crate::{Fault, socket};
+use crate::{Fault, socket, stamp_page};
 
 /// Beyond this, a guest's requests wait in its own memory.
 const REQUESTS_MAX: usize = 4096;
@@ -41,6 +42,7 @@ pub struct Device<'a> {
     /// Where the node connects.
     listener: BorrowedFd<'a>,
     read_only: bool,
+    is_pc: bool,
     events: OwnedFd,
 
     features: u64,
@@ -50,6 +52,8 @@ pub struct Device<'a> {
     size_told: Option<u64>,
     is_tethered: bool,
     has_started: bool,
+    /// By the last stop, the guest had had an answer, here or on another host. So it may have cached something.
+    has_been_used: bool,
     memory: Memory,
     rings: Vec<Ring>,
     /// The rings that may have new requests, and those that have new answers.
@@ -81,6 +85,10 @@ impl<'a> Device<'a> {
             Err(fault) => return (State::Refused, fault.to_string()),
         };
         let Err(fault) = device.run();
+        // The disk may have been unplugged, to come back after others have used it. Or the memory's file may be used again.
+        if matches!(fault, Fault::Left) {
+            device.take_spare_stamp();
+        }
         let state = match fault {
             Fault::Left if device.is_running() => State::Left,
             Fault::Left => State::Finished,
@@ -99,6 +107,7 @@ impl<'a> Device<'a> {
             qemu,
             listener,
             read_only,
+            is_pc: Peer::of(qemu)?.pid.is_some_and(stamp_page::makes_pcs),
             events,
             features: 0,
             protocol_features: 0,
@@ -106,6 +115,7 @@ impl<'a> Device<'a> {
             size_told: None,
             is_tethered: false,
             has_started: false,
+            has_been_used: false,
             memory: Memory::default(),
             rings: Vec::new(),
             kicked: VecDeque::new(),

@@ -12,6 +12,7 @@ use std::process::ExitCode;
 use rustix::process::Pid;
 
 pub use self::anchor::take_leave;
+pub use self::confine::Peer;
 use crate::device::Device;
 use crate::socket;
 
@@ -67,7 +68,7 @@ fn start() -> io::Result<String> {
     let assignment = Assignment::receive(io::stdin())?;
     rustix::thread::set_name(&std::ffi::CString::new(PROGRAM_NAME)?)?;
     // Before it loses the right to look at other users' processes.
-    let qemu = confine::Peer::of(&assignment.qemu)?;
+    let qemu = Peer::of(&assignment.qemu)?;
     let warning = qemu.join_control_groups().err().map(|error| error.to_string());
     qemu.drop_rights()?;
     if fork()?.is_some() {
@@ -92,7 +93,7 @@ fn detach() -> io::Result<()> {
     Ok(())
 }
 
-fn split(assignment: Assignment<OwnedFd>, qemu: &confine::Peer) -> io::Result<()> {
+fn split(assignment: Assignment<OwnedFd>, qemu: &Peer) -> io::Result<()> {
     let (last_words, mut mouth) = io::pipe()?;
     if let Some(worker) = fork()? {
         drop(mouth);

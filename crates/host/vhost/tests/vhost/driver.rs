@@ -87,6 +87,8 @@ pub struct Driver {
     frontend: Option<Frontend>,
     /// From the first log on, QEMU asks for logging whenever it sets the device up.
     is_migrating: bool,
+    /// Its memory has the gap below 1 MiB, so its requests must be short.
+    is_pc: bool,
     kick: Arc<EventFd>,
     /// A second ring's structures lie `RING_STRIDE` after the first's.
     ring: usize,
@@ -117,6 +119,12 @@ impl Driver {
         driver
     }
 
+    pub async fn boot_pc(socket: &Path) -> Self {
+        let mut driver = Self { is_pc: true, ..Self::new() };
+        driver.plug_in(socket).await;
+        driver
+    }
+
     fn new() -> Self {
         Self::with_memory(sealed_memory())
     }
@@ -127,12 +135,22 @@ impl Driver {
         let range = (GuestAddress(0), MEMORY_SIZE as usize, Some(FileOffset::from_arc(file.clone(), 0)));
         let memory = GuestMemoryMmap::from_ranges_with_files([range]).unwrap();
         let kick = Arc::new(EventFd::new(EFD_NONBLOCK).unwrap());
-        Self { memory, file, frontend: None, is_migrating: false, kick, ring: 0, offered: 0, seen: 0 }
+        Self {
+            memory,
+            file,
+            frontend: None,
+            is_migrating: false,
+            is_pc: false,
+            kick,
+            ring: 0,
+            offered: 0,
+            seen: 0,
+        }
     }
 
     /// The guest as it is now, in another QEMU that has yet to connect.
     pub fn copy(&self) -> Self {
-        let copy = Self { offered: self.offered, seen: self.seen, ..Self::new() };
+        let copy = Self { offered: self.offered, seen: self.seen, is_pc: self.is_pc, ..Self::new() };
         copy.put(0, &self.get(0, MEMORY_SIZE));
         copy
     }
@@ -171,6 +189,7 @@ impl Driver {
             file: self.file.clone(),
             frontend: self.frontend.clone(),
             is_migrating: false,
+            is_pc: self.is_pc,
             kick: Arc::new(EventFd::new(EFD_NONBLOCK).unwrap()),
             ring: 1,
             offered: answered,
@@ -211,18 +230,23 @@ impl Driver {
 
     /// What QEMU sends before each start of the rings.
     async fn set_up(&mut self) {
-        let file = self.file.clone();
+        let (file, is_pc) = (self.file.clone(), self.is_pc);
         let unwanted = if self.is_migrating { 0 } else { LOG_ALL };
         let talk = move |frontend: Frontend| {
             frontend.set_features(frontend.get_features()? & !unwanted)?;
             frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
-            frontend.set_mem_table(&[VhostUserMemoryRegionInfo {
-                guest_phys_addr: 0,
-                memory_size: MEMORY_SIZE,
-                userspace_addr: HOST_BASE,
-                mmap_offset: 0,
+            let region = |(start, end)| VhostUserMemoryRegionInfo {
+                guest_phys_addr: start,
+                memory_size: end - start,
+                userspace_addr: HOST_BASE + start,
+                mmap_offset: start,
                 mmap_handle: file.as_raw_fd(),
-            }])
+            };
+            if is_pc {
+                frontend.set_mem_table(&[(0, 640 << 10), (MIB, MEMORY_SIZE)].map(region))
+            } else {
+                frontend.set_mem_table(&[region((0, MEMORY_SIZE))])
+            }
         };
         self.control(talk).await;
     }

@@ -4,7 +4,7 @@ use kelpie_node_api::{Error, IoError};
 
 use crate::driver::*;
 use crate::migration::{arrive, ask_in_time, assert_refused, assert_served, prepare};
-use crate::{idle, run};
+use crate::{Node, idle, run, until};
 
 /// The heads that a guest's latest requests had. They decide whether its used ring has an entry to spare.
 const PASTS: [fn(u16) -> Option<u16>; 3] =
@@ -221,20 +221,52 @@ fn a_guest_is_taken_to_boot_only_if_none_of_its_rings_has_been_used_and_is_answe
     }
 }
 
-// Known issue: bug 860.
+#[test]
+fn a_guest_that_was_saved_while_it_was_suspended_is_refused_once_another_has_written() {
+    run(async |node, disk| {
+        let socket = node.socket("disk");
+        let mut source = Driver::boot_pc(&socket).await;
+        assert_eq!(source.ask(IN, 0, 512).await, OK);
+        // It may wake and suspend again, here or elsewhere, with no request between.
+        source.reset_device().await;
+        source.suspend().await;
+        let mut moved = arrive(&source, &socket).await;
+        moved.suspend().await;
+        let saved = moved.copy();
+        drop((source, moved));
+        assert_eq!(arrive(&saved, &socket).await.ask(IN, 0, 512).await, OK);
+
+        assert_served(&mut Driver::boot_pc(&socket).await).await;
+        assert_refused(&mut arrive(&saved, &socket).await, &disk).await;
+    });
+}
+
+#[test]
+fn a_disk_that_was_unplugged_is_served_again_after_another_has_written() {
+    run(async |node, _| {
+        let (socket, other) = (node.socket("disk"), Node::start(&node.disks));
+        let mut guest = Driver::boot_pc(&socket).await;
+        assert_served(&mut guest).await;
+        guest.suspend().await;
+        guest.hang_up();
+        until(|| node.relay_processes().is_empty()).await;
+        assert_served(&mut Driver::boot_pc(&other.socket("disk")).await).await;
+        guest.plug_in(&socket).await;
+        assert_served(&mut guest).await;
+    });
+}
+
+// Known issue: bug 1040.
 #[test]
 #[should_panic(expected = "a guest has woken to newer data")]
-fn a_guest_that_was_saved_while_it_was_suspended_is_refused_once_another_has_written() {
+fn a_suspended_guest_that_is_no_pc_is_refused_once_another_has_written() {
     run(async |node, _| {
         let (mut source, socket, (_other, there)) = prepare(&node).await;
         source.suspend().await;
         let saved = source.copy();
         drop(source);
         assert_served(&mut Driver::boot(&socket).await).await;
-        assert_eq!(
-            arrive(&saved, &there).await.ask(IN, 0, 512).await,
-            IOERR,
-            "a guest has woken to newer data"
-        );
+        let status = arrive(&saved, &there).await.ask(IN, 0, 512).await;
+        assert_eq!(status, IOERR, "a guest has woken to newer data");
     });
 }

@@ -529,6 +529,11 @@ fn a_guest_that_suspends_while_it_is_saved_without_its_node_wakes_under_a_new_re
     restored.run(WRITE);
 }
 
+fn assert_stale(cluster: &Cluster, vm: Vm) {
+    vm.run(&format!("! {READ} && ! {WRITE}"));
+    await_fault(cluster, 0, "stale");
+}
+
 #[test]
 fn a_saved_guest_gets_only_errors_once_anybody_has_written_its_disk() {
     for is_by_a_tool in [false, true] {
@@ -545,11 +550,44 @@ fn a_saved_guest_gets_only_errors_once_anybody_has_written_its_disk() {
         } else {
             restore_without_the_node(&mut cluster, &disk).run(WRITE);
         }
-        restore_without_the_node(&mut cluster, &disk).run(&format!("! {READ} && ! {WRITE}"));
-        await_fault(&cluster, 0, "stale");
+        let restored = restore_without_the_node(&mut cluster, &disk);
+        assert_stale(&cluster, restored);
         Vm::boot(&disk).run(WRITE);
         assert!(cluster.run("disk show vm")["reservation"]["nodes"][0]["relay_fault"].is_null());
     }
+}
+
+/// With a display, QEMU hides the page that has the stamp. It suspends once that page has been copied.
+fn is_saved_while_suspended(display: &str) {
+    let (mut cluster, _sockets) = start();
+    let disk = format!("{} {display}", Vhost.attach(&cluster, 0, ""));
+    let source = Vm::boot(&disk);
+    source.send_suspended_to(save_address(&cluster), || {
+        source.send_first_mebibyte();
+        source.run(WRITE);
+        source.suspend();
+    });
+    end_saved(&cluster, source);
+    for is_stale in [false, true] {
+        let restored = restore_without_the_node(&mut cluster, &disk);
+        restored.await_waking();
+        if is_stale {
+            assert_stale(&cluster, restored);
+        } else {
+            restored.run(WRITE);
+        }
+    }
+    Vm::boot(&disk).run(WRITE);
+}
+
+#[test]
+fn a_guest_that_was_saved_while_suspended_wakes_to_errors_once_its_disk_has_been_written() {
+    is_saved_while_suspended("");
+}
+
+#[test]
+fn a_guest_with_a_display_that_was_saved_while_suspended_wakes_to_errors_too() {
+    is_saved_while_suspended("-device VGA");
 }
 
 #[test]

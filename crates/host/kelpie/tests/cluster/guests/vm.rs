@@ -159,6 +159,16 @@ impl Vm {
         self.command("migrate-set-parameters", json!({"max-bandwidth": 100_000}));
     }
 
+    /// Memory is first sent in order.
+    #[track_caller]
+    pub fn send_first_mebibyte(&self) {
+        let pages = || {
+            let ram = &self.command("query-migrate", json!({}))["ram"];
+            ["normal", "duplicate"].map(|kind| ram[kind].as_u64().unwrap()).iter().sum::<u64>()
+        };
+        until("the first pages to be sent", pages, |&pages| pages > 256);
+    }
+
     #[track_caller]
     pub fn finish_migration(&self, destination: &Self) {
         self.finish_sending();
