@@ -19,6 +19,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [no-writeback](no-writeback.md) | every answered write is saved |
 | [disk-urls](disk-urls.md) | no name that can be used again |
 | [part-tokens](part-tokens.md) | a token for each part, and migrations that go one way |
+| [libvirt-hook](libvirt-hook.md) | naming disks in a domain, and telling an arrival from a second start |
 | [relay](relay.md) | vhost-user from a process that never hangs up |
 | [attack-on-branches](attack-on-branches.md) | what a fresh reading of branches found |
 | [changed-tests-clients](changed-tests-clients.md) | whether the clients' fault tests are as strict as they were |

@@ -7,6 +7,8 @@ TEST_PACKAGES=(
     qemu-utils qemu-system-x86 libnbd-bin fio e2fsprogs # real clients and guests
     iproute2 nftables util-linux mount                  # the audit's networks and drives
     libvirt0 libxml2-utils                              # libvirt's schema, for the documented XML
+    libvirt-daemon libvirt-daemon-driver-qemu           # libvirtd, with no service or network
+    libvirt-clients                                     # virsh
     bzip2 xz-utils zstd                                 # images to import, and released folders
     python3-venv                                        # the linters of Python
     systemd                                             # the package's units, and relays on sockets

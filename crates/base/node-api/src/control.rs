@@ -225,6 +225,10 @@ pub enum Refusal {
         "node {node} has {limit} URLs, which is the limit; use them again, choose another node, or wait for idle ones to lapse"
     )]
     TooManyUrls { node: String, limit: u64 },
+    #[error(
+        "node {node} is up, so its VM may be running; stop the VM there, or wait for the node to be marked down"
+    )]
+    NodeIsUp { node: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]

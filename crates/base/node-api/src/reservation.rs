@@ -62,6 +62,8 @@ pub enum ReservationCommand {
         #[serde(default)]
         force: bool,
     },
+    /// A forced `Detach`, which is refused while the node is up.
+    DetachIfDown { node: String },
 }
 
 /// All that may be shown of a reservation, which leaves out its exports.

@@ -33,8 +33,13 @@ impl Node {
         check_name(name)?;
         ticket.check_is_for(name)?;
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.deadline());
+        let needs_node_down = matches!(command, ReservationCommand::DetachIfDown { .. });
         let change = self.prepare(name, command, ticket)?;
-        let objection = self.check_target(disk, &change).await.err();
+        let objection = if needs_node_down {
+            self.check_is_down(change.node()).err()
+        } else {
+            self.check_target(disk, &change).await.err()
+        };
         let is_checked = objection.is_none();
         let outcome =
             self.gateway.change_reservation(disk, ticket, change.clone(), objection, deadline).await;
@@ -93,11 +98,18 @@ impl Node {
                 Ok(ReservationChange::Migrate { to, token, socket: socket.map(Into::into) })
             }
             ReservationCommand::Detach { node, force } => Ok(ReservationChange::Detach { node, force }),
+            ReservationCommand::DetachIfDown { node } => Ok(ReservationChange::Detach { node, force: true }),
         }
     }
 
     fn node_named(&self, name: &str) -> Result<NodeId, Refusal> {
         Ok(self.peers.view().named(name).ok_or(Refusal::NoSuchNode)?.id)
+    }
+
+    /// Only a guard against haste. What keeps the old VM out is that its token has gone.
+    fn check_is_down(&self, name: &str) -> Result<(), Refusal> {
+        let is_up = self.node_named(name).is_ok_and(|node| self.peers.view().is_up(node));
+        if is_up { Err(Refusal::NodeIsUp { node: name.into() }) } else { Ok(()) }
     }
 
     /// The node needn't be running, unless it is to say whether it can serve a socket.

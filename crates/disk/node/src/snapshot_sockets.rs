@@ -60,6 +60,8 @@ impl Node {
                 (node, socket, outage.unwrap_or_default())
             }
             ReservationCommand::Migrate { to, socket, .. } => (to, socket, OutagePolicy::default()),
+            // Nothing is reserved, so there is nothing to take from a failed host.
+            ReservationCommand::DetachIfDown { .. } => return Ok(None),
             ReservationCommand::Detach { node, force } => {
                 return self
                     .ask_node(&node, ChangeSnapshotSockets::Close { name, force })

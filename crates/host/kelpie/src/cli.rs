@@ -8,7 +8,7 @@ use clap_complete::Shell;
 use crate::error::{Context, Result};
 use crate::output::{self, Output};
 use crate::target::Target;
-use crate::{bench, local, manage, node};
+use crate::{bench, libvirt, local, manage, node};
 
 const EXIT_STATUS: &str = "Exit status: 0 done; 1 refused or failed, nothing changed; 2 bad usage; \
                            3 outcome unknown, safe to repeat.";
@@ -41,6 +41,9 @@ pub enum Command {
     Node(Box<node::Flags>),
     #[command(flatten)]
     Manage(manage::Command),
+    /// Reserve domains' disks for libvirt; the package's hook runs these
+    #[command(subcommand)]
+    Libvirt(libvirt::Command),
     /// Load NBD disks, on Kelpie or anything else, and report the waits. Overwrites them
     Bench(Box<bench::Bench>),
     /// Print completions for a shell

@@ -5,6 +5,7 @@ mod bench;
 mod cli;
 mod environment;
 mod error;
+mod libvirt;
 mod local;
 mod manage;
 mod node;
@@ -50,6 +51,7 @@ async fn run(rt: kelpie_env::Rt, Cli { target, output, command }: Cli) -> Result
         Command::DashboardKey => output::write(format_args!("{}\n", target.key()?.dashboard_key())),
         Command::Node(flags) => node::run(rt, flags.settle(target)?).await,
         Command::Manage(command) => command.run(&target, output).await,
+        Command::Libvirt(command) => command.run(&target).await,
         Command::Bench(bench) => bench.run(output),
         Command::Completions { shell } => cli::completions(shell),
         Command::Man { dir } => cli::man(dir),

@@ -73,6 +73,9 @@ pub struct Detach {
     /// Even if the node has a client on the disk, or doesn't answer
     #[arg(long)]
     force: bool,
+    /// Like --force, but refused unless the cluster has marked the node down; for HA managers
+    #[arg(long, conflicts_with = "force")]
+    if_down: bool,
 }
 
 impl Attach {
@@ -96,8 +99,13 @@ impl Migrate {
 
 impl Detach {
     pub async fn run(self, client: &Client, output: Output) -> Result {
-        let Self { name, node, force } = self;
-        client.reserve(&name, ReservationCommand::Detach { node: node.clone(), force }).await?;
+        let Self { name, node, force, if_down } = self;
+        let command = if if_down {
+            ReservationCommand::DetachIfDown { node: node.clone() }
+        } else {
+            ReservationCommand::Detach { node: node.clone(), force }
+        };
+        client.reserve(&name, command).await?;
         output.done(format!("{name} is not reserved at {node}."))
     }
 }

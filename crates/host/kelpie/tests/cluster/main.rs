@@ -18,6 +18,7 @@ mod gateways;
 mod guests;
 mod harness;
 mod hostile;
+mod libvirt;
 mod lineage;
 mod links;
 mod membership;

@@ -37,6 +37,8 @@ struct Node {
     drives: Vec<String>,
     process: Option<Child>,
     frozen: bool,
+    /// Comes before the cluster's.
+    wrapper: Vec<String>,
 }
 
 /// Each test process has a loopback address of its own, made from its id, and hands out ports below those
@@ -104,7 +106,13 @@ impl Cluster {
         flags.insert("data", self.path(&name).display().to_string());
         flags.insert("run-dir", self.run_dirs.path().join(&name).display().to_string());
         flags.extend([("name", name.clone()), ("host", name)]);
-        self.nodes.push(Node { flags, drives: Vec::new(), process: None, frozen: false });
+        self.nodes.push(Node {
+            flags,
+            drives: Vec::new(),
+            process: None,
+            frozen: false,
+            wrapper: Vec::new(),
+        });
         self.readdress(node);
         node
     }
@@ -118,6 +126,11 @@ impl Cluster {
     /// Like any change of flags, this counts from the node's next start.
     pub fn readdress(&mut self, node: usize) {
         ["listen", "api", "nbd"].into_iter().for_each(|flag| self.set_flag(node, flag, fresh_address()));
+    }
+
+    /// Has the node see the files that another process does.
+    pub fn enter_mounts_of(&mut self, node: usize, pid: u32) {
+        self.nodes[node].wrapper = vec!["nsenter".into(), format!("--mount=/proc/{pid}/ns/mnt")];
     }
 
     pub fn set_flag(&mut self, node: usize, flag: &'static str, value: impl ToString) {
@@ -185,7 +198,8 @@ impl Cluster {
         flags.entry("join").or_insert(everyone.join(","));
         let log = File::options().create(true).append(true).open(self.path(&format!("n{node}.log")));
 
-        let mut words = self.wrapper.iter().map(String::as_str).chain([KELPIE, "node"]);
+        let wrappers = self.nodes[node].wrapper.iter().chain(&self.wrapper);
+        let mut words = wrappers.map(String::as_str).chain([KELPIE, "node"]);
         let mut command = Command::new(words.next().unwrap());
         command.args(words).args(flags.iter().map(|(flag, value)| format!("--{flag}={value}"))).args(extra);
         command.args(self.nodes[node].drives.iter().map(|path| format!("--drive={path}")));
