@@ -10,6 +10,9 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [eras](eras.md) | telling a cluster's files from those of a history that it undid |
 | [attack-on-eras](attack-on-eras.md) | what the rules of eras assume, and where that fails |
 | [changed-tests-core](changed-tests-core.md) | whether the fault tests that changed with them are as strict |
+| [forks](forks.md) | a salvage never chooses between two histories |
+| [merging-beside-writes](merging-beside-writes.md) | why an idle disk's layers are left alone |
+| [finding-clones](finding-clones.md) | the search that follows each branch, with a shard away |
 | [undone-keepers](undone-keepers.md) | branches in the log, against a registry |
 | [disk-ids](disk-ids.md) | a random prefix for ids, and listings without an order |
 | [giving-up](giving-up.md) | copies only fill each other, so accepting a loss destroys nothing |

@@ -8,8 +8,8 @@ It found no lost write and no wrong block under plain use and ordinary faults. I
 | Bug | What happens | Status |
 |---|---|---|
 | [880](bugs/880-branch-ends-a-snapshots-url.md) | A branch ends the URL of a snapshot that no checkpoint has yet | fixed |
-| [881](bugs/881-one-absent-host-stops-all-freeing.md) | After a power cut, one shard that waits for a host keeps every disk from freeing anything | open |
-| [882](bugs/882-merging-spoils-backups-made-in-turn.md) | Merging makes backups in turn lose whole slots, with no guest writing: 5 of 32, against none | open |
+| [881](bugs/881-one-absent-host-stops-all-freeing.md) | After a power cut, one shard that waits for a host keeps every disk from freeing anything | fixed |
+| [882](bugs/882-merging-spoils-backups-made-in-turn.md) | Merging makes backups in turn lose whole slots, with no guest writing: 5 of 32, against none | fixed |
 
 ## What held
 

@@ -52,6 +52,7 @@ The store's row grew from 48 bytes to 56, which is 40 MB on a host of 20 TB. A t
 
 ## Merging
 
+This is about what is copied. It was first done in the background, and is now done [only beside a guest's write](merging-beside-writes.md).
 All figures are the simulator's, for a disk of 16 MiB that had 2% overwritten after each of 50 power cuts, against the same writes with none.
 
 | Policy | Reads of 1 MiB take | Space |

@@ -52,8 +52,7 @@ This was run with `fa0616ac`'s rules for restores, at `9bd1cafb`, with the sched
 - **That random work would find bug 750.** Its wrong block showed in none of the first 300 seeds, nor in about 190 more in which every disk was written after the restore.
   A holder's undone version wins only if it is higher than the new write's, and a visit made about five writes, fewer than the takeovers and attachments after a restore use up. Now half of the staggered backups have some 50 writes to every disk between two turns.
 - **That every log is recovered at the restore.** On the new rules five of the first seeds seemed to bring undone data back. In the four that were traced, the disk's log had been stranded, with three of its five keepers on backups that don't have it.
-  Two later folders then completed its *first* recovery, and it came back as of their time. Nothing of it had been read or written since, and the judge now allows that until the disk is salvaged. It is [bug 917](bugs/917-later-folders-complete-a-stranded-log.md).
-  But an operator who wants such a disk to stay at the backup's time must salvage or delete it before any later files turn up.
+  Two later folders then completed its *first* recovery, and it came back as of their time. Nothing of it had been read or written since, and the judge was changed to allow that. It was [bug 917](bugs/917-later-folders-complete-a-stranded-log.md), and the allowance went with its fix.
 - **That wiping a stray is always enough.** While some data may have no copy left, an empty folder waits for `member remove`. The seed's operator now follows that advice.
 - **That a delete always works beside a stray.** It is refused if the stray was the disk's last gateway, as for any silent node.
 

@@ -72,8 +72,8 @@ No power cut by itself makes a disk wait for more hosts than before, except that
 
 Three seats on an earlier branch now stop a log, where three rollbacks used to go unseen. Two cases in which nothing was lost look the same:
 
-- Backups of which three were made before a power cut, and the others after it. That takes `accept-loss`.
-- The folders of a drill that never made an epoch, while fewer than three real keepers are trusted. Those hosts must be emptied or removed, since `accept-loss` would go on from the drill. The same goes for an undone history that had more than eight branches in one epoch.
+- Backups of which three were made before a power cut, and the others after it. That takes [`accept-loss --keep`](forks.md).
+- The folders of a drill that never made an epoch, while fewer than three real keepers are trusted. Those hosts must be emptied or removed. The same goes for an undone history that had more than eight branches in one epoch.
 
 ## Not covered
 

@@ -1,8 +1,6 @@
 # Bug 881: after a power cut, no disk frees anything while one shard of the catalog waits
 
-Status: open.
-
-Known issue: after a power cut, no disk frees what it overwrites, trims or deletes while any shard of the catalog waits for a host that has stayed away, so the drives fill. Nothing is lost. Bring that host back or remove it, as `status` says.
+Status: fixed.
 
 ## How it showed
 
@@ -16,14 +14,10 @@ The shards have up to 80 keepers, so in a fleet of 600 about one host in eight i
 
 A branch may have lost the record of a clone's hold. So the disk frees nothing until it has asked for its clones (`gateway/disk/branch.rs`). A clone's entry is in the shard of its own name, so that takes all sixteen.
 
-## What was tried
+## Fix
 
-Nothing was built. Freeing without the answer would turn a restored clone's blocks into errors. A record of each clone in its parent's shard would make that one shard the only one to ask, at the price of one more commit for each clone.
-
-## Cost
-
-None.
+A shard that doesn't answer is read from the keepers that do. Only a disk that has a clone there, and no hold for it, goes on waiting. A node's disks also share their calls. [Finding clones](../finding-clones.md) has the options and the price.
 
 ## Tests
 
-`branches::a_disk_frees_what_it_trims_while_another_host_stays_away_from_a_power_cut` is expected to fail.
+In `branches`: `a_disk_frees_what_it_trims_while_another_host_stays_away_from_a_power_cut`, `a_clone_that_only_a_waiting_shard_knows_of_keeps_its_parent_s_blocks` and `disks_share_their_search_for_clones_after_a_power_cut`.

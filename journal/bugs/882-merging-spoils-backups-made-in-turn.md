@@ -1,8 +1,6 @@
 # Bug 882: merging spoils backups that are made in turn, even of an idle disk
 
-Status: open.
-
-Known issue: if hosts are backed up one after another while a disk's layers are being merged, as in the hours after a power cut or after a snapshot's deletion, a restore can turn whole slots of 4 MiB into errors, even if no guest wrote between the backups. `kelpie check` reports the loss. Back up with every node stopped at once.
+Status: fixed.
 
 ## How it showed
 
@@ -16,14 +14,14 @@ They have the same bytes in the new object, at positions that the restored log k
 
 Backups in turn have always cost the blocks that were overwritten between them. Merging adds the rest of each slot, and needs no guest. A salvage that goes back to an older checkpoint should lose as much, which was only reasoned.
 
-## What was tried
+## Fix
 
-Nothing was built. Freeing later would only help backups that are close enough together. If a copy's blocks said which object and version they came from, a restored disk could find them there.
+A slot is merged only in the checkpoint that writes back a guest's write to it. So a disk that has been written back stays as it is, for however long the backups take. [The choice](../merging-beside-writes.md) has the other options.
 
 ## Cost
 
-None.
+A slot that merging has no time or memory for keeps its layers until it is next written, and so does one whose snapshots are deleted. Long reads of it are slower meanwhile.
 
 ## Tests
 
-`branches::backups_of_an_idle_disk_that_are_made_in_turn_have_every_block_though_it_is_being_merged` is expected to fail. The same without its last five words has no power cut, and passes.
+The three `branches::backups_of_an_idle_disk_that_are_made_in_turn_have_every_block*`: after a power cut with the keepers first or last, and after a snapshot's deletion. The model is `merging`.

@@ -1,8 +1,6 @@
 # Bug 916: `status` advises an `accept-loss` that takes up a drill's log
 
-Status: open.
-
-Known issue: if a drill ran with a voter off, and one of its folders turns up after a power cut, the disks that it opened stop. `status` advises `accept-loss`, which replaces their saved writes with the drill's. Empty that host instead, and wipe a drill's folders when it ends.
+Status: fixed.
 
 ## How it showed
 
@@ -12,10 +10,11 @@ The rule's author listed the stop. [An attack on eras](../attack-on-eras.md) fol
 
 Without all five voters the drill began no era, so its folders aren't refused. Its logs did branch, and that branch descends from the real one. So the four real keepers look rolled back to before a power cut, and a salvage goes on from the newest branch.
 
-## What was tried
+## Fix
 
-Nothing was built. The bits are those of four rollbacks, so the stop is right. The advice should name the keepers on each branch, and a salvage should be told which to follow.
+The bits are those of four rollbacks, so the stop is right. But a salvage no longer chooses between two histories. `status` names the keepers of each, and says to empty a drill's host, which ends the stop with nothing lost.
+`accept-loss` leaves such a log alone, unless `--keep` says whose history to go on from. [Forks](../forks.md) has the options.
 
 ## Tests
 
-`the_folder_of_a_drill_that_made_no_epoch_costs_no_saved_write` is expected to fail.
+In `eras::forks`: `the_folder_of_a_drill_that_made_no_epoch_costs_no_saved_write` and `a_salvage_goes_on_from_the_parent_of_a_drills_branch_if_it_is_told_to`. The model's rule is `SalvageNeverChooses`.

@@ -1,8 +1,6 @@
 # Bug 917: later folders bring undone writes back to a disk that a restore left stranded
 
-Status: open.
-
-Known issue: if a restore from backups made host by host leaves a disk's log stranded, and later folders of the restored epoch turn up, the disk comes back with writes that no backup has. Run `accept-loss` for such a disk, or delete it, as part of the restore.
+Status: fixed.
 
 ## How it showed
 
@@ -13,10 +11,12 @@ No write that was saved since is harmed, as the disk took none.
 
 A log branches at its first takeover after the restore. A stranded one has had none, so later folders are keepers like any other, and complete it.
 
-## What was tried
+## Fix
 
-Nothing was built. The keepers that are left could note that the log was stranded, but a folder that was only unmounted must still complete it, and has the same bits.
+The keepers that are left note how far the log went when every member had been heard. A folder that turns up with more makes a [fork](../forks.md), so the disk stays stopped until an operator chooses.
+This page used to say that a folder which was only unmounted has the same bits. It hasn't: it comes back under another id, and still completes the log unasked.
 
 ## Tests
 
-`later_folders_bring_nothing_back_to_a_disk_that_a_restore_left_stranded` is expected to fail. The judge of `--restores` still allows the case, until the disk is salvaged.
+In `eras::forks`: `later_folders_bring_nothing_back_to_a_disk_that_a_restore_left_stranded` and `folders_that_are_back_after_older_ones_stood_in_are_taken_up_on_an_operators_word`.
+The model's rule is `NoteStranding`. The judge of `--restores` no longer allows the case.

@@ -91,6 +91,11 @@ pub enum ClusterCommand {
     AcceptLoss {
         lost: Vec<String>,
     },
+    /// An `AcceptLoss` that removes nobody, for logs whose keepers have two histories. Each goes on from the newest
+    /// that these nodes have, and gives up the writes of any other. `Status::problems` names the sides.
+    KeepHistory {
+        nodes: Vec<String>,
+    },
     /// Stops holding against health that data is or may be lost. It brings nothing back.
     DismissLoss,
     /// The operator's word, to fewer than five voters, that their epoch lists the cluster's present members.
@@ -275,7 +280,8 @@ impl CheckOptions {
     pub const REPAIR: Self = Self { repair: true, ..Self::PLAIN };
 }
 
-/// The management interface of any node. Every call but `check`, `stakes`, `Remove` and `AcceptLoss` ends within about 25 s.
+/// The management interface of any node. Every call but `check`, `stakes`, `Remove`, `AcceptLoss` and `KeepHistory`
+/// ends within about 25 s.
 pub trait Control: 'static {
     type Transfer: crate::Volume;
 

@@ -17,6 +17,30 @@ pub struct BranchId {
     pub random: u64,
 }
 
+impl BranchId {
+    /// Whether this may be the real history, though `chosen` ranks above it. Even an ancestor may be, if `chosen` is a
+    /// drill's. Only one that an operator has given up can't.
+    pub fn may_rival(self, chosen: Self) -> bool {
+        self != chosen && self.salvages >= chosen.salvages
+    }
+}
+
+/// A keeper's note that every member was heard, and too few had the log. That was the log's first recovery, so whatever
+/// turns up beyond `end` may be of a history that a restore has undone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stranding<End> {
+    pub branch: BranchId,
+    /// The furthest that any keeper's copy went.
+    pub end: End,
+}
+
+impl<End: Ord> Stranding<End> {
+    /// Whatever ends a stranding begins a branch, so a note of any other is void.
+    pub fn end_of(branch: BranchId, notes: impl Iterator<Item = Self>) -> Option<End> {
+        notes.filter(|note| note.branch == branch).map(|note| note.end).max()
+    }
+}
+
 /// The branches that lead to a roster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ancestry {

@@ -333,7 +333,9 @@ impl Answers {
         let mut witnesses = self.witnesses();
         witnesses
             .extend(self.further_witnesses().into_iter().filter(|&node| self.view.member(node).is_some()));
-        Obstacle::find(roster, &self.view, witnesses, is_silent, |seat| self.trust(seat).is_loss(), true)
+        let has_latecomers = self.has_latecomers();
+        let is_lost = |seat| has_latecomers || self.trust(seat).is_loss();
+        Obstacle::find(roster, &self.view, witnesses, is_silent, is_lost, true)
     }
 
     /// A roster of one set that a quorum of that set has stored, so that no earlier one can come back.

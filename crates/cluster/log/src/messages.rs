@@ -6,7 +6,8 @@ use kelpie_peers::{Call, Kind};
 use kelpie_types::{KEEPERS, LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::ancestry::BranchId;
+use crate::ancestry::{BranchId, Stranding};
+use crate::forks::LogEnd;
 use crate::record::{Generation, Mark, Record};
 use crate::roster::{Roster, Seat, Stamp, is_on};
 
@@ -75,6 +76,8 @@ pub(crate) struct Standing {
     pub seat: Option<Seat>,
     /// Whether it has a checkpoint, without which no takeover or salvage can start from it.
     pub has_mark: bool,
+    pub end: LogEnd,
+    pub stranding: Option<Stranding<LogEnd>>,
     /// The number of the newest epoch that it knows.
     pub epoch: u64,
     /// That epoch doesn't list it in its present incarnation.

@@ -93,6 +93,13 @@ impl Logs {
                     is_asking_further = true;
                     continue;
                 }
+                // The keepers of the history that ranks lower may be anywhere.
+                if answers.fork().is_some() {
+                    to_ask.extend(view.members.iter().map(|it| it.id).filter(|node| !asked.contains(node)));
+                }
+                if !to_ask.is_empty() {
+                    continue;
+                }
                 match wider.next().filter(|_| !answers.leads_somewhere()) {
                     Some(Widening::RunnersUp) => to_ask.extend(view.first_up(log.partition(), RUNNERS_UP)),
                     Some(Widening::Everybody) => {

@@ -151,6 +151,11 @@ impl Roster {
         nodes
     }
 
+    /// Whether it seats that keeper's folder as another node, from before or after an empty folder stood in for it.
+    pub fn has_under_another_id(&self, seat: Seat) -> bool {
+        !seat.is_vacant() && self.all_seats().any(|it| it.tenure == seat.tenure && it.node != seat.node)
+    }
+
     pub fn has_quorum(&self, counts: impl Fn(Seat) -> bool) -> bool {
         self.sets().all(|set| set.iter().filter(|&&seat| counts(seat)).count() >= quorum_size(set))
     }

@@ -54,10 +54,12 @@ pub struct Replay {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Mode {
+enum Mode<'a> {
     Takeover,
-    /// Goes on even with too few keepers.
-    Salvage,
+    /// Goes on even with too few keepers. If they have two histories, then only from that of these nodes.
+    Salvage {
+        kept: &'a [NodeId],
+    },
 }
 
 /// The outcome of step 2.
@@ -105,8 +107,10 @@ impl Logs {
     }
 
     /// Takes a log over from whichever keepers are left, however few. Committed records may be lost.
-    pub async fn salvage(&self, log: LogId) -> Result<(Writer, Replay), TakeoverError> {
-        self.attempt(log, Mode::Salvage, async || true).await
+    ///
+    /// If they have two histories, it goes on from that of the `kept` nodes, and fails if those don't settle it.
+    pub async fn salvage(&self, log: LogId, kept: &[NodeId]) -> Result<(Writer, Replay), TakeoverError> {
+        self.attempt(log, Mode::Salvage { kept }, async || true).await
     }
 
     /// The checkpoint that a takeover from these keepers would start from: how far it goes, and its state. Nobody
@@ -149,6 +153,13 @@ impl Logs {
         Some(records.filter(|it| it.kind == RecordKind::Data).map(|it| (it.position, it.payload)).collect())
     }
 
+    /// Every record that one keeper has, committed or not.
+    pub(crate) async fn records_of(&self, log: LogId, keeper: NodeId) -> Option<Vec<Record>> {
+        let listed = self.list_records(log, &[keeper]).await?.remove(&keeper)?.records;
+        let wanted = listed.into_iter().map(|held| Wanted { held, sources: Nodes::from_iter([keeper]) });
+        self.fetch_records(log, &Vec::from_iter(wanted), &[]).await.ok()
+    }
+
     async fn list_records(&self, log: LogId, keepers: &[NodeId]) -> Option<BTreeMap<NodeId, ListedRecords>> {
         let list = async |&node| {
             let reply =
@@ -161,7 +172,7 @@ impl Logs {
     async fn attempt(
         &self,
         log: LogId,
-        mode: Mode,
+        mode: Mode<'_>,
         still_exists: impl AsyncFnOnce() -> bool,
     ) -> Result<(Writer, Replay), TakeoverError> {
         if self.stopped(log).is_some() {
@@ -199,7 +210,8 @@ impl Logs {
         // The nodes that the operator gave up are removed, and so aren't waited for. Any other may be the one that
         // has the last saved write, whatever state the epoch has it in.
         let is_final = |it: &Obstacle| it.silent.is_empty();
-        if mode == Mode::Salvage && obstacle.as_ref().is_some_and(is_final) {
+        let may_salvage = matches!(mode, Mode::Salvage { kept } if answers.has_one_history(kept));
+        if may_salvage && obstacle.as_ref().is_some_and(is_final) {
             return Ok(verdict);
         }
         let trust = |set: &[Seat]| set.iter().map(|&seat| answers.trust(seat)).collect::<Vec<_>>();
@@ -213,10 +225,11 @@ impl Logs {
         &self,
         log: LogId,
         fence: &mut Fence,
-        mode: Mode,
+        mode: Mode<'_>,
     ) -> Result<(Writer, Replay), TakeoverError> {
         let verdict = self.judge(log, &fence.answers, mode)?;
-        if verdict == Verdict::TooFew {
+        if let (Verdict::TooFew, Mode::Salvage { kept }) = (verdict, mode) {
+            fence.answers.settle_fork(kept);
             fence.answers.fall_back_to_a_branch_with_a_mark();
         }
         let &mut Fence { generation, ref answers } = fence;

@@ -33,7 +33,12 @@ pub(crate) fn shard_of_disk(disk: DiskId) -> LogId {
 }
 
 impl Catalog {
-    async fn ask(&self, shard: LogId, query: Query, deadline: Instant) -> Result<Answer, Unanswered> {
+    pub(crate) async fn ask(
+        &self,
+        shard: LogId,
+        query: Query,
+        deadline: Instant,
+    ) -> Result<Answer, Unanswered> {
         let (request, rt) = (Request { shard, query }, self.peers.rt());
         let mut maybe_done = false;
         loop {
@@ -87,7 +92,18 @@ impl Catalog {
 
     /// The disks that were cloned from this one, deleted ones included while their own clones need them.
     pub async fn clones(&self, disk: DiskId, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
-        self.list_by(Query::Clones(disk), deadline).await
+        let shards = (0..SHARDS).map(async |shard| {
+            match self.ask(LogId(shard), Query::Clones([disk].into()), deadline).await? {
+                Answer::Clones(clones) => Ok(clones),
+                _ => Err(MISMATCH),
+            }
+        });
+        Ok(futures::future::try_join_all(shards)
+            .await?
+            .into_iter()
+            .flatten()
+            .map(|(_, clone)| clone)
+            .collect())
     }
 
     /// The disks that are being made, so that nobody can have opened them. Unlike [`Fate::Creating`], this leaves out

@@ -5,6 +5,7 @@
 //! is in the disk's own log; what the catalog shows of it is a copy, for listing.
 
 mod client;
+mod clones;
 mod messages;
 mod owner;
 mod shard;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
+pub use clones::PossibleClone;
 use kelpie_log::Logs;
 use kelpie_peers::Peers;
 use kelpie_types::{LogId, Map};
@@ -30,6 +32,7 @@ pub struct Catalog {
     owned: RefCell<BTreeMap<LogId, Rc<owner::Owned>>>,
     /// One takeover of a shard at a time.
     turns: RefCell<Map<LogId, Rc<tokio::sync::Mutex<()>>>>,
+    clone_searches: clones::CloneSearches,
 }
 
 impl Catalog {
@@ -39,6 +42,7 @@ impl Catalog {
             logs,
             owned: RefCell::default(),
             turns: RefCell::default(),
+            clone_searches: Default::default(),
         });
         peers.serve(&catalog, Self::answer);
         catalog

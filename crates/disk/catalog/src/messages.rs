@@ -1,5 +1,6 @@
 //! What a shard is asked, and what it answers. A [`Change`] is also the record in the shard's log.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use kelpie_node_api::{DiskSummary, Error, Parent, check_name};
@@ -50,8 +51,8 @@ pub(crate) enum Query {
     Change(Change),
     InDoubt,
     ReservedAt(String),
-    /// The disks that were cloned from this one, and may still read its objects.
-    Clones(DiskId),
+    /// The disks that were cloned from these, and may still read their objects.
+    Clones(BTreeSet<DiskId>),
     DeletedBy(DiskId),
     /// The disks that have an id, and have never had a name.
     Unpublished,
@@ -181,6 +182,8 @@ pub(crate) enum Answer {
     /// Nothing was updated, since the disk's listing is of this branch.
     OtherBranch(Branch),
     Listing(Listed),
+    /// Each with its parent, which a flattened clone's summary leaves out.
+    Clones(Vec<(DiskId, DiskSummary)>),
 }
 
 /// A disk's listing as the catalog has it.

@@ -38,9 +38,9 @@ pub(crate) struct Owned {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Claim {
+enum Claim<'a> {
     Takeover,
-    Salvage,
+    Salvage { kept: &'a [NodeId] },
 }
 
 impl Owned {
@@ -93,9 +93,9 @@ impl Catalog {
         self.own(shard, Claim::Takeover).await;
     }
 
-    /// Takes over a shard that has lost most of its keepers for good.
-    pub async fn salvage(self: &Rc<Self>, shard: LogId) -> bool {
-        self.own(shard, Claim::Salvage).await.is_some()
+    /// Takes over a shard that has lost most of its keepers for good. `kept` is as for [`kelpie_log::Logs::salvage`].
+    pub async fn salvage(self: &Rc<Self>, shard: LogId, kept: &[NodeId]) -> bool {
+        self.own(shard, Claim::Salvage { kept }).await.is_some()
     }
 
     /// Starts again the shards of which no node has anything left. Says whether there is sure to be no other.
@@ -112,7 +112,7 @@ impl Catalog {
     }
 
     /// The shard, if this node owns it or can with one attempt.
-    async fn own(self: &Rc<Self>, log: LogId, claim: Claim) -> Option<Rc<Owned>> {
+    async fn own(self: &Rc<Self>, log: LogId, claim: Claim<'_>) -> Option<Rc<Owned>> {
         let current = || self.owned.borrow().get(&log).filter(|owned| !owned.writer.is_deposed()).cloned();
         if log.0 >= SHARDS || current().is_some() {
             return current();
@@ -125,17 +125,17 @@ impl Catalog {
         // Not a salvage, though, which can succeed where that one is bound to fail.
         let was_busy = turn.try_lock().is_err();
         let _turn = turn.lock().await;
-        if was_busy && (claim != Claim::Salvage || current().is_some()) {
+        if was_busy && (claim == Claim::Takeover || current().is_some()) {
             return current();
         }
         self.take(log, claim).await
     }
 
-    async fn take(self: &Rc<Self>, log: LogId, claim: Claim) -> Option<Rc<Owned>> {
+    async fn take(self: &Rc<Self>, log: LogId, claim: Claim<'_>) -> Option<Rc<Owned>> {
         let (writer, mut contents) = match claim {
             // A shard's log is never destroyed.
             Claim::Takeover => self.logs.take_over(log, async || true).await.ok()?,
-            Claim::Salvage => self.logs.salvage(log).await.ok()?,
+            Claim::Salvage { kept } => self.logs.salvage(log, kept).await.ok()?,
         };
         if contents.must_branch {
             let salvage = contents.salvage.filter(|it| !it.only_follows_restore).map(|it| it.number);

@@ -63,7 +63,7 @@ pub struct Gateway {
     cache: Rc<cache::Cache>,
     /// Paces the written blocks that checkpoints put in the cache.
     cache_fill: Pacer,
-    merge_pace: Pacer,
+    merge_throttle: disk::MergeThrottle,
     budget: Rc<budget::Budget>,
     events: events::Events,
     slow_requests: slow::SlowRequests,
@@ -100,7 +100,7 @@ impl Gateway {
             clone_finder: OnceCell::new(),
             cache: Rc::new(cache::Cache::new(half, peers.rt().bounds().block_cache_bytes as u64)),
             cache_fill: Pacer::new(peers.rt().clone(), Duration::ZERO),
-            merge_pace: Pacer::new(peers.rt().clone(), Duration::ZERO),
+            merge_throttle: disk::MergeThrottle::new(peers.rt().clone()),
             budget: Rc::new(budget::Budget::new(half)),
             events: events::Events::new(peers.rt().clone()),
             slow_requests: slow::SlowRequests::new(peers.clone(), slow_request),

@@ -28,8 +28,6 @@ pub struct Branches {
     /// The clones that turned out to have no hold. Their very snapshot may have been lost, so nothing says what
     /// they need, and they hold every object of an earlier branch.
     pub holds: BTreeSet<DiskId>,
-    /// Some slots may have layers to merge. The writer sets it at each checkpoint.
-    pub has_layers_to_merge: bool,
     /// Only until the first branch.
     pub leap: Option<Leap>,
 }

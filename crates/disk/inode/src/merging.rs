@@ -13,24 +13,24 @@ const SHARED_LAYERS_MAX: usize = 4;
 const SHARED_BLOCKS_MAX: usize = BLOCKS_PER_OBJECT / 8;
 
 impl Meta {
-    /// Those of one slot's `layers`, in the live inode, whose blocks should be written again.
-    pub fn layers_to_merge<'a>(&self, layers: &'a [Layer]) -> Vec<&'a Layer> {
-        let own = layers.iter().filter(|layer| layer.object.disk == self.disk);
+    /// Those of one slot's `layers`, in the live inode, whose blocks should be written again along with the `dirty` blocks
+    /// that its newest object is about to get. The smallest come first.
+    pub fn layers_to_merge<'a>(&self, layers: &'a [Layer], dirty: usize) -> Vec<&'a Layer> {
         // A clone that holds every old object would keep the originals.
-        if own.clone().count() < 2 || !self.branches.holds.is_empty() {
+        if !self.branches.holds.is_empty() {
             return Vec::new();
         }
+        let own = layers.iter().filter(|layer| layer.object.disk == self.disk);
         let is_unshared = |layer: &Layer| layer.object.birth > self.ancestry.since;
         let joining = own.clone().filter(|layer| self.is_writable(layer.object) || is_unshared(layer));
-        // One layer would only take the place of another.
-        let is_lone = joining.clone().count() < 2;
-        let mut merged: usize = joining.map(|layer| layer.blocks.len()).sum();
-        let is_crowded = own.clone().count() > SHARED_LAYERS_MAX;
+        let mut merged = dirty + joining.map(|layer| layer.blocks.len()).sum::<usize>();
+        let is_crowded =
+            own.clone().filter(|layer| !self.is_writable(layer.object)).count() >= SHARED_LAYERS_MAX;
         let mut old: Vec<_> = own.filter(|layer| layer.object.branch != self.branch()).collect();
         old.sort_by_key(|layer| layer.blocks.len());
         old.retain(|layer| {
             if is_unshared(layer) {
-                return is_crowded || !is_lone;
+                return true;
             }
             // It ends up in a layer half as large again, so snapshots keep only a few copies of any block.
             let size = layer.blocks.len();

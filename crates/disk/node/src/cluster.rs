@@ -20,18 +20,29 @@ const SALVAGE_PAUSE: Duration = Duration::from_millis(2500);
 const SALVAGE_ROUNDS: usize = 4;
 const LOGS_AT_ONCE: usize = 16;
 
-/// Has a node take over the stranded logs that it keeps. The reply is how many it couldn't.
+/// Has a node take over the stranded logs that it keeps.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Salvage {
     /// The epoch in which the loss was accepted.
     epoch: u64,
+    /// The nodes whose history to go on from, where a log has two.
+    kept: Vec<NodeId>,
+}
+
+/// In rising order, so that the outcome for many logs is the greatest of theirs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Salvaged {
+    Done,
+    /// Some log has two histories, and no other try would choose between them.
+    Forked,
+    Unfinished,
 }
 
 impl Call for Salvage {
     const KIND: Kind = Kind::Salvage;
     /// It may take a log over, and a takeover that is longer than its caller waits must still end.
     const HANDLING: Handling = Handling::Long;
-    type Reply = u64;
+    type Reply = Salvaged;
 }
 
 pub(crate) fn id_of(view: &View, name: &str) -> Result<NodeId, Refusal> {
@@ -76,7 +87,14 @@ impl Node {
                 Some(_) => return Err(Error::Unavailable),
                 None => return Ok(()),
             },
-            ClusterCommand::AcceptLoss { lost } => return self.accept_loss(&view, &lost, epoch_seen).await,
+            ClusterCommand::AcceptLoss { lost } => {
+                return self.accept_loss(&view, &lost, &[], epoch_seen).await;
+            }
+            ClusterCommand::KeepHistory { nodes } => {
+                let kept: Vec<_> = nodes.iter().map(|name| id_of(&view, name)).collect::<Result<_, _>>()?;
+                self.check_is_side_of_a_fork(&view, &kept).await?;
+                return self.accept_loss(&view, &[], &kept, epoch_seen).await;
+            }
         };
         self.request(request, epoch_seen).await
     }
@@ -134,7 +152,22 @@ impl Node {
         }
     }
 
-    async fn accept_loss(&self, view: &View, names: &[String], epoch_seen: u64) -> Result<(), Error> {
+    async fn check_is_side_of_a_fork(&self, view: &View, kept: &[NodeId]) -> Result<(), Refusal> {
+        let reports = self.reports(view, |_| true, &[]).await;
+        let mut forks = reports.iter().flatten().map(|report| &report.keeper.forks);
+        if forks.any(|fork| fork.ahead.union(&fork.others).any(|node| kept.contains(node))) {
+            return Ok(());
+        }
+        Err(Refusal::Unsafe { why: "none of those nodes keeps a log that has two histories".into() })
+    }
+
+    async fn accept_loss(
+        &self,
+        view: &View,
+        names: &[String],
+        kept: &[NodeId],
+        epoch_seen: u64,
+    ) -> Result<(), Error> {
         let lost = ids_to_give_up(view, names)?;
         let reports = self.reports(view, |_| true, &[]).await;
         for (member, report) in view.members.iter().zip(reports) {
@@ -151,39 +184,50 @@ impl Node {
 
         // One node at a time, or they would fight over the logs that they share.
         for _ in 0..SALVAGE_ROUNDS {
-            let (view, mut left) = (self.peers.view(), 0);
+            let (view, mut outcome) = (self.peers.view(), Salvaged::Done);
             // One that is down or sick may be the last keeper of some log, so the work isn't done without it.
             // The sick come last, and so are left only what nobody else could do.
             let mut members = Vec::from_iter(&view.members);
             members.sort_by_key(|member| member.sickness.is_some());
             for member in members {
-                let salvage = Salvage { epoch: view.number };
+                let salvage = Salvage { epoch: view.number, kept: kept.into() };
                 let reply = self.peers.call_while_alive(member.id, salvage, SALVAGE_PATIENCE, SILENCE).await;
-                left += reply.unwrap_or(1);
+                outcome = outcome.max(reply.unwrap_or(Salvaged::Unfinished));
             }
             // Keepers speak only for the logs that they have.
-            left += u64::from(!self.catalog.replace_lost_shards().await);
-            if left == 0 {
-                return Ok(());
+            match (outcome, self.catalog.replace_lost_shards().await) {
+                (Salvaged::Done, true) => return Ok(()),
+                (Salvaged::Forked, true) => {
+                    let why = "the loss is accepted, but the logs that have two histories were left as they are; \
+                               `kelpie status` names the sides, and `accept-loss --keep` chooses one";
+                    return Err(Refusal::Unsafe { why: why.into() }.into());
+                }
+                _ => self.rt().sleep(SALVAGE_PAUSE).await,
             }
-            self.rt().sleep(SALVAGE_PAUSE).await;
         }
         Err(Error::Unknown)
     }
 
-    pub(crate) async fn salvage(self: Rc<Self>, _: NodeId, salvage: Salvage) -> u64 {
+    pub(crate) async fn salvage(self: Rc<Self>, _: NodeId, salvage: Salvage) -> Salvaged {
         if self.peers.view().number != salvage.epoch {
-            return 1;
+            return Salvaged::Unfinished;
         }
         // Accepting the loss made a new epoch, so what was found hopeless before is looked at again.
         let looks =
             stream::iter(self.keeper.stranded()).map(|log| self.keeper.retire_if_left_out(&self.logs, log));
         looks.buffer_unordered(LOGS_AT_ONCE).count().await;
-        let salvage_one = async |log: LogId| match log.disk() {
-            Some(disk) => self.gateway.salvage(disk).await,
-            None => self.catalog.salvage(log).await,
+        let salvage_one = async |log: LogId| {
+            let is_done = match log.disk() {
+                Some(disk) => self.gateway.salvage(disk, &salvage.kept).await,
+                None => self.catalog.salvage(log, &salvage.kept).await,
+            };
+            match is_done {
+                true => Salvaged::Done,
+                false if self.keeper.is_forked(log) => Salvaged::Forked,
+                false => Salvaged::Unfinished,
+            }
         };
         let outcomes = stream::iter(self.keeper.stranded()).map(salvage_one).buffer_unordered(LOGS_AT_ONCE);
-        outcomes.fold(0, async |left, salvaged| left + u64::from(!salvaged)).await
+        outcomes.fold(Salvaged::Done, async |all, one| all.max(one)).await
     }
 }

@@ -9,6 +9,7 @@ mod check;
 pub mod epochs;
 pub mod histories;
 pub mod log;
+pub mod merging;
 pub mod objects;
 pub mod pointers;
 pub mod reads;

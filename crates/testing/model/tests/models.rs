@@ -59,6 +59,16 @@ fn a_logs_branches_need_their_rules() {
 }
 
 #[test]
+fn merging_spoils_no_backup() {
+    holds(kelpie_model::merging::SUITE);
+}
+
+#[test]
+fn merging_needs_its_rules() {
+    needs_its_rules(kelpie_model::merging::SUITE);
+}
+
+#[test]
 fn urls_are_safe() {
     holds(kelpie_model::suite::URLS);
 }

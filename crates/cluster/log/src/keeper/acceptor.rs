@@ -54,6 +54,8 @@ impl Keeper {
             joining: kept.duty.joining,
             seat: kept.duty.tenure.map(|tenure| self.seat(tenure)),
             has_mark: kept.mark.is_some(),
+            end: kept.end(),
+            stranding: kept.duty.stranding,
             epoch,
             is_unlisted,
             started_on_copy: self.started_on_copy,

@@ -88,6 +88,7 @@ impl Duty {
             invited: old.invited,
             former_peers: old.former_peers,
             reaccepted: old.reaccepted,
+            stranding: None,
         })
     }
 }

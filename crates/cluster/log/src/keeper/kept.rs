@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::pointers::FormerPeers;
 use super::stranded::{Finding, SetAside};
-use crate::ancestry::BranchId;
+use crate::ancestry::{BranchId, Stranding};
+use crate::forks::LogEnd;
 use crate::messages::{Held, OptionalMove, Refusal};
 use crate::record::{Generation, Mark, MarkHead, Record, RecordKind};
 use crate::roster::{Roster, Stamp, is_on};
@@ -41,6 +42,8 @@ pub(super) struct Duty {
     /// Stretches whose records were accepted again, and under what. Noting that here spares writing
     /// them a second time, for which a full drive has no room.
     pub reaccepted: Vec<Stretch>,
+    /// Present from when the log is found stranded until it has a writer again.
+    pub stranding: Option<Stranding<LogEnd>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +122,11 @@ impl Kept {
         self.records.iter().map(describe).collect()
     }
 
+    pub fn end(&self) -> LogEnd {
+        let records = self.records.iter().map(|(&position, stub)| (stub.author, position));
+        records.chain(self.mark.map(|mark| (mark.author, mark.through))).max().unwrap_or_default()
+    }
+
     /// For a message from a writer that counts this keeper in.
     pub fn hear_writer(&mut self, now: Instant) {
         (self.heard_at, self.is_only_fenced) = (now, false);
@@ -176,7 +184,8 @@ impl Kept {
     /// A writer sends records only once every seat has stored its proposal, so the first shows that the branch has begun.
     fn note_beginning_of_branch(&mut self, wal: &Wal, writer: Generation) {
         let roster = self.duty.roster.as_mut().filter(|roster| roster.stamp.generation == writer);
-        if roster.is_some_and(Roster::begin_proposed_branch) {
+        let has_begun = roster.is_some_and(Roster::begin_proposed_branch);
+        if self.duty.stranding.take().is_some() || has_begun {
             self.save_duty(wal);
         }
     }
@@ -187,10 +196,26 @@ impl Kept {
         let has_new_peers = self.duty.former_peers.add(&roster);
         let is_higher = self.duty.roster.as_ref().is_none_or(|mine| mine.stamp < roster.stamp);
         if is_higher {
+            self.revise_stranding(&roster);
             (self.duty.roster, self.duty.joining) = (Some(roster), None);
         }
         if is_higher || has_new_peers {
             self.save_duty(wal);
+        }
+    }
+
+    /// An ordinary takeover has found no latecomer. If it is interrupted, neither what it has spread nor a folder that it
+    /// has seated under its new id may pass for one.
+    fn revise_stranding(&mut self, roster: &Roster) {
+        let mut before = self.duty.roster.iter().flat_map(Roster::all_seats);
+        if !roster.provisional {
+            self.duty.stranding = None;
+        } else if !roster.is_salvage_unrecorded
+            && roster.ancestry.proposal().is_some()
+            && (self.duty.stranding.is_some() || before.any(|seat| roster.has_under_another_id(seat)))
+        {
+            let end = (roster.stamp.generation, Position::ZERO);
+            self.duty.stranding = Some(Stranding { branch: roster.ancestry.branch(), end });
         }
     }
 
@@ -293,7 +318,7 @@ impl Kept {
     }
 
     pub fn retire(&mut self, wal: &Wal, roster: Roster) {
-        self.duty.tenure = None;
+        (self.duty.tenure, self.duty.stranding) = (None, None);
         (self.duty.roster, self.duty.joining) = (Some(roster), None);
         self.duty.reaccepted.clear();
         self.save_duty(wal);

@@ -214,6 +214,7 @@ impl Keeper {
             if let Some(kept) = self.logs.borrow_mut().get_mut(&log) {
                 kept.finding = Finding::of(&answers, before.and_then(|(stamp, _)| stamp));
             }
+            self.note_if_stranded(logs, log, &answers, || own() == before).await;
             if let Some(roster) = answers.standing_roster() {
                 if own() == before && answers.is_strong() {
                     self.leave_other_branch(log, &roster);

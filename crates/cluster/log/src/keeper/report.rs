@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Keeper;
 use super::orphans::Need;
+use crate::Fork;
 
 const STRANDED_LISTED_MAX: usize = 1000;
 /// A move by choice that has been heard no more of for this long is stuck, and reported like any other.
@@ -25,6 +26,8 @@ pub struct KeeperReport {
     pub awaited: BTreeSet<NodeId>,
     /// Some stranded log would need a salvage if its silent keepers never returned.
     pub has_lost_too_many: bool,
+    /// The sides in all the stranded logs that have two histories.
+    pub forks: Fork,
     /// The catalog's logs that are kept here.
     pub shards: Vec<LogId>,
 }
@@ -53,6 +56,7 @@ impl Keeper {
             if report.stranded.len() < STRANDED_LISTED_MAX {
                 report.stranded.push(log);
             }
+            logs[&log].fork().inspect(|fork| report.forks.add(fork));
             report.awaited.extend(obstacle.silent);
             report.has_lost_too_many |= obstacle.too_many_lost;
         }

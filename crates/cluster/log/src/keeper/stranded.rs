@@ -1,4 +1,4 @@
-//! Which logs no takeover can have, and whom they wait for. No takeover goes by this.
+//! Which logs no takeover can have, and whom they wait for. A takeover goes only by the notes that are made here.
 
 use kelpie_epoch::View;
 use kelpie_types::{LogId, NodeId};
@@ -6,8 +6,10 @@ use kelpie_types::{LogId, NodeId};
 use super::Keeper;
 use super::kept::Kept;
 use crate::answers::{Answers, Obstacle, Trust};
+use crate::poll::Purpose;
 use crate::record::Generation;
 use crate::roster::{Roster, Seat, Stamp};
+use crate::{Fork, Logs};
 
 /// What a look at a log's keepers showed of them, when it allowed no takeover. The epoch can't show as
 /// much: it knows nothing of damage, and after a power cut it may itself be waiting.
@@ -18,6 +20,7 @@ pub(super) struct Finding {
     roster: Roster,
     trusts: Vec<(Seat, Trust)>,
     further_witnesses: Vec<NodeId>,
+    fork: Option<Fork>,
 }
 
 impl Finding {
@@ -27,6 +30,7 @@ impl Finding {
             own_stamp,
             trusts: roster.all_seats().map(|seat| (seat, answers.trust(seat))).collect(),
             further_witnesses: answers.further_witnesses(),
+            fork: answers.fork(),
             roster,
         })
     }
@@ -48,15 +52,24 @@ impl Kept {
         self.set_aside.as_ref().is_some_and(|it| *it == self.premises(view))
     }
 
+    fn current_finding(&self) -> Option<&Finding> {
+        let mine = self.duty.roster.as_ref().filter(|_| self.duty.tenure.is_some())?;
+        self.finding.as_ref().filter(|it| it.own_stamp == Some(mine.stamp) && it.roster.is_at_least(mine))
+    }
+
+    pub(super) fn fork(&self) -> Option<&Fork> {
+        self.current_finding()?.fork.as_ref()
+    }
+
     fn obstacle(&self, view: &View, absent: &[NodeId]) -> Option<Obstacle> {
         let mine = self.duty.roster.as_ref().filter(|_| self.duty.tenure.is_some())?;
         (!self.is_set_aside(view)).then_some(())?;
-        let is_current = |it: &&Finding| it.own_stamp == Some(mine.stamp) && it.roster.is_at_least(mine);
-        let finding = self.finding.as_ref().filter(is_current);
+        let finding = self.current_finding();
         let roster = finding.map_or(mine, |finding| &finding.roster);
         let is_silent = |node| !view.is_up(node) || absent.contains(&node);
         let found = |seat| finding?.trusts.iter().find(|it| it.0 == seat).map(|&(_, trust)| trust);
         let is_lost = |seat: Seat| match found(seat) {
+            _ if self.fork().is_some() => true,
             // Its folder is back, under another id.
             Some(Trust::Unproven) if view.is_replaced(seat.node) => false,
             trust => seat.is_given_up(view) || trust.is_some_and(Trust::is_loss),
@@ -82,6 +95,36 @@ impl Keeper {
     pub(super) fn obstacles(&self, absent: &[NodeId]) -> Vec<(LogId, Obstacle)> {
         let (logs, view) = (self.logs.borrow(), self.peers.view());
         logs.values().filter_map(|kept| Some((kept.log, kept.obstacle(&view, absent)?))).collect()
+    }
+
+    /// Stores how far the log went, if the `answers` of a look show that it needs a salvage.
+    pub(super) async fn note_if_stranded(
+        &self,
+        logs: &Logs,
+        log: LogId,
+        answers: &Answers,
+        is_unchanged: impl Fn() -> bool,
+    ) {
+        let Some(stranding) = answers.stranding() else { return };
+        let lacks_it = |kept: &Kept| kept.is_on(stranding.branch) && kept.duty.stranding != Some(stranding);
+        if !self.logs.borrow().get(&log).is_some_and(lacks_it) {
+            return;
+        }
+        // The first look may have asked a roster's keepers before they were given the log. The second can't have.
+        let again = logs.poll(log, Purpose::Verify).await;
+        if again.roster != answers.roster || again.stranding() != Some(stranding) || !is_unchanged() {
+            return;
+        }
+        if let Some(kept) = self.logs.borrow_mut().get_mut(&log) {
+            kept.duty.stranding = Some(stranding);
+            kept.save_duty(&self.wal);
+        }
+        self.sync().await;
+    }
+
+    /// Whether the last look found that a salvage of the log would have to choose between two histories.
+    pub fn is_forked(&self, log: LogId) -> bool {
+        self.logs.borrow().get(&log).is_some_and(|kept| kept.fork().is_some())
     }
 
     /// For a log whose id the catalog has never issued. If every member has answered and too little of it is left, it is

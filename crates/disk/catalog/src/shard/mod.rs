@@ -9,7 +9,7 @@ mod stored;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(crate) use ids::ID_STRIDE;
 use ids::Ids;
@@ -143,14 +143,16 @@ impl Shard {
                 let entry = self.entries.get(disk).filter(|entry| entry.phase == Phase::Listed);
                 Answer::Listing(entry.map(listed).unwrap_or_default())
             }
-            Query::Clones(parent) => {
-                let is_clone =
-                    |entry: &&Entry| entry.draft.parent.as_ref().is_some_and(|it| it.id == *parent);
-                let clones =
-                    self.entries.values().filter(is_clone).filter(|entry| entry.phase != Phase::Buried);
-                Answer::List(clones.map(Entry::summary).collect())
-            }
+            Query::Clones(parents) => Answer::Clones(self.clones_of(parents)),
         }
+    }
+
+    pub fn clones_of(&self, parents: &BTreeSet<DiskId>) -> Vec<(DiskId, DiskSummary)> {
+        let with_parent = |entry: &Entry| {
+            let parent = entry.draft.parent.as_ref()?.id;
+            parents.contains(&parent).then(|| (parent, entry.summary()))
+        };
+        self.entries.values().filter(|entry| entry.phase != Phase::Buried).filter_map(with_parent).collect()
     }
 
     fn phase(&self, disk: DiskId) -> Option<Phase> {

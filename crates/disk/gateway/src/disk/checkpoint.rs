@@ -62,6 +62,13 @@ impl Schedule {
         }
     }
 
+    /// For records that only go along with others, and so mustn't keep the disk from going quiet.
+    pub fn without_postponing(&self, append: impl FnOnce()) {
+        let last_append = self.last_append.get();
+        append();
+        self.last_append.set(last_append);
+    }
+
     pub fn note_append(&self, now: Instant, is_first_in_tail: bool, share: &Share) {
         self.last_append.set(now);
         if is_first_in_tail {
@@ -133,6 +140,7 @@ impl Session {
         self.schedule.trickle.clear();
         self.surcharges.borrow_mut().begin_checkpoint();
         self.stager.begin_checkpoint();
+        self.merger.begin_checkpoint();
         self.writer.commit(through).await?;
         let began = self.rt.now();
         // Half as long as it took to gather, so that it is done before the next is due.
@@ -143,14 +151,13 @@ impl Session {
             return Ok(());
         };
         self.refresh_cache(gateway, &folded).await;
-        let Folded { mut meta, data, mut suspects, retired, inode, crowded, .. } = folded;
+        let Folded { mut meta, data, mut suspects, retired, inode, .. } = folded;
         meta.staging_horizon = if broken(Rule::IgnoreStagingHorizon) {
             Position(u64::MAX)
         } else {
             self.staging_horizon(through)
         };
         note_lost_writes(&mut meta, &gateway.peers.view(), &steps, &data).await;
-        self.merger.plan(&self.base.borrow().meta, &mut meta, &crowded);
         let spent = self.stager.take_spent(&meta);
         suspects.extend(spent.iter().map(|spent| Suspect::whole(spent.object)));
         let (has_chores, state) = (meta.has_chores(), meta.to_checkpoint());

@@ -117,18 +117,12 @@ impl Disk {
             rt.sleep_until((session.last_use.get() + LINGER).max(rt.now() + POLL)).await;
             if is_unused() {
                 session.detach(&self.gateway);
-                // Tidying would make a checkpoint of each piece that is copied.
-                if !session.merger.is_idle() {
-                    continue;
-                }
                 let _ = session.tidy().await;
                 // Only now, when there are no records to copy.
                 if is_unused() && session.writer.go_home() {
                     let _ = session.tidy().await;
                 }
-                let is_done = !session.head.borrow().has_chores()
-                    && session.sweeper.is_idle()
-                    && session.merger.is_idle();
+                let is_done = !session.head.borrow().has_chores() && session.sweeper.is_idle();
                 if is_unused() && is_done && session.writer.is_trimmed() {
                     return;
                 }

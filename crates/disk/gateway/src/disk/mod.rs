@@ -55,6 +55,7 @@ use kelpie_env::Signal;
 use kelpie_log::TakeoverError;
 use kelpie_node_api::{DiskLoad, DiskRef};
 use kelpie_types::DiskId;
+pub(crate) use merge::MergeThrottle;
 pub(crate) use read::Asker;
 pub(crate) use reserved::Connection;
 use session::Session;

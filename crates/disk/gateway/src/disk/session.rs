@@ -10,7 +10,7 @@ use kelpie_env::sabotage::{Rule, garbled};
 use kelpie_env::{Instant, Rt, Signal, YieldBudget, race};
 use kelpie_inode::{Action, Meta, Op, Reservation, Step};
 use kelpie_log::{Deposed, Payload, Writer};
-use kelpie_types::{BLOCK_SIZE, Position, codec};
+use kelpie_types::{BLOCK_SIZE, Branch, Position, codec};
 
 use super::brake::Brake;
 use super::checkpoint::Schedule;
@@ -106,7 +106,7 @@ impl Session {
             began: now,
             last_use: Cell::new(now),
             head: RefCell::new(base.meta.ready_for(&steps)),
-            merger: Merger::new(&base.meta),
+            merger: Merger::default(),
             base: RefCell::new(Rc::new(base)),
             tail: RefCell::default(),
             dirty: RefCell::default(),
@@ -152,7 +152,11 @@ impl Session {
         if op.serial() != 0 && self.rt.now() - self.began >= FOLLOW_AFTER {
             self.writer.follow_this_node();
         }
-        self.take_in(Step { position, op, body });
+        let step = Step { position, op, body };
+        if step.op.serial() != 0 && self.head.borrow().branch() != Branch::ZERO {
+            self.merger.note_guest_record(&step);
+        }
+        self.take_in(step);
         if self.head.borrow().rolled_back == position {
             self.rebuild_dirty_map();
         }

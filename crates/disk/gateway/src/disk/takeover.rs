@@ -23,11 +23,13 @@ const FATE_TIMEOUT: Duration = Duration::from_secs(3);
 const YIELD_TIMEOUT: Duration = Duration::from_secs(2);
 const ADOPTION_PATIENCE: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 enum Takeover {
     Ordinary,
     /// From whichever keepers are left, at the price of records that only the others had.
-    Salvage,
+    Salvage {
+        kept: Vec<NodeId>,
+    },
 }
 
 /// Why a try for a disk came to nothing.
@@ -72,7 +74,7 @@ impl Disk {
         // Not a salvage, though, which can succeed where that one is bound to fail.
         let was_busy = self.takeover.try_lock().is_err();
         let _turn = self.takeover.lock().await;
-        if was_busy && (takeover != Takeover::Salvage || self.live_session().is_some()) {
+        if was_busy && (takeover == Takeover::Ordinary || self.live_session().is_some()) {
             return self.live_session().ok_or(self.last_failure.get());
         }
         if self.gateway.stopping.get() && self.attachment().is_none() {
@@ -98,7 +100,7 @@ impl Disk {
         };
         let taken = match takeover {
             Takeover::Ordinary => logs.take_over(log, still_exists).await,
-            Takeover::Salvage => logs.salvage(log).await,
+            Takeover::Salvage { kept } => logs.salvage(log, &kept).await,
         };
         let (writer, mut replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;
         self.attachment().inspect(|attachment| writer.set_name(&attachment.name));
@@ -215,8 +217,8 @@ impl Gateway {
         }
     }
 
-    /// Takes up a disk whose log has lost most of its keepers for good.
-    pub async fn salvage(self: &Rc<Self>, disk: DiskId) -> bool {
-        self.disk(disk).acquire_by(Takeover::Salvage).await.is_ok()
+    /// Takes up a disk whose log has lost most of its keepers for good. `kept` is as for [`kelpie_log::Logs::salvage`].
+    pub async fn salvage(self: &Rc<Self>, disk: DiskId, kept: &[NodeId]) -> bool {
+        self.disk(disk).acquire_by(Takeover::Salvage { kept: kept.into() }).await.is_ok()
     }
 }

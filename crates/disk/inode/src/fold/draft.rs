@@ -61,8 +61,6 @@ pub struct Effects {
     pub shrunk: Vec<ObjectId>,
     /// As in [`Folded::room_taken`](super::Folded::room_taken).
     pub room_taken: i64,
-    /// The slots that have layers to merge.
-    pub crowded: Vec<Slot>,
 }
 
 struct SlotDraft<'a> {
@@ -123,7 +121,6 @@ impl<'a> PageDraft<'a> {
                 assert_eq!(change.object.disk, meta.disk, "an ancestor's object is never written");
                 effects.data.push(Rc::new(change));
             }
-            effects.crowded.extend(meta.layers_to_merge(&draft.layers).first().map(|_| slot));
             edits.push((slot, layer::diff(slot, &stored, &draft.layers)));
         }
         budget.spend(1 + edits.len() / 4 + self.patch.weight() / 256).await;

@@ -38,8 +38,6 @@ pub struct Folded {
     pub suspects: Vec<Suspect>,
     /// The inodes that were given up whole.
     pub retired: Vec<Retired>,
-    /// The slots that were written, and have [layers to merge](Meta::layers_to_merge).
-    pub crowded: Vec<Slot>,
     /// How many blocks objects have gained, less those that they have lost and no snapshot can have.
     pub room_taken: i64,
 }
@@ -66,7 +64,6 @@ struct Folder<'a, P> {
     data: Vec<Rc<Change>>,
     suspects: Vec<Suspect>,
     retired: Vec<Retired>,
-    crowded: Vec<Slot>,
     room_taken: i64,
     budget: YieldBudget,
 }
@@ -92,7 +89,6 @@ async fn fold_once(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Fo
         data: Vec::new(),
         suspects: Vec::new(),
         retired: Vec::new(),
-        crowded: Vec::new(),
         room_taken: 0,
         budget: YieldBudget::default(),
     };
@@ -125,13 +121,12 @@ async fn fold_once(base: &Meta, steps: &[Step], pages: &impl Pages) -> Result<Fo
         data,
         suspects,
         retired,
-        crowded,
         room_taken,
         ..
     } = folder;
     let is_possible = steps.last().is_none_or(|last| meta.is_possible_at(last.position));
     assert!(is_possible, "the records of {} lead to an impossible state", meta.disk);
-    Ok(Folded { meta, data, inode, pages, directories, suspects, retired, crowded, room_taken })
+    Ok(Folded { meta, data, inode, pages, directories, suspects, retired, room_taken })
 }
 
 impl<'a, P: Pages> Folder<'a, P> {
@@ -247,7 +242,6 @@ impl<'a, P: Pages> Folder<'a, P> {
         self.meta.inode = inode;
         self.data.append(&mut effects.data);
         self.room_taken += effects.room_taken;
-        self.crowded.append(&mut effects.crowded);
         let span = Span { after: self.meta.ancestry.since, until: last_write };
         self.suspects.extend(effects.shrunk.into_iter().map(|object| Suspect { object, span }));
     }

@@ -35,6 +35,7 @@ struct Stranded {
     logs: BTreeSet<LogId>,
     awaited: BTreeSet<NodeId>,
     has_lost_too_many: bool,
+    forks: kelpie_log::Fork,
 }
 
 impl Stranded {
@@ -42,6 +43,7 @@ impl Stranded {
         self.logs.extend(&report.stranded);
         self.awaited.extend(&report.awaited);
         self.has_lost_too_many |= report.has_lost_too_many;
+        self.forks.add(&report.forks);
     }
 }
 

@@ -60,7 +60,21 @@ impl RollCall<'_> {
         if let Some(names) = name_some(self.missing_keepers(stranded)) {
             problem += &format!(". They wait to hear from {names}");
         }
-        if stranded.has_lost_too_many {
+        if !stranded.forks.is_empty() {
+            // In full, since the command takes them.
+            let names = |side: &BTreeSet<NodeId>| {
+                let members = side.iter().filter_map(|&node| self.view.member(node));
+                Vec::from_iter(members.map(|it| it.name.as_str()).collect::<BTreeSet<_>>()).join(",")
+            };
+            problem += &format!(
+                ". Some have two histories: one on {}, and an earlier or different one on {}. Empty any host that \
+                 started on a folder of a drill, or on one from after the backup that was restored. If there is none, \
+                 `kelpie cluster accept-loss --keep NODES` goes on from the newest history that those nodes have, \
+                 and gives up the writes of any other",
+                names(&stranded.forks.ahead),
+                names(&stranded.forks.others)
+            );
+        } else if stranded.has_lost_too_many {
             problem += ". Three or more keepers of some are silent or lost, so giving those up can lose saved \
                         writes, and takes `kelpie cluster accept-loss`";
         }

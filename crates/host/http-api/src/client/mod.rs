@@ -222,7 +222,12 @@ impl Client {
     }
 
     pub async fn administer(&self, command: ClusterCommand) -> Result<(), ClientError> {
-        let slow = matches!(command, ClusterCommand::AcceptLoss { .. } | ClusterCommand::Remove { .. });
+        let slow = matches!(
+            command,
+            ClusterCommand::AcceptLoss { .. }
+                | ClusterCommand::KeepHistory { .. }
+                | ClusterCommand::Remove { .. }
+        );
         let patience = if slow { Patience::WhileAlive } else { Patience::Limited };
         let attempt = || async {
             let epoch = self.counters().await.map_err(ClientError::in_change)?.epoch;

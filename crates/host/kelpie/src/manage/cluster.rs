@@ -8,12 +8,17 @@ use super::stakes;
 use crate::error::{Error, Result};
 use crate::output::Output;
 
+const SALVAGED: &str = "Done. Run `kelpie check`, and have the guests check their filesystems.";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Remove the nodes that don't answer and carry on, although saved writes may be lost
     AcceptLoss {
         /// The nodes that are gone for good; it is refused if any other is silent [default: those just previewed]
         nodes: Vec<String>,
+        /// When `status` says that logs have two histories: go on from these nodes', and give up the other's writes
+        #[arg(long, value_name = "NODES", value_delimiter = ',', conflicts_with = "nodes", requires = "yes")]
+        keep: Vec<String>,
         /// Really do it; otherwise only show what is at stake
         #[arg(long)]
         yes: bool,
@@ -27,7 +32,11 @@ pub enum Command {
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         match self {
-            Self::AcceptLoss { nodes, yes } => accept_loss(client, nodes, yes, output).await,
+            Self::AcceptLoss { keep, .. } if !keep.is_empty() => {
+                client.administer(ClusterCommand::KeepHistory { nodes: keep }).await?;
+                output.done(SALVAGED)
+            }
+            Self::AcceptLoss { nodes, yes, .. } => accept_loss(client, nodes, yes, output).await,
             Self::ConfirmVoter => {
                 client.administer(ClusterCommand::ConfirmVoter).await?;
                 output.done("The voters can agree on epochs.")
@@ -108,6 +117,6 @@ async fn accept_loss(client: &Client, named: Vec<String>, yes: bool, output: Out
         return Err(Error::failed(format!("nothing was done{why}. {advice}")));
     }
     client.administer(ClusterCommand::AcceptLoss { lost }).await?;
-    lines.push("Done. Run `kelpie check`, and have the guests check their filesystems.".into());
+    lines.push(SALVAGED.into());
     output.show_changed(&report, |_| lines.join("\n"))
 }

@@ -363,6 +363,16 @@ fn loss_is_accepted_only_with_yes_and_includes_silent_nodes() {
     );
 }
 
+#[test]
+fn a_history_is_chosen_only_with_yes_and_removes_nobody() {
+    let rig = Rig::new();
+    rig.run(2, "cluster accept-loss --keep a,b");
+    rig.run(2, "cluster accept-loss c --keep a,b --yes");
+    rig.run(0, "cluster accept-loss --keep a,b --yes");
+    let choice = ClusterCommand::KeepHistory { nodes: vec!["a".into(), "b".into()] };
+    assert_eq!(rig.node.state().administered, [choice]);
+}
+
 /// The operator is shown b, and then c restarts. Gives what the node is asked to do after `command`.
 fn accept_loss_beside_a_restart(command: &str) -> Vec<ClusterCommand> {
     let rig = Rig::new();

@@ -8,6 +8,7 @@
 //! The registry is an atomic register whose terms grow across a restore. That takes for granted that its own log
 //! is safe from undone keepers.
 
+mod forks;
 mod rules;
 pub mod scenarios;
 mod takeover;
@@ -15,7 +16,7 @@ mod writer;
 
 use std::sync::Arc;
 
-use kelpie_log::ancestry::{Ancestry, BranchId};
+use kelpie_log::ancestry::{Ancestry, BranchId, Stranding};
 pub use rules::Rule;
 use scenarios::{Budget, Design, Scenario};
 use stateright::{Model, Property};
@@ -76,6 +77,7 @@ struct Folder {
     mark: Option<(u8, Writes)>,
     /// With what they were accepted under.
     records: Option<(Generation, Writes)>,
+    stranding: Option<Stranding<usize>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -107,6 +109,8 @@ struct State {
     now: Cluster,
     backup: Option<Arc<Cluster>>,
     undone: Option<Arc<Folders>>,
+    /// The writes that the folders had, if a restore's first recovery found the log stranded.
+    stranded_with: Option<Writes>,
     left: Budget,
     lost: Nodes,
     is_wrong: bool,
@@ -140,6 +144,7 @@ enum Action {
         node: usize,
         loss: Loss,
     },
+    FindStranded,
     BackUp,
     /// These nodes go back, and the rest keep their later folders.
     Restore {
@@ -207,6 +212,8 @@ impl State {
         if let Some(saved) = &self.now.saved {
             let is_back = self.stage() == 2 && log.iter().skip(saved.len()).any(is_undone);
             self.is_wrong |= is_back || !log.starts_with(saved);
+        } else if let Some(found) = &self.stranded_with {
+            self.is_wrong |= log.iter().any(|write| !found.contains(write));
         }
         self.now.saved = Some(log.clone());
     }
@@ -252,6 +259,7 @@ impl Histories {
                     Loss::Undone => state.undone.as_ref()?[node].clone(),
                 };
             }
+            Action::FindStranded => self.find_stranded(state)?,
             Action::BackUp => {
                 (state.backup, state.left) = (Some(Arc::new(state.now.clone())), self.scenario.stages[1]);
                 if self.scenario.is_drill {
@@ -298,7 +306,16 @@ impl Model for Histories {
             saved: Some(vec![]),
         };
         let (left, is_wrong, has_served_beside_undone) = (self.scenario.stages[0], false, false);
-        vec![State { now, backup: None, undone: None, left, lost: 0, is_wrong, has_served_beside_undone }]
+        vec![State {
+            now,
+            backup: None,
+            undone: None,
+            stranded_with: None,
+            left,
+            lost: 0,
+            is_wrong,
+            has_served_beside_undone,
+        }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -309,7 +326,10 @@ impl Model for Histories {
             1 if self.scenario.is_drill => actions.push(Action::EndDrill),
             1 => actions.extend(self.scenario.restored.iter().map(|&nodes| Action::Restore { nodes })),
             // A later folder that is there for the first recovery is taken up, and so isn't undone.
-            _ if state.now.saved.is_none() || state.left.losses == 0 => {}
+            _ if state.now.saved.is_none() && state.stranded_with.is_none() => {
+                actions.push(Action::FindStranded)
+            }
+            _ if state.left.losses == 0 => {}
             _ => {
                 // In the order of the nodes, since the other order leads to much the same.
                 for node in each(self.scenario.may_be_lost).filter(|node| state.lost >> node == 0) {
@@ -330,6 +350,9 @@ impl Model for Histories {
         vec![
             Property::always("every saved write is served, and no undone one", |_, state: &State| {
                 !state.is_wrong
+            }),
+            Property::always("a salvage takes up no stray's history", |model: &Self, state| {
+                model.has_registry() || !model.is_salvage_wrong(state)
             }),
             Property::always("a takeover that hears everybody can go on", |model: &Self, state| {
                 !model.is_stuck(state)

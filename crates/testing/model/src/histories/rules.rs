@@ -12,6 +12,10 @@ pub enum Rule {
     InstallDiscards,
     /// A weak takeover hears the seats of the highest roster alone, however few nodes have that.
     HearThreeRosters,
+    /// A salvage goes on from the history that ranks highest, though keepers have another.
+    SalvageNeverChooses,
+    /// Keepers keep no note that their log was stranded, so later folders complete it.
+    NoteStranding,
     /// With a registry, what keepers have from below the registered term still counts.
     Floor,
 }

@@ -140,5 +140,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::RecordsBeginBranch, DRILL),
     (Rule::InstallDiscards, RESEAT),
     (Rule::HearThreeRosters, MOVES),
+    (Rule::SalvageNeverChooses, DRILL),
+    (Rule::NoteStranding, HOST_BY_HOST),
     (Rule::Floor, REGISTRY),
 ];

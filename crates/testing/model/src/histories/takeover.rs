@@ -7,7 +7,7 @@ use kelpie_log::ancestry::{self, BranchId};
 
 use super::{
     Action, Cluster, Folder, HOMES, Histories, LOSSES_MAX, Nodes, QUORUM, Registry, Roster, Rule, Seat,
-    State, Writer, each, those,
+    State, Writer, Writes, each, those,
 };
 
 /// How far a takeover gets.
@@ -21,7 +21,7 @@ pub(super) enum TakeoverEnd {
 }
 
 /// What a takeover makes of the nodes that it has heard.
-struct Plan {
+pub(super) struct Plan {
     heard: Nodes,
     /// Those whose marks and records count.
     sources: Nodes,
@@ -44,7 +44,7 @@ fn rosters(cluster: &Cluster, heard: Nodes) -> Vec<&Roster> {
     each(heard).filter_map(|node| cluster.folders[node].roster.as_deref()).collect()
 }
 
-fn choose(cluster: &Cluster, heard: Nodes) -> Option<(BranchId, Roster)> {
+pub(super) fn choose(cluster: &Cluster, heard: Nodes) -> Option<(BranchId, Roster)> {
     let rosters = rosters(cluster, heard);
     let stamped: Vec<_> = rosters.iter().map(|roster| (&roster.ancestry, roster.stamp)).collect();
     let (branch, index) =
@@ -56,7 +56,7 @@ fn choose(cluster: &Cluster, heard: Nodes) -> Option<(BranchId, Roster)> {
 
 impl Histories {
     /// A takeover that isn't strong on the word of `heard` asks whoever it must, and nobody else.
-    fn plan(&self, cluster: &Cluster, mut heard: Nodes) -> Option<Plan> {
+    pub(super) fn plan(&self, cluster: &Cluster, mut heard: Nodes) -> Option<Plan> {
         loop {
             let Some((branch, mut roster)) = choose(cluster, heard) else {
                 if heard == Nodes::MAX {
@@ -92,7 +92,7 @@ impl Histories {
                 heard = witnesses;
                 continue;
             }
-            (roster.count(is_loss).1 <= LOSSES_MAX).then_some(())?;
+            (roster.count(is_loss).1 <= LOSSES_MAX && !cluster.has_latecomers(heard, branch)).then_some(())?;
             let unproven = roster.count(|node, seat| !cluster.is_seated(node, seat)).1;
             let must_branch = unproven >= QUORUM || roster.ancestry.proposal().is_some();
             for set in [Some(&mut roster.seats), roster.next.as_mut()].into_iter().flatten() {
@@ -118,22 +118,30 @@ impl Histories {
         Plan { heard: set, sources: set, floor: term, roster, is_weak: true, must_branch: false }
     }
 
-    /// The highest mark, and after it the records that were accepted last.
     fn merge(&self, cluster: &Cluster, plan: &Plan) -> Option<Writer> {
         let floor = if self.keeps(Rule::Floor) { plan.floor } else { 0 };
-        let folders = || each(plan.sources).map(|node| &cluster.folders[node]);
+        let (mark, log) = Self::merged(cluster, plan.sources, floor)?;
+        Some(Writer { roster: Arc::new(plan.roster.clone()), mark, log })
+    }
+
+    /// The highest mark, and that with the records that were accepted last.
+    pub(super) fn merged(cluster: &Cluster, sources: Nodes, floor: u8) -> Option<(Writes, Writes)> {
+        let folders = || each(sources).map(|node| &cluster.folders[node]);
         let marks = folders().filter_map(|it: &Folder| it.mark.as_ref()).filter(|it| it.0 >= floor);
         let mark = marks.map(|it| &it.1).max_by_key(|mark| mark.len())?.clone();
         let records = folders().filter_map(|it| it.records.as_ref()).filter(|it| it.0.0 >= floor);
         let tail = records.max_by_key(|it| (it.0, it.1.len())).map_or(&[][..], |it| &it.1);
         let log = mark.iter().chain(tail.iter().skip(mark.len())).copied().collect();
-        Some(Writer { roster: Arc::new(plan.roster.clone()), mark, log })
+        Some((mark, log))
     }
 
     /// Before a restore's first recovery the hosts' backups may not fit together. And a drill's branch looks just like
     /// one that three rollbacks have left, so that stops the log unless three keepers are trusted.
     pub(super) fn is_stuck(&self, state: &State) -> bool {
-        let may_stop = state.now.saved.is_none() || (self.scenario.is_drill && state.lost != 0);
+        // A log that the restore had stranded goes on with the seats that it cost still vacant.
+        let may_stop = state.now.saved.is_none()
+            || state.stranded_with.is_some()
+            || (self.scenario.is_drill && state.lost != 0);
         !may_stop
             && self.plan(&state.now, Nodes::MAX).is_none_or(|plan| self.merge(&state.now, &plan).is_none())
     }

@@ -241,9 +241,6 @@ impl Customers {
                 self.expect_named_by_check(export).await;
                 if disk_of(export) == export {
                     self.stranded.insert(export.into());
-                    if self.ledger.entry(export).awaits_recovery {
-                        self.ledger.note_stranded(export, &self.lived);
-                    }
                 }
             }
         }

@@ -21,8 +21,6 @@ pub struct Expected {
     at_risk: BTreeSet<usize>,
     /// Whether the backups may lack a part of its log or inode, so that it can't be opened or changed.
     pub is_damaged: bool,
-    /// Whether nobody has opened it since it was damaged, so that its log may not have been recovered yet.
-    pub awaits_recovery: bool,
 }
 
 impl Expected {
@@ -35,7 +33,7 @@ impl Expected {
     }
 
     fn exactly(state: Option<Image>) -> Self {
-        Self { states: [state].into(), at_risk: BTreeSet::new(), is_damaged: false, awaits_recovery: false }
+        Self { states: [state].into(), at_risk: BTreeSet::new(), is_damaged: false }
     }
 
     pub fn may_exist(&self) -> bool {
@@ -57,7 +55,6 @@ impl Expected {
 
     pub fn note_existence(&mut self, exists: bool) {
         self.states.retain(|state| state.is_some() == exists);
-        self.awaits_recovery = false;
         if !exists {
             *self = Self::absent();
         }
@@ -87,7 +84,6 @@ impl Expected {
         self.states.extend(&other.states);
         self.at_risk.extend(&other.at_risk);
         self.is_damaged |= other.is_damaged;
-        self.awaits_recovery |= other.awaits_recovery;
     }
 }
 
@@ -127,25 +123,16 @@ impl Ledger {
 
     pub fn note_damage(&mut self) {
         self.put_at_risk();
-        self.0.values_mut().for_each(|it| (it.is_damaged, it.awaits_recovery) = (true, true));
+        self.0.values_mut().for_each(|it| it.is_damaged = true);
     }
 
-    /// The disk's log is stranded, so nothing of it is undone yet: later files may be part of its first recovery.
-    /// It and its snapshots may then be anything that they have been in `lived`.
-    pub fn note_stranded(&mut self, disk: &str, lived: &Self) {
+    /// A salvage may take the disk and its snapshots back to any state that they had `lived` through by the last backup.
+    pub fn note_salvaged(&mut self, disk: &str, lived: &Self) {
         for (name, past) in lived.0.iter().filter(|(name, _)| disk_of(name) == disk) {
             let expected = self.entry(name);
             expected.widen(past);
             expected.at_risk.extend(0..WATCHED);
             expected.is_damaged = true;
-        }
-    }
-
-    /// A salvage is a stranded disk's first recovery, so whatever came after the backups is undone from then on.
-    pub fn note_salvaged(&mut self, disk: &str, backed_up: &Self) {
-        for (name, expected) in self.0.iter_mut().filter(|(name, _)| disk_of(name) == disk) {
-            let past = backed_up.0.get(name).map(|it| &it.states);
-            expected.states.retain(|state| state.is_none() || past.is_some_and(|it| it.contains(state)));
         }
     }
 }

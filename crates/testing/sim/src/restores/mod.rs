@@ -256,17 +256,19 @@ impl Site {
 
     /// A log that was made or moved between two hosts' backups may have too few keepers left.
     async fn salvage(&mut self, backup: &Backup) {
-        let outcome =
-            self.customers.server().administer(ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        let server = self.customers.server();
+        let outcome = server.administer(ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
         self.tell(format!("an accept-loss, which gave {outcome:?}"));
+        let problems = server.status().await.map(|status| status.problems).unwrap_or_default();
+        if problems.iter().any(|it| it.contains("two histories")) {
+            // Every host is on its backup, so none is a stray.
+            let nodes = self.cluster.nodes().map(|node| self.cluster.member(node).name.clone()).collect();
+            let outcome = server.administer(ClusterCommand::KeepHistory { nodes }).await;
+            self.tell(format!("a choice of the newest histories, which gave {outcome:?}"));
+        }
         self.count(|tally| tally.salvages += 1);
         self.settle().await;
-        if outcome == Some(Ok(())) {
-            self.customers
-                .stranded
-                .iter()
-                .for_each(|it| self.customers.ledger.note_salvaged(it, &backup.lived));
-        }
+        self.customers.stranded.iter().for_each(|it| self.customers.ledger.note_salvaged(it, &backup.lived));
         self.customers.stranded.clear();
         self.verify_all().await;
     }

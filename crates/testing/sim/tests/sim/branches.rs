@@ -11,7 +11,13 @@ use crate::rig::*;
 use crate::staggered::{HOSTS, NEW, OLD, UNDONE, back_up, expect_new, restore_all, save_anew, save_often};
 
 const STAGED_BLOCKS: usize = 32;
+const IDLE_SLOTS: u64 = 32;
 const AUDITED: Duration = secs(90);
+
+/// Merging copies only what one checkpoint has memory for, which in the simulator's usual cache is a quarter of a slot.
+fn with_default_cache(nodes: usize) -> Layout {
+    Layout { cache_size: 256 << 20, ..Layout::of(nodes) }
+}
 
 fn cut_power(cluster: &Cluster) {
     cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
@@ -120,7 +126,8 @@ fn the_objects_of_undone_branches_are_freed() {
         }
         restore_volumes(&cluster, &backups).await;
         // The later hosts can show that the others have lost the ends of the catalog's logs.
-        administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        let nodes = cluster.nodes().map(|node| cluster.member(node).name.clone()).collect();
+        administer(&cluster, ClusterCommand::KeepHistory { nodes }).await;
         cluster.sleep(AUDITED).await;
         assert_eq!(stored(&cluster).await.0, before.0, "undone objects are left");
         let guest = open(&cluster, "disk").await;
@@ -301,7 +308,7 @@ impl Wear {
 fn wear(has_power_cuts: bool, snapshots_kept: u64) -> [Wear; 2] {
     const BLOCKS: u64 = 4096;
     const ROUNDS: std::ops::Range<u64> = 10..60;
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
+    Cluster::simulate(1, with_default_cache(5), async |cluster| {
         fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, BLOCKS / 256, OLD).await;
         let (random, mut expected) = (Random::new(7), vec![OLD; BLOCKS as usize]);
         let delete =
@@ -315,7 +322,6 @@ fn wear(has_power_cuts: bool, snapshots_kept: u64) -> [Wear; 2] {
                 write_block(&guest, index * BLOCK as u64, round).await;
                 expected[index as usize] = round;
             }
-            // Too short for merging to end, so each branch inherits some.
             cluster.sleep(secs(3)).await;
             if snapshots_kept > 0 {
                 snapshot(&cluster, "disk", &format!("s{round}")).await;
@@ -328,6 +334,15 @@ fn wear(has_power_cuts: bool, snapshots_kept: u64) -> [Wear; 2] {
         for round in ROUNDS.end - snapshots_kept..ROUNDS.end {
             delete(round).await;
         }
+        // Only a slot that is written is merged.
+        if has_power_cuts {
+            cut_power(&cluster);
+        }
+        let guest = open(&cluster, "disk").await;
+        for index in (0..BLOCKS).step_by(SLOT as usize / BLOCK) {
+            write_block(&guest, index * BLOCK as u64, expected[index as usize]).await;
+        }
+        drop(guest);
         let wear = [with_snapshots, Wear::measure(&cluster, &expected).await];
         println!("power cuts: {has_power_cuts}; {wear:?}");
         wear
@@ -340,7 +355,7 @@ fn fifty_power_cuts_leave_a_disk_as_quick_and_as_small() {
 }
 
 #[test]
-fn layers_that_snapshots_keep_take_little_room_and_are_merged_when_those_are_deleted() {
+fn layers_that_snapshots_keep_take_little_room_and_are_merged_by_a_write_once_those_are_deleted() {
     let (cut, plain) = (wear(true, 7), wear(false, 7));
     assert!(cut[0].bytes <= plain[0].bytes + plain[0].bytes / 3 && cut[0].copies <= 3 * plain[0].copies);
     cut[1].assert_like(&plain[1]);
@@ -418,7 +433,7 @@ fn the_url_of_a_snapshot_that_is_only_in_the_log_outlasts_a_branch() {
 
 #[test]
 fn merging_ends_no_migration_and_outdates_no_saved_guest() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
+    Cluster::simulate(1, with_default_cache(5), async |cluster| {
         let (source, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
         fill_mebibytes(&cluster, &guest, 32, OLD).await;
         let before = stored(&cluster).await.0;
@@ -426,14 +441,17 @@ fn merging_ends_no_migration_and_outdates_no_saved_guest() {
         cluster.until_healthy(RECOVERY).await;
         let connect =
             async |node, export| cluster.server(node).open(export).await.expect("its part has ended");
+        let destination = migrate_to(&cluster, 1).await;
         write_slots(&connect(0, &source).await, 8, NEW).await;
-        let (stamp, destination) =
-            (connect(0, &source).await.last_writer().await, migrate_to(&cluster, 1).await);
+        // While the source is in use, the destination leaves the log where it is being merged.
+        let guest = connect(0, &source).await;
+        let stamp = guest.last_writer().await;
+        expect_slots(&guest, 8, NEW).await;
         let arrival = connect(1, &destination).await;
         expect_slots(&arrival, 8, NEW).await;
         cluster.sleep(AUDITED).await;
         assert!(stored(&cluster).await.0 <= before + 9, "it wasn't merged");
-        drop(arrival);
+        drop((guest, arrival));
         let guest = connect(0, &source).await;
         assert_eq!(guest.last_writer().await, stamp);
         write_block(&guest, 0, UNDONE).await;
@@ -468,10 +486,8 @@ fn a_cluster_that_is_full_to_the_brim_can_still_be_emptied_after_many_power_cuts
     });
 }
 
-// Known issue: bug 881.
 /// The absent host keeps some shard of the catalog, but nothing of the disk's log.
 #[test]
-#[should_panic(expected = "nothing is freed")]
 fn a_disk_frees_what_it_trims_while_another_host_stays_away_from_a_power_cut() {
     Cluster::simulate(1, Layout::of(12), async |cluster| {
         fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, 32, OLD).await;
@@ -496,40 +512,112 @@ fn a_disk_frees_what_it_trims_while_another_host_stays_away_from_a_power_cut() {
     });
 }
 
-/// How many slots can't be read after a restore from backups between which no guest wrote.
-fn slots_lost_by_backups_of_an_idle_disk(follows_power_cut: bool) -> usize {
-    const SLOTS: u64 = 32;
-    Cluster::simulate(1, Layout::of(12), async |cluster| {
-        fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, 4 * SLOTS, OLD).await;
-        if follows_power_cut {
-            cut_power(&cluster);
-            cluster.until_healthy(RECOVERY).await;
+/// As above, but the clone's entry is in a shard that waits for the absent host, and its parent's log has lost its hold.
+#[test]
+fn a_clone_that_only_a_waiting_shard_knows_of_keeps_its_parent_s_blocks() {
+    let has_waited = |&seed: &u64| {
+        Cluster::simulate(seed, Layout::of(12), async |cluster| {
+            write_block(&create(&cluster, "disk", 0).await, 0, OLD).await;
+            cluster.sleep(2 * QUIET).await;
+            let (mut backups, (keepers, _)) = (back_up(&cluster), locate(&cluster, "disk").await);
+            snapshot(&cluster, "disk", "s").await;
+            execute(&cluster, "clone", DiskCommand::Clone { parent: "disk".into(), snapshot: "s".into() })
+                .await;
+            cluster.sleep(2 * QUIET).await;
+            back_up_others(&cluster, &keepers, &mut backups);
+            let (own_keepers, _) = locate(&cluster, "clone").await;
+            let server = || cluster.server(keepers[0]);
+            // Otherwise the backups hold too little of the clone's log.
+            let is_whole = own_keepers.iter().filter(|it| keepers.contains(it)).count() < 3;
+            for away in cluster.nodes().filter(|it| is_whole && !keepers.contains(it)) {
+                cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+                cluster.nodes().for_each(|node| cluster.machine(node).drive().restore(&backups[node]));
+                cluster.nodes().filter(|&node| node != away).for_each(|node| cluster.start(node));
+                cluster.sleep(secs(10)).await;
+                let ticket = server().call(async |node| node.ticket("clone").await).await.unwrap();
+                let (Err(_), Ok(guest)) = (ticket, server().open("disk").await) else { continue };
+                write_block(&guest, 0, NEW).await;
+                cluster.sleep(AUDITED).await;
+                cluster.start(away);
+                cluster.sleep(AUDITED).await;
+                assert_eq!(read_number(&open(&cluster, "clone").await, 0).await, OLD);
+                return true;
+            }
+            false
+        })
+    };
+    assert_eq!((0..50).filter(has_waited).take(3).count(), 3);
+}
+
+#[test]
+fn disks_share_their_search_for_clones_after_a_power_cut() {
+    const DISKS: u64 = 300;
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        for nth in 0..DISKS {
+            execute(&cluster, &format!("d{nth}"), DiskCommand::Create { size: SLOT }).await;
         }
-        write_slots(&open(&cluster, "disk").await, SLOTS, NEW).await;
+        cut_power(&cluster);
+        cluster.until_healthy(RECOVERY).await;
+        let mut calls = 0;
+        for node in cluster.nodes() {
+            let metrics = cluster.server(node).call(async |node| node.metrics().await).await.unwrap();
+            calls += metrics.peer_calls.get("catalog").unwrap_or(&0);
+        }
+        println!("{calls} calls to the catalog for {DISKS} disks");
+        assert!((1..6 * DISKS).contains(&calls));
+    });
+}
+
+/// No guest writes between the backups, though one has just given merging more work than it can do in a few seconds.
+fn back_up_an_idle_disk(layout: Layout, are_keepers_first: bool, prepare: impl AsyncFnOnce(&Cluster)) {
+    Cluster::simulate(1, layout, async |cluster| {
+        fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, 4 * IDLE_SLOTS, OLD).await;
+        prepare(&cluster).await;
         cluster.sleep(QUIET).await;
         let (mut backups, (keepers, _)) = (back_up(&cluster), locate(&cluster, "disk").await);
         cluster.sleep(secs(60)).await;
-        back_up_others(&cluster, &keepers, &mut backups);
+        let first = Vec::from_iter(cluster.nodes().filter(|it| keepers.contains(it) == are_keepers_first));
+        back_up_others(&cluster, &first, &mut backups);
         restore_volumes(&cluster, &backups).await;
         let guest = open(&cluster, "disk").await;
-        let reads = (0..SLOTS).map(|slot| guest.read(slot * SLOT + BLOCK as u64, BLOCK));
+        let reads = (0..IDLE_SLOTS).map(|slot| guest.read(slot * SLOT + BLOCK as u64, BLOCK));
         let reads = futures::future::join_all(reads).await;
         assert!(reads.iter().flatten().all(|bytes| *bytes == block(OLD)), "wrong answer");
         let lost = reads.iter().filter(|read| read.is_err()).count();
-        assert_eq!(check(&cluster).await.lost > 0, lost > 0, "the check disagrees");
-        lost
-    })
+        assert!(lost == 0, "merging has cost {lost} slots");
+        assert_eq!(check(&cluster).await.lost, 0, "the check disagrees");
+    });
+}
+
+async fn write_idle_slots(cluster: &Cluster) {
+    write_slots(&open(cluster, "disk").await, IDLE_SLOTS, NEW).await;
+}
+
+async fn write_after_a_power_cut(cluster: &Cluster) {
+    cut_power(cluster);
+    cluster.until_healthy(RECOVERY).await;
+    write_idle_slots(cluster).await;
 }
 
 #[test]
 fn backups_of_an_idle_disk_that_are_made_in_turn_have_every_block() {
-    assert_eq!(slots_lost_by_backups_of_an_idle_disk(false), 0);
+    back_up_an_idle_disk(Layout::of(12), true, write_idle_slots);
 }
 
-// Known issue: bug 882.
 #[test]
-#[should_panic(expected = "merging has cost")]
-fn backups_of_an_idle_disk_that_are_made_in_turn_have_every_block_though_it_is_being_merged() {
-    let lost = slots_lost_by_backups_of_an_idle_disk(true);
-    assert!(lost == 0, "merging has cost {lost} slots");
+fn backups_of_an_idle_disk_that_are_made_in_turn_have_every_block_though_it_has_layers_to_merge() {
+    back_up_an_idle_disk(Layout::of(12), true, write_after_a_power_cut);
+    for are_keepers_first in [true, false] {
+        back_up_an_idle_disk(with_default_cache(12), are_keepers_first, write_after_a_power_cut);
+    }
+}
+
+#[test]
+fn backups_of_an_idle_disk_that_are_made_in_turn_have_every_block_after_a_snapshot_s_deletion() {
+    back_up_an_idle_disk(with_default_cache(12), true, async |cluster| {
+        snapshot(cluster, "disk", "s").await;
+        write_after_a_power_cut(cluster).await;
+        cluster.sleep(QUIET).await;
+        execute(cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "s".into() }).await;
+    });
 }

@@ -1,5 +1,6 @@
 //! Files of another history are refused and left as they are, and no power cut makes a rightful one look like them.
 
+mod forks;
 mod gaps;
 mod ordinary_faults;
 

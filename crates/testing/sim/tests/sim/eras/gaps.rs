@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 
-use kelpie_node_api::{DiskCommand, NodeState};
+use kelpie_node_api::NodeState;
 
 use super::*;
 
 const SEEDS: Range<u64> = 0..12;
 
-fn names(cluster: &Cluster, nodes: &[usize]) -> Vec<String> {
+pub(super) fn names(cluster: &Cluster, nodes: &[usize]) -> Vec<String> {
     nodes.iter().map(|&node| cluster.member(node).name.clone()).collect()
 }
 
@@ -17,19 +17,19 @@ fn cut_power(cluster: &Cluster) {
 }
 
 /// The voters, and the rest.
-async fn by_seat(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
+pub(super) async fn by_seat(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
     let voters = cluster.server(0).status().await.unwrap().voters;
     cluster.nodes().partition(|&node| voters.contains(&cluster.member(node).name))
 }
 
 /// Unless the disk can't be opened or read there.
-async fn first_block(cluster: &Cluster, gateway: usize) -> Option<Vec<u8>> {
+pub(super) async fn first_block(cluster: &Cluster, gateway: usize) -> Option<Vec<u8>> {
     Some(cluster.try_server(gateway)?.open("disk").await.ok()?.read(0, BLOCK).await.ok()?.to_vec())
 }
 
 /// Goes back to snapshots of the volumes, leaves one voter off, and saves a write. No epoch can be decided meanwhile.
 /// Gives that voter, unless the disk needs every voter.
-async fn save_without_an_era(
+pub(super) async fn save_without_an_era(
     cluster: &Cluster,
     backup: &Backup,
     voters: &[usize],
@@ -289,62 +289,6 @@ fn a_late_host_that_hears_only_a_stray_at_first_is_let_in() {
         voters.iter().for_each(|&node| cluster.start(node));
         cluster.sleep(secs(60)).await;
         assert_eq!(cluster.member(late).exit_reason(), None, "a stray has locked a rightful host out");
-    });
-}
-
-// Known issue: bug 916.
-#[test]
-#[should_panic(expected = "the advice has put a drill's write in the place of a saved one")]
-fn the_folder_of_a_drill_that_made_no_epoch_costs_no_saved_write() {
-    for seed in SEEDS {
-        Cluster::simulate(seed, Layout::of(12), async |cluster| {
-            let monday = begin(&cluster).await;
-            let ((voters, _), (keepers, _)) = (by_seat(&cluster).await, locate(&cluster, "disk").await);
-            save_through(&cluster, keepers[0], WEDNESDAY).await;
-            let real = back_up(&cluster);
-            if save_without_an_era(&cluster, &monday, &voters, &keepers, TUESDAY).await.is_none() {
-                return;
-            }
-            let drill = back_up(&cluster);
-            cluster.nodes().for_each(|node| put_back(&cluster, node, Drive::restore, &real));
-            put_back(&cluster, keepers[1], Drive::restore, &drill);
-            cluster.nodes().for_each(|node| cluster.start(node));
-            cluster.sleep(secs(60)).await;
-            let server = cluster.server(keepers[0]);
-            if server.status().await.unwrap().problems.iter().any(|it| it.contains("accept-loss")) {
-                let _ = server.administer(ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
-                cluster.sleep(secs(30)).await;
-            }
-            let found = first_block(&cluster, keepers[0]).await;
-            assert!(
-                found != Some(block(TUESDAY)),
-                "the advice has put a drill's write in the place of a saved one"
-            );
-        });
-    }
-}
-
-/// Three hosts' backups are from before the disk was made.
-// Known issue: bug 917.
-#[test]
-#[should_panic(expected = "a write that no backup has is back")]
-fn later_folders_bring_nothing_back_to_a_disk_that_a_restore_left_stranded() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
-        cluster.sleep(2 * QUIET).await;
-        let mut backup = back_up(&cluster);
-        backup[3..].clone_from_slice(&begin(&cluster).await[3..]);
-        save(&cluster, TUESDAY).await;
-        let tuesday = back_up(&cluster);
-        cluster.nodes().for_each(|node| put_back(&cluster, node, Drive::restore, &backup));
-        cluster.nodes().for_each(|node| cluster.start(node));
-        cluster.sleep(secs(60)).await;
-        execute(&cluster, "since", DiskCommand::Create { size: SIZE }).await;
-        for node in 0..2 {
-            put_back(&cluster, node, Drive::restore, &tuesday);
-            cluster.start(node);
-        }
-        cluster.sleep(secs(60)).await;
-        assert!(first_block(&cluster, 4).await != Some(block(TUESDAY)), "a write that no backup has is back");
     });
 }
 

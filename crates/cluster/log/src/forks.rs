@@ -1,0 +1,146 @@
+//! Logs that no takeover can have, and of which the keepers have two histories: "Forks" in `docs/log.md`.
+//!
+//! One folder of a drill beside four real ones has the same bits as one real folder beside four that were rolled back.
+//! The first calls for the older history and the second for the newer, so only an operator can choose.
+
+use std::collections::BTreeSet;
+
+use kelpie_types::{NodeId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::ancestry::{BranchId, Stranding};
+use crate::answers::Answers;
+use crate::messages::Standing;
+use crate::record::Generation;
+
+/// The author and position of a keeper's last record. Within a branch it only grows.
+pub(crate) type LogEnd = (Generation, Position);
+
+/// The keepers of some logs, by the history that they have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fork {
+    /// Those of the history that seems to have gone further.
+    pub ahead: BTreeSet<NodeId>,
+    pub others: BTreeSet<NodeId>,
+}
+
+impl Fork {
+    pub fn add(&mut self, other: &Self) {
+        self.ahead.extend(&other.ahead);
+        self.others.extend(&other.others);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ahead.is_empty()
+    }
+}
+
+impl Standing {
+    fn branch(&self) -> BranchId {
+        self.joining.or(self.roster.as_ref().map(|roster| roster.ancestry.branch())).unwrap_or_default()
+    }
+
+    /// Whether it may have more than a stranded branch had: an empty folder stood in for this one, which so was never
+    /// heard, or a salvage has seated it.
+    fn may_add_to(&self, branch: BranchId) -> bool {
+        self.roster.as_ref().zip(self.seat).is_some_and(|(roster, seat)| {
+            roster.has_under_another_id(seat) || roster.ancestry.salvages() > branch.salvages
+        })
+    }
+}
+
+impl Answers {
+    /// Whether a salvage could go on from this answer.
+    fn is_survivor(&self, standing: &Standing) -> bool {
+        standing.has_mark && standing.seat.is_some_and(|seat| self.view.member(seat.node).is_some())
+    }
+
+    fn survivors(&self) -> impl Iterator<Item = (NodeId, &Standing)> {
+        self.by_node.iter().filter(|(_, it)| self.is_survivor(it)).map(|(&node, it)| (node, it))
+    }
+
+    fn stranded_at(&self, branch: BranchId) -> Option<LogEnd> {
+        Stranding::end_of(branch, self.by_node.values().filter_map(|standing| standing.stranding))
+    }
+
+    /// Whether it has records that no member had when the branch was found stranded. Its host was heard then, so it
+    /// has had its folder exchanged since.
+    fn is_latecomer(&self, branch: BranchId, standing: &Standing) -> bool {
+        let has_more = self.stranded_at(branch).is_some_and(|end| standing.end > end);
+        has_more && standing.is_on(branch) && !standing.may_add_to(branch)
+    }
+
+    pub fn has_latecomers(&self) -> bool {
+        self.stranded_at(self.branch).is_some()
+            && self.survivors().any(|(_, standing)| self.is_latecomer(self.branch, standing))
+    }
+
+    /// Whether it takes a salvage even if every silent keeper answers as the seat that it was.
+    fn needs_salvage(&self) -> bool {
+        let roster = self.roster.as_ref().filter(|_| !self.is_strong());
+        roster.is_some_and(|roster| {
+            !roster.survives(|seat| self.trust(seat).is_loss())
+                || roster.is_known_to_be_old(&self.view)
+                || self.has_latecomers()
+        })
+    }
+
+    /// What the keepers are to note, if everybody has been heard and the log needs a salvage.
+    pub fn stranding(&self) -> Option<Stranding<LogEnd>> {
+        let knows_all_members = self.by_node.values().all(|standing| standing.epoch <= self.view.number);
+        (self.needs_salvage() && knows_all_members && self.obstacle()?.silent.is_empty()).then_some(())?;
+        let ends = self.by_node.values().filter(|it| it.is_on(self.branch)).map(|it| it.end);
+        Some(Stranding { branch: self.branch, end: self.stranded_at(self.branch).or(ends.max())? })
+    }
+
+    /// The sides, if the log needs a salvage that would have to choose between histories.
+    pub fn fork(&self) -> Option<Fork> {
+        self.needs_salvage().then_some(())?;
+        // Only pointers may be left of the newest branch.
+        let is_left = self.survivors().any(|(_, standing)| standing.is_on(self.branch));
+        let branch = if is_left { self.branch } else { self.choose(|it| self.is_survivor(it))?.0 };
+        let those = |test: &dyn Fn(&Standing) -> bool| -> BTreeSet<_> {
+            self.survivors().filter(|(_, standing)| test(standing)).map(|(node, _)| node).collect()
+        };
+        let on_branch = those(&|it| it.is_on(branch));
+        let latecomers = those(&|it| self.is_latecomer(branch, it));
+        let rivals = those(&|it| !it.is_on(branch) && it.branch().may_rival(branch));
+        if latecomers.is_empty() {
+            (!rivals.is_empty()).then_some(Fork { ahead: on_branch, others: rivals })
+        } else {
+            Some(Fork { others: &(&on_branch - &latecomers) | &rivals, ahead: latecomers })
+        }
+    }
+
+    /// The newest history that the `kept` nodes have, if that includes all that they have: its branch, and whether
+    /// the latecomers are part of it.
+    fn history_of(&self, kept: &[NodeId]) -> Option<(BranchId, bool)> {
+        let is_kept =
+            |it: &Standing| self.is_survivor(it) && it.seat.is_some_and(|seat| kept.contains(&seat.node));
+        let (branch, newest) = self.choose(is_kept)?;
+        let standings = || self.by_node.values().filter(|it| is_kept(it));
+        let leads_to_it = |it: &Standing| {
+            it.is_on(branch) || it.roster.as_ref().is_some_and(|it| newest.ancestry.supersedes(&it.ancestry))
+        };
+        // The losing side's roster has led the poll, and says nothing of who has the last write of this one.
+        let all_have_answered = self.view.members.iter().all(|member| self.by_node.contains_key(&member.id));
+        (all_have_answered && standings().all(leads_to_it))
+            .then(|| (branch, standings().any(|it| self.is_latecomer(branch, it))))
+    }
+
+    /// Whether a salvage has only one history to go on from, given the nodes whose history an operator has chosen.
+    pub fn has_one_history(&self, kept: &[NodeId]) -> bool {
+        self.fork().is_none() || self.history_of(kept).is_some()
+    }
+
+    /// Has a salvage go on from the history of the `kept` nodes alone, if there are two.
+    pub fn settle_fork(&mut self, kept: &[NodeId]) {
+        let Some((branch, has_latecomers)) = self.fork().and_then(|_| self.history_of(kept)) else { return };
+        let counts = |it: &Standing| it.is_on(branch) && (has_latecomers || !self.is_latecomer(branch, it));
+        let given_up: Vec<_> = self.by_node.iter().filter(|(_, it)| !counts(it)).map(|(&it, _)| it).collect();
+        (self.branch, self.roster) = (branch, self.choose(counts).map(|(_, roster)| roster));
+        for (_, standing) in self.by_node.iter_mut().filter(|(node, _)| given_up.contains(node)) {
+            standing.holdings = None;
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Logs that no takeover can have: what their keepers note, and what a salvage that is told nothing would serve.
+
+use kelpie_log::ancestry::{BranchId, Stranding};
+
+use super::takeover::choose;
+use super::{Cluster, Folder, Histories, Nodes, Rule, State, each, those};
+
+impl Folder {
+    fn writes(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.mark.iter().map(|it| &it.1).chain(self.records.iter().map(|it| &it.1))
+    }
+
+    fn end(&self) -> usize {
+        self.writes().map(Vec::len).max().unwrap_or(0)
+    }
+
+    fn branch(&self) -> BranchId {
+        self.joining.or(self.roster.as_ref().map(|roster| roster.ancestry.branch())).unwrap_or_default()
+    }
+}
+
+impl Cluster {
+    pub(super) fn has_latecomers(&self, heard: Nodes, branch: BranchId) -> bool {
+        let folders = || each(heard).map(|node| &self.folders[node]);
+        let end = Stranding::end_of(branch, folders().filter_map(|folder| folder.stranding));
+        end.is_some_and(|end| folders().any(|folder| folder.is_on(branch) && folder.end() > end))
+    }
+}
+
+impl Histories {
+    /// The branch that the log is stranded in, if it is.
+    fn stranded_in(&self, cluster: &Cluster) -> Option<BranchId> {
+        self.plan(cluster, Nodes::MAX).is_none().then(|| Some(choose(cluster, Nodes::MAX)?.0))?
+    }
+
+    /// A restore's first recovery finds too little of the log. What no folder has by then is undone.
+    pub(super) fn find_stranded(&self, state: &mut State) -> Option<()> {
+        let (branch, folders) = (self.stranded_in(&state.now)?, &mut state.now.folders);
+        state.stranded_with = Some(folders.iter().flat_map(Folder::writes).flatten().copied().collect());
+        let end = folders.iter().filter(|it| it.is_on(branch)).map(Folder::end).max()?;
+        for folder in folders.iter_mut().filter(|it| it.tenure.is_some() && it.is_on(branch)) {
+            folder.stranding = self.keeps(Rule::NoteStranding).then_some(Stranding { branch, end });
+        }
+        Some(())
+    }
+
+    /// Whether `accept-loss` would now lose a saved write or serve an undone one, though at most two folders are lost.
+    pub(super) fn is_salvage_wrong(&self, state: &State) -> bool {
+        let cluster = &state.now;
+        let Some(branch) = (state.lost != 0).then(|| self.stranded_in(cluster)).flatten() else {
+            return false;
+        };
+        let is_rival = |it: &Folder| it.mark.is_some() && !it.is_on(branch) && it.branch().may_rival(branch);
+        let is_forked = cluster.folders.iter().any(is_rival) || cluster.has_latecomers(Nodes::MAX, branch);
+        if is_forked && self.keeps(Rule::SalvageNeverChooses) {
+            return false;
+        }
+        let mut after = state.clone();
+        if let Some((_, log)) = Self::merged(cluster, those(|node| cluster.folders[node].is_on(branch)), 0) {
+            after.serve(&log);
+        }
+        after.is_wrong
+    }
+}

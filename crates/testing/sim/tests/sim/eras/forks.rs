@@ -1,0 +1,139 @@
+//! Logs whose keepers have two histories, of which only an operator can tell the real one.
+
+use kelpie_node_api::{DiskCommand, Error, Refusal};
+
+use super::gaps::{by_seat, first_block, names, save_without_an_era};
+use super::*;
+
+/// The sides that the status names: those that are ahead, and the others.
+async fn sides(cluster: &Cluster, gateway: usize) -> Option<[Vec<String>; 2]> {
+    let problems = cluster.server(gateway).status().await.unwrap().problems;
+    let (_, rest) = problems.iter().find_map(|it| it.split_once("two histories: one on "))?;
+    let (ahead, rest) = rest.split_once(", and an earlier or different one on ")?;
+    Some([ahead, rest.split_once('.')?.0].map(|side| side.split(',').map(String::from).collect()))
+}
+
+/// Neither time nor an `accept-loss` that names no side ends the wait.
+async fn expect_no_choice(cluster: &Cluster, gateway: usize) {
+    let outcome = cluster.server(gateway).administer(ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+    cluster.sleep(secs(30)).await;
+    assert!(first_block(cluster, gateway).await.is_none(), "a history was chosen unasked");
+    assert!(matches!(outcome, Some(Err(Error::Refused(Refusal::Unsafe { .. })))), "{outcome:?}");
+}
+
+async fn keep(cluster: &Cluster, nodes: &[usize]) {
+    administer(cluster, ClusterCommand::KeepHistory { nodes: names(cluster, nodes) }).await;
+    cluster.sleep(secs(30)).await;
+}
+
+async fn empty(cluster: &Cluster, node: usize) {
+    cluster.destroy(node);
+    cluster.start(node);
+    cluster.sleep(secs(60)).await;
+}
+
+/// A drill with a voter off writes Tuesday's blocks, and the real cluster Wednesday's. After a power cut the second keeper
+/// starts on its folder of the drill. `go_on` is given the keepers, in the first `count` placements that allow all that.
+fn meet_a_drill_that_made_no_epoch(count: usize, go_on: impl AsyncFn(&Cluster, &[usize])) {
+    let is_met = |&seed: &u64| {
+        Cluster::simulate(seed, Layout::of(12), async |cluster| {
+            let monday = begin(&cluster).await;
+            let ((voters, _), (keepers, _)) = (by_seat(&cluster).await, locate(&cluster, "disk").await);
+            save_through(&cluster, keepers[0], WEDNESDAY).await;
+            let real = back_up(&cluster);
+            if save_without_an_era(&cluster, &monday, &voters, &keepers, TUESDAY).await.is_none() {
+                return false;
+            }
+            let drill = back_up(&cluster);
+            cluster.nodes().for_each(|node| put_back(&cluster, node, Drive::restore, &real));
+            put_back(&cluster, keepers[1], Drive::restore, &drill);
+            cluster.nodes().for_each(|node| cluster.start(node));
+            cluster.sleep(secs(60)).await;
+            go_on(&cluster, &keepers).await;
+            assert!(
+                first_block(&cluster, keepers[0]).await == Some(block(WEDNESDAY)),
+                "a saved write is lost"
+            );
+            true
+        })
+    };
+    assert_eq!((0..100).filter(is_met).take(count).count(), count);
+}
+
+#[test]
+fn the_folder_of_a_drill_that_made_no_epoch_costs_no_saved_write() {
+    meet_a_drill_that_made_no_epoch(3, async |cluster, keepers| {
+        let [ahead, _] = sides(cluster, keepers[0]).await.expect("the status names no sides");
+        assert_eq!(ahead, names(cluster, &keepers[1..2]));
+        expect_no_choice(cluster, keepers[0]).await;
+        empty(cluster, keepers[1]).await;
+    });
+}
+
+#[test]
+fn a_salvage_goes_on_from_the_parent_of_a_drills_branch_if_it_is_told_to() {
+    meet_a_drill_that_made_no_epoch(2, async |cluster, keepers| {
+        keep(cluster, &Vec::from_iter(cluster.nodes().filter(|&node| node != keepers[1]))).await;
+        assert_eq!(sides(cluster, keepers[0]).await, None);
+    });
+}
+
+/// The backups of n0, n1 and n2 are from before the disk was made. Once the cluster has gone on, n0 and n1 start on later
+/// folders, which have Tuesday's writes. The power then fails, so that only what the others have stored can tell.
+fn complete_a_stranded_log(go_on: impl AsyncFnOnce(&Cluster)) {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        cluster.sleep(2 * QUIET).await;
+        let mut backup = back_up(&cluster);
+        backup[3..].clone_from_slice(&begin(&cluster).await[3..]);
+        save(&cluster, TUESDAY).await;
+        let tuesday = back_up(&cluster);
+        cluster.nodes().for_each(|node| put_back(&cluster, node, Drive::restore, &backup));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(60)).await;
+        execute(&cluster, "since", DiskCommand::Create { size: SIZE }).await;
+        for node in 0..2 {
+            put_back(&cluster, node, Drive::restore, &tuesday);
+            cluster.start(node);
+        }
+        for _ in 0..2 {
+            cluster.sleep(secs(60)).await;
+            assert!(first_block(&cluster, 4).await.is_none(), "a write that no backup has is back");
+            assert_eq!(sides(&cluster, 4).await, Some([names(&cluster, &[0, 1]), names(&cluster, &[3, 4])]));
+            cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+            cluster.nodes().for_each(|node| cluster.start(node));
+        }
+        cluster.sleep(secs(30)).await;
+        go_on(&cluster).await;
+    });
+}
+
+/// The days of the slots that can be read.
+async fn days(cluster: &Cluster) -> Vec<u64> {
+    let guest = cluster.server(4).open("disk").await.expect("the disk is still stopped");
+    let reads = futures::future::join_all((0..SLOTS).map(|slot| guest.read(slot * SLOT, BLOCK))).await;
+    let day_of = |bytes: &[u8]| [MONDAY, TUESDAY].into_iter().find(|&day| bytes == block(day)).unwrap();
+    let mut days: Vec<_> = reads.iter().flatten().map(|bytes| day_of(bytes)).collect();
+    days.dedup();
+    days
+}
+
+#[test]
+fn later_folders_bring_nothing_back_to_a_disk_that_a_restore_left_stranded() {
+    complete_a_stranded_log(async |cluster| {
+        expect_no_choice(cluster, 4).await;
+        keep(cluster, &[3, 4]).await;
+        assert_eq!(days(cluster).await, [MONDAY]);
+    });
+}
+
+/// The same bits, but here nothing was restored: three hosts started on old folders by mistake.
+#[test]
+fn folders_that_are_back_after_older_ones_stood_in_are_taken_up_on_an_operators_word() {
+    complete_a_stranded_log(async |cluster| {
+        let bystander = ClusterCommand::KeepHistory { nodes: names(cluster, &[2]) };
+        let outcome = cluster.server(4).administer(bystander).await;
+        assert!(matches!(outcome, Some(Err(Error::Refused(Refusal::Unsafe { .. })))), "{outcome:?}");
+        keep(cluster, &[0, 1]).await;
+        assert_eq!(days(cluster).await, [TUESDAY]);
+    });
+}
