@@ -5,6 +5,7 @@
 #![allow(async_fn_in_trait, reason = "the futures never leave their thread")]
 
 mod control;
+mod diff;
 mod drives;
 mod names;
 mod reports;
@@ -14,6 +15,7 @@ mod url;
 mod volume;
 
 pub use control::{CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
+pub use diff::{ChangedRange, DiffPage};
 pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;

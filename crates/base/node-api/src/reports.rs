@@ -44,6 +44,8 @@ pub struct DiskDetails {
     pub reservation: Option<ReservationInfo>,
     pub snapshots: u64,
     pub limits: Limits,
+    /// What its next reservation gets, unless that says otherwise.
+    pub outage: crate::OutagePolicy,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -53,6 +55,8 @@ pub struct SnapshotInfo {
     /// Seconds since 1970.
     pub created: u64,
     pub clones: u64,
+    /// Tells it from any other snapshot that has had its name. It means nothing in another cluster.
+    pub content_id: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{Error, OutagePolicy, RelayFault};
+use crate::{DiffPage, Error, OutagePolicy, Refusal, RelayFault};
 
 /// Disk sizes are multiples of this. Requests may have any alignment.
 pub const SECTOR_SIZE: u64 = 512;
@@ -110,6 +110,14 @@ pub trait Volume: 'static {
     }
     /// Describes at least one byte, and at most `length`, from `offset` on.
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError>;
+    /// Chooses the snapshot of the same disk that [`changes`](Self::changes) compares this one with, or else an empty disk.
+    async fn compare_with(&self, _old: Option<&str>) -> Result<(), Error> {
+        Err(Refusal::NoSuchSnapshot.into())
+    }
+    /// Describes at least one byte, and at most `length`, from `offset` on. It needs a [comparison](Self::compare_with).
+    async fn changes(&self, _offset: u64, _length: u64) -> Result<DiffPage, IoError> {
+        Err(IoError::OutOfRange)
+    }
 }
 
 /// A process that serves one vhost-user device, and outlives its connections to the node.
@@ -130,6 +138,10 @@ pub trait Exports: 'static {
 
     /// Looks without attaching.
     async fn describe(&self, export: &str) -> Result<VolumeInfo, Error>;
+    /// The snapshots that the export can be [compared with](Volume::compare_with). Only a snapshot's URL has any.
+    async fn comparable_snapshots(&self, _export: &str) -> Result<Vec<String>, Error> {
+        Ok(Vec::new())
+    }
     /// A reserved export has one volume at a node. Until that is dropped, another is refused as in use.
     async fn open(&self, export: &str) -> Result<Self::Volume, Error>;
     /// Like `open`. The log names each part's latest relay, which a new one becomes. An earlier one is refused for ever.

@@ -162,6 +162,7 @@ impl Holder {
         peers.serve(&holder, Self::outrun);
         peers.serve(&holder, Self::missed);
         peers.serve(&holder, Self::unwritten);
+        peers.serve(&holder, Self::unchanged);
         peers.serve(&holder, Self::compare);
         peers.serve(&holder, Self::consider_offer);
         holder

@@ -242,6 +242,14 @@ call!(Missed -> Option<Vec<BlockMask>>, Lane::Repair);
 pub(crate) struct Unwritten(pub Wanted);
 call!(Unwritten -> Option<(Position, BlockMask)>, Lane::for_holder(0));
 
+/// Asks which of these blocks were last written at or before `since`. Only a copy that knows of them all answers.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Unchanged {
+    pub wanted: Wanted,
+    pub since: Position,
+}
+call!(Unchanged -> Option<BlockMask>, Lane::Repair);
+
 /// Asks for the coverage of each of a node's copies of an object. Full drives can leave it with several.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListPieces(pub ObjectId);

@@ -12,7 +12,7 @@ use kelpie_types::{BlockMask, COPIES, Coverage, DiskId, NodeId, ObjectId, Positi
 
 use crate::messages::{
     Doubt, FindDamage, Free, Garbage, Inspect, Inspected, ListPieces, ListSlot, Merge, Missed, NotStored,
-    Outrun, ProbeStore, Read, Stage, Unwritten,
+    Outrun, ProbeStore, Read, Stage, Unchanged, Unwritten,
 };
 use crate::recovery::Cause;
 use crate::{Holder, STAGING_NODES};
@@ -163,6 +163,11 @@ impl Holder {
         Unwritten(wanted): Unwritten,
     ) -> Option<(Position, BlockMask)> {
         self.store.unwritten(wanted.object, wanted.version, &wanted.blocks).await.ok()
+    }
+
+    pub(crate) async fn unchanged(self: Rc<Self>, _: NodeId, request: Unchanged) -> Option<BlockMask> {
+        let Unchanged { wanted, since } = request;
+        self.store.unchanged(wanted.object, since, wanted.version, &wanted.blocks).await.ok()
     }
 
     pub(crate) async fn list_pieces(self: Rc<Self>, _: NodeId, request: ListPieces) -> Vec<Coverage> {

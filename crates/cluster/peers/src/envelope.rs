@@ -53,6 +53,7 @@ pub enum Kind {
     Dispute = 49,
     LacksBlocks = 90,
     ListPieces = 95,
+    Unchanged = 141,
 
     Catalog = 50,
     Disk = 51,

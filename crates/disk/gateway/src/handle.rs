@@ -1,6 +1,6 @@
 //! What a front end holds: any kind of open export, with its refusals, failures and slow requests logged.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,11 +8,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Instant, Wait};
 use kelpie_node_api::{
-    Error, Extent, IoError, OutagePolicy, Refusal, Relay, ReservedExport, Volume, VolumeInfo,
+    DiffPage, Error, Extent, IoError, OutagePolicy, Refusal, Relay, ReservedExport, Volume, VolumeInfo,
 };
 use kelpie_types::DiskId;
 
 use crate::Gateway;
+use crate::diff::Comparison;
 use crate::disk::{Client, Connection};
 use crate::image::BLOCK;
 use crate::url::{Target, Url, ended_if_gone};
@@ -27,7 +28,8 @@ pub struct Handle {
     name: String,
     export: Export,
     /// Holding it keeps it from lapsing.
-    _url: Option<Rc<Url>>,
+    url: Option<Rc<Url>>,
+    comparison: RefCell<Option<Rc<Comparison>>>,
     /// How long the next request has waited in the front end.
     queued: Cell<Duration>,
 }
@@ -64,7 +66,7 @@ impl Gateway {
             .map_err(ended_if_gone)
             .inspect_err(|error| self.log_refusal(url.disk, &url.name, error))?;
         let handle = self.handle(url.disk, &url.name, Export::Named(volume));
-        Ok(Handle { _url: Some(url), ..handle })
+        Ok(Handle { url: Some(url), ..handle })
     }
 
     async fn attach_by_url(self: &Rc<Self>, url: &Url, deadline: Instant) -> Result<Client, Error> {
@@ -107,7 +109,15 @@ impl Gateway {
     }
 
     fn handle(self: &Rc<Self>, disk: DiskId, name: &str, export: Export) -> Handle {
-        Handle { gateway: self.clone(), disk, name: name.into(), export, _url: None, queued: Cell::default() }
+        Handle {
+            gateway: self.clone(),
+            disk,
+            name: name.into(),
+            export,
+            url: None,
+            comparison: RefCell::default(),
+            queued: Cell::default(),
+        }
     }
 
     fn log_refusal(&self, id: DiskId, disk: &str, cause: &Error) {
@@ -228,5 +238,17 @@ impl Volume for Handle {
 
     async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {
         self.report("extents", with_volume!(self, |volume| volume.extents(offset, length).await))
+    }
+
+    async fn compare_with(&self, old: Option<&str>) -> Result<(), Error> {
+        let url = self.url.as_ref().ok_or(Refusal::NoSuchSnapshot)?;
+        let comparison = Box::pin(Comparison::new(&self.gateway, url, old)).await?;
+        self.comparison.replace(Some(Rc::new(comparison)));
+        Ok(())
+    }
+
+    async fn changes(&self, offset: u64, length: u64) -> Result<DiffPage, IoError> {
+        let comparison = self.comparison.borrow().clone().ok_or(IoError::OutOfRange)?;
+        Box::pin(comparison.page(&self.gateway, offset, length)).await
     }
 }

@@ -7,6 +7,7 @@ mod admission;
 mod audit;
 mod budget;
 mod cache;
+mod diff;
 mod dirty;
 mod disk;
 mod events;

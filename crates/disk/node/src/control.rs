@@ -164,6 +164,7 @@ impl Control for Node {
                 reservation: meta.reservation_info(),
                 snapshots: meta.visible_snapshots().count() as u64,
                 limits: meta.limits,
+                outage: meta.reservation_info().map_or(meta.guests.outage.into(), |held| held.outage),
             });
         }
     }
@@ -177,6 +178,7 @@ impl Control for Node {
             size: snapshot.size,
             created: snapshot.created,
             clones: snapshot.holds.len() as u64,
+            content_id: snapshot.content_id(),
         };
         Ok(meta.visible_snapshots().map(describe).collect())
     }
@@ -241,6 +243,10 @@ impl Exports for Node {
             return self.gateway.describe_reserved(parse_reserved(export)?, self.deadline()).await;
         }
         Err(Refusal::BareName.into())
+    }
+
+    async fn comparable_snapshots(&self, export: &str) -> Result<Vec<String>, Error> {
+        if is_url(export) { self.snapshots_beside_url(export).await } else { Ok(Vec::new()) }
     }
 
     async fn open(&self, export: &str) -> Result<Handle, Error> {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kelpie_env::Instant;
-use kelpie_gateway::{Handle, Url};
+use kelpie_gateway::{Handle, Settle, Url};
 use kelpie_node_api::{
     DiskUrl, Error, PATIENCE, Refusal, Token, UrlTemplate, VolumeInfo, check_export_name, parse_url_export,
 };
@@ -145,6 +145,19 @@ impl Node {
         let (token, url) = self.urls.find(export, self.rt().now())?;
         let described = self.gateway.describe_url(&url, self.deadline()).await;
         described.inspect_err(|error| self.urls.forget_if_ended(token, error))
+    }
+
+    /// If the URL is a snapshot's, the names of all the snapshots of that disk.
+    pub(crate) async fn snapshots_beside_url(&self, export: &str) -> Result<Vec<String>, Error> {
+        let (_, url) = self.urls.find(export, self.rt().now())?;
+        if !url.is_for_snapshot() {
+            return Ok(Vec::new());
+        }
+        let meta = self.gateway.describe(url.disk, Settle::No, self.deadline()).await?.meta;
+        if !meta.visible_snapshots().any(|it| Some(it.id()) == url.snapshot_id()) {
+            return Err(Refusal::UrlEnded.into());
+        }
+        Ok(meta.visible_snapshots().map(|it| it.name.to_string()).collect())
     }
 
     pub(crate) async fn open_url(&self, export: &str) -> Result<Handle, Error> {

@@ -10,13 +10,17 @@ use kelpie_nbd_wire::handshake::{
 };
 use kelpie_node_api::{
     BLOCK_SIZE, Error, Exports, REQUEST_SIZE_MAX, Refusal, SECTOR_SIZE, Volume, VolumeInfo, is_reserved,
+    is_url,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
 use crate::Hangup;
+use crate::block_status::{
+    ALLOCATION_CONTEXT, ALLOCATION_CONTEXT_ID, BITMAP_CONTEXT_ID, BITMAP_CONTEXT_PREFIX, Contexts,
+};
 use crate::lookups::{Lookups, abandonment};
-use crate::option::{ALLOCATION_CONTEXT, ALLOCATION_CONTEXT_ID, ClientOption};
+use crate::option::{ClientOption, ContextQueries};
 use crate::request::Agreement;
 use crate::socket::Socket;
 
@@ -71,6 +75,14 @@ pub enum Scope<'a> {
     Sole(&'a SoleExport<'a>),
 }
 
+/// The metadata contexts that were selected. They count only if this export is the one that is opened.
+struct Selection {
+    export: String,
+    allocation: bool,
+    /// The snapshot to compare with.
+    bitmap: Option<String>,
+}
+
 pub struct Handshake<'a, E> {
     pub patience: Patience,
     exports: &'a E,
@@ -79,8 +91,7 @@ pub struct Handshake<'a, E> {
     socket: Socket,
     no_zeroes: bool,
     structured: bool,
-    /// The export for which `base:allocation` was selected.
-    allocation: Option<String>,
+    selection: Option<Selection>,
     /// The option being answered, and the replies to it so far.
     code: u32,
     replies: Vec<u8>,
@@ -104,7 +115,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
             socket,
             no_zeroes: false,
             structured: false,
-            allocation: None,
+            selection: None,
             code: 0,
             replies,
         }
@@ -123,7 +134,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         encryption: Encryption,
     ) -> Result<Outcome<E::Volume>, Hangup> {
-        (self.structured, self.allocation) = (false, None);
+        (self.structured, self.selection) = (false, None);
         loop {
             let data = self.receive(stream).await?;
             let option = ClientOption::parse(self.code, &data);
@@ -176,7 +187,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
     ) -> Result<Option<Outcome<E::Volume>>, Hangup> {
         if self.code == SET_META_CONTEXT {
             // It replaces the selection even if it fails.
-            self.allocation = None;
+            self.selection = None;
         }
         match option {
             ClientOption::Abort => {
@@ -208,9 +219,7 @@ impl<'a, E: Exports> Handshake<'a, E> {
                 self.structured = true;
                 self.reply(Reply::Ack, &[]);
             }
-            ClientOption::MetaContext { export, allocation, set } => {
-                self.meta_context(export, allocation, set)
-            }
+            ClientOption::MetaContext(queries) => self.meta_context(queries).await,
             ClientOption::Info(name) => {
                 let found = self.look_up(async || self.exports.describe(self.resolve(name)?).await);
                 match found.await {
@@ -259,12 +268,22 @@ impl<'a, E: Exports> Handshake<'a, E> {
 
     async fn open(&self, name: &str) -> Result<(VolumeInfo, Outcome<E::Volume>), Error> {
         let export = self.resolve(name)?;
-        let volume = self.look_up(async || self.exports.open(export).await).await?;
+        let selection = self.selection.as_ref().filter(|it| it.export == name);
+        let bitmap = selection.and_then(|it| it.bitmap.as_deref());
+        let open = async || {
+            let volume = self.exports.open(export).await?;
+            if bitmap.is_some() {
+                volume.compare_with(bitmap).await?;
+            }
+            Ok(volume)
+        };
+        let volume = self.look_up(open).await?;
         if let Scope::Sole(sole) = self.scope {
             sole.was_opened.set(true);
         }
-        let allocation = self.allocation.as_deref() == Some(name);
-        let agreement = Agreement { structured: self.structured, allocation, relay_size: None };
+        let contexts =
+            Contexts { allocation: selection.is_some_and(|it| it.allocation), bitmap: bitmap.is_some() };
+        let agreement = Agreement { structured: self.structured, contexts, relay_size: None };
         Ok((volume.info(), Outcome::Open { volume, export: export.to_owned(), agreement }))
     }
 
@@ -276,18 +295,42 @@ impl<'a, E: Exports> Handshake<'a, E> {
         self.reply(Reply::Ack, &[]);
     }
 
-    fn meta_context(&mut self, export: &str, allocation: bool, set: bool) {
-        if set && !self.structured {
+    async fn meta_context(&mut self, queries: ContextQueries<'_>) {
+        if queries.set && !self.structured {
             return self.reply(Reply::Invalid, b"ask for structured replies first");
         }
-        if set {
-            self.allocation = allocation.then(|| export.to_owned());
+        let mut bitmaps = match self.find_bitmaps(&queries).await {
+            Ok(bitmaps) => bitmaps,
+            Err(error) => return self.refuse(&error),
+        };
+        let allocation = queries.has_allocation();
+        if queries.set {
+            // A volume is compared with one snapshot at a time. The reply tells the client which it has got.
+            bitmaps.truncate(1);
+            let bitmap = bitmaps.first().cloned();
+            self.selection = Some(Selection { export: queries.export.to_owned(), allocation, bitmap });
         }
-        if allocation {
-            let id = if set { ALLOCATION_CONTEXT_ID } else { 0 };
-            self.reply(Reply::MetaContext, &[&id.to_be_bytes(), ALLOCATION_CONTEXT.as_bytes()].concat());
+        let allocation = allocation.then(|| (ALLOCATION_CONTEXT_ID, ALLOCATION_CONTEXT.to_owned()));
+        let bitmaps =
+            bitmaps.iter().map(|name| (BITMAP_CONTEXT_ID, format!("{BITMAP_CONTEXT_PREFIX}{name}")));
+        for (id, name) in allocation.into_iter().chain(bitmaps) {
+            let id = if queries.set { id } else { 0 };
+            self.reply(Reply::MetaContext, &[&id.to_be_bytes(), name.as_bytes()].concat());
         }
         self.reply(Reply::Ack, &[]);
+    }
+
+    /// The snapshots that the queries match. A VM has none, and never waits for the cluster here.
+    async fn find_bitmaps(&self, queries: &ContextQueries<'_>) -> Result<Vec<String>, Error> {
+        let (named, wants_all) = (queries.bitmaps(), queries.has_all_bitmaps());
+        let is_tool = matches!(self.scope, Scope::Any) && is_url(queries.export);
+        if !is_tool || (named.is_empty() && !wants_all) {
+            return Ok(Vec::new());
+        }
+        let mut found =
+            self.look_up(async || self.exports.comparable_snapshots(queries.export).await).await?;
+        found.retain(|name| wants_all || named.contains(name.as_str()));
+        Ok(found)
     }
 
     fn describe(&mut self, export: &str, info: VolumeInfo) {

@@ -12,9 +12,10 @@ use tokio::io::AsyncRead;
 
 use crate::Hangup;
 use crate::backlog::Refusal;
+use crate::block_status::EXTENTS_SIZE_MAX;
 use crate::gate::Arrival;
 use crate::inbox::Inbox;
-use crate::piece::{EXTENTS_SIZE_MAX, OVERHEAD, Piece, Verdict};
+use crate::piece::{OVERHEAD, Piece, Verdict};
 use crate::request::{Agreement, Failure, is_oversized};
 
 const PIECE_SIZE_MAX: usize = 1 << 20;

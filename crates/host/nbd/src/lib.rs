@@ -7,6 +7,7 @@
 //! simple reply that outgrows memory. `overtaking` says what the gate holds back.
 
 mod backlog;
+mod block_status;
 mod gate;
 mod handshake;
 mod inbox;

@@ -1,10 +1,11 @@
 //! Parses the options that a client sends during the handshake.
 
+use std::collections::BTreeSet;
+
 use bytes::Buf;
 use kelpie_nbd_wire::handshake::option::*;
 
-pub const ALLOCATION_CONTEXT: &str = "base:allocation";
-pub const ALLOCATION_CONTEXT_ID: u32 = 1;
+use crate::block_status::{ALLOCATION_CONTEXT, BITMAP_CONTEXT_PREFIX};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum ClientOption<'a> {
@@ -15,14 +16,37 @@ pub enum ClientOption<'a> {
     Info(&'a str),
     Go(&'a str),
     StructuredReply,
-    /// Whether `base:allocation` was asked about, and whether to select it or only list it.
-    MetaContext {
-        export: &'a str,
-        allocation: bool,
-        set: bool,
-    },
+    MetaContext(ContextQueries<'a>),
     Unsupported,
     Malformed,
+}
+
+/// The metadata contexts that a client asks about.
+#[derive(Debug, PartialEq, Eq)]
+pub struct ContextQueries<'a> {
+    pub export: &'a str,
+    queries: Vec<&'a str>,
+    /// Whether to select them, or only list them.
+    pub set: bool,
+}
+
+impl ContextQueries<'_> {
+    pub fn has_allocation(&self) -> bool {
+        self.queries.contains(&ALLOCATION_CONTEXT) || self.lists_all_of("base:")
+    }
+
+    pub fn has_all_bitmaps(&self) -> bool {
+        self.lists_all_of("qemu:") || self.lists_all_of(BITMAP_CONTEXT_PREFIX)
+    }
+
+    /// The snapshots whose bitmaps are asked for by name.
+    pub fn bitmaps(&self) -> BTreeSet<&str> {
+        self.queries.iter().filter_map(|query| query.strip_prefix(BITMAP_CONTEXT_PREFIX)).collect()
+    }
+
+    fn lists_all_of(&self, prefix: &str) -> bool {
+        !self.set && (self.queries.is_empty() || self.queries.contains(&prefix))
+    }
 }
 
 impl<'a> ClientOption<'a> {
@@ -51,13 +75,9 @@ impl<'a> ClientOption<'a> {
             LIST_META_CONTEXT | SET_META_CONTEXT => {
                 let set = code == SET_META_CONTEXT;
                 let export = take_string(data)?;
-                let queries = data.try_get_u32().ok()?;
-                let mut allocation = queries == 0 && !set;
-                for _ in 0..queries {
-                    let query = take_string(data)?;
-                    allocation |= query == ALLOCATION_CONTEXT || (query == "base:" && !set);
-                }
-                Self::MetaContext { export, allocation, set }
+                let count = data.try_get_u32().ok()?;
+                let queries = (0..count).map(|_| take_string(data)).collect::<Option<_>>()?;
+                Self::MetaContext(ContextQueries { export, queries, set })
             }
             _ => Self::Unsupported,
         })

@@ -19,7 +19,6 @@ use kelpie_node_api::IoError;
 use tokio::io::AsyncWrite;
 
 use crate::Hangup;
-use crate::option::ALLOCATION_CONTEXT_ID;
 use crate::piece::{Finished, OVERHEAD, Piece};
 use crate::request::{Agreement, Failure};
 
@@ -121,7 +120,15 @@ impl Outbox {
                     self.push_failure(&request, failure);
                 }
             }
-            None => self.push_success_head(&piece, &data, last),
+            None if request.command == Command::BlockStatus => {
+                // Each context has a chunk. The last one's payload is left to go out as any reply's data does.
+                for chunk in data.drain(..data.len() - 1) {
+                    self.push_chunk_head(&request, CHUNK_BLOCK_STATUS, false, &[], chunk.len());
+                    self.parts.push_back(Part::Data(chunk));
+                }
+                self.push_chunk_head(&request, CHUNK_BLOCK_STATUS, true, &[], data[0].len());
+            }
+            None => self.push_success_head(&piece, last),
         }
         let kept = if data.is_empty() { OVERHEAD } else { piece.cost };
         account.give_back(piece.cost - kept);
@@ -169,7 +176,7 @@ impl Outbox {
         size_of_val(&SIMPLE_REPLY_MAGIC) - self.early_bytes
     }
 
-    fn push_success_head(&mut self, piece: &Piece, data: &[Bytes], last: bool) {
+    fn push_success_head(&mut self, piece: &Piece, last: bool) {
         let request = &piece.request;
         let offset = piece.offset.to_be_bytes();
         match request.command {
@@ -181,10 +188,6 @@ impl Outbox {
                 self.push_chunk_head(request, CHUNK_DATA, last, &offset, request.length as usize);
             }
             Command::Read => self.push_simple(request, 0),
-            Command::BlockStatus => {
-                let context = ALLOCATION_CONTEXT_ID.to_be_bytes();
-                self.push_chunk_head(request, CHUNK_BLOCK_STATUS, true, &context, data[0].len());
-            }
             _ if last && self.early_bytes > 0 && self.agreement.structured => {
                 self.push_chunk_head(request, CHUNK_NONE, true, &[], 0);
             }

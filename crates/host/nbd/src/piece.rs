@@ -4,21 +4,19 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use kelpie_event_loop::Outage;
-use kelpie_nbd_wire::transmission::flag::{FUA, ONE_EXTENT};
+use kelpie_nbd_wire::transmission::flag::FUA;
 use kelpie_nbd_wire::transmission::{Command, Request};
-use kelpie_node_api::{BLOCK_SIZE, Extent, IoError, OutagePolicy, Volume};
+use kelpie_node_api::{BLOCK_SIZE, IoError, OutagePolicy, Volume};
 use tokio::time::Instant;
 
+use crate::block_status::Contexts;
 use crate::long_read::{ReadSpools, SpooledRead};
 use crate::request::Failure;
 
 /// Stands for a piece's bookkeeping, here and in the volume.
 pub const OVERHEAD: usize = 1024;
-/// The most bytes of extents in one reply. The client asks again for the rest.
-pub const EXTENTS_SIZE_MAX: usize = 8 << 10;
-const EXTENT_SIZE: usize = 8;
 
 /// The first failure among a request's pieces. Whoever holds the last reference sends the verdict.
 pub type Verdict = Rc<Cell<Option<Failure>>>;
@@ -46,6 +44,7 @@ pub struct Finished {
 /// What the pieces of one connection have in common.
 pub struct Workshop<V> {
     pub volume: V,
+    pub contexts: Contexts,
     pub outage: Outage<IoError>,
     /// Pieces that have been let through, but have yet to take their first step and so their place in the volume.
     pub unbegun: Cell<usize>,
@@ -133,7 +132,7 @@ impl Piece {
             // Neither need wait, if the blocks are cached and the spool is quick.
             kelpie_event_loop::yield_now().await;
         }
-        let own = self.execute(&workshop.volume, Ok(Bytes::new())).await?;
+        let own = self.execute(workshop, Ok(Bytes::new())).await?;
         workshop.spooled.replace(spooled);
         Ok(own)
     }
@@ -143,10 +142,10 @@ impl Piece {
         workshop: &Workshop<impl Volume>,
         input: Result<Bytes, Failure>,
     ) -> Result<Vec<Bytes>, Failure> {
-        let Workshop { volume, outage, .. } = workshop;
+        let outage = &workshop.outage;
         let result = match self.spools(workshop).filter(|_| input.is_ok()) {
             Some(spools) => Box::pin(self.read_whole(workshop, spools)).await,
-            None => self.execute(volume, input).await,
+            None => self.execute(workshop, input).await,
         };
         match result {
             Ok(_) => outage.note_success(),
@@ -158,7 +157,7 @@ impl Piece {
 
     async fn execute(
         &self,
-        volume: &impl Volume,
+        Workshop { volume, contexts, .. }: &Workshop<impl Volume>,
         input: Result<Bytes, Failure>,
     ) -> Result<Vec<Bytes>, Failure> {
         let payload = input?;
@@ -176,11 +175,7 @@ impl Piece {
                 );
                 return Ok(parts);
             }
-            Command::BlockStatus => {
-                let extents = volume.extents(*offset, request.length.into()).await?;
-                let count_max = if request.has(ONE_EXTENT) { 1 } else { EXTENTS_SIZE_MAX / EXTENT_SIZE };
-                return Ok(vec![encode_extents(&extents, count_max)]);
-            }
+            Command::BlockStatus => return Ok(contexts.describe(volume, request).await?),
             Command::Write => volume.write(*offset, payload, request.has(FUA)).await?,
             Command::Trim | Command::WriteZeroes => {
                 volume.zero(*offset, request.length.into(), request.has(FUA)).await?
@@ -192,16 +187,4 @@ impl Piece {
         }
         Ok(Vec::new())
     }
-}
-
-fn encode_extents(extents: &[Extent], count_max: usize) -> Bytes {
-    const HOLE_OF_ZEROS: u32 = 0b11;
-
-    let mut out = Vec::new();
-    for run in extents.chunk_by(|one, next| one.hole == next.hole).take(count_max) {
-        let length: u64 = run.iter().map(|extent| extent.length).sum();
-        out.put_u32(length.try_into().expect("extents stay within the request"));
-        out.put_u32(if run[0].hole { HOLE_OF_ZEROS } else { 0 });
-    }
-    out.into()
 }

@@ -5,6 +5,8 @@ use kelpie_nbd_wire::transmission::flag::{DONT_FRAGMENT, FAST_ZERO, FUA, NO_HOLE
 use kelpie_nbd_wire::transmission::{Command, Request};
 use kelpie_node_api::{IoError, REQUEST_SIZE_MAX, VolumeInfo};
 
+use crate::block_status::Contexts;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     #[error("{0}")]
@@ -32,8 +34,7 @@ impl Failure {
 pub struct Agreement {
     /// Replies may come in chunks.
     pub structured: bool,
-    /// The client may ask where the holes are.
-    pub allocation: bool,
+    pub contexts: Contexts,
     /// Set for a vhost-user relay, to the size that it was told. It hears of any change by connecting again.
     /// So its connection ends when the disk has grown, and where another's request would be refused as fenced.
     pub relay_size: Option<u64>,
@@ -49,7 +50,7 @@ impl Agreement {
     pub fn check(self, request: &Request, info: VolumeInfo) -> Result<(), Failure> {
         let own_flags = match request.command {
             Command::Unknown => return Err(Failure::Invalid("unknown command")),
-            Command::BlockStatus if !self.allocation => {
+            Command::BlockStatus if self.contexts.count() == 0 => {
                 return Err(Failure::Invalid("no metadata context was selected"));
             }
             Command::BlockStatus => ONE_EXTENT,

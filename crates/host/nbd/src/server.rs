@@ -179,7 +179,8 @@ impl<E: Exports> Server<E> {
     ) {
         let serving = async {
             let (seat, dismissal) = self.admit().ok_or(Hangup::NoRoom)?;
-            let agreement = Agreement { structured: false, allocation: false, relay_size: Some(size_told) };
+            let agreement =
+                Agreement { structured: false, contexts: Default::default(), relay_size: Some(size_told) };
             let opened = Outcome::Open { volume, export, agreement };
             self.proceed(stream, Socket::Unix(evidence), opened, seat, dismissal).await
         };

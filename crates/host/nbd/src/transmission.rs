@@ -54,6 +54,7 @@ pub async fn transmit(
 ) -> Result<(), Hangup> {
     let workshop = Workshop {
         volume,
+        contexts: agreement.contexts,
         outage: Outage::new(PATIENCE, IoError::TimedOut),
         unbegun: 0.into(),
         read_spools: (!agreement.structured).then_some(read_spools),

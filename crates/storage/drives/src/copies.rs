@@ -82,6 +82,16 @@ impl Drives {
         self.read_best(object, async |store| store.missed(object, pins, counts_gone).await).await
     }
 
+    pub async fn unchanged(
+        &self,
+        object: ObjectId,
+        since: Position,
+        version: Position,
+        blocks: &BlockMask,
+    ) -> Result<BlockMask, ReadError> {
+        self.read_best(object, async |store| store.unchanged(object, since, version, blocks).await).await
+    }
+
     pub async fn unwritten(
         &self,
         object: ObjectId,

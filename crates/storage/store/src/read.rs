@@ -135,6 +135,24 @@ impl Store {
         Ok((since, unwritten))
     }
 
+    /// Those of `blocks` that a read at `version` would take from a write at or before `since`. They are the same at both.
+    pub async fn unchanged(
+        &self,
+        object: ObjectId,
+        since: Position,
+        version: Position,
+        blocks: &BlockMask,
+    ) -> Result<BlockMask, ReadError> {
+        let (info, map) = self.copy(object, &map::whole).await?;
+        let (unbroken_since, mut unchanged) = (info.coverage.unbroken_since(version), BlockMask::default());
+        for index in blocks.iter() {
+            if rules::served(map.versions(index), unbroken_since, version)?.position <= since {
+                unchanged.insert(index..index + 1);
+            }
+        }
+        Ok(unchanged)
+    }
+
     /// The blocks from `from` on, in order of index and position, but for those that `except` accounts for.
     /// It gives at least one, and otherwise stays within `bytes_max`.
     pub async fn export(

@@ -80,6 +80,7 @@ impl Control for Pretend {
                 reservation: None,
                 snapshots: disk.snapshots.len() as u64,
                 limits: disk.limits,
+                outage: Default::default(),
             }
         })
     }
@@ -89,7 +90,13 @@ impl Control for Pretend {
             let size = disk.summary.size;
             disk.snapshots
                 .iter()
-                .map(|name| SnapshotInfo { name: name.clone(), size, created: 0, clones: 0 })
+                .map(|name| SnapshotInfo {
+                    name: name.clone(),
+                    size,
+                    created: 0,
+                    clones: 0,
+                    content_id: name.clone(),
+                })
                 .collect()
         })
     }

@@ -11,6 +11,7 @@ mod reader;
 mod stage;
 mod staged;
 mod together;
+mod unchanged;
 mod write_back;
 
 use std::collections::BTreeMap;

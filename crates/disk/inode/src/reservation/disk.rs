@@ -11,7 +11,7 @@ use crate::{Meta, Verdict};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Guests {
     /// That of its last reservation.
-    outage: Outage,
+    pub outage: Outage,
     /// The mark that the attachment's writes leave, if a relay has given one.
     pub writer: Option<u64>,
     /// That of the last change. `None` if there has been none since the disk was made or upgraded.

@@ -1,5 +1,6 @@
 //! A client of the API: one method for each call, and errors that say whether anything may have changed.
 
+mod diff;
 mod exchange;
 mod session;
 

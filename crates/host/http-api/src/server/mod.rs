@@ -1,6 +1,7 @@
 //! The server's thread, and its bounded set of connections.
 
 mod dashboard;
+mod diff;
 mod guard;
 mod link;
 mod metrics;

@@ -20,7 +20,7 @@ use utoipa::{IntoParams, OpenApi};
 use super::guard::{self, Guard};
 use super::link::Link;
 use super::strict::{self, Body, Operations, Query};
-use super::{dashboard, metrics, session};
+use super::{dashboard, diff, metrics, session};
 use crate::bodies::{Execute, Reserve};
 use crate::fault::Failure;
 use crate::{About, Fault, Key, LossPreview};
@@ -34,7 +34,7 @@ type Answer<T> = Result<Json<T>, Fault>;
     security(("signature" = [])),
     paths(
         nonce, about, counters, status, administer, stakes, loss_preview, note_loss_preview,
-        drives, change_drive, check_leaks, disks, disk, snapshots, locate,
+        drives, change_drive, check_leaks, disks, disk, snapshots, diff::diff, locate,
         url, ticket, execute, reserve, check_disk, session::open, metrics::scrape
     )
 )]
@@ -73,6 +73,7 @@ pub(super) fn router<N: Control>(link: Arc<Link<N>>, key: Key) -> Router {
         .route("/v1/disks", get(disks::<N>))
         .route("/v1/disks/{name}", get(disk::<N>))
         .route("/v1/disks/{name}/snapshots", get(snapshots::<N>))
+        .route("/v1/disks/{name}/diff", get(diff::diff::<N>))
         .route("/v1/disks/{name}/location", get(locate::<N>))
         .route("/v1/disks/{name}/url", post(url::<N>))
         .route("/v1/disks/{name}/ticket", post(ticket::<N>))

@@ -4,9 +4,9 @@ use std::fmt;
 use std::str::FromStr;
 
 use kelpie_http_api::Client;
-use kelpie_node_api::{DiskCommand, Refusal, SnapshotInfo, check_name};
+use kelpie_node_api::{ChangedRange, DiskCommand, Refusal, SnapshotInfo, check_name};
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::output::{Output, headed};
 use crate::units::{Size, date};
 
@@ -55,6 +55,13 @@ pub enum Command {
     /// List a disk's snapshots, oldest first
     #[command(visible_alias = "ls")]
     List { name: String },
+    /// List the ranges that have changed between two snapshots of a disk
+    Diff {
+        #[arg(value_name = "NAME@OLD")]
+        old: SnapshotName,
+        #[arg(value_name = "NAME@NEW")]
+        new: SnapshotName,
+    },
     /// Delete a snapshot; its clones are unharmed
     #[command(visible_alias = "rm")]
     Delete {
@@ -76,6 +83,13 @@ impl Command {
                 output.done(format!("Created {name}."))
             }
             Self::List { name } => output.show(&client.snapshots(&name).await?, |all| list(&name, all)),
+            Self::Diff { old, new } if old.disk != new.disk => {
+                Err(Error::Usage(format!("{old} and {new} are not snapshots of the same disk")))
+            }
+            Self::Diff { old, new } => {
+                let diff = client.diff(&new.disk, Some(&old.snapshot), &new.snapshot).await?;
+                output.show(&diff.changes, |changes| list_changes(changes))
+            }
             Self::Delete { name } => {
                 name.change(client, |snapshot| DiskCommand::DeleteSnapshot { snapshot }).await?;
                 output.done(format!("Deleted {name}."))
@@ -86,6 +100,16 @@ impl Command {
             }
         }
     }
+}
+
+fn list_changes(changes: &[ChangedRange]) -> String {
+    if changes.is_empty() {
+        return "Nothing has changed.".into();
+    }
+    let row = |range: &ChangedRange| {
+        [range.offset.to_string(), range.length.to_string(), if range.zero { "zeros" } else { "data" }.into()]
+    };
+    headed(["OFFSET", "LENGTH", "NOW"], changes.iter().map(row))
 }
 
 fn list(disk: &str, snapshots: &[SnapshotInfo]) -> String {

@@ -34,6 +34,10 @@ impl Exports for Joining {
         self.joined().await?.describe(export).await
     }
 
+    async fn comparable_snapshots(&self, export: &str) -> Result<Vec<String>, Error> {
+        self.joined().await?.comparable_snapshots(export).await
+    }
+
     async fn open(&self, export: &str) -> Result<Handle, Error> {
         self.joined().await?.open(export).await
     }

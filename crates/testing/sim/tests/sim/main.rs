@@ -8,6 +8,7 @@ mod clocks;
 mod confirming;
 mod copies;
 mod costs;
+mod diffs;
 mod drives;
 mod emptied;
 mod eras;

@@ -1,0 +1,156 @@
+//! Listing what has changed between two snapshots of a disk, without reading their data.
+//!
+//! The inodes say which slots differ, and a holder of each says which blocks. A block is left out only on proof that it
+//! is the same write in both, so trouble can make a diff longer but never shorter.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kelpie_env::{Instant, yield_now};
+use kelpie_inode::{SlotDiff, Snapshot, Undecided, Unreadable, blocks_of_page, next_differences};
+use kelpie_node_api::{ChangedRange, DiffPage, Error, IoError, PATIENCE, Refusal};
+use kelpie_types::{DiskId, Slot};
+
+use crate::image::BLOCK;
+use crate::url::Target;
+use crate::{Gateway, Settle, Url};
+
+/// A look ends with the slot that brings it to this many ranges, or to this much time.
+const LOOK_RANGES_MAX: usize = 4096;
+const LOOK_TIME_MAX: Duration = Duration::from_secs(2);
+const SLOTS_AT_ONCE: usize = 8;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Two stored snapshots. They stay the same two, whatever becomes of their names.
+pub(crate) struct Comparison {
+    disk: DiskId,
+    /// `None` stands for an empty disk.
+    old: Option<Snapshot>,
+    new: Snapshot,
+    /// QEMU asks for one range at a time.
+    last_look: RefCell<Look>,
+}
+
+/// All the changes in some whole slots.
+#[derive(Default)]
+struct Look {
+    bytes: Range<u64>,
+    changes: Vec<ChangedRange>,
+}
+
+impl Comparison {
+    pub async fn new(gateway: &Gateway, url: &Url, old: Option<&str>) -> Result<Self, Error> {
+        let Target::Snapshot { name, id } = &url.target else { return Err(Refusal::NoSuchSnapshot.into()) };
+        let deadline = gateway.rt().now() + PATIENCE;
+        loop {
+            // Both come from one description, and so from one history of the disk.
+            let description = gateway.describe(url.disk, Settle::No, deadline).await?;
+            let find = |name: &str| description.meta.snapshot(name).cloned().ok_or(Refusal::NoSuchSnapshot);
+            let (old, new) = (old.map(find).transpose()?, find(name)?);
+            if new.id() != *id {
+                return Err(Refusal::NoSuchSnapshot.into());
+            }
+            let unstored = old.iter().chain([&new]).find(|it| it.position > description.settled);
+            match unstored {
+                Some(unstored) => drop(gateway.stored_snapshot(url.disk, &unstored.name, deadline).await?),
+                None => return Ok(Self { disk: url.disk, old, new, last_look: RefCell::default() }),
+            }
+        }
+    }
+
+    pub async fn page(&self, gateway: &Gateway, offset: u64, length: u64) -> Result<DiffPage, IoError> {
+        let end = offset.checked_add(length).filter(|&end| offset < end && end <= self.new.size);
+        let end = end.ok_or(IoError::OutOfRange)?;
+        if !self.last_look.borrow().bytes.contains(&offset) {
+            let look = gateway.rt().timeout(PATIENCE, self.look_until_readable(gateway, offset..end)).await;
+            self.last_look.replace(look.map_err(|_| IoError::TimedOut)??);
+        }
+        let look = self.last_look.borrow();
+        let end = end.min(look.bytes.end);
+        let clip = |range: &ChangedRange| {
+            let (from, to) = (range.offset.max(offset), range.end().min(end));
+            (from < to).then(|| ChangedRange { offset: from, length: to - from, zero: range.zero })
+        };
+        Ok(DiffPage {
+            changes: look.changes.iter().filter_map(clip).collect(),
+            end,
+            size: self.new.size,
+            old_id: self.old.as_ref().map(Snapshot::content_id),
+            new_id: self.new.content_id(),
+        })
+    }
+
+    async fn look_until_readable(&self, gateway: &Gateway, bytes: Range<u64>) -> Result<Look, IoError> {
+        loop {
+            match Box::pin(self.look(gateway, bytes.clone(), gateway.rt().now() + LOOK_TIME_MAX)).await {
+                Ok(look) => return Ok(look),
+                Err(_) if self.has_lost_a_snapshot(gateway).await => return Err(IoError::Fenced),
+                Err(_) => gateway.rt().sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// It covers at least the first of `bytes`.
+    async fn look(&self, gateway: &Gateway, bytes: Range<u64>, stop: Instant) -> Result<Look, Unreadable> {
+        let slot_at = |offset| Slot::of_block(offset / BLOCK);
+        let end_of = |slot: Slot| Slot(slot.0 + 1).block(0) * BLOCK;
+        let roots = [self.old.as_ref().and_then(|old| old.root), self.new.root];
+        let last = slot_at(bytes.end - 1);
+        let start = slot_at(bytes.start).block(0) * BLOCK;
+        let mut look = Look { bytes: start..start, changes: Vec::new() };
+        let is_enough = |look: &Look| look.changes.len() >= LOOK_RANGES_MAX || gateway.rt().now() >= stop;
+        while let Some((page, slots)) =
+            next_differences(gateway, roots, slot_at(look.bytes.end)..=last).await?
+        {
+            let mut slots = stream::iter(slots).map(|slot| changes_in(gateway, slot)).buffered(SLOTS_AT_ONCE);
+            while let Some((slot, changes)) = slots.next().await {
+                changes.into_iter().for_each(|range| range.append_to(&mut look.changes));
+                look.bytes.end = end_of(slot);
+                if is_enough(&look) {
+                    return Ok(look);
+                }
+            }
+            look.bytes.end = end_of(last).min(blocks_of_page(page).end * BLOCK);
+            if look.bytes.end == end_of(last) || is_enough(&look) {
+                return Ok(look);
+            }
+            // With every page cached, nothing above need have waited.
+            yield_now().await;
+        }
+        look.bytes.end = end_of(last);
+        Ok(look)
+    }
+
+    /// Whether one has been deleted, or a salvage has lost the checkpoint that stored it.
+    async fn has_lost_a_snapshot(&self, gateway: &Gateway) -> bool {
+        match gateway.describe(self.disk, Settle::No, gateway.rt().now() + DESCRIBE_TIMEOUT).await {
+            Ok(now) => self.old.iter().chain([&self.new]).any(|snapshot| {
+                let found = now.meta.snapshot_taken(snapshot.position, snapshot.created);
+                found.is_none_or(|found| found.root != snapshot.root)
+            }),
+            Err(error) => error == Refusal::NoSuchDisk.into(),
+        }
+    }
+}
+
+/// In order.
+async fn changes_in(gateway: &Gateway, diff: SlotDiff) -> (Slot, Vec<ChangedRange>) {
+    let SlotDiff { slot, mut written, trimmed, undecided } = diff;
+    for Undecided { object, earlier, later, mut blocks } in undecided {
+        let unchanged = gateway.objects.unchanged(object, earlier, later, &blocks).await;
+        blocks.subtract(&unchanged);
+        written.add(&blocks);
+    }
+    let runs = written.runs().map(|run| (run, false)).chain(trimmed.runs().map(|run| (run, true)));
+    let in_bytes = |(run, zero): (Range<u16>, bool)| ChangedRange {
+        offset: slot.block(run.start) * BLOCK,
+        length: run.len() as u64 * BLOCK,
+        zero,
+    };
+    let mut changes: Vec<_> = runs.map(in_bytes).collect();
+    changes.sort_unstable_by_key(|range| range.offset);
+    (slot, changes)
+}

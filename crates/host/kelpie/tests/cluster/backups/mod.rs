@@ -1,0 +1,3 @@
+//! `kelpie snapshot diff`.
+
+mod diffs;
