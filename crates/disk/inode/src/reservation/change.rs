@@ -60,9 +60,11 @@ impl Reservation {
     }
 
     /// Whether a migration to the node would be to a third, or back to a source that has yet to be detached.
+    ///
+    /// That source needn't have ended: a guest can arrive without writing. Its way back would then have the parts'
+    /// roles reversed, so that a write by the QEMU that it had left would end the one that it runs in.
     fn has_no_place_for(&self, node: &str) -> bool {
-        let is_source = |part: &Part| part.node == node && !part.is_ended;
-        matches!(&self.parts[..], [source, destination] if destination.node != node && !is_source(source))
+        matches!(&self.parts[..], [_, destination] if destination.node != node)
     }
 
     pub(super) fn set_socket(&mut self, node: &str, socket: &Option<Socket>) {

@@ -18,6 +18,8 @@ pub enum Rule {
     OwnToken,
     /// A part is served for as long as it is listed.
     OneWay,
+    /// A migration may go back to a source that hasn't ended, and keeps that part.
+    DetachBeforeReturn,
     /// Any relay that has the token is let in.
     LatestRelay,
     /// A relay that has been served asks to be named again.
@@ -62,6 +64,7 @@ pub const DEEP: &[Scenario] =
 pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::OwnToken, TOKENS),
     (Rule::OneWay, TOKENS),
+    (Rule::DetachBeforeReturn, TOKENS),
     (Rule::LatestRelay, RELAYS),
     (Rule::NamedOnce, RELAYS),
     (Rule::NamedInOrder, RELAYS),

@@ -133,14 +133,22 @@ impl Parts {
             }
             _ => ReservationChange::Detach { node: name, force: true },
         };
-        state.command(Command::Reservation(change)).then_some(())?;
+        let is_return = action == Action::Migrate { node } && before.as_ref().is_some_and(|it| !it.is_ended);
+        let is_let_through = is_return && !self.keeps(Rule::DetachBeforeReturn);
+        (state.command(Command::Reservation(change)) || is_let_through).then_some(())?;
         for grant in &mut state.grants {
             grant.is_over |= matches!(action, Action::Attach { force: true, .. })
                 || (action == Action::Detach { node } && grant.node == node);
         }
         if let Some(part) = state.part_at(node).filter(|part| before.is_none_or(|old| old.id != part.id)) {
-            let source = source.filter(|_| action == Action::Migrate { node });
-            state.grants.push(Grant { node, token: part.token.0, source, is_over: false });
+            state.grants.push(Grant { node, token: part.token.0, source: None, is_over: false });
+        }
+        // An operator whose `migrate` succeeds moves the VM to that node, whether or not its grant is new.
+        let source = state.grants.iter().position(|it| !it.is_over && it.node != node);
+        if action == (Action::Migrate { node })
+            && let Some(destination) = state.grants.iter_mut().find(|it| !it.is_over && it.node == node)
+        {
+            destination.source = source.or(destination.source);
         }
         Some(())
     }

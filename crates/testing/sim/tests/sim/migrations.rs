@@ -71,8 +71,8 @@ fn attach_at(node: usize, owner: Option<&str>, force: bool) -> ReservationComman
 fn each_export_works_only_at_its_own_node_and_a_repeat_gives_it_again() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let exports = [create_vm(&cluster).await, migrate_to(&cluster, 1).await];
+        assert_eq!(migrate_to(&cluster, 1).await, exports[1]);
         for (node, export) in exports.iter().enumerate() {
-            assert_eq!(migrate_to(&cluster, node).await, *export);
             assert_eq!(
                 reserve(&cluster, "vm", attach_at(node, Some("uuid"), false)).await.as_ref(),
                 Ok(export)
@@ -118,6 +118,27 @@ fn a_destinations_first_write_or_trim_ends_its_source_for_ever() {
             assert_kept_out(&cluster, &old).await;
         });
     }
+}
+
+/// Bug 1140.
+#[test]
+fn a_guest_that_arrived_without_writing_goes_back_one_way_too() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (first_export, first) = start_vm(&cluster, OutagePolicy::Wait).await;
+        let second = connect(&cluster, 1, &migrate_to(&cluster, 1).await).await;
+        assert_eq!(read_number(&second, 0).await, 1);
+        drop(first);
+        let migrating = Refusal::Migrating { from: "n0".into(), to: "n1".into() };
+        assert_eq!(reserve(&cluster, "vm", migrate(0)).await, Err(migrating.into()));
+
+        detach_gently(&cluster, 0).await;
+        let third = connect(&cluster, 0, &migrate_to(&cluster, 0).await).await;
+        write_block(&second, 0, 2).await;
+        write_block(&third, 0, 3).await;
+        assert_fenced(&second).await;
+        assert_eq!(read_number(&third, 0).await, 3);
+        assert_kept_out(&cluster, &first_export).await;
+    });
 }
 
 #[test]
