@@ -3,7 +3,7 @@
 use kelpie_http_api::Client;
 use kelpie_node_api::Limits;
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::output::Output;
 use crate::units::{Size, Span};
 
@@ -36,21 +36,35 @@ fn whole_seconds(text: &str) -> std::result::Result<u32, String> {
 pub async fn run(client: &Client, name: &str, change: Change, output: Output) -> Result {
     let old = client.disk(name).await.map_err(kelpie_http_api::ClientError::in_change)?.limits;
     let for_people = |limits: &Limits| format!("Limits on {name}: {}.", describe(limits));
-    if change.apply(old) == old {
+    let new = change.apply(old);
+    // The next cap would begin with the default.
+    if change.burst.is_some()
+        && change.iops.is_none()
+        && change.bytes_per_second.is_none()
+        && !is_capped(&new)
+    {
+        return Err(Error::failed(format!(
+            "{name} has no cap; give `--burst` with `--iops` or `--bytes-per-second`"
+        )));
+    }
+    if new == old {
         return output.show(&old, for_people);
     }
     let limits = client.change_limits(name, |old| change.apply(old)).await?;
     output.show_changed(&limits, for_people)
 }
 
+fn is_capped(limits: &Limits) -> bool {
+    limits.iops.or(limits.bytes_per_second).is_some()
+}
+
 impl Change {
     fn apply(&self, old: Limits) -> Limits {
         let cap = |new: Option<u64>, old: Option<u64>| new.or(old).filter(|&cap| cap > 0 && !self.clear);
-        let was_capped = old.iops.or(old.bytes_per_second).is_some();
         let iops = cap(self.iops, old.iops);
         let bytes_per_second = cap(self.bytes_per_second.map(|size| size.0), old.bytes_per_second);
         let burst_seconds = match iops.or(bytes_per_second) {
-            Some(_) if !was_capped => self.burst.unwrap_or(BURST_SECONDS_DEFAULT),
+            Some(_) if !is_capped(&old) => self.burst.unwrap_or(BURST_SECONDS_DEFAULT),
             _ => self.burst.unwrap_or(old.burst_seconds),
         };
         Limits { iops, bytes_per_second, burst_seconds }

@@ -73,6 +73,7 @@ fn images_are_converted_and_unpacked_from_files_and_pipes() {
         "zstd <raw >image".into(),
         "bzip2 -1 <raw >image".into(),
         "tar --sparse -czf image raw".into(),
+        "tar --format=v7 -cf image raw".into(),
         convert("qcow2") + "; xz -0 image; mv image.xz image",
         convert("vmdk -o subformat=streamOptimized")
             + "; mv image d.vmdk; echo '<?xml' >d.ovf; echo >d.mf; tar -cf image d.ovf d.vmdk d.mf",
@@ -84,6 +85,45 @@ fn images_are_converted_and_unpacked_from_files_and_pipes() {
                 &format!("# {recipe}\n{import}; kelpie disk export a - | cmp - raw; kelpie disk delete a"),
             );
         }
+    }
+}
+
+/// QEMU rounds a VHD's size up to its geometry. Other makers round the geometry down, and a GPT's copy is in the difference.
+#[test]
+fn a_vhd_keeps_the_sectors_beyond_its_geometry_whoever_made_it() {
+    let rig = Rig::with_image();
+    rig.shell(0, "printf %4096s end >>raw; qemu-img convert -f raw -O vpc -o force_size=on raw image");
+    let mut image = fs::read(rig.path("image")).unwrap();
+    for maker in [b"vbox", b"wa\0\0", b"vpc "] {
+        for start in [0, image.len() - 512] {
+            let footer = &mut image[start..][..512];
+            footer[28..32].copy_from_slice(maker);
+            // 602 cylinders, 8 heads and 17 sectors.
+            footer[56..60].copy_from_slice(&[2, 90, 8, 17]);
+            footer[64..68].fill(0);
+            let checksum = !footer.iter().map(|&byte| u32::from(byte)).sum::<u32>();
+            footer[64..68].copy_from_slice(&checksum.to_be_bytes());
+        }
+        fs::write(rig.path("image"), &image).unwrap();
+        rig.shell(0, "kelpie disk import image a; kelpie disk export a - | cmp - raw; kelpie disk delete a");
+    }
+}
+
+/// The change comes from a stand-in for `qemu-img`, so it is certain to fall between the file's opening and its end.
+#[test]
+fn a_file_that_changes_while_it_is_imported_is_refused() {
+    let rig = Rig::with_image();
+    for change in ["head -c 64K raw >>image", "printf x | dd of=image bs=1 seek=400000 conv=notrunc"] {
+        let said = rig.shell(
+            1,
+            &format!(
+                r#"qemu-img convert -O qcow2 raw image; touch -d yesterday image; mkdir -p bin
+                   printf '#!/bin/sh\n%s\nexec %s "$@"\n' '{change}' $(command -v qemu-img) >bin/qemu-img
+                   chmod +x bin/qemu-img; PATH=$PWD/bin:$PATH kelpie disk import image a"#
+            ),
+        );
+        assert!(said.contains("changed while it was read"), "{change}: {said}");
+        assert!(rig.node.state().disks.is_empty(), "{change}");
     }
 }
 
@@ -115,6 +155,18 @@ fn an_image_that_cannot_be_read_whole_is_refused_by_name_and_leaves_no_disk() {
         ("qemu-img convert -O parallels raw image", "Parallels"),
         (r"printf 'PK\3\4' | cat - raw >image", "zip"),
         (r"printf '\4\42\115\30' | cat - raw | gzip >image", "lz4"),
+        ("xz -0 --format=lzma <raw >image", "lzma"),
+        ("echo '<!DOCTYPE html><title>404</title>' >image", "web page"),
+        ("tar --format=pax --sparse-version=0.0 -cf image raw", "pax"),
+        ("tar --format=pax --sparse-version=0.1 -cf image raw", "pax"),
+        ("tar --format=pax --sparse-version=1.0 -cf image raw", "pax"),
+        // These lack the first table, and all but one entry of the second.
+        ("qemu-img convert -O qcow2 raw image; truncate -s 192K image", "end is missing"),
+        (
+            "(head -c 1M /dev/zero; cat raw) >other; qemu-img convert -O qcow2 other image; truncate -s 262152 image",
+            "end is missing",
+        ),
+        ("tar --label nightly -cf image raw", "nightly"),
         ("cp raw other; tar -cf image raw other", "several disks"),
         ("ln -sf secret link; tar -cf image link", "no disk"),
         ("tar -cf image raw; truncate -s 35M image", "end of file"),

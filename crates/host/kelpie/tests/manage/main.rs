@@ -103,6 +103,7 @@ fn a_duration_that_could_be_misread_is_refused() {
         assert!(rig.run(2, line).contains("minutes, months or MiB"), "{line}");
     }
     assert!(rig.run(2, "disk limit a --iops 5 --burst 500ms").contains("whole number of seconds"));
+    assert!(rig.run(1, "disk limit a --burst 30s").contains("has no cap"));
     assert_eq!(rig.json("disk limit a --iops 5 --burst 4m --json")["burst_seconds"], 240);
 }
 

@@ -153,13 +153,14 @@ fn decompress(compression: Compression, stream: Box<dyn Read + Send>) -> io::Res
 fn only_disk_in(stream: impl Read) -> Result<File, ImageError> {
     let (mut archive, mut disk) = (tar::Archive::new(stream), None);
     for entry in archive.entries()? {
-        let entry = entry?;
+        let mut entry = entry?;
         let (kind, size) = (entry.header().entry_type(), entry.size());
         let name = String::from_utf8_lossy(&entry.path_bytes()).to_lowercase();
         if !(kind.is_file() || kind.is_gnu_sparse()) || OVA_EXTRAS.iter().any(|extra| name.ends_with(extra)) {
             continue;
         }
-        if name.contains("gnusparsefile") {
+        let is_sparse = |extension: tar::PaxExtension| extension.key_bytes().starts_with(b"GNU.sparse.");
+        if entry.pax_extensions()?.into_iter().flatten().flatten().any(is_sparse) {
             return Err(ImageError::Unsupported("a tar archive with sparse files in the pax format"));
         }
         if disk.is_some() {
@@ -183,6 +184,24 @@ struct Mapping {
     offset: Option<u64>,
 }
 
+/// Whether the tables that map the disk are all within the file's `length`. Any that is cut off reads as one that maps
+/// nothing, and `qemu-img check` then finds only leaks. That has accepted the header, and so bounded its sizes.
+fn has_qcow2_tables(image: &File, length: u64) -> io::Result<bool> {
+    use bytes::Buf;
+    const OFFSET_MASK: u64 = 0x00ff_ffff_ffff_fe00;
+    let mut header = [0; 48];
+    image.read_exact_at(&mut header, 0)?;
+    let cluster_size = 2u64.saturating_pow((&header[20..]).get_u32());
+    let (l1_entries, l1_offset) = (u64::from((&header[36..]).get_u32()), (&header[40..]).get_u64());
+    if l1_offset.saturating_add(l1_entries * 8) > length {
+        return Ok(false);
+    }
+    let mut l1_table = vec![[0; 8]; l1_entries as usize];
+    image.read_exact_at(l1_table.as_flattened_mut(), l1_offset)?;
+    let mut l2_offsets = l1_table.into_iter().map(|entry| u64::from_be_bytes(entry) & OFFSET_MASK);
+    Ok(l2_offsets.all(|offset| offset == 0 || offset.saturating_add(cluster_size) <= length))
+}
+
 fn convert(container: Container, mut image: &File) -> Result<File, ImageError> {
     let length = image.seek(io::SeekFrom::End(0))?;
     let qemu_img = |arguments: &[&str], output: Option<&File>, good_statuses: &[i32]| {
@@ -201,11 +220,15 @@ fn convert(container: Container, mut image: &File) -> Result<File, ImageError> {
         Ok(outcome.stdout)
     };
     let protocol = if image.metadata()?.is_file() { "file" } else { "host_device" };
-    let source = json!({
+    let mut source = json!({
         "driver": container.qemu_driver(),
         "backing": null,
         "file": {"driver": protocol, "filename": "/dev/stdin"},
     });
+    if container == Container::Vhd {
+        // For most makers' images QEMU would go by the geometry, which is rounded down, and so drop the disk's end.
+        source["force_size_calc"] = "current_size".into();
+    }
     let source = &format!("json:{source}");
 
     // A VMDK's parent may be named beyond the head that was looked at. Describing it doesn't open that.
@@ -220,7 +243,7 @@ fn convert(container: Container, mut image: &File) -> Result<File, ImageError> {
     let map: Vec<Mapping> = serde_json::from_slice(&map).map_err(io::Error::from)?;
     let needed =
         map.iter().filter(|it| it.data).filter_map(|it| Some(it.offset?.saturating_add(it.length))).max();
-    if needed > Some(length) {
+    if needed > Some(length) || (container == Container::Qcow2 && !has_qcow2_tables(image, length)?) {
         return Err(ImageError::Truncated(container));
     }
     let raw = scratch_file()?;

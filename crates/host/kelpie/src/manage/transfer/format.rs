@@ -6,6 +6,7 @@ use std::fmt;
 pub const HEAD_SIZE: usize = 64 << 10;
 /// What a VHD begins or ends with.
 pub const VHD_SIGNATURE: &[u8] = b"conectix";
+const WEB_PAGE: &str = "a web page, such as a download's error";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -53,6 +54,11 @@ const SIGNATURES: &[(usize, &[u8], Format)] = &[
     (0, b"COWD", Format::Unsupported("a VMDK delta of another file")),
     (0, b"\xbe\xba\xfe\xca\0\0\0\0", Format::Unsupported("a VMDK delta of another file")),
     (0, b"<?xml", Format::Unsupported("an XML file, such as an OVF descriptor")),
+    (0, b"\xef\xbb\xbf<", Format::Unsupported("an XML file, such as an OVF descriptor")),
+    (0, b"<!DOCTYPE", Format::Unsupported(WEB_PAGE)),
+    (0, b"<!doctype", Format::Unsupported(WEB_PAGE)),
+    (0, b"<html", Format::Unsupported(WEB_PAGE)),
+    (0, b"\x3a\xff\x26\xed", Format::Unsupported("an Android sparse image")),
     (0, b"QED\0", Format::Unsupported("a QED image")),
     (0, b"WithoutFreeSpace", Format::Unsupported("a Parallels image")),
     (0, b"WithouFreSpacExt", Format::Unsupported("a Parallels image")),
@@ -65,6 +71,7 @@ const SIGNATURES: &[(usize, &[u8], Format)] = &[
     (0, b"\x04\x22\x4d\x18", Format::Unsupported("compressed with lz4")),
     (0, b"\x02\x21\x4c\x18", Format::Unsupported("compressed with lz4")),
     (0, b"\x89LZO\0", Format::Unsupported("compressed with lzop")),
+    (0, b"\x5d\0\0", Format::Unsupported("compressed with lzma")),
     (0, b"LZIP\x01", Format::Unsupported("compressed with lzip")),
     (0, b"\x1f\x9d\x90", Format::Unsupported("compressed with compress")),
 ];
@@ -74,8 +81,22 @@ impl Format {
         let matches = |&&(offset, signature, _): &&(usize, &[u8], Self)| {
             head.get(offset..).is_some_and(|rest| rest.starts_with(signature))
         };
-        SIGNATURES.iter().find(matches).map_or(Self::Raw, |&(.., format)| format)
+        match SIGNATURES.iter().find(matches) {
+            Some(&(.., format)) => format,
+            None if has_tar_checksum(head) => Self::Tar,
+            None => Self::Raw,
+        }
     }
+}
+
+/// An archive of the oldest format has no signature, and nor has one that begins with a label.
+fn has_tar_checksum(head: &[u8]) -> bool {
+    let Some(found) = head.get(..size_of::<tar::Header>()).map(tar::Header::from_byte_slice) else {
+        return false;
+    };
+    let mut summed = found.clone();
+    summed.set_cksum();
+    found.cksum().is_ok_and(|stated| summed.cksum().ok() == Some(stated))
 }
 
 impl Container {

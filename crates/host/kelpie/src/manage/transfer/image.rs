@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::Path;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use kelpie_http_api::{CHUNK_SIZE, Run};
@@ -29,6 +30,32 @@ pub struct Image {
     offset: u64,
     /// A fixed VHD is a raw image with a sector added.
     may_have_footer: bool,
+    original: Option<Original>,
+}
+
+/// The regular file that was named, and how it was when it was opened.
+struct Original {
+    file: File,
+    version: (u64, SystemTime),
+}
+
+impl Original {
+    fn of(file: &File) -> io::Result<Self> {
+        Ok(Self { file: file.try_clone()?, version: Self::version(file)? })
+    }
+
+    fn version(file: &File) -> io::Result<(u64, SystemTime)> {
+        let metadata = file.metadata()?;
+        Ok((metadata.len(), metadata.modified()?))
+    }
+
+    /// A download that hasn't ended, or a running VM's image, would give a disk of no one moment.
+    fn check_unchanged(&self) -> io::Result<()> {
+        if Self::version(&self.file)? == self.version {
+            return Ok(());
+        }
+        Err(io::Error::other("it changed while it was read; stop whatever writes it, or let that finish"))
+    }
 }
 
 enum Reader {
@@ -57,6 +84,7 @@ impl Image {
             File::open(path)?
         };
         let kind = file.metadata()?.file_type();
+        let original = kind.is_file().then(|| Original::of(&file)).transpose()?;
         let is_seekable = (kind.is_file() || kind.is_block_device()) && file.stream_position()? == 0;
         let source = if is_seekable { Source::File(file) } else { Source::Stream(Box::new(file)) };
         let (source, is_verbatim) = if reading == Reading::Raw { (source, true) } else { source.unpack()? };
@@ -73,7 +101,7 @@ impl Image {
                 Reader::File { file, length }
             }
         };
-        Ok(Self { reader, offset: 0, may_have_footer: !is_verbatim })
+        Ok(Self { reader, offset: 0, may_have_footer: !is_verbatim, original })
     }
 
     /// A stream's isn't known until its end.
@@ -98,6 +126,7 @@ impl Image {
             chunks.extend((!runs.is_empty()).then_some(runs));
             self.offset += chunk.len() as u64;
         }
+        self.original.iter().try_for_each(Original::check_unchanged)?;
         let size = self.length().unwrap_or(self.offset).next_multiple_of(SECTOR_SIZE);
         Ok(Batch { chunks, size, end: self.offset, is_last })
     }
