@@ -54,4 +54,3 @@ None of these was run to a result.
 - A second salvage that missed the first has only unit tests.
 - Nobody has tried: NBD over TLS under faults, or a real systemd. QEMU 10.0 has run only a dozen of the vhost-user tests.
 - On starved cores, an `ambush` trial at idle priority had drives given up as stalled, and 86 requests failed. The same seed passed at normal priority. It wasn't traced.
-- The audit excuses a flush on a replaced connection for ever, and not only until that connection has had an error.

@@ -36,6 +36,12 @@ pub struct Outcome {
     pub stderr: String,
 }
 
+/// What a node said instead of `ok`. The status is null if it gave none.
+pub struct Unhealthy {
+    pub node: String,
+    pub status: Json,
+}
+
 impl Kelpie {
     pub fn members(&self) -> Vec<Endpoint> {
         self.members.read().unwrap().clone()
@@ -78,13 +84,13 @@ impl Kelpie {
     }
 
     /// `Ok` if every member says `health: ok` and sees every member up; otherwise what one said instead.
-    pub fn health(&self) -> Result<(), String> {
+    pub fn health(&self) -> Result<(), Unhealthy> {
         let members = self.members();
         for node in &members {
-            let status = self.query(node, "status").ok_or_else(|| format!("{} gave no status", node.name))?;
+            let status = self.query(node, "status").unwrap_or_default();
             let up = status["nodes"].as_array().into_iter().flatten().filter(|n| n["state"] == "up").count();
             if status["health"] != "ok" || up < members.len() {
-                return Err(format!("{} says {status}", node.name));
+                return Err(Unhealthy { node: node.name.clone(), status });
             }
         }
         Ok(())

@@ -57,11 +57,12 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
     let read_only = matches!(session.attach.target, Target::Snapshot(_));
     let early = |request: &Request| request.span.length() < EARLIEST_ERROR;
     let waits = session.attach.part().is_some_and(|part| index.parts[&part].part.waits);
+    let told = first_news_of_its_end(index, session);
     for &request in &session.requests {
         let describe = || format!("{name}: {}", index.describe(request));
         match request.reply {
-            // It has nothing to save, so it asks nobody whether its gateway has been replaced.
-            Reply::Done(_) if request.op.kind == Kind::Flush => {}
+            // It has nothing to save, so it asks nobody, and fails only once its gateway knows that it was replaced.
+            Reply::Done(_) if request.op.kind == Kind::Flush && request.span.start <= told => {}
             Reply::Done(_) if request.span.start > session.superseded => report.breach(Rule::Fenced, || {
                 format!("{}, though it had lost the disk by {}", describe(), seconds(session.superseded))
             }),
@@ -105,6 +106,18 @@ fn check_session(index: &Index, session: &Session, report: &mut Report) {
             report.breach(Rule::EarlyError, || format!("{name}: {node} hung up on session {id} at {at}"));
         }
     }
+}
+
+/// When the session's gateway had shown that it knew itself replaced: a read had been refused at once, with no fault
+/// to explain it.
+fn first_news_of_its_end(index: &Index, session: &Session) -> Micros {
+    let is_news = |request: &&&Request| {
+        matches!((request.op.kind, &request.reply), (Kind::Read, Reply::Error(_)))
+            && request.span.length() < EARLIEST_ERROR
+            && request.span.start > session.superseded
+            && index.calm(request.span)
+    };
+    session.requests.iter().filter(is_news).map(|read| read.span.end).min().unwrap_or(Micros::MAX)
 }
 
 /// Whether the session's disk had been out of service for 25 s when `failed` ended: another request had

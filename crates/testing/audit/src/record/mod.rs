@@ -4,6 +4,7 @@
 //! keeps requests in flight, and an operator (`lane`) that takes, reads and deletes snapshots meanwhile.
 
 mod command;
+mod complaints;
 mod counters;
 mod cue;
 mod deserter;
@@ -31,6 +32,7 @@ use fastrand::Rng;
 use crate::history::{Event, Id, IncidentKind, Journal, NEVER, SECOND};
 use crate::kelpie::{Endpoint, Kelpie, Outcome};
 use crate::sector::{MIB, Pattern};
+use complaints::Complaints;
 use cue::Cues;
 pub use cue::Moment;
 use lane::Lane;
@@ -112,18 +114,20 @@ impl Recorder {
     /// Waits for `health: ok` from every node, and records whether it came.
     pub fn await_health(&self, mut between_polls: impl FnMut()) -> bool {
         let deadline = self.journal.now() + self.load.settle * SECOND;
+        let mut complaints = Complaints::default();
         loop {
             match self.kelpie.health() {
                 Ok(()) => {
                     self.journal.log(Event::Healthy(self.journal.now()));
                     return true;
                 }
-                Err(status) if self.journal.now() > deadline => {
-                    self.journal.incident(IncidentKind::NeverHealthy, status);
-                    return false;
-                }
-                Err(_) => thread::sleep(Duration::from_millis(500)),
+                Err(unhealthy) => complaints.note(self.journal.now(), unhealthy),
             }
+            if self.journal.now() > deadline {
+                self.journal.incident(IncidentKind::NeverHealthy, complaints.to_string());
+                return false;
+            }
+            thread::sleep(Duration::from_millis(500));
             between_polls();
         }
     }

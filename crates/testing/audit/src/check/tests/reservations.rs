@@ -161,6 +161,18 @@ fn both_ends_of_a_migration_serve_the_same_disk() {
 }
 
 #[test]
+fn a_flush_works_on_an_ended_export_only_until_a_read_has_been_refused() {
+    let (mut story, part) = reserved(false);
+    let session = story.open(part, "n0", 1);
+    story.end_part(part, span(5, 6), true).flush(session, 7, 7);
+    story.request(session, Op::read(0, 8), span(8, 9), Reply::Error(5));
+    story.passes();
+    story.flush(session, 10, 10);
+    story.breaks(Rule::Fenced);
+    story.fault(FaultKind::Isolate, "n0", span(2, 20)).passes();
+}
+
+#[test]
 fn the_destinations_first_write_ends_the_sources_export() {
     let (mut story, first, source, target) = migrating();
     let value = story.write(target, 3, 5);
