@@ -20,7 +20,7 @@ Such a voter may put a node out later than it could have. The others aren't held
 
 ## Tests
 
-`a_seed_that_once_put_a_node_out_early`, which fails without the fix, and `the_wait_starts_afresh_for_a_node_that_was_up_in_an_epoch_that_was_missed`.
+`a_voter_that_missed_a_nodes_return_does_not_put_it_out_by_its_earlier_fall`, which fails without the fix, and `the_wait_starts_afresh_for_a_node_that_was_up_in_an_epoch_that_was_missed`.
 
 ## Attack
 

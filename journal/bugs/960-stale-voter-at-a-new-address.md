@@ -16,4 +16,4 @@ A caller that says it is waiting for an era is believed too. A wrong address cos
 
 ## Tests
 
-That seed passes with the fix. There is no scripted test.
+That seed passes with the fix. `a_voter_that_went_back_to_before_the_era_is_found_at_a_new_address` fails without the fix.

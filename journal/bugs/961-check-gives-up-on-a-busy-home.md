@@ -17,4 +17,4 @@ Raising the 3 s for every case was rejected, since the simulator's judge uses th
 
 ## Tests
 
-That seed passes with the fix. There is no scripted test.
+That seed passes with the fix. `a_check_waits_for_a_copy_that_is_behind_a_slow_write` fails without the fix.

@@ -16,4 +16,4 @@ After 16 fits with no plan, only one in 16 is tried until the epoch changes. So 
 
 ## Tests
 
-That seed passes with the fix. There is no scripted test.
+That seed passes with the fix. `weights_are_seldom_fitted_to_targets_that_none_can_meet_until_the_epoch_changes` counts the fits, for two large and three tiny hosts in two racks.

@@ -16,6 +16,8 @@ struct Fleet {
     partitions: u32,
     bytes_each: u64,
     balancer: Balancer,
+    /// How often the last plan was polled. It yields after each fixed amount of work.
+    polls: u32,
 }
 
 impl Fleet {
@@ -36,6 +38,7 @@ impl Fleet {
             partitions,
             bytes_each: data / u64::from(partitions),
             balancer: Balancer::default(),
+            polls: 0,
         }
     }
 
@@ -62,7 +65,13 @@ impl Fleet {
         let usages = (0..).map(NodeId).zip(self.usages());
         let usages = usages.filter(|&(node, _)| self.epoch.is_up(node)).collect();
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        let plan = runtime.block_on(self.balancer.plan(&View::new(self.epoch.clone()), &usages, is_settled));
+        let view = View::new(self.epoch.clone());
+        let mut planning = std::pin::pin!(self.balancer.plan(&view, &usages, is_settled));
+        self.polls = 0;
+        let plan = runtime.block_on(std::future::poll_fn(|context| {
+            self.polls += 1;
+            planning.as_mut().poll(context)
+        }));
         plan.iter().for_each(|&(node, weight)| self.epoch.members[node.0 as usize].auto_weight = weight);
         !plan.is_empty()
     }
@@ -146,4 +155,23 @@ fn nothing_moves_for_a_small_difference_or_during_repair_unless_a_host_is_nearly
     assert!(fleet.reweigh(false) && !fleet.reweigh(false));
     assert!(fleet.spread(|host| host < 5) <= 5.0);
     assert_eq!(fleet.epoch.members[5].auto_weight, initial_weight(100 * GIB));
+}
+
+/// Bug 962.
+#[test]
+fn weights_are_seldom_fitted_to_targets_that_none_can_meet_until_the_epoch_changes() {
+    let mut fleet = Fleet::new(&[1000, 1000, 1, 1, 1], 2, 50);
+    fleet.balance();
+    let polls_of_a_fit = fleet.polls;
+    let mut fits_in = |epoch, looks| {
+        fleet.epoch.number += epoch;
+        let mut is_fitted = || {
+            assert!(!fleet.reweigh(true));
+            fleet.polls > polls_of_a_fit / 2
+        };
+        (0..looks).filter(|_| is_fitted()).count()
+    };
+    assert_eq!(fits_in(0, 15), 15);
+    assert_eq!(fits_in(0, 20), 1);
+    assert_eq!(fits_in(1, 1), 1);
 }

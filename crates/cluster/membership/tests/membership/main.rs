@@ -10,6 +10,7 @@ mod incarnations;
 mod joining;
 mod operator;
 mod scale;
+mod schedules;
 mod seats;
 mod sole_voter;
 mod voters;

@@ -164,33 +164,6 @@ fn a_restarted_voter_complains_until_its_new_life_would_outlast_a_power_cut() {
     assert_eq!(cluster.view(4).number, number);
 }
 
-/// The first voter's requests for votes are lost, and it would wait four seconds for the answers.
-#[test]
-fn a_voter_gives_up_its_round_once_another_has_decided_the_epoch() {
-    for seed in 0..10 {
-        let cluster = Cluster::formed(seed, 5);
-        cluster.run_for(secs(1));
-        let (first, second) = (cluster.voters()[0], cluster.voters()[1]);
-        let (machine, membership) = (cluster.machine(first), cluster.membership(second));
-        machine.drive().set_latency(Duration::from_millis(300)..=Duration::from_millis(300));
-        let process = cluster.machine(second).process().expect("it runs");
-        let order = process.spawn(async move { membership.request(Request::ScrubRate(Some(1))).await });
-        // It has had answers to its probe by now, and is storing its own promise.
-        cluster.run_for(Duration::from_millis(200));
-        machine.set_isolated(true);
-        machine.drive().mend();
-        cluster.run_for(Duration::from_millis(500));
-        machine.set_isolated(false);
-        assert_eq!(cluster.world.run(order), Some(Ok(())));
-        cluster.settle(secs(1));
-
-        let began = cluster.world.elapsed();
-        assert_eq!(cluster.request(second, Request::ScrubRate(Some(2))), Ok(()));
-        let took = cluster.world.elapsed() - began;
-        assert!(took < Duration::from_millis(500), "seed {seed}: the next order took {took:?}");
-    }
-}
-
 /// The only way between the two that remember is through a node that isn't a member yet.
 #[test]
 fn three_voters_admit_an_emptied_one_across_a_broken_link() {

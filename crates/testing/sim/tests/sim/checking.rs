@@ -315,3 +315,26 @@ fn data_whose_former_homes_are_paused_is_not_called_lost() {
         assert_eq!(read_number(&guest, offset).await, expected);
     });
 }
+
+/// Bug 961. The check's own write-back goes round the home, which gets its copy only when its drive is done.
+#[test]
+fn a_check_waits_for_a_copy_that_is_behind_a_slow_write() {
+    for seed in 0..4 {
+        Cluster::simulate(seed, Layout { drives: 1, ..Layout::of(5) }, async |cluster| {
+            let guest = create(&cluster, "vm", 0).await;
+            write_block(&guest, 0, 1).await;
+            cluster.sleep(2 * QUIET).await;
+            let home = locate(&cluster, "vm").await.1.into_iter().find(|&node| node != 0).unwrap();
+            let drive = cluster.machine(home).drives().pop().unwrap();
+            drive.set_latency(secs(5)..=secs(5));
+            write_slots(&guest, 8, 2).await;
+            let recovery = async {
+                cluster.sleep(secs(1)).await;
+                drive.mend();
+            };
+            let (report, ()) = join(check_all(&cluster, QUICK), recovery).await;
+            assert!(report.objects >= 8, "{report:?}");
+            assert_eq!(report.degraded + report.lost + report.unchecked, 0, "seed {seed}: {report:?}");
+        });
+    }
+}
