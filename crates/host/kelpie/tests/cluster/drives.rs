@@ -319,6 +319,7 @@ fn a_device_that_returns_rubbish_gives_no_wrong_answer() {
         let findings = report["findings"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
         let mut bad_copies = findings.filter(|it| it.contains(": object "));
         assert!(bad_copies.all(|it| it.contains(&only_the_victim)), "{check:#?}");
+        assert!(number(&report["degraded"]) > 0 && number(&report["lost"]) == 0, "{check:#?}");
         let what = format!("the drive to fail, as nothing else explains {check:#?}");
         until(&what, || drive(&rig.cluster, &rig.path), |drive| drive["state"] == "failed");
     }

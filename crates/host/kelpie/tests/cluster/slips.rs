@@ -167,10 +167,11 @@ fn two_racks_are_warned_of_until_there_is_a_third() {
     let third = cluster.plan_node();
     cluster.set_flag(third, "rack", "north");
     cluster.revive(&[third]);
-    let warnings = cluster.await_ok()["warnings"].to_string();
-    assert!(!warnings.contains("rack "), "{warnings}");
+    let warnings = cluster.await_ok()["warnings"].clone();
+    // On a busy machine, a node may rightly be called short of CPU or slow for a while.
+    let is_timing = |it: &str| ["short of CPU", "has a slow drive"].iter().any(|words| it.contains(words));
+    assert!(warnings.as_array().unwrap().iter().all(|it| is_timing(it.as_str().unwrap())), "{warnings}");
     assert_eq!(cluster.metric(third, "critical_racks"), 0);
-    // On a busy machine, a node may rightly be called short of CPU for a while.
     cluster.await_status("every warning to go", |status| status["warnings"] == json!([]));
 }
 

@@ -32,6 +32,8 @@ const SERVICE_MAX: Duration = Duration::from_secs(3);
 const SLOT: u64 = MIB;
 const QEMU_WINDOW: usize = 16;
 const GUEST_QUEUE: usize = 256;
+/// A client that has had a free place for this long was holding nothing back. The node allows 0.3 s.
+const THINNED: Duration = Duration::from_millis(400);
 const MEMORY: usize = 4 << 20;
 /// What a connection can see of its queue without a spool.
 const SIGHT: u64 = 3 * MEMORY as u64 / 16;
@@ -178,7 +180,29 @@ fn covered(span: Range<Duration>, by: &[Range<Duration>]) -> Duration {
     by.iter().map(|other| other.end.min(span.end).saturating_sub(other.start.max(span.start))).sum()
 }
 
-fn judge(History { outages, dawdles, answers }: &History, is_all_in_sight: bool, is_like_qemu: bool) {
+/// When QEMU's window had a free place.
+fn thinnings(answers: &[Answer]) -> Vec<Range<Duration>> {
+    let mut changes = Vec::from_iter(answers.iter().flat_map(|it| [(it.sent, 1), (it.answered, -1)]));
+    changes.sort();
+    let (mut depth, mut since, mut thinnings) = (0, Some(Duration::ZERO), Vec::new());
+    for (at, change) in changes {
+        depth += change;
+        if depth < QEMU_WINDOW as isize {
+            since.get_or_insert(at);
+        } else {
+            thinnings.extend(since.take().map(|start| start..at));
+        }
+    }
+    thinnings.extend(since.map(|start| start..Duration::MAX));
+    thinnings
+}
+
+fn judge(
+    History { outages, dawdles, answers }: &History,
+    is_all_in_sight: bool,
+    is_like_qemu: bool,
+    has_long_writes: bool,
+) {
     let wait =
         |span: Range<Duration>| span.end.saturating_sub(span.start).saturating_sub(covered(span, dawdles));
     // A lift that is too brief to be noticed, and serves nothing, doesn't end an outage.
@@ -194,6 +218,8 @@ fn judge(History { outages, dawdles, answers }: &History, is_all_in_sight: bool,
         sent.chain([outage.start]).any(|at| unanswered(at) >= QEMU_WINDOW)
     };
     let filled: Vec<_> = outages.iter().filter(|it| is_like_qemu && filled_window(it)).collect();
+    // While a write's data is still coming, the node can't see that no request is behind it.
+    let thinnings = if has_long_writes { Vec::new() } else { thinnings(answers) };
     for answer @ &Answer { errno, made, sent, answered } in answers {
         let has_waited =
             answered - made >= ERROR_AFTER && covered(made..answered, outages) >= ERROR_AFTER - SERVICE_MAX;
@@ -212,6 +238,7 @@ fn judge(History { outages, dawdles, answers }: &History, is_all_in_sight: bool,
             let is_remembered = |outage: &&Range<Duration>| {
                 let lifted = outage.end..latest.map_or(answered, |it| it.start);
                 filled.contains(outage)
+                    && !thinnings.chunks(1).any(|thin| covered(lifted.clone(), thin) >= THINNED)
                     && answers.iter().filter(|it| lifted.contains(&it.answered)).count() < GUEST_QUEUE
             };
             let first = earlier.take(3).take_while(is_remembered).last().or(latest);
@@ -254,6 +281,7 @@ fn check(schedule: &Schedule, structured: bool) {
             &play(&rig, schedule, structured).await,
             is_all_in_sight,
             structured && schedule.window == QEMU_WINDOW,
+            written > 4096,
         )
     });
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use kelpie_env::Signal;
+use kelpie_env::{Instant, Signal};
 use kelpie_sim_env::Random;
 
 use super::client::Client;
@@ -13,6 +13,9 @@ use super::plan::Plan;
 use super::tenant::Snapshot;
 use crate::Cluster;
 use crate::judge::{NEVER, Tick};
+
+/// A new log that began without a keeper has had time to add it by then.
+const NEW_LOG_AGE_MAX: Duration = Duration::from_secs(3);
 
 /// How much got done. Only what succeeded counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -83,8 +86,12 @@ pub struct Stage {
     ticks: Cell<Tick>,
     /// Since when the cluster has been healthy and left alone.
     pub calm_since: Cell<Tick>,
-    /// When the cluster was healthy again after drives were last filled. Zero if none ever was.
+    /// When the faults were over among which drives were last filled. Zero if none ever was.
     pub full_until: Cell<Tick>,
+    last_fault: Cell<Option<Instant>>,
+    last_creation: Cell<Option<Instant>>,
+    /// Whether a disk has been made just as a fault struck, since health was last ok.
+    pub has_struck_new_log: Cell<bool>,
     /// How often each node has been paused.
     pauses: RefCell<BTreeMap<usize, u64>>,
     pub snapshots: RefCell<Vec<Weak<Snapshot>>>,
@@ -107,6 +114,9 @@ impl Stage {
             ticks: Cell::new(0),
             calm_since: Cell::new(NEVER),
             full_until: Cell::new(0),
+            last_fault: Cell::new(None),
+            last_creation: Cell::new(None),
+            has_struck_new_log: Cell::new(false),
             pauses: RefCell::default(),
             snapshots: RefCell::default(),
             clients: RefCell::default(),
@@ -151,7 +161,21 @@ impl Stage {
         vm.map(|client| client.server.index)
     }
 
+    /// A command that makes a disk is beginning, or has ended.
+    pub fn note_creation(&self) {
+        self.note_coincidence(&self.last_creation, &self.last_fault);
+    }
+
+    fn note_coincidence(&self, event: &Cell<Option<Instant>>, other: &Cell<Option<Instant>>) {
+        let now = self.cluster.rt().now();
+        event.set(Some(now));
+        if other.get().is_some_and(|then| now - then <= NEW_LOG_AGE_MAX) {
+            self.has_struck_new_log.set(true);
+        }
+    }
+
     pub fn count_fault(&self) {
+        self.note_coincidence(&self.last_fault, &self.last_creation);
         let mut work = self.work.borrow_mut();
         work.faults += 1;
         work.at_rest.faults += u64::from(self.resting_gateway().is_some());

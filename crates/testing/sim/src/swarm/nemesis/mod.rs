@@ -107,6 +107,7 @@ impl Nemesis {
             self.episode(first_fault).await;
             first_fault = *random.pick(&plan.faults);
             if random.chance(0.5) {
+                self.end_shortage();
                 self.until_healthy().await;
                 self.begin_calm();
                 // Losses and power cuts in the very instant are a check of their own, which this one would delay.
@@ -121,6 +122,7 @@ impl Nemesis {
                 stage.dally(Duration::from_secs(12)).await;
             }
         }
+        self.end_shortage();
         self.until_healthy().await;
         self.check_copies().await;
         if let Some(filling) = plan.filling {
@@ -236,6 +238,7 @@ impl Nemesis {
         orders.renew();
         self.renew_old_folders();
         self.disturbed = Disturbed::default();
+        self.stage.has_struck_new_log.set(false);
         self.doubts = Doubts::begin(&cluster);
         self.note_health().await;
     }
@@ -244,8 +247,12 @@ impl Nemesis {
     fn begin_calm(&self) {
         self.cluster.world.set_conditions(self.stage.plan.weather.clone());
         self.stage.calm_since.set(self.stage.tick());
+    }
+
+    /// The drives have room again, and no fault follows that could keep a write-back from finding that out.
+    fn end_shortage(&self) {
         if self.stage.full_until.get() == NEVER {
-            self.stage.full_until.set(self.stage.calm_since.get());
+            self.stage.full_until.set(self.stage.tick());
         }
     }
 

@@ -76,8 +76,9 @@ impl Nemesis {
     async fn lacks_a_quorum(&self) -> bool {
         let (cluster, sound) = (&self.cluster, self.sound());
         // A new log goes without its fifth keeper if a message to that is lost, though no fault has struck it.
-        let (is_lossy, is_disturbed) = (self.stage.plan.weather.loss > 0.0, self.may_lack_a_quorum());
-        if !is_lossy && !is_disturbed {
+        let may_have_begun_short = self.stage.plan.weather.loss > 0.0 && self.stage.has_struck_new_log.get();
+        let is_disturbed = self.may_lack_a_quorum();
+        if !may_have_begun_short && !is_disturbed {
             return false;
         }
         let lacks_one = |set: &Vec<String>| {

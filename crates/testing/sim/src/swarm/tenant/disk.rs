@@ -40,12 +40,14 @@ impl Tenant {
         let random = self.stage.random();
         let mut parents = self.stage.known_snapshots();
         parents.retain(|snapshot| !snapshot.doomed.get());
+        self.stage.note_creation();
         self.disk = if !parents.is_empty() && random.chance(0.8) {
             let parent: &Rc<Snapshot> = random.pick(&parents);
             self.clone_disk(parent).await
         } else {
             self.create_disk().await
         };
+        self.stage.note_creation();
     }
 
     async fn clone_disk(&self, parent: &Snapshot) -> Option<Disk> {
