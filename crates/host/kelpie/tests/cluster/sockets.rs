@@ -548,3 +548,28 @@ fn a_vm_that_left_unnoticed_does_not_keep_its_socket_from_the_next_in_an_outage(
         "the VM was held up"
     );
 }
+
+/// Bug 1146. This process is the QEMU that was forced out.
+#[test]
+fn a_replaced_vm_is_kept_from_a_path_whose_folder_was_removed_and_made_again() {
+    let (mut cluster, top) = start();
+    for restarts in [false, true] {
+        let folder = top.path().join(format!("sockets/{restarts}"));
+        let path = folder.join("vda");
+        fs::create_dir(&folder).unwrap();
+        attach(&cluster, &path, "");
+        Client::connect_unix(&path, "").unwrap().write(0, &pattern(BLOCK)).unwrap();
+        cluster.run("disk detach vm --node n0 --force");
+        until("the socket to go", || path.exists(), |exists| !exists);
+        eventually("the folder to be removed", || fs::remove_dir_all(&folder));
+        if restarts {
+            cluster.kill(&[0]);
+            cluster.revive(&[0]);
+            cluster.await_ok();
+        }
+        fs::create_dir(&folder).unwrap();
+        cluster.attach("other", 0, &format!("--socket {} --force", path.display()));
+        assert!(Client::connect_unix(&path, "").is_err(), "it got the next VM's disk");
+        cluster.shell(&format!("qemu-io -f raw 'nbd+unix://?socket={}' -c 'read -P 0 0 4k'", path.display()));
+    }
+}

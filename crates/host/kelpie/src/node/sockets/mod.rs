@@ -54,6 +54,7 @@ enum SocketError {
 pub struct Sockets {
     node_name: String,
     directories: Directories,
+    run_dir: PathBuf,
     servers: Rc<Servers>,
     /// By real path. One that has been closed stays for as long as it has connections.
     by_path: RefCell<BTreeMap<PathBuf, Rc<Socket>>>,
@@ -76,8 +77,13 @@ impl Sockets {
             old_serials: RefCell::default(),
             stopping: watch::Sender::new(false),
         });
-        let sockets =
-            Self { node_name: settings.name.clone(), directories, servers, by_path: RefCell::default() };
+        let sockets = Self {
+            node_name: settings.name.clone(),
+            directories,
+            run_dir: settings.run_dir.clone(),
+            servers,
+            by_path: RefCell::default(),
+        };
         let sockets = Rc::new(sockets);
         for path in sockets.directories.noted_sockets() {
             if let Err(cause) = sockets.recover(&path) {
@@ -107,11 +113,12 @@ impl Sockets {
         if let Some(socket) = by_path.get(path) {
             return Ok(socket.clone());
         }
-        let note = Note::load(path)?.unwrap_or_else(|| Note::new(&self.node_name));
+        let mut note = Note::open(path, &self.run_dir, &self.node_name)?;
         if note.node != self.node_name && note.service.is_some() {
             return Err(SocketError::OtherNode(note.node));
         }
-        let socket = Socket::new(path, Note { node: self.node_name.clone(), service: None, ..note });
+        (note.node, note.service) = (self.node_name.clone(), None);
+        let socket = Socket::new(path, note);
         Ok(by_path.entry(path.into()).or_insert(socket).clone())
     }
 

@@ -6,6 +6,9 @@
 //! The note outlives the socket and the node's process for as long as any process is bound. Nothing shows that a
 //! client which can't be identified has exited, so that one stays bound until an operator removes the note.
 //!
+//! A VM's folder of sockets may be removed with the VM, and made again for another, while a QEMU that was forced out is
+//! still running. So the processes that can be identified are also in a spare note, in the run directory.
+//!
 //! After a power cut those processes are gone, and the disk's log says what to serve. So only a snapshot's note is synced.
 
 use std::collections::HashSet;
@@ -18,6 +21,7 @@ use kelpie_nbd::Departure;
 use kelpie_node_api::{GuestSocket, OutagePolicy};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::process::Process;
 
@@ -31,6 +35,9 @@ pub struct Note {
     pub node: String,
     pub service: Option<Service>,
     pub clients: Vec<Client>,
+    /// The spare note is stored as if for a socket at this path.
+    #[serde(skip)]
+    spare: Option<PathBuf>,
 }
 
 /// It has no `Debug`, since the export is a secret.
@@ -75,7 +82,16 @@ pub fn noted_socket(file: &Path) -> Option<PathBuf> {
 
 impl Note {
     pub fn new(node: &str) -> Self {
-        Self { node: node.into(), service: None, clients: Vec::new() }
+        Self { node: node.into(), service: None, clients: Vec::new(), spare: None }
+    }
+
+    /// The socket's note, or else its spare, or else a new one of `node`'s.
+    pub fn open(socket: &Path, run_dir: &Path, node: &str) -> io::Result<Self> {
+        let digest = xxh3_128(socket.as_os_str().as_encoded_bytes());
+        let spare = run_dir.join(format!("socket-{digest:032x}"));
+        // A node may run with no run directory that it can use, and has warned of that.
+        let found = Self::load(socket)?.or_else(|| Self::load(&spare).ok().flatten());
+        Ok(Self { spare: Some(spare), ..found.unwrap_or_else(|| Self::new(node)) })
     }
 
     /// `None` if there is none that makes sense, as after a power cut. Processes that have ended are left out.
@@ -134,8 +150,18 @@ impl Note {
         self.forget_exited();
     }
 
+    /// A client that can't be identified is left out, since removing the note is how an operator frees that.
+    fn bindings(&self) -> Self {
+        let identified = self.clients.iter().filter(|client| client.process.is_some());
+        let bound = identified.map(|it| Client { export: it.export.clone(), relay: None, ..*it });
+        Self { clients: bound.collect(), ..Self::new(&self.node) }
+    }
+
     /// Removes the file if there is nothing to note.
     pub fn store(&self, socket: &Path) -> io::Result<()> {
+        if let Some(Err(cause)) = self.spare.as_ref().map(|spare| self.bindings().store(spare)) {
+            tracing::debug!(%cause, "cannot store a socket's spare note");
+        }
         if self.service.is_none() && self.clients.is_empty() {
             return remove_if_present(&note_path(socket));
         }
