@@ -44,4 +44,4 @@ each request, with no outage at all. The other had 320 requests served in each l
 
 `a_guest_that_keeps_qemus_window_full_gets_no_error_from_a_disk_that_takes_seconds` and `a_guest_that_keeps_qemus_window_full_rides_out_outages_if_each_lift_serves_a_whole_queue` failed before that.
 
-What `schedules.rs` excused was wider than the bug: any number of outages, with lifts of any length, if 16 requests had merely overlapped each. It now needs 16 unanswered at once, under 256 answers since, and at most three earlier outages.
+What `schedules.rs` excused was wider than the bug: any number of outages, with lifts of any length, if 16 requests had merely overlapped each. It now needs 16 unanswered at once, under 256 answers since, and at most three earlier outages. Unless its writes are long, the window also [mustn't have thinned](../loosened-tests.md).

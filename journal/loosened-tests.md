@@ -1,0 +1,33 @@
+# Fault tests that had become looser
+
+Before fa0616ac, several fault tests gained excuses, and two pinned seeds stopped showing their bugs. A model that wrote none of them went through them.
+
+## Excuses
+
+| Test | It excused | Now |
+|---|---|---|
+| The audit and the swarm | Refusals for fear of an old QEMU, and a need for force | Gone, with the refusals. Neither name is left in either. |
+| Guests' migrations | No NBD source was ended with SIGKILL. | Every source is, and `detach` then takes no force. |
+| The audit | Any flush on a replaced connection | Only until a read there has been refused at once with no fault about. Sixteen real trials, with 2.9 million requests, passed. |
+| Two racks | Any warning that wasn't about racks, at the moment of `ok` | Only a node that is short of CPU or slow, which a busy machine makes true. Those must still go. |
+| The swarm's `clone_disk` | A lack of room until health was `ok` | Only for a clone that began before the drives had room and the faults were over. [Bug 523](bugs/523-clone-waits-for-room.md) is open, so that much stays. |
+| The swarm's operator | Any set of four keepers, in a seed that loses messages | Only if a disk was also made within 3 s of a fault, since health was last `ok`. It still needn't be that disk's set. |
+| The device of rubbish | A failed `check`, if the drive then fails | It was already confined to that node's copies. It must now also find some degraded and none lost. ext4 chooses when to fail, so the rest stays. |
+| NBD's `schedules.rs` | Outages that add up after QEMU's window was full ([bug 306](bugs/306-qemus-outages-add-up.md), which is open) | Not if the window has had a free place for 0.4 s since, unless the writes are long. |
+
+That exception is a finding. Without it one schedule failed, with writes of 256 KiB: an error came 1.6 s into a third outage, though the window had thinned. By reading, the node doesn't count a free place while a write's data is still coming.
+
+## Fixes that only a seed had guarded
+
+A seed shifts with any change, so each has a forced schedule now. The seeds stay, as random tests.
+
+| Fix | Test | Without the fix |
+|---|---|---|
+| bece2d24, of seed 14660 | `a_voter_whose_round_was_overtaken_proposes_the_next_epoch_at_once` | The next order took 1.55 s, against a limit of 0.25 s. |
+| Bug 138, of seed 453 | `a_voter_that_missed_a_nodes_return_does_not_put_it_out_by_its_earlier_fall` | Out after 26 s of 60. |
+| Bug 960 | `a_voter_that_went_back_to_before_the_era_is_found_at_a_new_address` | The voters couldn't be confirmed. |
+| Bug 961 | `a_check_waits_for_a_copy_that_is_behind_a_slow_write` | Two of eight objects were called degraded. |
+| Bug 962 | `weights_are_seldom_fitted_to_targets_that_none_can_meet_until_the_epoch_changes` | Not run. It counts 15 fits in 15 looks, and then 1 in 20. |
+
+bece2d24's own test slowed only the proposer's drive. The other four voters are a quorum, so its round was never held up. Its successor slows all five, and cuts the proposer off for longer than its calls are repeated.
+The first tries at the first two passed without their fixes too: a longer cut alone, and a voter that was paused among seven nodes.
