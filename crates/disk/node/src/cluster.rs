@@ -33,7 +33,7 @@ pub(crate) struct Salvage {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Salvaged {
     Done,
-    /// Some log has two histories, and no other try would choose between them.
+    /// Some log has two histories still.
     Forked,
     Unfinished,
 }
@@ -183,7 +183,7 @@ impl Node {
         self.request(Request::AcceptLoss { lost }, epoch_seen).await?;
 
         // One node at a time, or they would fight over the logs that they share.
-        for _ in 0..SALVAGE_ROUNDS {
+        for round in 1..=SALVAGE_ROUNDS {
             let (view, mut outcome) = (self.peers.view(), Salvaged::Done);
             // One that is down or sick may be the last keeper of some log, so the work isn't done without it.
             // The sick come last, and so are left only what nobody else could do.
@@ -197,7 +197,8 @@ impl Node {
             // Keepers speak only for the logs that they have.
             match (outcome, self.catalog.replace_lost_shards().await) {
                 (Salvaged::Done, true) => return Ok(()),
-                (Salvaged::Forked, true) => {
+                // A side that was chosen may have failed for some passing reason.
+                (Salvaged::Forked, true) if kept.is_empty() || round == SALVAGE_ROUNDS => {
                     let why = "the loss is accepted, but the logs that have two histories were left as they are; \
                                `kelpie status` names the sides, and `accept-loss --keep` chooses one";
                     return Err(Refusal::Unsafe { why: why.into() }.into());

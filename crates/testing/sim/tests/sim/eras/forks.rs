@@ -78,6 +78,47 @@ fn a_salvage_goes_on_from_the_parent_of_a_drills_branch_if_it_is_told_to() {
     });
 }
 
+/// The drill's guest stays long enough to take the log off its homes, so a stray may have only a pointer, or be a keeper
+/// that the real log never had. The operator does whatever the status says.
+#[test]
+fn no_advice_costs_a_saved_write_whichever_two_folders_of_a_drill_turn_up() {
+    let is_met = |seed| {
+        Cluster::simulate(seed, Layout::of(12), async |cluster| {
+            let monday = begin(&cluster).await;
+            let ((voters, _), (keepers, _)) = (by_seat(&cluster).await, locate(&cluster, "disk").await);
+            save_through(&cluster, keepers[0], WEDNESDAY).await;
+            let real = back_up(&cluster);
+            if save_without_an_era(&cluster, &monday, &voters, &keepers, TUESDAY).await.is_none() {
+                return false;
+            }
+            let guest = cluster.server(keepers[0]).open("disk").await.unwrap();
+            for _ in 0..8 {
+                write_slots(&guest, SLOTS, TUESDAY).await;
+                cluster.sleep(secs(1)).await;
+            }
+            let drill = back_up(&cluster);
+            for first in cluster.nodes().step_by(2) {
+                let (strays, gateway) = ([first, first + 1], (first + 2) % cluster.size());
+                cluster.nodes().for_each(|node| put_back(&cluster, node, Drive::restore, &real));
+                strays.iter().for_each(|&node| put_back(&cluster, node, Drive::restore, &drill));
+                cluster.nodes().for_each(|node| cluster.start(node));
+                cluster.sleep(secs(20)).await;
+                let server = cluster.server(gateway);
+                if let Some([ahead, _]) = sides(&cluster, gateway).await {
+                    assert!(ahead.iter().all(|it| names(&cluster, &strays).contains(it)), "{ahead:?}");
+                    keep(&cluster, &Vec::from_iter(cluster.nodes().filter(|it| !strays.contains(it)))).await;
+                } else if server.status().await.unwrap().problems.iter().any(|it| it.contains("accept-loss"))
+                {
+                    administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+                }
+                expect_slots(&server.open("disk").await.unwrap(), SLOTS, WEDNESDAY).await;
+            }
+            true
+        })
+    };
+    assert!((0..100).any(is_met));
+}
+
 /// The backups of n0, n1 and n2 are from before the disk was made. Once the cluster has gone on, n0 and n1 start on later
 /// folders, which have Tuesday's writes. The power then fails, so that only what the others have stored can tell.
 fn complete_a_stranded_log(go_on: impl AsyncFnOnce(&Cluster)) {
