@@ -23,6 +23,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [disk-urls](disk-urls.md) | no name that can be used again |
 | [part-tokens](part-tokens.md) | a token for each part, and migrations that go one way |
 | [libvirt-hook](libvirt-hook.md) | naming disks in a domain, and telling an arrival from a second start |
+| [tokens](tokens.md) | TLS and bearer tokens in place of signed requests |
 | [relay](relay.md) | vhost-user from a process that never hangs up |
 | [attack-on-branches](attack-on-branches.md) | what a fresh reading of branches found |
 | [attack-on-clients](attack-on-clients.md) | what the clients' rules assume, and where that failed |

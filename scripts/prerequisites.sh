@@ -9,6 +9,7 @@ TEST_PACKAGES=(
     libvirt0 libxml2-utils                              # libvirt's schema, for the documented XML
     libvirt-daemon libvirt-daemon-driver-qemu           # libvirtd, with no service or network
     libvirt-clients                                     # virsh
+    curl openssl                                        # the API, as others call it
     bzip2 xz-utils zstd                                 # images to import, and released folders
     python3-venv                                        # the linters of Python
     systemd                                             # the package's units, and relays on sockets

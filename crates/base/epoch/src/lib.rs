@@ -5,10 +5,12 @@ mod adoption;
 mod balance;
 mod placement;
 mod racks;
+mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::rc::Rc;
+use std::sync::Arc;
 
 pub use adoption::{Evidence, begins_era, witnesses_needed};
 pub use balance::{Balancer, Plan, Usage, initial_weight};
@@ -17,6 +19,7 @@ use kelpie_types::{COPIES, ClusterId, EpochId, Eras, Incarnation, Life, Lineage,
 pub use placement::Nodes;
 pub use racks::RackLoss;
 use serde::{Deserialize, Serialize};
+pub use tokens::{TokenRecord, TokenRole};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
@@ -199,6 +202,8 @@ pub struct Epoch {
     pub barred: BTreeSet<NodeId>,
     /// Which history this is. Two that part at a backup hand out the same numbers, but in different eras.
     pub eras: Eras,
+    /// By name.
+    pub tokens: Arc<BTreeMap<String, TokenRecord>>,
 }
 
 impl Epoch {

@@ -234,6 +234,12 @@ pub enum Refusal {
         "node {node} is up, so its VM may be running; stop the VM there, or wait for the node to be marked down"
     )]
     NodeIsUp { node: String },
+    #[error("there is no such token; `kelpie token list` shows them all")]
+    NoSuchToken,
+    #[error("no such token can be made: {why}")]
+    BadToken { why: String },
+    #[error("the cluster has {limit} tokens, counting expired ones, which is the limit; revoke some")]
+    TooManyTokens { limit: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -307,6 +313,11 @@ pub trait Control: 'static {
     /// Both of these go straight to the named node, even if it is down or out.
     async fn drives(&self, node: &str) -> Result<NodeDrives, Error>;
     async fn change_drive(&self, node: &str, command: DriveCommand) -> Result<(), Error>;
+
+    async fn create_token(&self, token: crate::KnownToken, epoch_seen: u64) -> Result<(), Error>;
+    async fn revoke_token(&self, name: &str, epoch_seen: u64) -> Result<(), Error>;
+    /// The tokens that this node knows, as soon as its epoch isn't the one given.
+    async fn tokens_after(&self, epoch: Option<u64>) -> crate::TokenList;
 
     /// Sorted by name.
     async fn disks(&self) -> Result<Vec<DiskSummary>, Error>;

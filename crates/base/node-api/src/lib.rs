@@ -4,6 +4,7 @@
 
 #![allow(async_fn_in_trait, reason = "the futures never leave their thread")]
 
+mod access;
 mod control;
 mod diff;
 mod drives;
@@ -14,6 +15,7 @@ mod stakes;
 mod url;
 mod volume;
 
+pub use access::{KnownToken, Role, TokenInfo, TokenList};
 pub use control::{CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
 pub use diff::{ChangedRange, DiffPage};
 pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};

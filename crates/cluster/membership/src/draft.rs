@@ -175,6 +175,8 @@ impl<'a> Draft<'a> {
             }
             Request::RecoveryRate(rate) => self.settings.recovery_rate = rate,
             Request::ScrubRate(rate) => self.settings.scrub_rate = rate,
+            // The ledger takes it from the receipt.
+            Request::SetToken { .. } => {}
             Request::AcceptLoss { ref lost } => {
                 self.remove(lost)?;
                 self.losses.accepted = true;

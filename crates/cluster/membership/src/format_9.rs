@@ -86,6 +86,7 @@ impl From<EpochV9> for Epoch {
             losses_accepted: old.losses_accepted,
             given_up: old.given_up,
             barred: old.barred,
+            tokens: Default::default(),
             eras,
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use kelpie_epoch::{Epoch, Losses, Member, Settings, View};
 use kelpie_types::{COPIES, ClusterId, Era, EraId, NodeId, codec};
@@ -220,6 +221,12 @@ impl Ledger {
         barred.extend(delta.members.iter().filter_map(|member| next.vacated.get(&member.name)));
         next.vacated.retain(|_, node| !barred.contains(node));
         given_up.retain(|name| members.iter().all(|member| member.name != *name));
+        let mut tokens = self.tokens.clone();
+        if let Some((_, Request::SetToken { name, record })) = &delta.receipt {
+            let tokens = Arc::make_mut(&mut tokens);
+            tokens.remove(name);
+            tokens.extend(record.clone().map(|record| (name.clone(), *record)));
+        }
         let receipt = |(order, request)| Receipt { epoch: delta.number, order, request };
         next.receipts.extend(delta.receipt.clone().map(receipt));
         next.receipts.drain(..next.receipts.len().saturating_sub(RECEIPTS_KEPT));
@@ -241,6 +248,7 @@ impl Ledger {
             losses_accepted,
             given_up,
             barred,
+            tokens,
             eras,
         });
         next

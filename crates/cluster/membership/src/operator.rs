@@ -64,6 +64,11 @@ pub enum Request {
     DismissLosses {
         serial: u64,
     },
+    /// Makes a token of the API, or without a record revokes it.
+    SetToken {
+        name: String,
+        record: Option<Box<kelpie_epoch::TokenRecord>>,
+    },
 }
 
 impl Request {
@@ -77,6 +82,9 @@ impl Request {
 
     /// Whether one could undo or repeat the other.
     pub(crate) fn has_subject_of(&self, other: &Self) -> bool {
+        if let (Self::SetToken { name, .. }, Self::SetToken { name: other, .. }) = (self, other) {
+            return name == other;
+        }
         let node = |request: &Self| match *request {
             Self::Drain { node, .. } | Self::Maintenance { node, .. } | Self::ReportDamage { node } => {
                 Some(node)

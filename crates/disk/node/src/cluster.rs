@@ -99,7 +99,7 @@ impl Node {
         self.request(request, epoch_seen).await
     }
 
-    async fn request(&self, request: Request, epoch_seen: u64) -> Result<(), Error> {
+    pub(crate) async fn request(&self, request: Request, epoch_seen: u64) -> Result<(), Error> {
         self.membership.request_as_of(request, epoch_seen).await.map_err(|error| match error {
             RequestError::Unavailable => Error::Unavailable,
             RequestError::Unknown => Error::Unknown,

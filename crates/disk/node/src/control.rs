@@ -5,9 +5,9 @@ use kelpie_gateway::{Handle, Settle};
 use kelpie_inode::{Action, Inode};
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, DiskUrl,
-    DriveCommand, Error, Exports, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal, Relay,
-    RelayFault, ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status, Ticket, VolumeInfo,
-    check_name, check_size, is_reserved, is_url,
+    DriveCommand, Error, Exports, Grant, KnownToken, Limits, Location, NodeDrives, NodeMetrics, Refusal,
+    Relay, RelayFault, ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status, Ticket, TokenList,
+    VolumeInfo, check_name, check_size, is_reserved, is_url,
 };
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Slot};
 
@@ -125,6 +125,18 @@ impl Control for Node {
 
     async fn administer(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error> {
         self.change_cluster(command, epoch_seen).await
+    }
+
+    async fn create_token(&self, token: KnownToken, epoch_seen: u64) -> Result<(), Error> {
+        self.order_token(token, epoch_seen).await
+    }
+
+    async fn revoke_token(&self, name: &str, epoch_seen: u64) -> Result<(), Error> {
+        self.order_revocation(name, epoch_seen).await
+    }
+
+    async fn tokens_after(&self, epoch: Option<u64>) -> TokenList {
+        self.next_tokens(epoch).await
     }
 
     async fn stakes(&self, nodes: &[String]) -> Result<Stakes, Error> {

@@ -26,6 +26,7 @@ mod speed;
 mod stakes;
 mod status;
 mod survey;
+mod tokens;
 mod upkeep;
 mod urls;
 

@@ -1,6 +1,6 @@
-// Asks for the dashboard key, then polls the cluster's status and draws it.
+// Asks for a token, then polls the cluster's status and draws it.
 
-import { connect } from "./api.js";
+import { connect, Unauthorized } from "./api.js";
 import { drawCharts, record } from "./charts.js";
 import { amount, byId, bytes, count, duration, el, figure, rate } from "./dom.js";
 import { drawLineage, loadLineage } from "./lineage.js";
@@ -12,12 +12,23 @@ let status = null;
 let repairPeak = 0;
 let pointedAt = null;
 
-byId("lock").onclick = () => location.reload();
+byId("lock").onclick = lock;
 byId("find-host").oninput = drawRacks;
 byId("find-disk").oninput = drawLineage;
-byId("gate").onsubmit = async (event) => {
+byId("gate").onsubmit = (event) => {
   event.preventDefault();
-  const get = connect(byId("key").value);
+  open(byId("key").value);
+};
+// It outlasts a reload, but not its tab, and no other page can read it.
+if (sessionStorage.token) open(sessionStorage.token);
+
+function lock() {
+  sessionStorage.clear();
+  location.reload();
+}
+
+async function open(token) {
+  const get = connect(token);
   try {
     const about = await get("/v1/node");
     byId("source").textContent = `seen from ${about.name}, version ${about.version}`;
@@ -25,13 +36,14 @@ byId("gate").onsubmit = async (event) => {
     byId("refusal").textContent = error.message;
     return;
   }
+  sessionStorage.token = token;
   byId("key").value = "";
   byId("gate").hidden = true;
   byId("board").hidden = false;
   // A status asks every node, so a large cluster is asked less often.
   repeat(() => (status?.nodes.length > 100 ? 2000 : 1000), () => refresh(get), showStale);
   repeat(() => 30_000, () => loadLineage(get), (error) => (byId("disk-count").textContent = error.message));
-};
+}
 
 async function repeat(pause, work, failed) {
   if (!document.hidden) await work().catch(failed);
@@ -39,6 +51,7 @@ async function repeat(pause, work, failed) {
 }
 
 function showStale(error) {
+  if (error instanceof Unauthorized) lock();
   byId("stale").textContent = error ? `Out of date: ${error.message}` : "";
   byId("board").classList.toggle("stale", Boolean(error));
 }

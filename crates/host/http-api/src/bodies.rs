@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kelpie_node_api::{DiskCommand, ReservationCommand, Ticket};
+use kelpie_node_api::{DiskCommand, ReservationCommand, Role, Ticket, TokenInfo};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -34,4 +34,25 @@ pub struct About {
 pub struct LossPreview {
     pub epoch: u64,
     pub lost: BTreeSet<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewToken {
+    pub name: String,
+    pub role: Role,
+    /// A VM host's own node. The default is the token's name.
+    pub node: Option<String>,
+    /// Confines it to the disks whose names begin with this.
+    pub prefix: Option<String>,
+    /// In seconds. Without it, it lasts until it is revoked.
+    pub expires_in: Option<u32>,
+}
+
+/// It has no `Debug`, so that it can't end up in a log.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct IssuedToken {
+    /// For `Authorization: Bearer`.
+    pub token: String,
+    #[serde(flatten)]
+    pub info: TokenInfo,
 }

@@ -1,8 +1,9 @@
 //! The ways a server says no, and how they look in HTTP.
 
-use axum::Json;
 use axum::http::StatusCode;
+use axum::http::header::WWW_AUTHENTICATE;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use kelpie_node_api::{Error, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -25,8 +26,18 @@ pub enum Fault {
     Malformed { why: String },
     #[error("the request has an unknown {kind}, {name:?}; {advice}")]
     UnknownInput { kind: String, name: String, advice: String },
-    #[error("the node did not accept the secret; check --secret-file or KELPIE_SECRET_FILE")]
+    #[error("the node knows no such token, as when it has been revoked; `kelpie token create` makes one")]
     Unauthorized,
+    #[error("that token has expired; `kelpie token create` makes another")]
+    Expired,
+    #[error("that is not allowed: {why}")]
+    Forbidden { why: String },
+    #[error(
+        "the API is served only over TLS; use https:// and `Authorization: Bearer`, as docs/api.md shows"
+    )]
+    NeedsTls,
+    #[error("there is no such call; /openapi.json lists them all")]
+    NoSuchCall,
 }
 
 impl From<Error> for Fault {
@@ -51,18 +62,28 @@ impl IntoResponse for Fault {
     fn into_response(self) -> Response {
         let status = match &self {
             Self::Refused(
-                Refusal::NoSuchDisk | Refusal::NoSuchSnapshot | Refusal::NoSuchNode | Refusal::NoSuchDrive,
-            ) => StatusCode::NOT_FOUND,
+                Refusal::NoSuchDisk
+                | Refusal::NoSuchSnapshot
+                | Refusal::NoSuchNode
+                | Refusal::NoSuchDrive
+                | Refusal::NoSuchToken,
+            )
+            | Self::NoSuchCall => StatusCode::NOT_FOUND,
             Self::Refused(
                 Refusal::BadName { .. } | Refusal::BadSize { .. } | Refusal::BadOwner | Refusal::WrongTicket,
             )
+            | Self::NeedsTls
             | Self::Malformed { .. }
             | Self::UnknownInput { .. } => StatusCode::BAD_REQUEST,
             Self::Refused(_) => StatusCode::CONFLICT,
             Self::Unavailable | Self::Joining | Self::Busy => StatusCode::SERVICE_UNAVAILABLE,
             Self::Unknown => StatusCode::GATEWAY_TIMEOUT,
-            Self::Unauthorized => StatusCode::UNAUTHORIZED,
+            Self::Unauthorized | Self::Expired => StatusCode::UNAUTHORIZED,
+            Self::Forbidden { .. } => StatusCode::FORBIDDEN,
         };
-        (status, Json(Failure { message: self.to_string(), error: self })).into_response()
+        let challenge = (status == StatusCode::UNAUTHORIZED).then_some([(WWW_AUTHENTICATE, "Bearer")]);
+        // The extension is for the log.
+        (status, challenge, Extension(self.clone()), Json(Failure { message: self.to_string(), error: self }))
+            .into_response()
     }
 }

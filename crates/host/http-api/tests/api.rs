@@ -1,13 +1,12 @@
 //! A real client and server, sometimes with an attacker between them.
 
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::{Arc, Mutex};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::Instant;
 
 use kelpie_http_api::{Client, ClientError, Fault, Key, Reply, Request, Run, Server};
 use kelpie_node_api::{ClusterCommand, DiskCommand, Error, Health, Refusal};
-use kelpie_stub_node::Pretend;
+use kelpie_stub_node::{Caller, Pretend};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const SECRET: &[u8] = b"correct horse battery staple";
@@ -21,41 +20,54 @@ fn client(address: &str) -> Client {
     Client::new(address, Key::new(SECRET))
 }
 
-/// Reads one request or reply.
-fn message(stream: &mut TcpStream) -> Option<String> {
-    let mut text = String::new();
-    while !text.ends_with("\r\n\r\n") {
-        let mut byte = [0];
-        stream.read_exact(&mut byte).ok()?;
-        text.push(byte[0].into());
-    }
-    let length = text.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-    stream.take(length.unwrap_or(0)).read_to_string(&mut text).ok()?;
-    Some(text)
+fn send_plain(address: &str, path: &str) -> String {
+    let (mut stream, mut reply) = (TcpStream::connect(address).unwrap(), String::new());
+    let headers = format!("Host: store1:341\r\nAuthorization: Bearer {}", Key::new(SECRET).bearer());
+    stream.write_all(format!("GET {path} HTTP/1.0\r\n{headers}\r\n\r\n").as_bytes()).unwrap();
+    stream.read_to_string(&mut reply).unwrap();
+    reply
 }
 
-fn send(address: &str, request: &str) -> String {
-    let mut stream = TcpStream::connect(address).unwrap();
-    stream.write_all(request.as_bytes()).unwrap();
-    message(&mut stream).unwrap()
-}
-
-/// A proxy that passes everything on but commands. `attack` gets those, and makes up the reply.
-fn intercept(server: &str, attack: impl Fn(&str, &str) -> Option<String> + Send + 'static) -> Client {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let client = client(&listener.local_addr().unwrap().to_string());
-    let server = server.to_owned();
-    std::thread::spawn(move || {
-        let (mut stream, _) = listener.accept().unwrap();
-        while let Some(request) = message(&mut stream) {
-            assert!(!request.contains("horse"));
-            let command = request.contains("/commands ") || request.contains("/commands?");
-            let reply = if command { attack(&server, &request) } else { Some(send(&server, &request)) };
-            let Some(reply) = reply else { return };
-            stream.write_all(reply.as_bytes()).unwrap();
+/// Passes TLS records on for as long as `edit` says to.
+fn pass_on(mut from: &TcpStream, mut to: &TcpStream, mut edit: impl FnMut(&mut Vec<u8>) -> bool) {
+    let mut header = [0; 5];
+    while from.read_exact(&mut header).is_ok() {
+        let mut record = header.to_vec();
+        from.take(u16::from_be_bytes([header[3], header[4]]).into()).read_to_end(&mut record).unwrap();
+        assert!(!String::from_utf8_lossy(&record).contains("Bearer"));
+        if !edit(&mut record) || to.write_all(&record).is_err() {
+            break;
         }
+    }
+    let _ = to.shutdown(Shutdown::Write);
+}
+
+type Edit = fn(&mut Vec<u8>) -> bool;
+const KEEP: Edit = |_| true;
+const ALTER: Edit = |record| {
+    record[50] ^= 1;
+    true
+};
+
+/// Sends one command through a proxy that edits it and its reply. Gives its outcome, and how often it was carried out.
+async fn intercept(edit_command: Edit, edit_reply: Edit) -> (Result<(), ClientError>, u64) {
+    let (node, _server, address) = start();
+    client(&address).change("a", CREATE).await.unwrap();
+    let ticket = client(&address).ticket("a").await.unwrap();
+    node.state().executed = 0;
+    let (listener, watched) = (TcpListener::bind("127.0.0.1:0").unwrap(), node.clone());
+    let client = client(&listener.local_addr().unwrap().to_string());
+    std::thread::spawn(move || {
+        let (near, far) = (listener.accept().unwrap().0, TcpStream::connect(address).unwrap());
+        // The client's only other encrypted record ends the handshake, and is short.
+        let is_command = |record: &[u8]| record[0] == 23 && record.len() > 200;
+        std::thread::scope(|scope| {
+            scope.spawn(|| pass_on(&near, &far, |record| !is_command(record) || edit_command(record)));
+            pass_on(&far, &near, |record| watched.state().executed == 0 || edit_reply(record));
+        });
     });
-    client
+    let outcome = client.execute("a", DiskCommand::Resize { size: 2 << 20 }, ticket).await;
+    (outcome, node.state().executed)
 }
 
 #[tokio::test]
@@ -79,9 +91,10 @@ async fn errors_say_whether_anything_may_have_changed() {
 async fn a_wrong_secret_is_a_definite_no() {
     let (node, _server, address) = start();
     let client = Client::new(&address, Key::new(b"wrong"));
-    assert_eq!(client.change("a", CREATE).await, Err(Fault::Unauthorized.into()));
+    let refusal = Err(ClientError::Stranger { address });
+    assert_eq!(client.change("a", CREATE).await, refusal);
     let command = ClusterCommand::ScrubRate { rate: None };
-    assert_eq!(client.administer(command).await, Err(Fault::Unauthorized.into()));
+    assert_eq!(client.administer(command).await, refusal);
     assert_eq!(node.state().executed, 0);
     assert_eq!(node.state().administered, []);
 }
@@ -90,77 +103,52 @@ async fn a_wrong_secret_is_a_definite_no() {
 async fn the_dashboards_key_can_look_and_do_nothing_else() {
     let (node, _server, address) = start();
     client(&address).change("a", CREATE).await.unwrap();
-    let text = Key::new(SECRET).dashboard_key();
-    let viewer = Client::new(&address, Key::for_dashboard(&text));
-    assert_eq!(viewer.disks().await.unwrap().len(), 1);
-    viewer.status().await.unwrap();
-
-    for thief in [viewer, Client::new(&address, Key::new(text.as_bytes()))] {
-        assert_eq!(thief.change("b", CREATE).await, Err(Fault::Unauthorized.into()));
-        let command = ClusterCommand::ScrubRate { rate: None };
-        assert!(thief.administer(command).await.is_err());
-        assert_eq!(thief.open("a").await.err(), Some(Fault::Unauthorized.into()));
+    let viewer = Caller::new(&address, SECRET).with_token(&Key::new(SECRET).dashboard_key());
+    assert!(viewer.call("GET", "/v1/disks", "").1.contains(r#""name":"a""#));
+    assert_eq!(viewer.call("GET", "/v1/status", "").0, 200);
+    for path in ["disks/b/ticket", "disks/b/commands", "cluster/commands", "exports/a/transfer", "tokens"] {
+        assert_eq!(viewer.call("POST", &format!("/v1/{path}"), "").0, 403);
     }
+    let as_secret = Client::new(&address, Key::new(viewer.token.as_bytes()));
+    assert_eq!(as_secret.change("b", CREATE).await, Err(ClientError::Stranger { address }));
     assert_eq!(node.state().executed, 1);
     assert_eq!(node.state().administered, []);
 
     // Or operators would go on typing the secret into the page.
-    let with_secret = Client::new(&address, Key::for_dashboard(str::from_utf8(SECRET).unwrap()));
-    assert_eq!(with_secret.disks().await.err(), Some(Fault::Unauthorized.into()));
+    assert_eq!(viewer.with_token(str::from_utf8(SECRET).unwrap()).call("GET", "/v1/disks", "").0, 401);
 }
 
 #[test]
-fn every_described_path_needs_a_signature_unless_it_says_otherwise() {
+fn without_tls_there_are_only_metrics_and_the_way_to_the_rest() {
     let (_node, _server, address) = start();
-    let description: serde_json::Value = serde_json::from_str(&kelpie_http_api::openapi()).unwrap();
-    let mut open = Vec::new();
-    for (path, item) in description["paths"].as_object().unwrap() {
-        for (method, operation) in item.as_object().unwrap() {
-            let target = path.replace(['{', '}'], "");
-            let reply = send(&address, &format!("{} {target} HTTP/1.1\r\n\r\n", method.to_uppercase()));
-            let status = if operation.get("security").is_some() { "200" } else { "401" };
-            assert!(reply.starts_with(&format!("HTTP/1.1 {status}")), "{path}: {reply}");
-            open.extend((status == "200").then_some(path.as_str()));
-        }
+    assert!(send_plain(&address, "/metrics").contains("kelpie_joined 1"));
+    assert!(send_plain(&address, "/").contains("location: https://store1:341/"));
+    for path in ["/v1/nonce", "/v1/disks", "/app.js"] {
+        let reply = send_plain(&address, path);
+        assert!(reply.starts_with("HTTP/1.0 400") && reply.contains("use https://"), "{reply}");
     }
-    assert_eq!(open, ["/metrics", "/v1/nonce"]);
 }
 
 #[tokio::test]
 async fn a_replayed_request_does_nothing_and_its_refusal_fools_nobody() {
-    let (node, _server, address) = start();
-    let replayed = Arc::new(Mutex::new(String::new()));
-    let seen = replayed.clone();
-    let client = intercept(&address, move |server, request| {
-        send(server, request);
-        *seen.lock().unwrap() = send(server, request);
-        Some(seen.lock().unwrap().clone())
-    });
-    let outcome = client.administer(ClusterCommand::ScrubRate { rate: None }).await;
-    assert!(outcome.unwrap_err().may_have_happened());
-    assert!(replayed.lock().unwrap().starts_with("HTTP/1.1 401"));
-    assert_eq!(node.state().administered.len(), 1);
+    let repeat: Edit = |record| {
+        record.extend_from_within(..);
+        true
+    };
+    let (outcome, executed) = intercept(repeat, KEEP).await;
+    assert!(executed <= 1 && outcome.map_or_else(|error| error.may_have_happened(), |()| executed == 1));
 }
 
 #[tokio::test]
 async fn an_altered_request_does_nothing() {
-    for (from, to) in [("1048576", "2097152"), ("/disks/a/", "/disks/b/")] {
-        let (node, _server, address) = start();
-        let client =
-            intercept(&address, move |server, request| Some(send(server, &request.replace(from, to))));
-        assert!(client.change("a", CREATE).await.is_err());
-        assert_eq!(node.state().executed, 0);
-    }
+    assert!(matches!(intercept(ALTER, KEEP).await, (Err(_), 0)));
 }
 
 #[tokio::test]
 async fn a_forged_or_missing_reply_leaves_the_outcome_unknown() {
-    let (node, _server, address) = start();
-    node.state().failures = vec![Error::Unavailable];
-    let forged = intercept(&address, |server, request| Some(send(server, request).replacen("503", "200", 1)));
-    assert!(matches!(forged.change("a", CREATE).await, Err(ClientError::Lost { .. })));
-    let cut = intercept(&address, |_, _| None);
-    assert!(matches!(cut.change("a", CREATE).await, Err(ClientError::Lost { .. })));
+    for edit in [ALTER, |_| false] {
+        assert!(matches!(intercept(KEEP, edit).await, (Err(ClientError::Lost { .. }), 1)));
+    }
 }
 
 #[tokio::test]
@@ -178,8 +166,9 @@ async fn idle_strangers_cannot_lock_the_operator_out() {
 #[test]
 fn the_description_costs_no_more_to_ask_for_than_a_file() {
     let (_node, _server, address) = start();
+    let caller = Caller::new(&address, SECRET);
     let time = |path: &str| {
-        let (mut stream, began) = (TcpStream::connect(&address).unwrap(), Instant::now());
+        let (mut stream, began) = (caller.connect(), Instant::now());
         let requests = format!("HEAD {path} HTTP/1.1\r\n\r\n").repeat(99);
         write!(stream, "{requests}HEAD {path} HTTP/1.1\r\nConnection: close\r\n\r\n").unwrap();
         let mut replies = String::new();
@@ -197,7 +186,7 @@ fn the_description_costs_no_more_to_ask_for_than_a_file() {
 async fn a_node_that_has_not_joined_says_so() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let client = client(&listener.local_addr().unwrap().to_string());
-    let _running = Server::start::<Pretend>(listener, Key::new(SECRET), "n7").unwrap();
+    let _running = Server::start::<Pretend>(listener, &Key::new(SECRET), None, "n7").unwrap();
     assert!(!client.about().await.unwrap().joined);
     assert_eq!(client.status().await.unwrap().health, Health::Unavailable);
     assert_eq!(

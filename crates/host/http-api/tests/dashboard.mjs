@@ -11,8 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 const [address, keyFile, picture, scheme = "dark", seconds = 5] = process.argv.slice(2);
 const key = readFileSync(keyFile, "utf8").trim();
-// A name other than localhost makes the origin insecure, as it is on a real network.
-const origin = "http://kelpie.test";
+const origin = "https://kelpie.test";
 const profile = mkdtempSync(`${tmpdir()}/kelpie-chromium-`);
 const flags = ["--headless", "--no-sandbox", "--remote-debugging-pipe", "--no-proxy-server", `--user-data-dir=${profile}`];
 const browser = spawn("chromium", [...flags, `--host-resolver-rules=MAP kelpie.test ${address}, MAP * ~NOTFOUND`], {
@@ -47,19 +46,24 @@ try {
   await Promise.all([call("Network.enable"), call("Runtime.enable")]);
   await call("Emulation.setDeviceMetricsOverride", { width: 1400, height: 800, deviceScaleFactor: 1, mobile: false });
   await call("Emulation.setEmulatedMedia", { features: [{ name: "prefers-color-scheme", value: scheme }] });
+  // As an operator does who accepts the cluster's own certificate.
+  await call("Security.setIgnoreCertificateErrors", { ignore: true });
   await call("Page.navigate", { url: origin });
-  await until("Boolean(window.gate?.onsubmit) && !isSecureContext");
+  await until("Boolean(window.gate?.onsubmit)");
 
   await enter("not the key");
   await until("refusal.textContent.includes('dashboard key') && board.hidden");
   await enter(key);
+  await until("!board.hidden");
+  await evaluate("window.isOld = true; location.reload()");
+  await until("!window.isOld && window.board && !board.hidden");
   await until("verdict.textContent && racks.querySelector('.node') && lineage.textContent");
   await until("/\\d/.test(requests.querySelector('dd').textContent)");
   await sleep(seconds * 1000);
 
   const sent = events.filter(({ method }) => method === "Network.requestWillBeSent").map(({ params }) => params.request);
   assert.deepEqual(sent.map(({ url }) => url).filter((url) => !url.startsWith(`${origin}/`) && url !== "data:,"), []);
-  assert.ok(!JSON.stringify(sent).includes(key), "the key was sent");
+  assert.ok(!sent.some(({ url }) => url.includes(key)), "the key was in a URL");
   assert.deepEqual(events.filter(({ method }) => method === "Runtime.exceptionThrown"), []);
   assert.equal(await evaluate("stale.textContent"), "");
 

@@ -1,33 +1,9 @@
 //! No call ignores anything that it is sent. The requests are made from the API's description, so a new call is covered too.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
-
-use kelpie_stub_node::Pretend;
-use ring::{digest, hmac};
+use kelpie_stub_node::{Caller, Pretend};
 use serde_json::{Map, Value, json};
 
 const SECRET: &[u8] = b"secret";
-
-fn send(address: &str, head: &str, body: &str) -> (u16, String) {
-    let (mut stream, mut reply) = (TcpStream::connect(address).unwrap(), String::new());
-    stream.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
-    write!(stream, "{head}\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
-    stream.read_to_string(&mut reply).expect(head);
-    (reply[9..12].parse().unwrap(), reply.split_once("\r\n\r\n").unwrap().1.into())
-}
-
-/// As docs/api.md says to.
-fn call(address: &str, method: &str, target: &str, body: &str) -> (u16, String) {
-    let mac = |key: &[u8], text: &str| hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key), text.as_bytes());
-    let (nonce, salt) = (send(address, "GET /v1/nonce HTTP/1.1", "").1, "00".repeat(16));
-    let digest = hex::encode(digest::digest(&digest::SHA256, body.as_bytes()));
-    let lines = ["request", method, target, &nonce, &salt, &digest].join("\n");
-    let signature = hex::encode(mac(mac(SECRET, "kelpie api v1").as_ref(), &lines));
-    let head =
-        format!("{method} {target} HTTP/1.1\r\nAuthorization: Kelpie {nonce}.{salt}.{digest}.{signature}");
-    send(address, &head, body)
-}
 
 /// Values that fit the schema. Between them they have every variant of every enum in it.
 fn examples(description: &Value, schema: &Value) -> Vec<Value> {
@@ -71,6 +47,7 @@ fn objects(value: &Value, at: String) -> Vec<String> {
 #[test]
 fn every_call_refuses_and_names_an_unknown_parameter_or_field_at_any_depth() {
     let (node, _server, address) = Pretend::serve("127.0.0.1:0", SECRET);
+    let caller = Caller::new(&address, SECRET);
     let description: Value = serde_json::from_str(&kelpie_http_api::openapi()).unwrap();
     let (mut refused, mut accepted) = (0, Vec::new());
     for (path, item) in description["paths"].as_object().unwrap() {
@@ -84,7 +61,7 @@ fn every_call_refuses_and_names_an_unknown_parameter_or_field_at_any_depth() {
                 schema => examples(&description, schema),
             };
             let mut expect_refusal = |target: &str, body: &Value, is_named: bool| {
-                let (status, reply) = call(&address, &method, target, &body.to_string());
+                let (status, reply) = caller.call(&method, target, &body.to_string());
                 let is_clear = !is_named || reply.contains("misspelt");
                 assert!(status == 400 && is_clear, "{method} {target} {body}: {status} {reply}");
                 refused += 1;
@@ -109,7 +86,7 @@ fn every_call_refuses_and_names_an_unknown_parameter_or_field_at_any_depth() {
     assert_eq!(node.state().executed, 0);
     assert_eq!(node.state().administered, []);
     for (target, body) in accepted {
-        let (status, reply) = call(&address, "POST", &target, &body.to_string());
+        let (status, reply) = caller.call("POST", &target, &body.to_string());
         assert_ne!(status, 400, "{target} {body}: {reply}");
     }
 }
@@ -117,16 +94,16 @@ fn every_call_refuses_and_names_an_unknown_parameter_or_field_at_any_depth() {
 #[test]
 fn a_misspelt_limit_is_named_and_a_field_that_has_gone_says_what_to_do() {
     let (_node, _server, address) = Pretend::serve("127.0.0.1:0", SECRET);
+    let caller = Caller::new(&address, SECRET);
     let cases = [
         ("commands", json!({"set_limits": {"limits": {"iop": 5, "burst_seconds": 1}}}), "limits.iop"),
         ("commands", json!({"create": {"size": 512, "cache": "writeback"}}), "every answered write is saved"),
         ("reservation", json!({"migrate": {"to": "n1", "force": true}}), "an export of its own"),
     ];
     for (path, command, words) in cases {
-        let ticket: Value =
-            serde_json::from_str(&call(&address, "POST", "/v1/disks/a/ticket", "").1).unwrap();
+        let ticket: Value = serde_json::from_str(&caller.call("POST", "/v1/disks/a/ticket", "").1).unwrap();
         let body = json!({"command": command, "ticket": ticket}).to_string();
-        let (status, reply) = call(&address, "POST", &format!("/v1/disks/a/{path}"), &body);
+        let (status, reply) = caller.call("POST", &format!("/v1/disks/a/{path}"), &body);
         assert!(status == 400 && reply.contains(words), "{body}: {reply}");
     }
 }

@@ -37,6 +37,8 @@ pub enum Command {
     Secret,
     /// Print the key that the dashboard asks for; it can look at the cluster, and change nothing
     DashboardKey,
+    /// Print the cluster's certificate authority, for `curl --cacert` and other clients of the API
+    Certificate,
     /// Run one node, in the foreground
     Node(Box<node::Flags>),
     #[command(flatten)]

@@ -28,6 +28,11 @@ pub fn secret_file() -> Option<PathBuf> {
     value("KELPIE_SECRET_FILE").map(PathBuf::from)
 }
 
+/// What a command shows the API in place of the secret.
+pub fn token() -> Result<Option<String>> {
+    parsed("KELPIE_TOKEN")
+}
+
 /// Where `kelpie up` keeps its cluster, unless it is told otherwise.
 pub fn state_dir() -> Option<PathBuf> {
     let state = value("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());

@@ -1,13 +1,13 @@
-//! Which node a command talks to, and with what secret.
+//! Which node a command talks to, and with what secret or token.
 
 use std::path::PathBuf;
 
 use futures::FutureExt;
 use futures::future::select_ok;
-use kelpie_http_api::{Client, Fault, Key};
+use kelpie_http_api::{Client, ClientError, Credential, Fault, Key};
 
 use crate::environment;
-use crate::error::{Error, Result};
+use crate::error::{Context, Error, Result};
 use crate::local::Manifest;
 use crate::secret::{api_key, read_secret};
 
@@ -28,52 +28,59 @@ pub struct Target {
     pub secret_file: Option<PathBuf>,
 }
 
-struct Found {
-    key: Key,
-    api: Option<String>,
-    local: Option<Manifest>,
-}
-
 impl Target {
+    /// What isn't given comes from the environment, `kelpie up`'s default folder, or the package.
     pub async fn client(&self) -> Result<Client> {
-        let Found { key, api, local } = self.find()?;
-        match (api, local) {
-            (Some(api), _) => Ok(Client::new(api.trim_start_matches("http://").trim_end_matches('/'), key)),
-            (None, Some(local)) if !local.nodes.is_empty() => any_node(&local, &key).await,
-            (None, _) => Ok(Client::new(PACKAGED_API, key)),
+        let credential = self.credential()?;
+        if let Some(api) = self.api()? {
+            let address = api.trim_start_matches("https://").trim_start_matches("http://");
+            return Ok(Client::new(address.trim_end_matches('/'), credential));
+        }
+        match local_cluster()?.filter(|local| !local.nodes.is_empty()) {
+            Some(local) => any_node(&local, &credential).await,
+            None => Ok(Client::new(PACKAGED_API, credential)),
+        }
+    }
+
+    fn api(&self) -> Result<Option<String>> {
+        Ok(self.api.clone().or(environment::api()?))
+    }
+
+    /// A token wins over a secret that only the environment names, so that nobody has more rights than they meant to.
+    fn credential(&self) -> Result<Credential> {
+        match environment::token()?.filter(|_| self.secret_file.is_none()) {
+            Some(token) => Credential::from_token(&token).doing("use KELPIE_TOKEN"),
+            None => Ok(self.key()?.into()),
         }
     }
 
     pub fn key(&self) -> Result<Key> {
-        Ok(self.find()?.key)
-    }
-
-    /// What isn't given comes from the environment, `kelpie up`'s default folder, or the package.
-    fn find(&self) -> Result<Found> {
-        let api = self.api.clone().or(environment::api()?);
-        let secret_file = self.secret_file.clone().or_else(environment::secret_file);
-        let local = match (&api, &secret_file, environment::state_dir()) {
-            (Some(_), Some(_), _) | (_, _, None) => None,
-            (_, _, Some(dir)) => Manifest::load(&dir)?,
+        let secret_file = match self.secret_file.clone().or_else(environment::secret_file) {
+            None => local_cluster()?.map(|local| local.secret_file),
+            given => given,
         };
         let secret_file = secret_file
-            .or_else(|| local.as_ref().map(|local| local.secret_file.clone()))
             .or_else(|| Some(PathBuf::from(PACKAGED_SECRET)).filter(|path| path.exists()))
-            .ok_or(Error::failed(match api {
-                Some(_) => "the API needs the cluster's secret: give --secret-file or set KELPIE_SECRET_FILE",
+            .ok_or(Error::failed(match self.api()? {
+                Some(_) => "the API needs the cluster's secret or a token: give --secret-file, or set KELPIE_SECRET_FILE or KELPIE_TOKEN",
                 None => "no cluster found: start one with `kelpie up`, or give --api and --secret-file",
             }))?;
-        Ok(Found { key: api_key(&read_secret(&secret_file)?), api, local })
+        Ok(api_key(&read_secret(&secret_file)?))
     }
 }
 
+fn local_cluster() -> Result<Option<Manifest>> {
+    environment::state_dir().map_or(Ok(None), |dir| Manifest::load(&dir))
+}
+
 /// The first to answer, so that a dead or paused node costs no time.
-async fn any_node(local: &Manifest, key: &Key) -> Result<Client> {
+async fn any_node(local: &Manifest, credential: &Credential) -> Result<Client> {
     let attempts = local.nodes.iter().take(CANDIDATES_MAX).map(|node| {
-        let client = Client::new(&node.api, key.clone());
+        let client = Client::new(&node.api, credential.clone());
         async { if client.about().await?.joined { Ok(client) } else { Err(Fault::Joining.into()) } }.boxed()
     });
-    select_ok(attempts).await.map(|(client, _)| client).map_err(|error: kelpie_http_api::ClientError| {
-        Error::failed(format!("the local cluster isn't serving; `kelpie up` brings it back ({error})"))
+    select_ok(attempts).await.map(|(client, _)| client).map_err(|error| match error {
+        ClientError::Fault(Fault::Unauthorized | Fault::Expired) => error.into(),
+        _ => Error::failed(format!("the local cluster isn't serving; `kelpie up` brings it back ({error})")),
     })
 }

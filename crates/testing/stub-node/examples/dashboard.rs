@@ -14,7 +14,7 @@ fn main() {
     let address = std::env::args().nth(2).unwrap_or("127.0.0.1:7401".into());
     let (node, _server, address) = Pretend::serve(&address, b"demo");
     invent(&mut node.state(), nodes);
-    println!("http://{address}/ {}", kelpie_http_api::Key::new(b"demo").dashboard_key());
+    println!("https://{address}/ {}", kelpie_http_api::Key::new(b"demo").dashboard_key());
     for tick in 0u32.. {
         advance(&mut node.state(), nodes, f64::from(tick) * TICK.as_secs_f64());
         std::thread::sleep(TICK);

@@ -2,8 +2,8 @@
 
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, DiskUrl,
-    DriveCommand, Error, Exports, Grant, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand,
-    SECTOR_SIZE, SnapshotInfo, Stakes, Status, Ticket,
+    DriveCommand, Error, Exports, Grant, KnownToken, Location, NodeDrives, NodeMetrics, Refusal,
+    ReservationCommand, SECTOR_SIZE, SnapshotInfo, Stakes, Status, Ticket, TokenList,
 };
 
 use crate::Pretend;
@@ -37,6 +37,23 @@ impl Control for Pretend {
     /// It has no gateways to keep a reservation. Those are tested on real nodes.
     async fn reserve(&self, _: &str, _: ReservationCommand, _: Ticket) -> Result<Option<Grant>, Error> {
         Err(Refusal::NoSuchNode.into())
+    }
+
+    async fn create_token(&self, token: KnownToken, _: u64) -> Result<(), Error> {
+        self.state().tokens.insert(token.info.name.clone(), token);
+        Ok(())
+    }
+
+    async fn revoke_token(&self, name: &str, _: u64) -> Result<(), Error> {
+        Ok(self.state().tokens.remove(name).map(drop).ok_or(Refusal::NoSuchToken)?)
+    }
+
+    /// No other node changes them.
+    async fn tokens_after(&self, epoch: Option<u64>) -> TokenList {
+        if epoch.is_some() {
+            std::future::pending().await
+        }
+        TokenList { epoch: 1, tokens: self.state().tokens.values().cloned().collect() }
     }
 
     async fn administer(&self, command: ClusterCommand, _: u64) -> Result<(), Error> {

@@ -2,6 +2,7 @@
 //!
 //! It keeps just enough state to answer sensibly, and a test may set that state as it likes.
 
+mod caller;
 mod control;
 mod volume;
 
@@ -11,10 +12,11 @@ use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+pub use caller::Caller;
 use kelpie_http_api::{Key, Server};
 use kelpie_node_api::{
-    CheckReport, ClusterCommand, DiskCommand, DiskSummary, Error, Health, IoError, Limits, Parent, Refusal,
-    Stakes, Status, check_size,
+    CheckReport, ClusterCommand, DiskCommand, DiskSummary, Error, Health, IoError, KnownToken, Limits,
+    Parent, Refusal, Stakes, Status, check_size,
 };
 
 #[derive(Clone)]
@@ -36,6 +38,7 @@ pub struct State {
     pub report: CheckReport,
     pub stakes: Stakes,
     pub administered: Vec<ClusterCommand>,
+    pub tokens: BTreeMap<String, KnownToken>,
     /// What the next disk commands fail with, last first.
     pub failures: Vec<Error>,
     pub delete_failure: Option<Error>,
@@ -78,6 +81,7 @@ impl Pretend {
             report: CheckReport::default(),
             stakes: Stakes::default(),
             administered: Vec::new(),
+            tokens: BTreeMap::new(),
             failures: Vec::new(),
             delete_failure: None,
             rival: None,
@@ -90,7 +94,8 @@ impl Pretend {
         })));
         let listener = TcpListener::bind(address).expect("the address is free");
         let address = listener.local_addr().expect("it is bound").to_string();
-        let (server, calls) = Server::start(listener, Key::new(secret), "n0").expect("threads can start");
+        let (server, calls) =
+            Server::start(listener, &Key::new(secret), None, "n0").expect("threads can start");
         let (served, (started, start)) = (node.clone(), std::sync::mpsc::channel());
         std::thread::spawn(move || {
             let runtime =

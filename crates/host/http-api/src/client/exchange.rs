@@ -1,5 +1,6 @@
-//! One signed request and its checked reply. Here it is decided whether an outcome is known.
+//! One request and its reply. Here it is decided whether an outcome is known.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,17 +10,20 @@ use hyper::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE, HOST, UPGRADE};
 use hyper::http::response::Parts;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
+use rustls::{ClientConfig, RootCertStore};
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsConnector;
 
 use super::{Client, ClientError};
-use crate::Fault;
+use crate::authority::{CLUSTER_NAME, trust_anchor};
 use crate::fault::Failure;
-use crate::signing::{Credential, REPLY_HEADER, is_hex};
-use crate::transfer::PROTOCOL;
+use crate::transfer::{PROTOCOL, SOCKET_BUFFER_SIZE};
+use crate::{Credential, Fault};
 
-/// For connecting and getting a nonce, which a running node gives at once.
+/// For a handshake or a ping, which a running node answers at once.
 const GREETING_LIMIT: Duration = Duration::from_secs(8);
 pub(super) const REPLY_LIMIT: Duration = Duration::from_secs(30);
 /// A host that loses power closes nothing, and its next life answers greetings as if it were still at work.
@@ -63,42 +67,31 @@ impl Call {
 
 /// A success that the server really sent.
 pub(super) struct Answer {
-    pub credential: Credential,
     pub head: Parts,
     pub body: Bytes,
 }
 
 impl Client {
     pub(super) async fn exchange(&self, call: Call) -> Result<Answer, ClientError> {
-        let (mut connection, nonce) = self.greet().await.map_err(|why| self.unreachable(why))?;
-        let credential = self.key.sign_request(&nonce, call.method.as_str(), &call.target, &call.body);
+        let mut connection = self.greet().await.map_err(|why| self.unreachable(why))?;
         let mut request = (Request::builder().method(call.method).uri(call.target))
-            .header(AUTHORIZATION, credential.to_string())
+            .header(AUTHORIZATION, format!("Bearer {}", self.bearer))
             .header(CONTENT_TYPE, "application/json");
         if call.purpose == Purpose::Transfer {
             request = request.header(CONNECTION, "upgrade").header(UPGRADE, PROTOCOL);
         }
 
-        // From here on the server may have the request, and only its signature can say what it did.
+        // From here on the server may have the request, and only its reply can say what it did.
         let changes = call.purpose == Purpose::Change;
-        let unproven = |why: String, otherwise| if changes { ClientError::Lost { why } } else { otherwise };
         let reply = tokio::select! {
             biased;
             reply = self.send(&mut connection, request, call.body) => reply,
             why = self.give_up(call.patience) => Err(why),
         };
-        let (head, body) = reply.map_err(|why| {
-            unproven(format!("no answer from {} ({why})", self.address), self.unreachable(why))
+        let (head, body) = reply.map_err(|why| match changes {
+            true => ClientError::Lost { why: format!("no answer from {} ({why})", self.address) },
+            false => self.unreachable(why),
         })?;
-        let claim = head.headers.get(REPLY_HEADER).and_then(|claim| claim.to_str().ok());
-        if !claim.is_some_and(|claim| self.key.signed_reply(&credential, head.status.as_u16(), &body, claim))
-        {
-            let otherwise = match head.status {
-                StatusCode::UNAUTHORIZED => Fault::Unauthorized.into(),
-                _ => ClientError::Forged { address: self.address.clone() },
-            };
-            return Err(unproven(format!("the reply from {} is not signed", self.address), otherwise));
-        }
 
         if head.status != StatusCode::SWITCHING_PROTOCOLS {
             self.keep(connection);
@@ -109,30 +102,25 @@ impl Client {
                 });
             }
         }
-        Ok(Answer { credential, head, body })
+        Ok(Answer { head, body })
     }
 
-    /// Fetching the nonce also shows that the connection works, before anything that matters is sent.
-    async fn greet(&self) -> Result<(Connection, String), Why> {
+    /// Gives a connection that has just worked, so that a node which has gone makes no outcome unknown.
+    async fn greet(&self) -> Result<Connection, Why> {
         let greeting = async {
             let idle = self.idle.lock().expect("nothing panics under this lock").pop();
-            if let Some(connection) = idle
-                && let Ok(greeted) = self.fetch_nonce(connection).await
+            if let Some(mut connection) = idle
+                && self.send(&mut connection, Request::get("/v1/ping"), Bytes::new()).await.is_ok()
             {
-                return Ok(greeted);
+                return Ok(connection);
             }
-            let stream = connect(&self.address).await?;
-            let (connection, driver) = http1::handshake(TokioIo::new(stream)).await?;
+            let stream = BufReader::with_capacity(SOCKET_BUFFER_SIZE, connect(&self.address).await?);
+            let stream = Box::pin(self.tls.connect(CLUSTER_NAME.try_into()?, stream)).await?;
+            let (connection, driver) = http1::handshake(TokioIo::new(Box::new(stream))).await?;
             tokio::spawn(driver.with_upgrades());
-            self.fetch_nonce(connection).await
+            Ok(connection)
         };
         timeout(GREETING_LIMIT, greeting).await.map_err(|_| "timed out")?
-    }
-
-    async fn fetch_nonce(&self, mut connection: Connection) -> Result<(Connection, String), Why> {
-        let (_, body) = self.send(&mut connection, Request::get("/v1/nonce"), Bytes::new()).await?;
-        let nonce = str::from_utf8(&body).ok().filter(|nonce| is_hex(nonce));
-        Ok((connection, nonce.ok_or("something else listens there")?.to_owned()))
     }
 
     async fn send(
@@ -164,8 +152,22 @@ impl Client {
     }
 
     fn unreachable(&self, why: Why) -> ClientError {
+        let cause = why.downcast_ref::<std::io::Error>().and_then(|error| error.get_ref()?.downcast_ref());
+        if let Some(rustls::Error::InvalidCertificate(_)) = cause {
+            return ClientError::Stranger { address: self.address.clone() };
+        }
         ClientError::Unreachable { address: self.address.clone(), why: why.to_string() }
     }
+}
+
+/// It trusts the credential's own cluster and nothing else, so the credential is shown to no other.
+pub(super) fn connector(credential: &Credential) -> TlsConnector {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(trust_anchor(&credential.authority));
+    let config = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider has TLS 1.3 suites");
+    Arc::new(config.with_root_certificates(roots).with_no_client_auth()).into()
 }
 
 async fn connect(address: &str) -> std::io::Result<TcpStream> {

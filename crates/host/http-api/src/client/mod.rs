@@ -3,6 +3,7 @@
 mod diff;
 mod exchange;
 mod session;
+mod tokens;
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Mutex;
@@ -17,6 +18,7 @@ use kelpie_node_api::{
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio_rustls::TlsConnector;
 
 pub use session::Session;
 #[cfg(test)]
@@ -24,7 +26,7 @@ pub(crate) use session::receive;
 
 use self::exchange::{Call, Connection, Patience, Purpose};
 use crate::bodies::{Execute, Reserve};
-use crate::{About, Fault, Key, LossPreview};
+use crate::{About, Credential, Fault, LossPreview};
 
 /// How often [`Client::change`] starts again when other commands keep getting in first.
 const ATTEMPTS_MAX: u32 = 64;
@@ -35,8 +37,10 @@ pub enum ClientError {
     Fault(#[from] Fault),
     #[error("no answer from {address}: {why}; is a node running with that --api address?")]
     Unreachable { address: String, why: String },
-    #[error("the reply from {address} is not signed with this secret, so it was ignored")]
-    Forged { address: String },
+    #[error(
+        "{address} is no node of the cluster that this secret or token is for; check --secret-file or KELPIE_TOKEN"
+    )]
+    Stranger { address: String },
     /// A change was sent, and no trustworthy reply came.
     #[error("the outcome is unknown: {why}; it is safe to repeat the command, through any node")]
     Lost { why: String },
@@ -80,14 +84,21 @@ impl From<Refusal> for ClientError {
 /// Talks to one node. Any number of calls may be under way. It needs a tokio runtime.
 pub struct Client {
     address: String,
-    key: Key,
+    bearer: String,
+    tls: TlsConnector,
     idle: Mutex<Vec<Connection>>,
 }
 
 impl Client {
     /// `address` is `HOST:PORT`. It connects when first used.
-    pub fn new(address: &str, key: Key) -> Self {
-        Self { address: address.to_owned(), key, idle: Mutex::default() }
+    pub fn new(address: &str, credential: impl Into<Credential>) -> Self {
+        let credential = credential.into();
+        Self {
+            address: address.to_owned(),
+            tls: exchange::connector(&credential),
+            bearer: credential.bearer,
+            idle: Mutex::default(),
+        }
     }
 
     pub async fn about(&self) -> Result<About, ClientError> {
@@ -230,11 +241,21 @@ impl Client {
                 | ClusterCommand::Remove { .. }
         );
         let patience = if slow { Patience::WhileAlive } else { Patience::Limited };
+        self.order("/v1/cluster/commands", &command, patience).await.map(drop)
+    }
+
+    /// A change to the epoch, whose ticket is the epoch's number.
+    async fn order(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        patience: Patience,
+    ) -> Result<Bytes, ClientError> {
         let attempt = || async {
             let epoch = self.counters().await.map_err(ClientError::in_change)?.epoch;
-            self.command(format!("/v1/cluster/commands?epoch={epoch}"), &command, patience).await
+            self.command(format!("{path}?epoch={epoch}"), body, patience).await
         };
-        until_not_superseded(attempt).await.map(drop)
+        until_not_superseded(attempt).await
     }
 
     async fn get<T: DeserializeOwned>(&self, target: String) -> Result<T, ClientError> {

@@ -28,8 +28,7 @@ impl Client {
         let call = Call::new(Method::POST, format!("/v1/exports/{export}/transfer"));
         let answer = self.exchange(Call { purpose: Purpose::Transfer, ..call }).await?;
         let stream = hyper::upgrade::on(Response::from_parts(answer.head, ())).await.map_err(failed)?;
-        let key = |sender| self.key.transfer_key(&answer.credential, sender);
-        let (sender, receiver) = transfer::split(TokioIo::new(stream), key("client"), key("server"));
+        let (sender, receiver) = transfer::split(TokioIo::new(stream));
         Ok(Session { sender, receiver })
     }
 }

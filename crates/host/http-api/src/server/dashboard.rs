@@ -1,4 +1,4 @@
-//! The dashboard's files. They hold no data: the page signs its own requests for that.
+//! The dashboard's files. They hold no data: the page asks for that with a token.
 
 use axum::Router;
 use axum::routing::get;
@@ -14,7 +14,7 @@ const FILES: [(&str, &str, &str); 7] = [
     ("/lineage.js", SCRIPT, include_str!("../../dashboard/lineage.js")),
 ];
 
-/// The page holds the secret, so the browser is told to let it talk to nothing but this node.
+/// The page holds a token, so the browser is told to let it talk to nothing but this node.
 const POLICY: &str =
     "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 

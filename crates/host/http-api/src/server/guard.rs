@@ -1,132 +1,165 @@
-//! Lets through only signed, fresh requests, and signs their replies.
+//! Finds out who is calling, lets through what their role allows, and logs how it ended.
 
-use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use axum::body::{Body, to_bytes};
-use axum::extract::{Request, State};
+use axum::RequestPartsExt;
+use axum::body::{Body, Bytes, to_bytes};
+use axum::extract::{MatchedPath, RawPathParams, Request, State};
 use axum::http::header::{AUTHORIZATION, CACHE_CONTROL};
+use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use kelpie_node_api::{KnownToken, Role, TokenInfo, TokenList};
+use tokio::sync::watch;
+use tokio::time::timeout;
 
-use super::{READ_LIMIT, Trusted};
-use crate::signing::{Credential, REPLY_HEADER, random, sha256};
+use super::{Connection, READ_LIMIT, policy, tokens};
+use crate::authority::PublicKey;
+use crate::credentials::{Token, digest_of};
 use crate::{Fault, Key};
 
 const BODY_SIZE_MAX: usize = 256 << 10;
-/// Also the longest that anyone on the path can hold a request back.
-const NONCE_LIFE: Duration = Duration::from_secs(30);
+/// How long a token that was made at another node may take to be known here.
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// A request is refused if it may have been held up for this long, on its way or in a paused node.
+const DELAY_MAX: Duration = Duration::from_secs(30);
+const LOGGED_BODY_SIZE_MAX: usize = 2 << 10;
+/// Anybody can be refused, so they mustn't be able to fill the log.
+const STRANGERS_LOGGED_PER_SECOND: u32 = 10;
+const LOG: &str = "kelpie_access";
 
 pub(super) struct Guard {
-    pub key: Key,
-    dashboard: Key,
-    pub nonces: Nonces,
+    pub authority: PublicKey,
+    /// Unset until the node has joined.
+    pub tokens: watch::Receiver<Option<TokenList>>,
+    /// No other token can have their names.
+    built_in: [KnownToken; 2],
+    /// When this second began, and how many strangers have been refused in it.
+    strangers: Mutex<(Instant, u32)>,
 }
 
 impl Guard {
-    pub fn new(key: Key) -> Self {
-        Self { dashboard: Key::for_dashboard(&key.dashboard_key()), key, nonces: Nonces::new() }
-    }
-}
-
-/// A nonce is its own proof of when this process issued it, so asking for them uses no memory. Only
-/// those spent on a correctly signed request are remembered.
-pub(super) struct Nonces {
-    key: Key,
-    started: Instant,
-    issued: AtomicU64,
-    /// Milliseconds since `started`, and serial number.
-    spent: Mutex<BTreeSet<(u64, u64)>>,
-}
-
-impl Nonces {
-    pub fn new() -> Self {
-        let key = Key::new(hex::encode(random::<32>()).as_bytes());
-        Self { key, started: Instant::now(), issued: AtomicU64::new(0), spent: Mutex::default() }
-    }
-
-    pub fn issue(&self) -> String {
-        let serial = self.issued.fetch_add(1, Ordering::Relaxed);
-        let stamp = format!("{:016x}{serial:016x}", self.started.elapsed().as_millis());
-        format!("{stamp}{}", self.key.sign(&stamp))
-    }
-
-    fn spend(&self, nonce: &str, now: Instant) -> Option<()> {
-        let (stamp, proof) = nonce.split_at_checked(32)?;
-        self.key.signed(stamp, proof).then_some(())?;
-        let stamp = u128::from_str_radix(stamp, 16).ok()?;
-        let (millis, serial) = ((stamp >> 64) as u64, stamp as u64);
-        let oldest = (now - self.started).saturating_sub(NONCE_LIFE).as_millis() as u64;
-        let mut spent = self.spent.lock().expect("nothing panics under this lock");
-        while spent.first().is_some_and(|&(millis, _)| millis < oldest) {
-            spent.pop_first();
+    pub fn new(key: &Key, tokens: watch::Receiver<Option<TokenList>>) -> Self {
+        let built_in = |name: &str, role, secret: String| KnownToken {
+            digest: digest_of(secret.as_bytes()),
+            info: TokenInfo { name: name.into(), role, node: None, prefix: None, expires: None },
+        };
+        Self {
+            authority: key.authority().public_key,
+            tokens,
+            built_in: [
+                built_in("(secret)", Role::Administrator, key.bearer()),
+                built_in("(dashboard)", Role::Viewer, key.dashboard_key()),
+            ],
+            strangers: Mutex::new((Instant::now(), 0)),
         }
-        (millis >= oldest && spent.insert((millis, serial))).then_some(())
+    }
+
+    async fn identify(&self, head: &Parts) -> Result<TokenInfo, Fault> {
+        let header = head.headers.get(AUTHORIZATION).and_then(|header| header.to_str().ok()?.split_once(' '));
+        let bearer = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+        let bearer = bearer.ok_or(Fault::Unauthorized)?.1.trim();
+        let find = |known: &[KnownToken], secret| {
+            let digest = digest_of(secret);
+            known.iter().find(|it| it.digest == digest).map(|it| it.info.clone()).ok_or(Fault::Unauthorized)
+        };
+        let Some(token) = Token::parse(bearer) else { return find(&self.built_in, bearer.as_bytes()) };
+        let mut tokens = self.tokens.clone();
+        // The epochs of a restored cluster may be lower than the token's, and have it all the same.
+        let is_behind =
+            |list: &TokenList| list.epoch < token.epoch && find(&list.tokens, &token.secret).is_err();
+        drop(timeout(SPREAD_TIMEOUT, tokens.wait_for(|list| !list.as_ref().is_some_and(is_behind))).await);
+        find(&tokens.borrow().as_ref().ok_or(Fault::Joining)?.tokens, &token.secret)
+    }
+
+    fn may_log_stranger(&self) -> bool {
+        let (began, count) = &mut *self.strangers.lock().expect("nothing panics under this lock");
+        if began.elapsed() >= Duration::from_secs(1) {
+            if *count > STRANGERS_LOGGED_PER_SECOND {
+                tracing::info!(target: LOG, count = *count - STRANGERS_LOGGED_PER_SECOND, "more strangers were refused");
+            }
+            (*began, *count) = (Instant::now(), 0);
+        }
+        *count += 1;
+        *count <= STRANGERS_LOGGED_PER_SECOND
     }
 }
 
-/// Refusals here go unsigned. Otherwise an attacker could deliver a request, replay it, and hand the
-/// client a genuine "no" for a command that took effect.
+/// A line of the log. It is written when dropped, since a caller that hangs up doesn't stop its command.
+struct Entry {
+    is_due: bool,
+    who: String,
+    from: std::net::SocketAddr,
+    call: String,
+    body: Bytes,
+    outcome: String,
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        let Self { is_due, who, from, call, body, outcome } = &*self;
+        if *is_due {
+            let body = String::from_utf8_lossy(&body[..body.len().min(LOGGED_BODY_SIZE_MAX)]);
+            tracing::info!(target: LOG, who, %from, call, body = &*body, outcome);
+        }
+    }
+}
+
 pub(super) async fn check(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
-    let (key, credential, request) = match admit(&guard, request).await {
-        Ok(admitted) => admitted,
-        Err(fault) => return fault.into_response(),
+    let connection = request.extensions().get::<Arc<Connection>>().expect("the server adds it").clone();
+    let mut entry = Entry {
+        is_due: false,
+        who: "(stranger)".into(),
+        from: connection.peer,
+        call: format!("{} {}", request.method(), request.uri()),
+        body: Bytes::new(),
+        outcome: "unknown, since the caller left".into(),
     };
-    let (mut head, body) = next.run(request).await.into_parts();
-    let body = to_bytes(body, usize::MAX).await.expect("handlers reply from memory");
-    let signature = key.sign_reply(&credential, head.status.as_u16(), &body);
-    head.headers.insert(REPLY_HEADER, signature.try_into().expect("hex suits a header"));
-    head.headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
-    Response::from_parts(head, Body::from(body))
+    let mut response = match admit(&guard, &connection, request, &mut entry).await {
+        Ok(request) => next.run(request).await,
+        Err(fault) => fault.into_response(),
+    };
+    let fault = response.extensions().get::<Fault>();
+    entry.outcome = fault.map_or_else(|| response.status().to_string(), Fault::to_string);
+    entry.is_due |= match fault {
+        Some(Fault::Unauthorized | Fault::Expired) => guard.may_log_stranger(),
+        _ => matches!(fault, Some(Fault::Forbidden { .. })),
+    };
+    response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response
 }
 
-async fn admit(guard: &Guard, request: Request) -> Result<(&Key, Credential, Request), Fault> {
+async fn admit(
+    guard: &Guard,
+    connection: &Connection,
+    request: Request,
+    entry: &mut Entry,
+) -> Result<Request, Fault> {
     let (mut head, body) = request.into_parts();
-    let target = head.uri.path_and_query().map_or("", |target| target.as_str());
-    let credential = (head.headers.get(AUTHORIZATION))
-        .and_then(|header| Credential::parse(header.to_str().ok()?))
-        .ok_or(Fault::Unauthorized)?;
-    let signed_with = |key: &Key| key.signed_request(&credential, head.method.as_str(), target);
-    let has_secret = signed_with(&guard.key);
-    let key = match has_secret {
-        true => &guard.key,
-        false if head.method == Method::GET && signed_with(&guard.dashboard) => &guard.dashboard,
-        false => return Err(Fault::Unauthorized),
-    };
-    guard.nonces.spend(&credential.nonce, Instant::now()).ok_or(Fault::Unauthorized)?;
-    // Those who can only look mustn't be able to keep the operator out.
-    if has_secret && let Some(Trusted(trusted)) = head.extensions.get() {
-        trusted.store(true, Ordering::Relaxed);
+    let caller = guard.identify(&head).await?;
+    entry.who.clone_from(&caller.name);
+    if caller.expires.is_some_and(|expires| expires <= tokens::unix_time()) {
+        return Err(Fault::Expired);
     }
-    let Ok(Ok(body)) = tokio::time::timeout(READ_LIMIT, to_bytes(body, BODY_SIZE_MAX)).await else {
+    connection.is_known.store(true, Ordering::Relaxed);
+    connection.is_trusted.fetch_or(caller.role == Role::Administrator, Ordering::Relaxed);
+    let Ok(Ok(body)) = timeout(READ_LIMIT, to_bytes(body, BODY_SIZE_MAX)).await else {
         return Err(Fault::Malformed { why: "the body is too long or too slow".into() });
     };
-    if sha256(&body) != credential.body_digest {
-        return Err(Fault::Unauthorized);
+    entry.body = body.clone();
+
+    let parameters = head.extract::<RawPathParams>().await;
+    let parameters = parameters.map_err(|rejection| Fault::Malformed { why: rejection.body_text() })?;
+    let parameter = parameters.iter().next().map_or("", |(_, value)| value);
+    let route = head.extensions.get::<MatchedPath>().expect("this layer is on routes").as_str();
+    policy::check_call(&caller, &head.method, route, parameter)?;
+    if connection.silent_for() > DELAY_MAX {
+        return Err(Fault::Busy);
     }
-    head.extensions.insert(credential.clone());
-    Ok((key, credential, Request::from_parts(head, Body::from(body))))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_nonce_is_good_once_for_a_while_and_only_where_it_was_issued() {
-        let nonces = Nonces::new();
-        let now = Instant::now();
-        let (first, second) = (nonces.issue(), nonces.issue());
-        assert_eq!(Nonces::new().spend(&first, now), None);
-        assert_eq!(nonces.spend(&first, now), Some(()));
-        assert_eq!(nonces.spend(&first, now), None);
-
-        let later = Instant::now() + 2 * NONCE_LIFE;
-        assert_eq!(nonces.spend(&second, later), None);
-        assert!(nonces.spent.lock().unwrap().is_empty());
-        assert_eq!(nonces.spend(&first, later), None);
-    }
+    entry.is_due = head.method == Method::POST && !route.ends_with("/ticket");
+    head.extensions.insert(caller);
+    Ok(Request::from_parts(head, Body::from(body)))
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use futures::{FutureExt, StreamExt};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use kelpie_node_api::{Control, Error, TokenList};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::{About, Fault, LossPreview};
 
@@ -27,12 +28,15 @@ pub(super) struct Link<N> {
     pub scrapes: Semaphore,
     pub sessions: Arc<Semaphore>,
     pub loss_preview: Mutex<Option<LossPreview>>,
+    /// A copy of the node's, so that checking a token takes nothing from the thread that serves guests.
+    pub tokens: watch::Sender<Option<TokenList>>,
 }
 
 /// The node's end: the calls that the server has accepted.
 pub struct Calls<N> {
     jobs: mpsc::Receiver<Job<N>>,
     joined: Arc<AtomicBool>,
+    tokens: watch::Sender<Option<TokenList>>,
 }
 
 pub(super) fn new<N>(name: &str) -> (Arc<Link<N>>, Calls<N>) {
@@ -45,16 +49,47 @@ pub(super) fn new<N>(name: &str) -> (Arc<Link<N>>, Calls<N>) {
         scrapes: Semaphore::new(1),
         sessions: Arc::new(Semaphore::new(super::session::SESSIONS_MAX)),
         loss_preview: Mutex::default(),
+        tokens: watch::Sender::default(),
     };
-    (Arc::new(link), Calls { jobs: receiver, joined })
+    let tokens = link.tokens.clone();
+    (Arc::new(link), Calls { jobs: receiver, joined, tokens })
 }
 
-impl<N> Calls<N> {
+impl<N: Control> Calls<N> {
     /// Runs calls on `node` until the server is dropped.
     pub async fn serve(mut self, node: Rc<N>) {
         self.joined.store(true, Ordering::Relaxed);
         let jobs = futures::stream::poll_fn(|context| self.jobs.poll_recv(context));
-        jobs.for_each_concurrent(RUNNING_MAX, |job| job(node.clone())).await;
+        let follow_tokens = async {
+            loop {
+                let epoch = self.tokens.borrow().as_ref().map(|list| list.epoch);
+                self.tokens.send_replace(Some(node.tokens_after(epoch).await));
+            }
+        };
+        tokio::select! {
+            biased;
+            () = follow_tokens => {}
+            () = jobs.for_each_concurrent(RUNNING_MAX, |job| job(node.clone())) => {}
+        }
+    }
+}
+
+impl<N: Control> Link<N> {
+    /// Gives an epoch that has the change. It holds at this node by then.
+    pub async fn change_tokens(
+        &self,
+        epoch_seen: Option<u64>,
+        change: impl AsyncFnOnce(&N, u64) -> Result<(), Error> + Send + 'static,
+    ) -> Result<u64, Fault> {
+        let tokens = self.tokens.clone();
+        let job = move |node: Rc<N>| async move {
+            change(&node, epoch_seen.unwrap_or(node.tokens_after(None).await.epoch)).await?;
+            let list = node.tokens_after(None).await;
+            let epoch = list.epoch;
+            tokens.send_replace(Some(list));
+            Ok(epoch)
+        };
+        self.tell(job).await?
     }
 }
 

@@ -5,63 +5,103 @@ mod diff;
 mod guard;
 mod link;
 mod metrics;
+mod policy;
 mod routes;
 mod session;
 mod strict;
+mod tls;
+mod tokens;
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use axum::Router;
+use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use kelpie_event_loop::share_of_descriptors;
 use kelpie_node_api::Control;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 pub use link::Calls;
 pub use routes::openapi;
+pub use tls::{Certificate, CertificateError};
 
+use self::routes::Routers;
+use self::tls::Acceptor;
 use crate::Key;
 
 const CONNECTIONS_MAX: usize = 512;
-/// For a request's head, counted from the previous reply, and again for its body.
+/// For a handshake; for a request's head, counted from the previous reply, and again for its body.
 const READ_LIMIT: Duration = Duration::from_secs(10);
 const HEAD_SIZE_MAX: usize = 16 << 10;
+/// The first byte of TLS, with which no HTTP request begins.
+const HANDSHAKE_RECORD: u8 = 22;
 
 /// A running server. Dropping it closes the port and every connection.
 pub struct Server {
     _stop: oneshot::Sender<()>,
 }
 
-/// Whether a connection has carried a correctly signed request.
-#[derive(Clone, Default)]
-struct Trusted(Arc<AtomicBool>);
+struct Site {
+    routers: Routers,
+    acceptor: Acceptor,
+}
+
+struct Connection {
+    peer: SocketAddr,
+    /// Whether it has shown any token, and whether an administrator's.
+    is_known: AtomicBool,
+    is_trusted: AtomicBool,
+    /// When it began, or had its last reply.
+    last_word: Mutex<Instant>,
+}
+
+impl Connection {
+    fn new(peer: SocketAddr) -> Arc<Self> {
+        let (is_known, is_trusted) = Default::default();
+        Arc::new(Self { peer, is_known, is_trusted, last_word: Mutex::new(Instant::now()) })
+    }
+
+    fn note_reply(&self) {
+        *self.last_word.lock().expect("nothing panics under this lock") = Instant::now();
+    }
+
+    /// Its present request was sent no longer ago than this, unless the client sends ahead.
+    fn silent_for(&self) -> Duration {
+        self.last_word.lock().expect("nothing panics under this lock").elapsed()
+    }
+}
 
 impl Server {
     /// Starts answering at once for the node called `name`, as joining until [`Calls::serve`] runs.
     pub fn start<N: Control>(
         listener: std::net::TcpListener,
-        key: Key,
+        key: &Key,
+        certificate: Option<Certificate>,
         name: &str,
     ) -> io::Result<(Self, Calls<N>)> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (link, calls) = link::new(name);
-        let router = routes::router(link, key);
+        let routers = routes::routers(link, key);
+        let site = Arc::new(Site { routers, acceptor: Acceptor::new(key.authority(), certificate) });
         let (stop, stopped) = oneshot::channel();
         listener.set_nonblocking(true)?;
         std::thread::Builder::new().name("api".into()).spawn(move || {
             runtime.block_on(async {
                 let listener = TcpListener::from_std(listener).expect("a bound socket can be polled");
                 tokio::select! {
-                    () = accept(listener, router) => {}
+                    () = accept(listener, site) => {}
                     _ = stopped => {}
                 }
             });
@@ -70,11 +110,11 @@ impl Server {
     }
 }
 
-async fn accept(listener: TcpListener, router: Router) {
-    let mut open: VecDeque<(JoinHandle<()>, Trusted)> = VecDeque::new();
+async fn accept(listener: TcpListener, site: Arc<Site>) {
+    let mut open: VecDeque<(JoinHandle<()>, Arc<Connection>)> = VecDeque::new();
     loop {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
+        let (stream, peer) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "the API can't accept a connection");
                 tokio::time::sleep(Duration::from_secs(1)).await;
@@ -83,30 +123,49 @@ async fn accept(listener: TcpListener, router: Router) {
         };
         open.retain(|(task, _)| !task.is_finished());
         if open.len() >= share_of_descriptors(8, CONNECTIONS_MAX) {
-            // The oldest stranger makes room, so that idle connections can't lock the operator out.
-            let stranger = open.iter().position(|(_, trusted)| !trusted.0.load(Ordering::Relaxed));
-            let Some((task, _)) = stranger.and_then(|index| open.remove(index)) else { continue };
+            // The oldest stranger makes room, or else a lesser role, so that idle connections can't lock the operator out.
+            let stranger = open.iter().position(|(_, it)| !it.is_known.load(Ordering::Relaxed));
+            let lesser = || open.iter().position(|(_, it)| !it.is_trusted.load(Ordering::Relaxed));
+            let Some((task, _)) = stranger.or_else(lesser).and_then(|index| open.remove(index)) else {
+                continue;
+            };
             task.abort();
         }
-        let trusted = Trusted::default();
-        open.push_back((tokio::spawn(converse(stream, router.clone(), trusted.clone())), trusted));
+        let connection = Connection::new(peer);
+        let conversation = converse(stream, site.clone(), connection.clone()).map(|outcome| {
+            outcome.unwrap_or_else(|error| tracing::debug!(%error, "an API connection ended badly"));
+        });
+        open.push_back((tokio::spawn(conversation), connection));
         tokio::task::yield_now().await;
     }
 }
 
-async fn converse(stream: TcpStream, router: Router, trusted: Trusted) {
-    let _ = stream.set_nodelay(true);
+async fn converse(stream: TcpStream, site: Arc<Site>, connection: Arc<Connection>) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let mut first = [0];
+    timeout(READ_LIMIT, stream.peek(&mut first)).await??;
+    if first != [HANDSHAKE_RECORD] {
+        return serve(stream, site.routers.plain.clone(), connection).await;
+    }
+    let stream = timeout(READ_LIMIT, site.acceptor.accept(stream)).await??;
+    serve(Box::new(stream), site.routers.over_tls.clone(), connection).await
+}
+
+async fn serve(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+    connection: Arc<Connection>,
+) -> io::Result<()> {
     let router = TowerToHyperService::new(router);
     let service = service_fn(move |mut request| {
-        request.extensions_mut().insert(trusted.clone());
-        router.call(request)
+        let connection = connection.clone();
+        request.extensions_mut().insert(connection.clone());
+        router.call(request).inspect(move |_| connection.note_reply())
     });
-    let connection = http1::Builder::new()
+    let serving = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(READ_LIMIT)
         .max_buf_size(HEAD_SIZE_MAX)
         .serve_connection(TokioIo::new(stream), service);
-    if let Err(error) = connection.with_upgrades().await {
-        tracing::debug!(%error, "an API connection ended badly");
-    }
+    serving.with_upgrades().await.map_err(io::Error::other)
 }

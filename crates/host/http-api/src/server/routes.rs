@@ -4,38 +4,41 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::extract::{Path, State};
-use axum::http::header::CACHE_CONTROL;
-use axum::response::IntoResponse;
+use axum::http::header::HOST;
+use axum::http::{HeaderMap, uri};
+use axum::response::Redirect;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, DiskUrl, DriveCommand,
-    Grant, Health, Location, NodeDrives, NodeMetrics, SnapshotInfo, Stakes, Status, Ticket,
+    Grant, Health, Location, NodeDrives, NodeMetrics, SnapshotInfo, Stakes, Status, Ticket, TokenInfo,
     check_export_name, check_name,
 };
 use serde::Deserialize;
-use utoipa::openapi::security::{ApiKey, ApiKeyValue, SecurityScheme};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoParams, OpenApi};
 
 use super::guard::{self, Guard};
 use super::link::Link;
 use super::strict::{self, Body, Operations, Query};
-use super::{dashboard, diff, metrics, session};
+use super::{dashboard, diff, metrics, policy, session, tokens};
 use crate::bodies::{Execute, Reserve};
 use crate::fault::Failure;
 use crate::{About, Fault, Key, LossPreview};
 
 pub(super) type Node<N> = State<Arc<Link<N>>>;
+type Caller = Extension<TokenInfo>;
 type Answer<T> = Result<Json<T>, Fault>;
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Kelpie"),
-    security(("signature" = [])),
+    security(("token" = [])),
     paths(
-        nonce, about, counters, status, administer, stakes, loss_preview, note_loss_preview,
+        ping, about, counters, status, administer, stakes, loss_preview, note_loss_preview,
         drives, change_drive, check_leaks, disks, disk, snapshots, diff::diff, locate,
-        url, ticket, execute, reserve, check_disk, session::open, metrics::scrape
+        url, ticket, execute, reserve, check_disk, session::open, metrics::scrape,
+        tokens::list, tokens::create, tokens::revoke
     )
 )]
 struct Description;
@@ -43,25 +46,34 @@ struct Description;
 /// The API's OpenAPI description, as JSON.
 pub fn openapi() -> String {
     let mut description = Description::openapi();
-    let how = "`Kelpie NONCE.SALT.BODY_DIGEST.SIGNATURE`; see docs/api.md";
-    let scheme = SecurityScheme::ApiKey(ApiKey::Header(ApiKeyValue::with_description("Authorization", how)));
-    description.components.get_or_insert_default().add_security_scheme("signature", scheme);
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", scheme);
     description.to_pretty_json().expect("the description has only string keys")
 }
 
-pub(super) fn router<N: Control>(link: Arc<Link<N>>, key: Key) -> Router {
-    let guard = Arc::new(Guard::new(key));
+pub(super) struct Routers {
+    pub over_tls: Router,
+    /// It has only what needs no token, so that Prometheus needs no certificate.
+    pub plain: Router,
+}
+
+pub(super) fn routers<N: Control>(link: Arc<Link<N>>, key: &Key) -> Routers {
+    let guard = Arc::new(Guard::new(key, link.tokens.subscribe()));
     // Anybody may ask for it, and building it each time would let a stranger take up the API's one thread.
     let description = ([("content-type", "application/json")], Bytes::from(openapi()));
     let strict =
         middleware::from_fn_with_state(Arc::new(Operations::of(&Description::openapi())), strict::check);
     let open = Router::new()
-        .route("/v1/nonce", get(nonce))
+        .route("/v1/ping", get(ping))
         .route("/metrics", get(metrics::scrape::<N>))
         .route_layer(strict.clone())
-        .route("/openapi.json", get(move || std::future::ready(description.clone())))
-        .merge(dashboard::router());
-    Router::new()
+        .route("/openapi.json", get(move || std::future::ready(description.clone())));
+    let plain = (open.clone().route("/", get(to_dashboard)))
+        .fallback(async || Fault::NeedsTls)
+        .with_state(link.clone());
+    let over_tls = Router::new()
+        .route("/v1/tokens", get(tokens::list).post(tokens::create::<N>))
+        .route("/v1/tokens/{name}/revocation", post(tokens::revoke::<N>))
         .route("/v1/node", get(about::<N>))
         .route("/v1/node/counters", get(counters::<N>))
         .route("/v1/status", get(status::<N>))
@@ -82,10 +94,13 @@ pub(super) fn router<N: Control>(link: Arc<Link<N>>, key: Key) -> Router {
         .route("/v1/disks/{name}/check", post(check_disk::<N>))
         .route("/v1/exports/{export}/transfer", post(session::open::<N>))
         .route_layer(strict)
-        .layer(middleware::from_fn_with_state(guard.clone(), guard::check))
+        .route_layer(middleware::from_fn_with_state(guard.clone(), guard::check))
         .merge(open)
+        .merge(dashboard::router())
+        .fallback(async || Fault::NoSuchCall)
         .layer(Extension(guard))
-        .with_state(link)
+        .with_state(link);
+    Routers { over_tls, plain }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -117,14 +132,18 @@ struct AtNode {
     node: Option<String>,
 }
 
-/// A nonce for one signed request to this node, good for 30 seconds.
-#[utoipa::path(get, path = "/v1/nonce", security(()), responses((status = 200, body = String)))]
-async fn nonce(Extension(guard): Extension<Arc<Guard>>) -> impl IntoResponse {
-    ([(CACHE_CONTROL, "no-store")], guard.nonces.issue())
+/// Shows that the connection works.
+#[utoipa::path(get, path = "/v1/ping", security(()), responses((status = 200, description = "It does")))]
+async fn ping() {}
+
+async fn to_dashboard(headers: HeaderMap) -> Result<Redirect, Fault> {
+    let host = headers.get(HOST).and_then(|host| uri::Authority::try_from(host.as_bytes()).ok());
+    Ok(Redirect::temporary(&format!("https://{}/", host.ok_or(Fault::NeedsTls)?)))
 }
 
 /// The node that is being asked.
-#[utoipa::path(get, path = "/v1/node", responses((status = 200, body = About)))]
+#[utoipa::path(get, path = "/v1/node",
+    responses((status = 200, body = About), (status = "default", body = Failure)))]
 async fn about<N: Control>(State(link): Node<N>) -> Json<About> {
     Json(link.about())
 }
@@ -165,7 +184,6 @@ async fn administer<N: Control>(
     Query(seen): Query<EpochSeen>,
     Body(command): Body<ClusterCommand>,
 ) -> Answer<()> {
-    tracing::info!(?command, "cluster command");
     Ok(Json(link.tell(move |node| async move { node.administer(command, seen.epoch).await }).await??))
 }
 
@@ -177,14 +195,15 @@ async fn stakes<N: Control>(State(link): Node<N>, Body(nodes): Body<Vec<String>>
 }
 
 /// The nodes that were in every preview since this node started, and the epoch of the last. Null before the first.
-#[utoipa::path(get, path = "/v1/cluster/loss-preview", responses((status = 200, body = Option<LossPreview>)))]
+#[utoipa::path(get, path = "/v1/cluster/loss-preview",
+    responses((status = 200, body = Option<LossPreview>), (status = "default", body = Failure)))]
 async fn loss_preview<N: Control>(State(link): Node<N>) -> Json<Option<LossPreview>> {
     Json(link.loss_preview.lock().expect("a panic aborts").clone())
 }
 
 /// Notes which nodes an operator has been shown as lost. It changes nothing in the cluster.
 #[utoipa::path(post, path = "/v1/cluster/loss-preview", request_body = LossPreview,
-    responses((status = 200, description = "Noted")))]
+    responses((status = 200, description = "Noted"), (status = "default", body = Failure)))]
 async fn note_loss_preview<N: Control>(
     State(link): Node<N>,
     Body(mut preview): Body<LossPreview>,
@@ -223,15 +242,16 @@ async fn change_drive<N: Control>(
     Body(command): Body<DriveCommand>,
 ) -> Answer<()> {
     check_name(&name)?;
-    tracing::info!(node = name, ?command, "drive command");
     Ok(Json(link.tell(move |node| async move { node.change_drive(&name, command).await }).await??))
 }
 
-/// Every disk, by name.
+/// Every disk that the token reaches, by name.
 #[utoipa::path(get, path = "/v1/disks",
     responses((status = 200, body = Vec<DiskSummary>), (status = "default", body = Failure)))]
-async fn disks<N: Control>(State(link): Node<N>) -> Answer<Vec<DiskSummary>> {
-    Ok(Json(link.ask(|node| async move { node.disks().await }).await??))
+async fn disks<N: Control>(State(link): Node<N>, Extension(caller): Caller) -> Answer<Vec<DiskSummary>> {
+    let mut disks = link.ask(|node| async move { node.disks().await }).await??;
+    disks.retain(|disk| caller.reaches(&disk.name));
+    Ok(Json(disks))
 }
 
 /// One disk.
@@ -289,10 +309,11 @@ async fn ticket<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> A
 async fn execute<N: Control>(
     State(link): Node<N>,
     Path(name): Path<String>,
+    Extension(caller): Caller,
     Body(Execute { command, ticket }): Body<Execute>,
 ) -> Answer<()> {
     check_name(&name)?;
-    tracing::info!(disk = name, ?command, "disk command");
+    policy::check_command(&caller, &command)?;
     Ok(Json(link.tell(move |node| async move { node.execute(&name, command, ticket).await }).await??))
 }
 
@@ -303,16 +324,12 @@ async fn execute<N: Control>(
 async fn reserve<N: Control>(
     State(link): Node<N>,
     Path(name): Path<String>,
+    Extension(caller): Caller,
     Body(Reserve { command, ticket }): Body<Reserve>,
 ) -> Answer<Option<Grant>> {
     check_export_name(&name)?;
-    let (disk, asked) = (name.clone(), command.clone());
-    let outcome = link.tell(move |node| async move { node.reserve(&name, command, ticket).await }).await?;
-    match &outcome {
-        Ok(_) => tracing::info!(disk, command = ?asked, "reservation command done"),
-        Err(cause) => tracing::info!(disk, command = ?asked, %cause, "reservation command failed"),
-    }
-    Ok(Json(outcome?))
+    policy::check_reservation(&caller, &command)?;
+    Ok(Json(link.tell(move |node| async move { node.reserve(&name, command, ticket).await }).await??))
 }
 
 /// Checks every copy of everything that a disk and its snapshots map. It has no time limit.

@@ -3,10 +3,8 @@
 use std::cell::Cell;
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Extension;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::header::{CONNECTION, UPGRADE};
@@ -19,12 +17,10 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use super::guard::Guard;
 use super::link::in_time;
 use super::routes::Node;
 use crate::Fault;
 use crate::fault::Failure;
-use crate::signing::Credential;
 use crate::transfer::{self, CHUNK_SIZE, Outcome, PROTOCOL, Receiver, Reply, Request, Run, Sender};
 
 pub(super) const SESSIONS_MAX: usize = 32;
@@ -46,8 +42,6 @@ type Job = (Request, oneshot::Sender<Outcome>);
 pub(super) async fn open<N: Control>(
     State(link): Node<N>,
     Path(export): Path<String>,
-    Extension(guard): Extension<Arc<Guard>>,
-    Extension(credential): Extension<Credential>,
     request: axum::extract::Request,
 ) -> Result<impl IntoResponse, Fault> {
     if request.headers().get(UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
@@ -72,8 +66,7 @@ pub(super) async fn open<N: Control>(
     tokio::spawn(async move {
         let _permit = permit;
         let Ok(Ok(stream)) = timeout(IDLE_LIMIT, hyper::upgrade::on(request)).await else { return };
-        let key = |sender| guard.key.transfer_key(&credential, sender);
-        let mut connection = transfer::split(TokioIo::new(stream), key("server"), key("client"));
+        let mut connection = transfer::split(TokioIo::new(stream));
         relay(&mut connection, requests, throttled).await;
         // The connection outlasts the volume, so its end tells the client that the disk is free.
         in_time(closed).await;
@@ -213,7 +206,6 @@ mod tests {
     use tokio::time::Instant;
 
     use super::*;
-    use crate::Key;
     use crate::client::receive;
 
     const READ: Request = Request::Read { offset: 0, length: 512 };
@@ -222,17 +214,16 @@ mod tests {
     async fn transfer(
         client: impl AsyncFnOnce(&RamDisk, Sender<DuplexStream>, Receiver<DuplexStream>),
     ) -> Duration {
-        let (disks, key, began) = (RamDisks::default(), Key::new(b"secret"), Instant::now());
+        let (disks, began) = (RamDisks::default(), Instant::now());
         let disk = disks.add("disk", 1 << 20);
-        let tag = key.transfer_key(&key.sign_request("00", "POST", "/", b""), "either");
         let (near, far) = tokio::io::duplex(1 << 20);
-        let (sender, receiver) = transfer::split(near, tag, tag);
+        let (sender, receiver) = transfer::split(near);
         let ((requests, incoming), (throttling, throttled)) = (mpsc::channel(1), watch::channel(()));
         let node = async {
             run(disks.open("disk").await.unwrap(), incoming, throttling).await;
             began.elapsed()
         };
-        let server = async { relay(&mut transfer::split(far, tag, tag), requests, throttled).await };
+        let server = async { relay(&mut transfer::split(far), requests, throttled).await };
         tokio::join!(biased; client(&disk, sender, receiver), server, node).2
     }
 

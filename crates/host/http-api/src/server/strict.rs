@@ -75,7 +75,7 @@ pub(super) async fn check(
     if inputs.has_body || body.is_end_stream() {
         return Ok(next.run(Request::from_parts(head, body)).await);
     }
-    // Many clients send an empty object with every POST. Those are signed, so their bodies are in memory by now.
+    // Many clients send an empty object with every POST. The guard has read their bodies by now.
     if head.method != Method::POST {
         return Err(Fault::Malformed { why: "this call takes no body".into() });
     }

@@ -133,7 +133,7 @@ fn welcome(manifest: &Manifest, ended: &BTreeSet<usize>, dir: &Path, up: &Up) ->
          qemu-io -f raw \"$(kelpie disk url demo --node {one})\" -c 'write -P 42 0 1M'\n  \
          qemu-io -f raw \"$(kelpie disk url demo --node {other})\" -c 'read -P 42 0 1M'\n  \
          kelpie status\n\n\
-         The dashboard is at http://{api}/ and wants what `kelpie dashboard-key` prints.\n\
+         The dashboard is at https://{api}/ and wants what `kelpie dashboard-key` prints.\n\
          {stop} stops the cluster and keeps its data.",
         nodes = running.len(),
         dir = dir.display(),

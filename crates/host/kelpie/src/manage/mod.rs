@@ -12,6 +12,7 @@ mod reserve;
 mod snapshot;
 mod stakes;
 mod status;
+mod token;
 mod transfer;
 mod tree;
 
@@ -55,6 +56,9 @@ pub enum Command {
     /// Watch or slow the background check of stored data
     #[command(subcommand)]
     Scrub(background::Command),
+    /// Make, list and revoke tokens for the API
+    #[command(subcommand)]
+    Token(token::Command),
     /// Last resorts
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -72,6 +76,7 @@ impl Command {
             Self::Drive(command) => command.run(client, output).await,
             Self::Recovery(command) => command.run(background::Work::Recovery, client, output).await,
             Self::Scrub(command) => command.run(background::Work::Scrub, client, output).await,
+            Self::Token(command) => command.run(client, output).await,
             Self::Cluster(command) => command.run(client, output).await,
         }
     }

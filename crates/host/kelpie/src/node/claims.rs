@@ -6,6 +6,7 @@ use std::net::TcpListener;
 use std::rc::Rc;
 
 use kelpie_env::Rt;
+use kelpie_http_api::Certificate;
 use kelpie_os::{DataFolder, HeartbeatSocket, PeerListener, Secret};
 
 use super::settings::Settings;
@@ -19,6 +20,7 @@ pub struct Claims {
     pub peers: PeerListener,
     pub heartbeats: HeartbeatSocket,
     pub api: TcpListener,
+    pub certificate: Option<Certificate>,
     pub front_ends: FrontEnds,
     pub socket_directories: Directories,
 }
@@ -36,6 +38,12 @@ impl Claims {
         settings.nbd_tls_psk.iter().for_each(|path| warn_if_exposed(path));
         let tls = settings.nbd_tls_psk.as_deref().map(kelpie_nbd::Tls::from_psk_file);
         let tls = tls.transpose().map_err(Error::failed)?;
+        let certificate = match (&settings.api_cert, &settings.api_key) {
+            (Some(chain), Some(key)) => Some(Certificate::read(chain, key).map_err(Error::failed)?),
+            (None, None) => None,
+            _ => return Err(Error::Usage("give both --api-cert and --api-key, or neither".into())),
+        };
+        settings.api_key.iter().for_each(|path| warn_if_exposed(path));
 
         let folder = DataFolder::open_with(rt.clone(), &settings.data, settings.io_engine, settings.polling)
             .map_err(Error::failed)?;
@@ -60,6 +68,7 @@ impl Claims {
             peers,
             heartbeats,
             api,
+            certificate,
             front_ends,
             socket_directories: Directories::open(settings)?,
         })

@@ -60,10 +60,18 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
     kelpie_os::shorten_time_slice();
     rt.spawn(crate::allocator::tend(rt.clone(), settings.cache_size));
 
-    let Claims { secret, folder, peers, heartbeats: socket, api, front_ends, socket_directories } =
-        Claims::take(&rt, &settings)?;
-    let (api, calls) =
-        kelpie_http_api::Server::start(api, api_key(&secret), &settings.name).doing("start the API")?;
+    let Claims {
+        secret,
+        folder,
+        peers,
+        heartbeats: socket,
+        api,
+        certificate,
+        front_ends,
+        socket_directories,
+    } = Claims::take(&rt, &settings)?;
+    let (api, calls) = kelpie_http_api::Server::start(api, &api_key(&secret), certificate, &settings.name)
+        .doing("start the API")?;
     let version = env!("CARGO_PKG_VERSION");
     tracing::info!(name = settings.name, address = settings.advertise, version, "starting");
 

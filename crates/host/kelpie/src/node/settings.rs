@@ -67,6 +67,12 @@ pub struct Flags {
     // Gains secrecy for NBD, and keeps out clients without a key; what it costs in speed wasn't measured. Off
     // because every client needs a key too. Turn it on where NBD crosses a network that others can reach. See
     // `journal/nbd-memory.md`, under TLS.
+    /// Show browsers and other clients of the API this PEM certificate chain, in place of the cluster's own
+    #[arg(long, value_name = "FILE")]
+    api_cert: Option<PathBuf>,
+    /// The PEM key of --api-cert
+    #[arg(long, value_name = "FILE")]
+    api_key: Option<PathBuf>,
     /// Require TLS for NBD over TCP, with these NAME:HEXKEY lines as pre-shared keys
     #[arg(long, value_name = "FILE")]
     nbd_tls_psk: Option<PathBuf>,
@@ -148,6 +154,8 @@ pub struct Settings {
     pub api: SocketAddr,
     pub nbd: Vec<Endpoint>,
     pub vm_nbd: Vec<Endpoint>,
+    pub api_cert: Option<PathBuf>,
+    pub api_key: Option<PathBuf>,
     pub nbd_tls_psk: Option<PathBuf>,
     pub relay_service: Option<PathBuf>,
     pub socket_dirs: Vec<PathBuf>,
@@ -205,6 +213,8 @@ impl Flags {
             api: api.parse().map_err(|_| Error::Usage(format!("a node's --api is IP:PORT, not {api:?}")))?,
             nbd: either(self.nbd, file.nbd),
             vm_nbd: either(self.vm_nbd, file.vm_nbd),
+            api_cert: self.api_cert.or(file.api_cert),
+            api_key: self.api_key.or(file.api_key),
             nbd_tls_psk: self.nbd_tls_psk.or(file.nbd_tls_psk),
             relay_service: self.relay_service.or(file.relay_service),
             socket_dirs: either(self.socket_dir, file.socket_dir),

@@ -56,6 +56,7 @@ impl Cluster {
         command
             .env("XDG_STATE_HOME", self.path(""))
             .env_remove("KELPIE_API")
+            .env_remove("KELPIE_TOKEN")
             .env_remove("KELPIE_SECRET_FILE");
         let output = command.env("KELPIE", KELPIE).current_dir(self.path("")).stdin(Stdio::null()).output();
         let (output, text) = (output.unwrap(), |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned());

@@ -1,0 +1,50 @@
+//! The API's tokens, and what each allows.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum Role {
+    /// Sees names, sizes and status.
+    Viewer,
+    /// Also reserves and releases disks at its own node.
+    VmHost,
+    /// Does anything to disks, and nothing to the cluster.
+    DiskManager,
+    Administrator,
+}
+
+/// All that may be shown of a token.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TokenInfo {
+    pub name: String,
+    pub role: Role,
+    /// A VM host's own node.
+    pub node: Option<String>,
+    /// It reaches only the disks whose names begin with this.
+    pub prefix: Option<String>,
+    /// In Unix seconds.
+    pub expires: Option<u64>,
+}
+
+impl TokenInfo {
+    pub fn reaches(&self, disk: &str) -> bool {
+        self.prefix.as_ref().is_none_or(|prefix| disk.starts_with(prefix))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct KnownToken {
+    /// The SHA-256 of its secret.
+    pub digest: [u8; 32],
+    pub info: TokenInfo,
+}
+
+/// The tokens of one epoch, by name.
+#[derive(Clone, Debug, Default)]
+pub struct TokenList {
+    pub epoch: u64,
+    pub tokens: Vec<KnownToken>,
+}

@@ -1,0 +1,93 @@
+//! What each role may do. A call that isn't named here is for administrators alone.
+
+use axum::http::Method;
+use kelpie_node_api::{DiskCommand, ReservationCommand, Role, TokenInfo};
+
+use crate::Fault;
+
+/// What a call is about, for a token that is confined to some disks.
+enum Subject {
+    /// It names no disk, or its handler leaves out those that are beyond the token.
+    Harmless,
+    /// The disk in its path.
+    Disk,
+    /// Its answer may name any disk.
+    Cluster,
+}
+
+const EVERYBODY: &[Role] = &[Role::Viewer, Role::VmHost, Role::DiskManager];
+
+/// The roles that may make a call besides administrators. `route` is its path as the router has it.
+fn rule(method: &Method, route: &str) -> (&'static [Role], Subject) {
+    let is_look = method == Method::GET || method == Method::HEAD;
+    match (is_look, route.strip_prefix("/v1/disks/{name}").ok_or(route)) {
+        (true, Err("/v1/node" | "/v1/disks")) => (EVERYBODY, Subject::Harmless),
+        (
+            true,
+            Err("/v1/status" | "/v1/node/counters" | "/v1/nodes/{name}/drives" | "/v1/cluster/loss-preview"),
+        ) => (EVERYBODY, Subject::Cluster),
+        (true, Ok("" | "/snapshots" | "/location" | "/diff")) => (EVERYBODY, Subject::Disk),
+        (false, Ok("/ticket" | "/reservation")) => (&[Role::VmHost, Role::DiskManager], Subject::Disk),
+        (false, Ok("/commands" | "/url" | "/check") | Err("/v1/exports/{export}/transfer")) => {
+            (&[Role::DiskManager], Subject::Disk)
+        }
+        _ => (&[], Subject::Cluster),
+    }
+}
+
+/// `parameter` is the one in the call's path, decoded.
+pub(super) fn check_call(
+    caller: &TokenInfo,
+    method: &Method,
+    route: &str,
+    parameter: &str,
+) -> Result<(), Fault> {
+    let (roles, subject) = rule(method, route);
+    if caller.role != Role::Administrator && !roles.contains(&caller.role) {
+        let needed = roles.last().unwrap_or(&Role::Administrator);
+        return Err(forbidden(caller, format!("has the role {}, and that takes {needed}", caller.role)));
+    }
+    match subject {
+        Subject::Disk => check_reaches(caller, parameter),
+        Subject::Cluster if caller.prefix.is_some() => Err(confined(caller)),
+        Subject::Cluster | Subject::Harmless => Ok(()),
+    }
+}
+
+pub(super) fn check_command(caller: &TokenInfo, command: &DiskCommand) -> Result<(), Fault> {
+    match command {
+        // A clone reads all that its parent holds.
+        DiskCommand::Clone { parent, .. } => check_reaches(caller, parent),
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn check_reservation(caller: &TokenInfo, command: &ReservationCommand) -> Result<(), Fault> {
+    let (node, ends_others) = match command {
+        ReservationCommand::Attach { node, force, .. } => (node, *force),
+        ReservationCommand::Migrate { to: node, .. }
+        | ReservationCommand::Detach { node, .. }
+        | ReservationCommand::DetachIfDown { node } => (node, false),
+    };
+    if caller.role == Role::VmHost && (ends_others || caller.node.as_ref() != Some(node)) {
+        let own = caller.node.as_deref().unwrap_or_default();
+        return Err(forbidden(
+            caller,
+            format!("reserves and releases only at node {own}, and forces no attach"),
+        ));
+    }
+    Ok(())
+}
+
+fn check_reaches(caller: &TokenInfo, disk: &str) -> Result<(), Fault> {
+    if caller.reaches(disk) { Ok(()) } else { Err(confined(caller)) }
+}
+
+fn confined(caller: &TokenInfo) -> Fault {
+    let prefix = caller.prefix.as_deref().unwrap_or_default();
+    forbidden(caller, format!("is confined to the disks whose names begin with {prefix}"))
+}
+
+fn forbidden(caller: &TokenInfo, clause: String) -> Fault {
+    Fault::Forbidden { why: format!("the token {} {clause}", caller.name) }
+}

@@ -1,0 +1,84 @@
+//! Making, listing and revoking tokens.
+
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use axum::extract::{Path, State};
+use axum::{Extension, Json};
+use kelpie_node_api::{Control, KnownToken, Refusal, Role, TokenInfo, check_name};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::guard::Guard;
+use super::routes::Node;
+use super::strict::{Body, Query};
+use crate::credentials::{Token, digest_of};
+use crate::fault::Failure;
+use crate::{Fault, IssuedToken, NewToken};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct EpochSeen {
+    /// From `/v1/node/counters`. With it, an attempt whose outcome is unknown can't take effect after its repeat.
+    epoch: Option<u64>,
+}
+
+pub(super) fn unix_time() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+fn settle(NewToken { name, role, node, prefix, expires_in }: NewToken) -> Result<TokenInfo, Refusal> {
+    [Some(&name), node.as_ref(), prefix.as_ref()].into_iter().flatten().try_for_each(|it| check_name(it))?;
+    let objection = match role {
+        Role::Administrator if prefix.is_some() => {
+            Some("an administrator could make itself a wider one; give a prefix to a disk-manager")
+        }
+        _ if node.is_some() && role != Role::VmHost => Some("only a vm-host has a node"),
+        _ if expires_in == Some(0) => Some("it would have expired already"),
+        _ => None,
+    };
+    if let Some(why) = objection {
+        return Err(Refusal::BadToken { why: why.into() });
+    }
+    let node = (role == Role::VmHost).then(|| node.unwrap_or_else(|| name.clone()));
+    Ok(TokenInfo { name, role, node, prefix, expires: expires_in.map(|it| unix_time() + u64::from(it)) })
+}
+
+/// Every token, by name, without its secret.
+#[utoipa::path(get, path = "/v1/tokens", operation_id = "tokens",
+    responses((status = 200, body = Vec<TokenInfo>), (status = "default", body = Failure)))]
+pub(super) async fn list(Extension(guard): Extension<Arc<Guard>>) -> Result<Json<Vec<TokenInfo>>, Fault> {
+    let list = guard.tokens.borrow();
+    Ok(Json(list.as_ref().ok_or(Fault::Joining)?.tokens.iter().map(|token| token.info.clone()).collect()))
+}
+
+/// Makes a token. This reply is the only place that has its secret.
+#[utoipa::path(post, path = "/v1/tokens", operation_id = "create_token", params(EpochSeen),
+    request_body = NewToken,
+    responses((status = 200, body = IssuedToken), (status = "default", body = Failure)))]
+pub(super) async fn create<N: Control>(
+    State(link): Node<N>,
+    Extension(guard): Extension<Arc<Guard>>,
+    Query(seen): Query<EpochSeen>,
+    Body(wanted): Body<NewToken>,
+) -> Result<Json<IssuedToken>, Fault> {
+    let (info, token) = (settle(wanted)?, Token::generate(guard.authority));
+    let known = KnownToken { digest: digest_of(&token.secret), info: info.clone() };
+    let epoch =
+        link.change_tokens(seen.epoch, async |node, epoch| node.create_token(known, epoch).await).await?;
+    Ok(Json(IssuedToken { token: Token { epoch, ..token }.to_string(), info }))
+}
+
+/// Ends a token for good, and frees its name.
+#[utoipa::path(post, path = "/v1/tokens/{name}/revocation", operation_id = "revoke_token",
+    params(("name" = String, Path), EpochSeen),
+    responses((status = 200, description = "Done"), (status = "default", body = Failure)))]
+pub(super) async fn revoke<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Query(seen): Query<EpochSeen>,
+) -> Result<Json<()>, Fault> {
+    check_name(&name)?;
+    link.change_tokens(seen.epoch, async move |node, epoch| node.revoke_token(&name, epoch).await).await?;
+    Ok(Json(()))
+}

@@ -1,0 +1,97 @@
+//! What each kind of token may do. The calls are taken from the API's description, so a new one is covered too.
+
+use kelpie_http_api::Server;
+use kelpie_stub_node::{Caller, Pretend};
+use serde_json::{Value, json};
+
+const SECRET: &[u8] = b"secret";
+
+fn start() -> (Pretend, Server, Caller) {
+    let (node, server, address) = Pretend::serve("127.0.0.1:0", SECRET);
+    (node, server, Caller::new(&address, SECRET))
+}
+
+#[track_caller]
+fn issue(operator: &Caller, wanted: Value) -> Caller {
+    let (status, reply) = operator.call("POST", "/v1/tokens", &wanted.to_string());
+    assert_eq!(status, 200, "{reply}");
+    operator.with_token(serde_json::from_str::<Value>(&reply).unwrap()["token"].as_str().unwrap())
+}
+
+/// With a ticket that the operator has taken.
+fn command(operator: &Caller, caller: &Caller, disk: &str, path: &str, command: Value) -> u16 {
+    let ticket = operator.call("POST", &format!("/v1/disks/{disk}/ticket"), "").1;
+    let body = json!({"command": command, "ticket": serde_json::from_str::<Value>(&ticket).unwrap()});
+    caller.call("POST", &format!("/v1/disks/{disk}/{path}"), &body.to_string()).0
+}
+
+#[test]
+fn the_documented_table_is_what_each_role_gets_from_each_call() {
+    let (_node, _server, operator) = start();
+    let roles = ["viewer", "vm-host", "disk-manager", "administrator"];
+    let mut callers = vec![operator.with_token("none")];
+    callers.extend(roles.map(|role| issue(&operator, json!({"name": role, "role": role}))));
+    callers.push(issue(&operator, json!({"name": "other", "role": "disk-manager", "prefix": "other"})));
+
+    let mut table =
+        format!("| Call | No token | {} | Another prefix |\n|---|{}\n", roles.join(" | "), ":-:|".repeat(6));
+    let description: Value = serde_json::from_str(&kelpie_http_api::openapi()).unwrap();
+    for (path, item) in description["paths"].as_object().unwrap() {
+        for method in item.as_object().unwrap().keys().map(|method| method.to_uppercase()) {
+            let cell = |caller: &Caller| match caller.call(&method, &path.replace(['{', '}'], ""), "").0 {
+                401 | 403 => " |",
+                _ => " yes |",
+            };
+            table += &format!("| `{method} {path}` |{}\n", String::from_iter(callers.iter().map(cell)));
+        }
+    }
+    let page = include_str!("../../../../docs/access.md");
+    assert!(page.contains(&format!("\n{table}\n")), "docs/access.md should have:\n{table}");
+}
+
+#[test]
+fn a_prefix_hides_other_disks_from_listings_clones_and_spelt_out_paths() {
+    let (_node, _server, operator) = start();
+    let tenant = issue(&operator, json!({"name": "a", "role": "disk-manager", "prefix": "a-"}));
+    let create = json!({"create": {"size": 512}});
+    let clone_of = |parent| json!({"clone": {"parent": parent, "snapshot": "s"}});
+    assert_eq!(command(&operator, &operator, "b-1", "commands", create.clone()), 200);
+    assert_eq!(command(&operator, &tenant, "a-1", "commands", create.clone()), 200);
+    assert_eq!(command(&operator, &tenant, "a", "commands", create), 403);
+    assert_eq!(command(&operator, &tenant, "a-2", "commands", clone_of("b-1")), 403);
+    assert_eq!(command(&operator, &tenant, "a-2", "commands", clone_of("a-1")), 200);
+    let listing = tenant.call("GET", "/v1/disks", "").1;
+    assert!(listing.contains("a-2") && !listing.contains("b-1"), "{listing}");
+    for (path, status) in [("%62-1", 403), ("a-%2F..%2Fb-1", 400), ("a-/../b-1", 404), ("%61-1", 200)] {
+        assert_eq!(tenant.call("GET", &format!("/v1/disks/{path}"), "").0, status, "{path}");
+    }
+}
+
+#[test]
+fn a_vm_host_reserves_and_releases_only_at_its_own_node() {
+    let (_node, _server, operator) = start();
+    let host = issue(&operator, json!({"name": "n1", "role": "vm-host"}));
+    let is_allowed = |asked| command(&operator, &host, "vm", "reservation", asked) != 403;
+    for node in ["n1", "n2"] {
+        for (verb, field) in
+            [("attach", "node"), ("migrate", "to"), ("detach", "node"), ("detach_if_down", "node")]
+        {
+            assert_eq!(is_allowed(json!({verb: {field: node}})), node == "n1", "{verb} at {node}");
+        }
+    }
+    assert!(!is_allowed(json!({"attach": {"node": "n1", "force": true}})));
+}
+
+#[test]
+fn a_token_ends_when_it_expires_or_is_revoked_and_its_name_does_not_bring_it_back() {
+    let (node, _server, operator) = start();
+    let wanted = |name| json!({"name": name, "role": "viewer", "expires_in": 3600});
+    let [expiring, revoked] = ["expiring", "revoked"].map(|name| issue(&operator, wanted(name)));
+    let status = |caller: &Caller| caller.call("GET", "/v1/disks", "").0;
+    assert_eq!([&expiring, &revoked].map(status), [200, 200]);
+
+    *node.state().tokens.get_mut("expiring").unwrap().info.expires.as_mut().unwrap() -= 3600;
+    assert_eq!(operator.call("POST", "/v1/tokens/revoked/revocation", "").0, 200);
+    assert_eq!([&expiring, &revoked].map(status), [401, 401]);
+    assert_eq!([&issue(&operator, wanted("revoked")), &revoked].map(status), [200, 401]);
+}

@@ -1,0 +1,70 @@
+//! Tokens and TLS, with the command and with curl.
+
+use crate::harness::*;
+
+fn issue(cluster: &Cluster, flags: &str) -> String {
+    cluster.via(0, &format!("token create {flags}"))["token"].as_str().unwrap().into()
+}
+
+fn with_token(cluster: &Cluster, node: usize, token: &str, line: &str) -> Outcome {
+    cluster
+        .try_shell(&format!("KELPIE_TOKEN={token} $KELPIE --api {} --json {line}", cluster.flag(node, "api")))
+}
+
+fn curl(cluster: &Cluster, authority: &str, token: &str) -> Outcome {
+    let url = format!("https://{}/v1/disks", cluster.flag(1, "api"));
+    cluster.try_shell(&format!("curl -sSf --noproxy '*' --cacert {authority} --oauth2-bearer {token} {url}"))
+}
+
+#[test]
+fn a_token_works_at_every_node_and_after_a_power_cut_until_it_is_revoked() {
+    let mut cluster = Cluster::start(5);
+    cluster.run("disk create theirs --size 1M");
+    let token = &issue(&cluster, "panel --role disk-manager --prefix shop- --expires 90d");
+    cluster.shell("head -c 3M /dev/urandom >image; $KELPIE certificate --secret-file secret >ca.pem");
+    with_token(&cluster, 4, token, "disk import image shop-1").exits(0);
+    with_token(&cluster, 4, token, "disk delete theirs").exits(1).says("begin with shop-");
+    with_token(&cluster, 4, token, "token create mine --role administrator").exits(1).says("not allowed");
+    let listed = curl(&cluster, "ca.pem", token).exits(0).json();
+    assert!(listed[0]["name"] == "shop-1" && listed[1].is_null(), "{listed}");
+
+    let log = cluster.log(4);
+    let has_line = |words: [&str; 3]| log.lines().any(|line| words.iter().all(|word| line.contains(word)));
+    assert!(has_line(["panel", "/v1/disks/shop-1/commands", "200 OK"]), "{log}");
+    assert!(has_line(["panel", "/v1/disks/theirs", "not allowed"]), "{log}");
+    cluster.try_shell(&format!("grep -r {} .", token.rsplit('_').next().unwrap())).exits(1);
+    cluster.try_run("token create panel --role viewer").exits(1).says("taken");
+
+    let all = cluster.all();
+    cluster.cut_power(&all);
+    cluster.revive(&all);
+    cluster.await_ok();
+    with_token(&cluster, 2, token, "disk export shop-1 copy").exits(0);
+    cluster.shell("cmp image copy");
+
+    cluster.via(2, "token revoke panel");
+    with_token(&cluster, 2, token, "disk list").exits(1).says("no such token");
+    until("every node to refuse it", || curl(&cluster, "ca.pem", token), |it| it.stderr.contains("401"));
+    cluster.try_via(2, "token revoke panel").exits(1);
+}
+
+#[test]
+fn the_operators_certificate_is_shown_to_curl_and_commands_still_need_no_set_up() {
+    let mut cluster = Cluster::plan(3, &[]);
+    let host = cluster.flag(1, "api").split_once(':').unwrap().0.to_owned();
+    cluster.shell(&format!(
+        "openssl req -x509 -newkey rsa:2048 -noenc -subj /CN=own -addext subjectAltName=IP:{host} \
+         -keyout own.key -out own.pem"
+    ));
+    cluster.set_flag(1, "api-cert", cluster.path("own.pem").display());
+    cluster.set_flag(1, "api-key", cluster.path("own.pem").display());
+    assert!(cluster.refused_start(1).contains("own.pem"));
+    cluster.set_flag(1, "api-key", cluster.path("own.key").display());
+
+    let cluster = cluster.launch();
+    let token = &issue(&cluster, "junior --role viewer");
+    curl(&cluster, "own.pem", token).exits(0);
+    with_token(&cluster, 1, token, "status").exits(0);
+    with_token(&cluster, 1, token, "disk create a --size 1M").exits(1).says("has the role viewer");
+    with_token(&cluster, 1, &token[..token.len() - 1], "status").exits(1).says("not a whole token");
+}
