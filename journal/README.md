@@ -6,6 +6,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 
 | Histories and clients | |
 |---|---|
+| [why-patching-failed](why-patching-failed.md) | 240 fixes, and twice as many open bugs |
 | [branches](branches.md) | ids that carry their history; freeing across branches; merging layers |
 | [eras](eras.md) | telling a cluster's files from those of a history that it undid |
 | [attack-on-eras](attack-on-eras.md) | what the rules of eras assume, and where that fails |

@@ -8,6 +8,8 @@ CI took 26 to 37 minutes on 32 cores, and the aim is 15 with the same tests and 
 
 Its profile is flat. Over 16 seeds, the allocator had 11%, placement and fitting weights 12%, and copying 5%. Nothing else had over 3%. Caching the balancer's shares, link-time optimisation and fewer allocations are untried.
 
+A second profile, of 30 seeds with call graphs, gave 26% to the replays that check copies at an earlier `ok`, and 16% to the balancer's counting of shares. Forking at each `ok` would save the first, but the replay is also what shows every seed to be deterministic. Neither was changed: by arithmetic, both together would still leave over 8 minutes of seeds.
+
 ## What was changed
 
 | Change | Why |

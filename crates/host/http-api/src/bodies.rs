@@ -33,6 +33,7 @@ pub struct About {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LossPreview {
     pub epoch: u64,
+    #[schema(value_type = Vec<String>)]
     pub lost: BTreeSet<String>,
 }
 
