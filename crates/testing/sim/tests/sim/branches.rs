@@ -305,10 +305,10 @@ impl Wear {
 }
 
 /// Fills a disk, and then overwrites 2% of it at random, fifty times. Measures it with its last snapshots, and without.
-fn wear(has_power_cuts: bool, snapshots_kept: u64) -> [Wear; 2] {
+fn wear(layout: Layout, has_power_cuts: bool, snapshots_kept: u64) -> [Wear; 2] {
     const BLOCKS: u64 = 4096;
     const ROUNDS: std::ops::Range<u64> = 10..60;
-    Cluster::simulate(1, with_default_cache(5), async |cluster| {
+    Cluster::simulate(1, layout, async |cluster| {
         fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, BLOCKS / 256, OLD).await;
         let (random, mut expected) = (Random::new(7), vec![OLD; BLOCKS as usize]);
         let delete =
@@ -351,12 +351,21 @@ fn wear(has_power_cuts: bool, snapshots_kept: u64) -> [Wear; 2] {
 
 #[test]
 fn fifty_power_cuts_leave_a_disk_as_quick_and_as_small() {
-    wear(true, 0)[0].assert_like(&wear(false, 0)[0]);
+    let [cut, plain] = [true, false].map(|has_power_cuts| wear(with_default_cache(5), has_power_cuts, 0));
+    cut[0].assert_like(&plain[0]);
+}
+
+/// Each checkpoint has memory for a sixteenth of what there is to merge.
+#[test]
+fn fifty_power_cuts_cost_only_long_reads_if_merging_never_catches_up() {
+    let [[cut, _], [plain, _]] = [true, false].map(|has_power_cuts| wear(Layout::of(5), has_power_cuts, 0));
+    let is_as_quick = cut.times[0] <= 2 * plain.times[0] && cut.times[1] <= plain.times[1].mul_f64(1.2);
+    assert!(is_as_quick && cut.bytes <= plain.bytes + plain.bytes / 20, "{cut:?} against {plain:?}");
 }
 
 #[test]
 fn layers_that_snapshots_keep_take_little_room_and_are_merged_by_a_write_once_those_are_deleted() {
-    let (cut, plain) = (wear(true, 7), wear(false, 7));
+    let [cut, plain] = [true, false].map(|has_power_cuts| wear(with_default_cache(5), has_power_cuts, 7));
     assert!(cut[0].bytes <= plain[0].bytes + plain[0].bytes / 3 && cut[0].copies <= 3 * plain[0].copies);
     cut[1].assert_like(&plain[1]);
 }
@@ -431,8 +440,8 @@ fn the_url_of_a_snapshot_that_is_only_in_the_log_outlasts_a_branch() {
     });
 }
 
-#[test]
-fn merging_ends_no_migration_and_outdates_no_saved_guest() {
+/// The destination takes the log over, with the copies that it has so far, unless the source is in use.
+fn migrate_while_merging(is_source_in_use: bool) {
     Cluster::simulate(1, with_default_cache(5), async |cluster| {
         let (source, guest) = start_vm(&cluster, OutagePolicy::Wait).await;
         fill_mebibytes(&cluster, &guest, 32, OLD).await;
@@ -443,19 +452,27 @@ fn merging_ends_no_migration_and_outdates_no_saved_guest() {
             async |node, export| cluster.server(node).open(export).await.expect("its part has ended");
         let destination = migrate_to(&cluster, 1).await;
         write_slots(&connect(0, &source).await, 8, NEW).await;
-        // While the source is in use, the destination leaves the log where it is being merged.
         let guest = connect(0, &source).await;
         let stamp = guest.last_writer().await;
         expect_slots(&guest, 8, NEW).await;
+        let guest = is_source_in_use.then_some(guest);
+        cluster.sleep(secs(1) / 2).await;
         let arrival = connect(1, &destination).await;
         expect_slots(&arrival, 8, NEW).await;
         cluster.sleep(AUDITED).await;
-        assert!(stored(&cluster).await.0 <= before + 9, "it wasn't merged");
+        let slots_left = if is_source_in_use { 3 } else { 6 };
+        assert!(stored(&cluster).await.0 <= before + 3 * slots_left, "it wasn't merged");
         drop((guest, arrival));
         let guest = connect(0, &source).await;
         assert_eq!(guest.last_writer().await, stamp);
         write_block(&guest, 0, UNDONE).await;
     });
+}
+
+#[test]
+fn merging_ends_no_migration_and_outdates_no_saved_guest() {
+    migrate_while_merging(true);
+    migrate_while_merging(false);
 }
 
 /// Freeing waits for the catalog, whose shards must first branch on the same full drives.

@@ -62,7 +62,7 @@ fn meet_a_drill_that_made_no_epoch(count: usize, go_on: impl AsyncFn(&Cluster, &
 
 #[test]
 fn the_folder_of_a_drill_that_made_no_epoch_costs_no_saved_write() {
-    meet_a_drill_that_made_no_epoch(3, async |cluster, keepers| {
+    meet_a_drill_that_made_no_epoch(12, async |cluster, keepers| {
         let [ahead, _] = sides(cluster, keepers[0]).await.expect("the status names no sides");
         assert_eq!(ahead, names(cluster, &keepers[1..2]));
         expect_no_choice(cluster, keepers[0]).await;
