@@ -22,7 +22,7 @@ All 15, or their successors, were run, and pass.
 |---|---|---|
 | `a_drive_at_rest_is_not_read_after_a_crash_or_a_power_cut_nor_twice_after_a_restore` | It looked for a file that any reading made. Its successor allowed 32 MiB to be read, which is the whole disk. | Tightened to 8 MiB. |
 | The judge of `--restores`, after a salvage | A stranded disk could be anything that it had ever been. Blocks that were errors after its salvage could so be filled with undone writes. | Tightened: a salvage rules out every state that came after the backups. |
-| The same, with no salvage | Later folders may complete the log, with writes that no backup has. | Left, since the system does that: [bug 917](bugs/917-later-folders-complete-a-stranded-log.md). It also allows states older than the backup. |
+| The same, with no salvage | Later folders may complete the log, with writes that no backup has. | Tightened with the fix of [bug 917](bugs/917-later-folders-complete-a-stranded-log.md). |
 | `the_cluster_converges_even_if_everybody_forgets` | If hosts end in different eras, all are restored, and only then must they converge. The design requires some such step. But it excuses any split, and never tries `accept-loss`, which is the documented way. | Left. It is beyond two losses, and the two weathers within them keep every check. |
 | `rival_epochs_are_noticed_and_replaced` | It became `sides_that_have_given_each_other_up_stay_apart`, rightly. But nothing then covered rivals that give up the *same* nodes. | That is [bug 912](bugs/912-one-loss-accepted-twice.md), with an expected failure. |
 | `salvage/rejoining` and `returning_blocks`, where they take the first seed that fits | A seed that is passed over has its first reading checked partly or not at all. | Left. Each fails if none of 20 fits. |

@@ -17,4 +17,4 @@ The bits are those of four rollbacks, so the stop is right. But a salvage no lon
 
 ## Tests
 
-In `eras::forks`: `the_folder_of_a_drill_that_made_no_epoch_costs_no_saved_write` and `a_salvage_goes_on_from_the_parent_of_a_drills_branch_if_it_is_told_to`. The model's rule is `SalvageNeverChooses`.
+In `eras::forks`: `the_folder_of_a_drill_that_made_no_epoch_costs_no_saved_write`, `no_advice_costs_a_saved_write_whichever_two_folders_of_a_drill_turn_up` and `a_salvage_goes_on_from_the_parent_of_a_drills_branch_if_it_is_told_to`. The model's rule is `SalvageNeverChooses`.
