@@ -73,16 +73,17 @@ pub struct Device<'a> {
 }
 
 impl<'a> Device<'a> {
-    /// Serves until QEMU leaves or can't be served. Returns what the node is to be told, and why.
-    pub fn serve(
+    /// Serves until QEMU leaves or can't be served. Then `tell` gets what the node is to be told, and why.
+    pub fn serve<T>(
         qemu: BorrowedFd<'a>,
         listener: BorrowedFd<'a>,
         id: u64,
         read_only: bool,
-    ) -> (State, String) {
+        tell: impl FnOnce(State, String) -> T,
+    ) -> T {
         let mut device = match Self::new(qemu, listener, id, read_only) {
             Ok(device) => device,
-            Err(fault) => return (State::Refused, fault.to_string()),
+            Err(fault) => return tell(State::Refused, fault.to_string()),
         };
         let Err(fault) = device.run();
         // The disk may have been unplugged, to come back after others have used it. Or the memory's file may be used again.
@@ -96,7 +97,10 @@ impl<'a> Device<'a> {
             _ if !device.has_started => State::Refused,
             _ => State::Died,
         };
-        (state, fault.to_string())
+        // This may be the last hold on the guest's memory, which takes seconds to free if it is large.
+        let _memory = std::mem::take(&mut device.memory);
+        drop(device);
+        tell(state, fault.to_string())
     }
 
     fn new(qemu: BorrowedFd<'a>, listener: BorrowedFd<'a>, id: u64, read_only: bool) -> Result<Self, Fault> {

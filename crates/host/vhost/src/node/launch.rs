@@ -81,13 +81,10 @@ impl Launcher {
                 let (qemu, listener) =
                     (assignment.qemu.try_clone_to_owned()?, assignment.listener.try_clone_to_owned()?);
                 std::thread::Builder::new().spawn(move || {
-                    let (state, cause) = Device::serve(qemu.as_fd(), listener.as_fd(), id, read_only);
-                    crate::process::take_leave(
-                        &qemu,
-                        &listener,
-                        &Hello { state, is_new: false, writer: 0, cause },
-                        None,
-                    )
+                    Device::serve(qemu.as_fd(), listener.as_fd(), id, read_only, |state, cause| {
+                        let hello = Hello { state, is_new: false, writer: 0, cause };
+                        crate::process::take_leave(&qemu, &listener, &hello, None)
+                    })
                 })?;
                 Ok(())
             }

@@ -66,15 +66,15 @@ fn tell(qemu: &OwnedFd, listener: &OwnedFd, hello: &Hello) -> Option<OwnedFd> {
     socket::send(&node, &hello.encode(), &[qemu.as_fd()]).ok().map(|()| node)
 }
 
-/// Returns once the worker has ended, with how and why.
+/// Returns once the worker has stopped serving, with how and why. It may still be freeing the guest's memory.
 fn outlive(worker: Pid, mut last_words: PipeReader, qemu: &OwnedFd) -> io::Result<(State, String)> {
     wait(&mut [PollFd::new(&last_words, PollFlags::IN), PollFd::new(qemu, PollFlags::empty())], None)?;
     wait(&mut [PollFd::new(&last_words, PollFlags::IN)], Some(&EXIT_TIMEOUT))?;
     kill_process(worker, Signal::KILL)?;
-    let status = waitpid(Some(worker), WaitOptions::empty())?;
     let mut words = Vec::new();
     last_words.read_to_end(&mut words)?;
     let Some((&code, cause)) = words.split_first() else {
+        let status = waitpid(Some(worker), WaitOptions::empty())?;
         let cause = match status.and_then(|(_, status)| status.terminating_signal()) {
             Some(libc::SIGBUS) => crate::Fault::MemoryLost.to_string(),
             Some(signal) => format!("it got signal {signal}"),

@@ -100,8 +100,8 @@ fn split(assignment: Assignment<OwnedFd>, qemu: &Peer) -> io::Result<()> {
         return anchor::hold(&assignment, worker, last_words, qemu.pid);
     }
     let Assignment { id, read_only, qemu, listener } = &assignment;
-    let (state, cause) = Device::serve(qemu.as_fd(), listener.as_fd(), *id, *read_only);
-    mouth.write_all(&[&[state as u8], cause.as_bytes()].concat())
+    let tell = move |state, cause: String| mouth.write_all(&[&[state as u8], cause.as_bytes()].concat());
+    Device::serve(qemu.as_fd(), listener.as_fd(), *id, *read_only, tell)
 }
 
 /// The child's id, in the parent.

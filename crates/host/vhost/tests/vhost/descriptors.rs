@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use vhost::vhost_user::message::{FrontendReq, VhostUserProtocolFeatures};
 
 use crate::driver::*;
-use crate::{Node, SIZE, run};
+use crate::{Node, SIZE, run, until};
 
 const LINGER: Duration = Duration::from_secs(60);
 
@@ -162,6 +162,7 @@ fn a_bad_message_gets_a_hang_up_only_before_the_device_has_started() {
 
         let running = Driver::boot(&node.socket("disk")).await;
         running.socket().write_all(&[0xff; 12]).unwrap();
+        until(|| node.relay_processes().len() == 1).await;
         sleep(Duration::from_secs(3)).await;
         assert!(node.relay_processes().len() == 1 && !running.sees_hang_up());
     });

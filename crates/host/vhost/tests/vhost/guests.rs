@@ -182,8 +182,9 @@ async fn is_saved_and_restored(is_paused_meanwhile: bool, mut node: Node, disk: 
     until(|| disk.contents(0, 4) == b"kept").await;
     vm.monitor("stop").await;
     let saved = node.folder.path().join("saved");
-    vm.monitor(&format!("migrate \"exec:cat >{}\"", saved.display())).await;
+    vm.monitor(&format!("migrate \"exec:cat >{0}.part && mv {0}.part {0}\"", saved.display())).await;
     assert!(vm.monitor("info migrate").await.contains("Migration status: completed"));
+    until(|| saved.exists()).await;
     drop(vm);
     disk.until_clients(0).await;
 

@@ -199,7 +199,8 @@ fn a_vm_with_many_disks_takes_none_of_the_nodes_address_space() {
         }
         assert_eq!(connections.len(), 32);
         let inode = format!(" {} ", file.metadata().unwrap().ino());
-        assert!(!std::fs::read_to_string("/proc/self/maps").unwrap().contains(&inode));
+        let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+        assert!(!maps.lines().any(|line| line.contains("/memfd:guest") && line.contains(&inode)));
         assert_neighbour_is_served(&node).await;
     });
 }

@@ -161,7 +161,10 @@ impl Socket {
 
     /// See [`kelpie_node_api::Listeners::has_qemu`].
     pub fn has_qemu(&self, export: &str) -> bool {
-        self.note.borrow().clients.iter().any(|client| client.relay.is_some() && client.export == export)
+        // One that has exited has gone, however long its relay takes to say so.
+        let is_there =
+            |client: &Client| client.relay.is_some() && !client.process.is_some_and(Process::has_exited);
+        self.note.borrow().clients.iter().any(|client| client.export == export && is_there(client))
     }
 
     /// Connections that are open stay so.
@@ -361,7 +364,10 @@ impl Socket {
 
     /// The last QEMU may have gone a moment ago, and its relay has yet to say so.
     async fn wait_for_vacancy(&self) {
-        let is_taken = || self.service().is_some_and(|service| self.has_qemu(&service.export));
+        let has_relay = |service: Service| {
+            self.note.borrow().clients.iter().any(|it| it.relay.is_some() && it.export == service.export)
+        };
+        let is_taken = || self.service().is_some_and(has_relay);
         let vacancy = async {
             while is_taken() {
                 self.departures.notified().await;

@@ -14,7 +14,7 @@ const START: &str = "mount -t ext4 -o errors=remount-ro,discard /dev/vda /mnt &&
         echo \"${sum%-}$job$n\" >>/tmp/synced || { touch /tmp/failed; break; }; \
     done) & done";
 const COMPLAINTS: &str = "ls /tmp | grep failed; dmesg | grep -i -E 'I/O error|EXT4-fs error|aborted journal'; \
-    grep '/mnt ext4 ro' /proc/mounts; true";
+    grep ' ext4 ro' /proc/mounts; true";
 const FILES_PER_STEP: usize = 15;
 
 pub fn create_disk(cluster: &Cluster) {
@@ -25,6 +25,13 @@ pub fn create_disk(cluster: &Cluster) {
 pub fn start_load(vm: &Vm) {
     vm.run(START);
     await_progress(vm);
+}
+
+/// One more such writer, on the disk `second`. Its list is `/tmp/second`.
+pub fn start_second_load(vm: &Vm) {
+    let changes = [("vda", "vdb"), ("/mnt", "/second"), ("synced", "second"), ("a b c", "d")];
+    vm.run("mkdir /second");
+    vm.run(&changes.iter().fold(START.to_owned(), |load, (old, new)| load.replace(old, new)));
 }
 
 /// Waits until more files have been synced, with nothing amiss in the guest.

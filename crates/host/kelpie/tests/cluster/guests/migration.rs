@@ -334,6 +334,7 @@ fn a_guest_that_unbinds_its_driver_and_leaves_while_its_node_is_away_has_all_tha
              dd if=/dev/vda bs=8M count=1 iflag=direct status=none >/tmp/pipe 3<&- &",
         );
         source.run("until [ $(awk '{print $3}' /sys/block/vda/stat) -ge 32768 ]; do usleep 50000; done");
+        source.run("while grep -q '[1-9]' /sys/block/vda/inflight; do :; done");
         cluster.kill(&[0]);
         source.run("echo virtio0 >/sys/bus/virtio/drivers/virtio_blk/unbind");
         source.finish_migration(&destination);
@@ -486,11 +487,7 @@ pub fn end_saved(cluster: &Cluster, vm: Vm) {
 pub fn restore_without_the_node(cluster: &mut Cluster, disk: &str) -> Vm {
     let restored = Vm::await_migration(disk);
     cluster.kill(&[0]);
-    let address = restored.command("query-migrate", json!({}))["socket-address"][0]["path"].clone();
-    let mut saved = File::open(cluster.path("saved")).unwrap();
-    // QEMU may hang up before the description of the devices, which comes last.
-    let _ = std::io::copy(&mut saved, &mut UnixStream::connect(address.as_str().unwrap()).unwrap());
-    restored.await_arrival();
+    restored.restore(&cluster.path("saved"));
     cluster.revive(&[0]);
     restored
 }

@@ -73,22 +73,23 @@ impl FrontEnd {
     }
 
     fn reserve(self, cluster: &Cluster, node: usize, command: &str) -> String {
-        let path = socket_path(cluster, node);
-        let grant = cluster.run(&match self {
-            Self::Nbd => command.into(),
-            Self::NbdSocket => format!("{command} --socket {}", path.display()),
-            Self::Vhost => format!("{command} --vhost {}", path.display()),
-        });
-        self.arguments(cluster, node, grant["export"].as_str().unwrap())
+        self.reserve_as("vm", cluster, node, command)
     }
 
-    fn arguments(self, cluster: &Cluster, node: usize, export: &str) -> String {
-        let path = socket_path(cluster, node);
+    /// `id` names its socket, and is QEMU's name for it.
+    fn reserve_as(self, id: &str, cluster: &Cluster, node: usize, command: &str) -> String {
+        let path = socket_path(cluster, node).with_file_name(format!("{id}.sock"));
         let (path, (host, port)) = (path.display(), cluster.flag(node, "nbd").split_once(':').unwrap());
+        let grant = cluster.run(&match self {
+            Self::Nbd => command.into(),
+            Self::NbdSocket => format!("{command} --socket {path}"),
+            Self::Vhost => format!("{command} --vhost {path}"),
+        });
+        let export = grant["export"].as_str().unwrap();
         let nbd = |server: String| {
             format!(
-                "-blockdev driver=nbd,node-name=vm,{server},discard=unmap,reconnect-delay=600 \
-                 -device virtio-blk-pci,drive=vm"
+                "-blockdev driver=nbd,node-name={id},{server},discard=unmap,reconnect-delay=600 \
+                 -device virtio-blk-pci,drive={id}"
             )
         };
         match self {
@@ -97,7 +98,9 @@ impl FrontEnd {
             }
             Self::NbdSocket => nbd(format!("server.type=unix,server.path={path}")),
             Self::Vhost => {
-                format!("-chardev socket,id=vm,path={path},reconnect=1 -device vhost-user-blk-pci,chardev=vm")
+                format!(
+                    "-chardev socket,id={id},path={path},reconnect=1 -device vhost-user-blk-pci,chardev={id}"
+                )
             }
         }
     }

@@ -1,4 +1,5 @@
-//! The long run: a busy guest moves to and fro, and in each migration one of its nodes ends at a random moment.
+//! The long run: a busy guest with two disks moves to and fro, is saved and restored, and reboots. Each time, one
+//! of its nodes ends at a random moment.
 //!
 //! A seed fixes the faults and their delays, but not where in the migration they fall. So CI doesn't run this.
 
@@ -8,11 +9,17 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 
 use super::FrontEnd::{self, Nbd, NbdSocket, Vhost};
+use super::migration::{end_saved, save_address};
 use super::vm::Vm;
 use super::{files, start};
 use crate::harness::*;
 
 const MIGRATIONS_PER_SEED: usize = 10;
+const DISKS: [&str; 2] = ["vm", "second"];
+const MIGRATE: [&str; 2] = ["migrate", "--to"];
+const SAVES_PER_SEED: usize = 2;
+/// About as long as a boot takes.
+const REBOOT_FAULT_WITHIN_MS: u64 = 4000;
 /// About as long as the copying takes, so that some faults come after the end.
 const FAULT_WITHIN_MS: u64 = 500;
 const RETURN_WITHIN_MS: u64 = 500;
@@ -58,7 +65,28 @@ impl Fault {
         }
     }
 
-    /// Says where it fell.
+    /// Strikes while `work` goes on, and says where it fell.
+    fn during(&self, cluster: &mut Cluster, vm: &mut Vm, work: impl FnOnce(&Vm) + Send) -> &'static str {
+        scope(|threads| {
+            let working = threads.spawn(move || work(vm));
+            self.strike(cluster, || working.is_finished())
+        })
+    }
+
+    fn finish_sending(&self, source: &Vm) {
+        sleep(self.slow_for);
+        source.hurry(Duration::from_millis(300));
+        source.await_completion();
+    }
+
+    fn report(&self, front_end: FrontEnd, what: &str, moment: &str) {
+        let front_end = if front_end == Vhost { "vhost" } else { "nbd" };
+        println!(
+            "outcome: {front_end} {what} {} {moment} finished",
+            if self.is_kill { "killed" } else { "stopped" }
+        );
+    }
+
     fn strike(&self, cluster: &mut Cluster, has_ended: impl Fn() -> bool) -> &'static str {
         sleep(self.after);
         let is_late = has_ended();
@@ -82,6 +110,21 @@ impl Fault {
     }
 }
 
+fn reserve_both(cluster: &Cluster, front_end: FrontEnd, node: usize, [verb, flag]: [&str; 2]) -> String {
+    DISKS
+        .map(|disk| front_end.reserve_as(disk, cluster, node, &format!("disk {verb} {disk} {flag} n{node}")))
+        .join(" ")
+}
+
+fn check(vm: &Vm) {
+    vm.run(CHECK);
+    vm.run("(cd /second && tail -n 30 /tmp/second | md5sum -sc)");
+    let count = || vm.run("wc -l </tmp/second");
+    let before = count();
+    until("the second disk to be written", count, |now| *now != before);
+    files::await_progress(vm);
+}
+
 /// It must finish, with no help. Returns the destination's QEMU, and its node.
 fn migrate(
     cluster: &mut Cluster,
@@ -90,32 +133,65 @@ fn migrate(
     fault: &Fault,
 ) -> (Vm, usize) {
     let to = 1 - from;
-    let destination = Vm::await_migration(&front_end.migrate(cluster, to));
-    source.begin_migration(&destination);
-    source.send_most_memory();
+    let destination = Vm::await_migration(&reserve_both(cluster, front_end, to, MIGRATE));
+    source.send_most_memory(&destination);
     source.run(START_READERS);
-    let moment = scope(|threads| {
-        let source = &mut source;
-        let sending = threads.spawn(move || {
-            sleep(fault.slow_for);
-            source.hurry(Duration::from_millis(300));
-            source.await_completion();
-        });
-        fault.strike(cluster, || sending.is_finished())
-    });
+    let moment = fault.during(cluster, &mut source, |source| fault.finish_sending(source));
     destination.await_arrival();
     drop(source);
     files::await_progress(&destination);
-    cluster.run(&format!("disk detach vm --node n{from}"));
-    destination.run(CHECK);
-    files::await_progress(&destination);
-    println!(
-        "outcome: {} {} {} {moment} finished",
-        if front_end == Vhost { "vhost" } else { "nbd" },
-        if fault.node == from { "source" } else { "destination" },
-        if fault.is_kill { "killed" } else { "stopped" },
-    );
+    for disk in DISKS {
+        cluster.run(&format!("disk detach {disk} --node n{from}"));
+    }
+    check(&destination);
+    fault.report(front_end, if fault.node == from { "source" } else { "destination" }, moment);
     (destination, to)
+}
+
+fn save_and_restore(
+    cluster: &mut Cluster,
+    front_end: FrontEnd,
+    (mut vm, node): (Vm, usize),
+    random: &mut Rng,
+) -> Vm {
+    let [saving, restoring] = [(); 2].map(|()| Fault { node, ..Fault::choose(random) });
+    vm.begin_sending(save_address(cluster));
+    vm.run(START_READERS);
+    let saved_at = saving.during(cluster, &mut vm, |vm| saving.finish_sending(vm));
+    end_saved(cluster, vm);
+    // To its own node, that command only repeats the exports.
+    let mut vm = Vm::await_migration(&reserve_both(cluster, front_end, node, MIGRATE));
+    let saved = cluster.path("saved");
+    let restored_at = restoring.during(cluster, &mut vm, |vm| vm.restore(&saved));
+    std::fs::remove_file(saved).unwrap();
+    check(&vm);
+    saving.report(front_end, "save", saved_at);
+    restoring.report(front_end, "restore", restored_at);
+    vm
+}
+
+/// Resets the guest with both filesystems mounted, and then judges them from outside.
+fn reboot_and_finish(
+    cluster: &mut Cluster,
+    front_end: FrontEnd,
+    (mut vm, node): (Vm, usize),
+    random: &mut Rng,
+) {
+    vm.run("cp /tmp/synced /tmp/all && echo 3 >/proc/sys/vm/drop_caches && (cd /mnt && md5sum -sc /tmp/all)");
+    files::await_progress(&vm);
+    let synced = [files::synced(&vm), vm.run("cat /tmp/second") + "\n"];
+    let after = Duration::from_millis(random.u64(..REBOOT_FAULT_WITHIN_MS));
+    let fault = Fault { node, after, ..Fault::choose(random) };
+    let moment = fault.during(cluster, &mut vm, Vm::reboot);
+    for device in ["vda", "vdb"] {
+        vm.run(&format!("mount -t ext4 /dev/{device} /mnt && touch /mnt/rebooted && umount /mnt"));
+    }
+    drop(vm);
+    for (disk, synced) in DISKS.into_iter().zip(synced) {
+        cluster.run(&format!("disk detach {disk} --node n{node}"));
+        files::assert_sound(cluster, disk, &synced);
+    }
+    fault.report(front_end, "reboot", moment);
 }
 
 /// `KELPIE_SEEDS=A..B` chooses the seeds. Each has a cluster and a guest of its own.
@@ -125,7 +201,9 @@ fn migrate_under_random_faults(front_ends: &[FrontEnd]) {
     for seed in first.parse::<usize>().unwrap()..end.parse().unwrap() {
         let front_end = front_ends[seed / 2 % front_ends.len()];
         let (mut cluster, _sockets) = start();
-        let mut guest = (Vm::boot(&front_end.attach(&cluster, 0, "")), 0);
+        cluster.run("disk import blank second");
+        let mut guest = (Vm::boot(&reserve_both(&cluster, front_end, 0, ["attach", "--node"])), 0);
+        files::start_second_load(&guest.0);
         files::start_load(&guest.0);
         guest.0.run(MAKE_SAMPLES);
         let mut random = Rng::with_seed(seed as u64);
@@ -134,8 +212,11 @@ fn migrate_under_random_faults(front_ends: &[FrontEnd]) {
             println!("seed {seed}, from n{}: {fault:?}", guest.1);
             guest = migrate(&mut cluster, front_end, guest, &fault);
         }
-        files::finish(&cluster, guest.0);
-        println!("seed {seed} left a sound disk");
+        for _ in 0..SAVES_PER_SEED {
+            guest.0 = save_and_restore(&mut cluster, front_end, (guest.0, guest.1), &mut random);
+        }
+        reboot_and_finish(&mut cluster, front_end, guest, &mut random);
+        println!("seed {seed} left sound disks");
     }
 }
 

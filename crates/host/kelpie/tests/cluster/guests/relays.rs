@@ -62,12 +62,13 @@ fn a_guest_cannot_leave_without_its_relay(killed: Killed) {
     files::start_load(&source);
     let disk = Vhost.migrate(&cluster, 1);
     let mut destination = Vm::await_migration(&disk);
-    source.begin_migration(&destination);
-    source.send_most_memory();
+    source.send_most_memory(&destination);
     files::await_progress(&source);
     kill(&mut cluster, 0, killed);
     let synced = files::synced(&source);
     source.hurry(Duration::from_secs(5));
+    let has_arrived = || destination.command("query-status", json!({}))["running"] == true;
+    until("the switchover", || source.awaits_relay() || has_arrived(), |&has_begun| has_begun);
     assert!(!destination.runs_within(WATCH_FOR), "the guest runs without its pages");
     assert!(
         !destination.has_ended() && destination.command("query-status", json!({}))["status"] == "inmigrate"
@@ -110,8 +111,7 @@ fn a_guest_whose_relay_is_killed_around_its_switchover_arrives_whole_or_not_at_a
         source.run(MAKE_SAMPLES);
         let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
         let pids = processes(&cluster, 0);
-        source.begin_migration(&destination);
-        source.send_most_memory();
+        source.send_most_memory(&destination);
         source.run(START_READERS);
         source.hurry(Duration::from_millis(300));
         std::thread::sleep(delay);

@@ -1,7 +1,8 @@
-//! QEMU, running the guest that scripts/guest-image builds, with one disk.
+//! QEMU, running the guest that scripts/guest-image builds.
 
-use std::io::{BufRead, BufReader, Write};
-use std::os::unix::net::UnixStream;
+use std::cell::Cell;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
@@ -26,6 +27,8 @@ pub struct Vm {
     child: Child,
     console: Receiver<String>,
     folder: TempDir,
+    /// A migration that waits for `hurry`: where it comes from, and where it goes.
+    held_stream: Cell<Option<[UnixStream; 2]>>,
 }
 
 impl Vm {
@@ -64,7 +67,7 @@ impl Vm {
         std::thread::spawn(move || {
             output.lines().map_while(Result::ok).try_for_each(|line| lines.send(line))
         });
-        Self { child, console, folder }
+        Self { child, console, folder, held_stream: Cell::new(None) }
     }
 
     /// Runs a shell command in the guest, which must succeed, and returns its output.
@@ -116,6 +119,15 @@ impl Vm {
         );
     }
 
+    /// Whether QEMU waits for an answer from a relay. It sleeps in that call for nothing else.
+    pub fn awaits_relay(&self) -> bool {
+        let mut threads = std::fs::read_dir(format!("/proc/{}/task", self.child.id())).unwrap().flatten();
+        threads.any(|thread| {
+            let call = std::fs::read_to_string(thread.path().join("syscall"));
+            call.is_ok_and(|call| call.starts_with(&format!("{} ", libc::SYS_recvmsg)))
+        })
+    }
+
     /// Whether QEMU answers the command within this time. One whose relay has died blocks.
     pub fn obeys_within(&self, name: &str, arguments: Value, time: Duration) -> bool {
         let qmp = self.send(name, arguments);
@@ -150,13 +162,33 @@ impl Vm {
         self.await_migration_status(&["active"]);
     }
 
-    /// Goes slowly again afterwards, so that the pass lasts as a large VM's does.
+    /// Begins a migration, and holds it near the end of its first pass, so that this lasts as a large VM's does.
+    ///
+    /// It goes through the test. A limit on its speed could come too late, and let an idle guest leave unasked.
     #[track_caller]
-    pub fn send_most_memory(&self) {
-        self.command("migrate-set-parameters", json!({"max-bandwidth": 64 << 20}));
-        let remaining = || self.command("query-migrate", json!({}))["ram"]["remaining"].as_u64().unwrap();
-        until("most memory to be sent", remaining, |&bytes| bytes < 48 << 20);
-        self.command("migrate-set-parameters", json!({"max-bandwidth": 100_000}));
+    pub fn send_most_memory(&self, destination: &Self) {
+        let path = self.folder.path().join("held");
+        let listener = UnixListener::bind(&path).unwrap();
+        self.begin_sending(json!({"uri": format!("unix:{}", path.display())}));
+        let from = listener.accept().unwrap().0;
+        let mut to = destination.connect_for_migration();
+        self.command("migrate-set-parameters", json!({"max-bandwidth": 128 << 20}));
+        while self.command("query-migrate", json!({}))["ram"]["remaining"].as_u64().unwrap() >= 48 << 20 {
+            std::io::copy(&mut (&from).take(1 << 20), &mut to).unwrap();
+        }
+        self.held_stream.set(Some([from, to]));
+    }
+
+    fn connect_for_migration(&self) -> UnixStream {
+        UnixStream::connect(self.folder.path().join("migration")).unwrap()
+    }
+
+    /// For a QEMU that awaits a migration.
+    #[track_caller]
+    pub fn restore(&self, saved: &std::path::Path) {
+        // QEMU may hang up before the description of the devices, which comes last.
+        let _ = std::io::copy(&mut std::fs::File::open(saved).unwrap(), &mut self.connect_for_migration());
+        self.await_arrival();
     }
 
     /// Memory is first sent in order.
@@ -186,12 +218,18 @@ impl Vm {
     pub fn hurry(&self, downtime: Duration) {
         let limits = json!({"max-bandwidth": 128 << 20, "downtime-limit": downtime.as_millis()});
         self.command("migrate-set-parameters", limits);
+        if let Some([mut from, mut to]) = self.held_stream.take() {
+            std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+        }
     }
 
     #[track_caller]
     pub fn await_completion(&self) {
         let state = self.await_migration_status(&["completed", "failed"]);
         assert_eq!(state["status"], "completed", "{state}");
+        // A source says that a moment before it can be resumed.
+        let status = || self.command("query-status", json!({}));
+        until("the migration to be wound up", status, |state| state["status"] != "finish-migrate");
     }
 
     /// Whether the guest's shell answers within this time.
