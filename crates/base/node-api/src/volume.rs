@@ -93,9 +93,9 @@ pub trait Volume: 'static {
     /// The parts add up to `length`.
     async fn read(&self, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError>;
     /// It is saved once it is answered. `data` is kept until write-back, so it should not be a slice of a much larger buffer.
-    async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError>;
+    async fn write(&self, offset: u64, data: Bytes) -> Result<(), IoError>;
     /// Both trim and write-zeroes.
-    async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError>;
+    async fn zero(&self, offset: u64, length: u64) -> Result<(), IoError>;
     /// Every answered write is saved already, so this only fails if the client is known to have been replaced.
     async fn flush(&self) -> Result<(), IoError>;
     /// The [`Relay::writer`] that had last changed the disk when this was opened. After anybody else's write, a

@@ -157,15 +157,15 @@ impl Handle {
     }
 }
 
-async fn zero_in_pieces(volume: &impl Volume, mut start: u64, length: u64, fua: bool) -> Result<(), IoError> {
+async fn zero_in_pieces(volume: &impl Volume, mut start: u64, length: u64) -> Result<(), IoError> {
     let end =
         start.checked_add(length).filter(|&end| end <= volume.info().size).ok_or(IoError::OutOfRange)?;
     while end - start > ZEROING_MAX {
         let cut = (start + ZEROING_MAX) / BLOCK * BLOCK;
-        volume.zero(start, cut - start, fua).await?;
+        volume.zero(start, cut - start).await?;
         start = cut;
     }
-    volume.zero(start, end - start, fua).await
+    volume.zero(start, end - start).await
 }
 
 impl Volume for Handle {
@@ -220,15 +220,14 @@ impl Volume for Handle {
         .await
     }
 
-    async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
+    async fn write(&self, offset: u64, data: Bytes) -> Result<(), IoError> {
         let bytes = data.len() as u64;
-        self.run("write", bytes, async { with_volume!(self, |volume| volume.write(offset, data, fua).await) })
+        self.run("write", bytes, async { with_volume!(self, |volume| volume.write(offset, data).await) })
             .await
     }
 
-    async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        let zeroing =
-            async { with_volume!(self, |volume| zero_in_pieces(volume, offset, length, fua).await) };
+    async fn zero(&self, offset: u64, length: u64) -> Result<(), IoError> {
+        let zeroing = async { with_volume!(self, |volume| zero_in_pieces(volume, offset, length).await) };
         self.run("zero", length, zeroing).await
     }
 

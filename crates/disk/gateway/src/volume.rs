@@ -184,11 +184,11 @@ impl Volume for Direct {
         self.read_for(Asker::Connection, offset, length)
     }
 
-    async fn write(&self, offset: u64, data: Bytes, _fua: bool) -> Result<(), IoError> {
+    async fn write(&self, offset: u64, data: Bytes) -> Result<(), IoError> {
         self.change(offset, data.len() as u64, Data::Bytes(data), &Cell::default(), ready(())).await
     }
 
-    async fn zero(&self, offset: u64, length: u64, _fua: bool) -> Result<(), IoError> {
+    async fn zero(&self, offset: u64, length: u64) -> Result<(), IoError> {
         self.change(offset, length, Data::Zeros, &Cell::default(), ready(())).await
     }
 

@@ -34,11 +34,11 @@ impl Volume for Null {
         Ok(vec![self.zeros.slice(..length)])
     }
 
-    async fn write(&self, _: u64, _: Bytes, _: bool) -> Result<(), IoError> {
+    async fn write(&self, _: u64, _: Bytes) -> Result<(), IoError> {
         Ok(())
     }
 
-    async fn zero(&self, _: u64, _: u64, _: bool) -> Result<(), IoError> {
+    async fn zero(&self, _: u64, _: u64) -> Result<(), IoError> {
         Ok(())
     }
 

@@ -6,7 +6,6 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use kelpie_event_loop::Outage;
-use kelpie_nbd_wire::transmission::flag::FUA;
 use kelpie_nbd_wire::transmission::{Command, Request};
 use kelpie_node_api::{BLOCK_SIZE, IoError, OutagePolicy, Volume};
 use tokio::time::Instant;
@@ -176,10 +175,8 @@ impl Piece {
                 return Ok(parts);
             }
             Command::BlockStatus => return Ok(contexts.describe(volume, request).await?),
-            Command::Write => volume.write(*offset, payload, request.has(FUA)).await?,
-            Command::Trim | Command::WriteZeroes => {
-                volume.zero(*offset, request.length.into(), request.has(FUA)).await?
-            }
+            Command::Write => volume.write(*offset, payload).await?,
+            Command::Trim | Command::WriteZeroes => volume.zero(*offset, request.length.into()).await?,
             Command::Flush => volume.flush().await?,
             // It is only a hint, so warming the cache with the first piece will do.
             Command::Cache => drop(volume.read(*offset, *length).await?),

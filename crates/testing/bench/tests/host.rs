@@ -1,6 +1,12 @@
 //! The recorded host's load, against Kelpie's NBD server over disks in memory, some of which misbehave.
 
+use std::io::{Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use kelpie_bench::host::{self, Site};
@@ -13,8 +19,11 @@ const SIZE: u64 = 1 << 20;
 
 /// Hands `test` the host's disks, filled, and a plan for loading them.
 async fn with_host(test: impl AsyncFnOnce(Vec<Rc<RamDisk>>, Plan)) {
-    let folder = tempfile::tempdir().unwrap();
-    let socket = folder.path().join("nbd").display().to_string();
+    with_host_at(&tempfile::tempdir().unwrap().path().join("nbd"), test).await;
+}
+
+async fn with_host_at(socket: &Path, test: impl AsyncFnOnce(Vec<Rc<RamDisk>>, Plan)) {
+    let socket = socket.display();
     let uri = Some(format!("nbd+unix:///{{}}?socket={socket}"));
     let site = Site { uri, name: "vm".into(), manage: None, age: 1 };
     let served = Rc::new(RamDisks::default());
@@ -50,13 +59,45 @@ async fn with_host(test: impl AsyncFnOnce(Vec<Rc<RamDisk>>, Plan)) {
     LocalSet::new().run_until(serve_and_test).await;
 }
 
+/// Takes the server's place at `socket`, and passes everything on. A disk isn't told of the flag, so only the wire shows it.
+fn count_fua_writes(socket: &Path) -> Arc<AtomicU64> {
+    /// A request's magic number, flags and command.
+    const FUA_WRITE: u64 = 0x2560_9513_0001_0001;
+    let (moved, count) = (socket.with_extension("moved"), Arc::new(AtomicU64::new(0)));
+    std::fs::rename(socket, &moved).unwrap();
+    let (listener, total) = (UnixListener::bind(socket).unwrap(), count.clone());
+    let tap = move |mut client: UnixStream| {
+        let (mut server, count) = (UnixStream::connect(&moved).unwrap(), count.clone());
+        let [mut from, mut to] = [&server, &client].map(|end| end.try_clone().unwrap());
+        std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+        std::thread::spawn(move || {
+            let (mut buffer, mut window) = (vec![0; 1 << 16], 0);
+            while let Ok(size @ 1..) = client.read(&mut buffer) {
+                for &byte in &buffer[..size] {
+                    window = window << 8 | u64::from(byte);
+                    if window == FUA_WRITE {
+                        count.fetch_add(1, SeqCst);
+                    }
+                }
+                server.write_all(&buffer[..size])?;
+            }
+            server.shutdown(std::net::Shutdown::Both)
+        });
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(tap));
+    total
+}
+
 async fn run(plan: Plan) -> Report {
     spawn_blocking(move || kelpie_bench::run(&plan)).await.unwrap().unwrap()
 }
 
 #[tokio::test]
 async fn a_whole_period_passes_on_an_honest_server_which_sees_every_kind_of_request() {
-    with_host(async |disks, plan| {
+    let folder = tempfile::tempdir().unwrap();
+    let socket = folder.path().join("nbd");
+    with_host_at(&socket, async |disks, plan| {
+        let fua_writes = count_fua_writes(&socket);
         let report = run(Plan { pace: Pace::Host { speed: 15.0 }, ..plan }).await;
         assert_eq!(report.void, None);
         let (phase, load) = (report.before, host::Statistics::of(1));
@@ -66,8 +107,7 @@ async fn a_whole_period_passes_on_an_honest_server_which_sees_every_kind_of_requ
         assert_eq!(phase.trim.count(), in_period(load.trims_per_second));
 
         let calls: Vec<_> = disks.iter().flat_map(|disk| disk.calls()).collect();
-        let with_fua = calls.iter().filter(|call| matches!(call, Call::Write { fua: true, .. }));
-        assert!(with_fua.count() as u64 >= in_period(load.fua_writes_per_second));
+        assert!(fua_writes.load(SeqCst) >= in_period(load.fua_writes_per_second));
         assert!(calls.iter().any(|call| matches!(call, Call::Write { offset, .. } if offset % 4096 == 3584)));
     })
     .await;

@@ -124,10 +124,10 @@ impl Guest {
                 self.writes += 1;
                 self.given[disk].insert(self.writes);
                 let data = vec![self.writes; length.into()].into();
-                let _ = self.volume(node, disk).await?.write(offset.get(), data, false).await;
+                let _ = self.volume(node, disk).await?.write(offset.get(), data).await;
             }
             Step::Zero(at, length) => {
-                let _ = self.volume(node, disk).await?.zero(at.get(), length.get(), false).await;
+                let _ = self.volume(node, disk).await?.zero(at.get(), length.get()).await;
             }
             Step::Extents(at, length) => {
                 if let Ok(extents) = self.volume(node, disk).await?.extents(at.get(), length.get()).await {

@@ -28,9 +28,9 @@ async fn work(cluster: &Cluster) {
     let [a, b, c] = &cluster.nodes[..] else { unreachable!() };
     execute(a, "a", DiskCommand::Create { size: 1 << 30 }).await.unwrap();
     let volume = b.open_by_name("a").await.unwrap();
-    volume.write(0, vec![1; 4096].into(), false).await.unwrap();
+    volume.write(0, vec![1; 4096].into()).await.unwrap();
     execute(c, "a", DiskCommand::CreateSnapshot { snapshot: "s".into() }).await.unwrap();
-    volume.write(0, vec![2; 4096].into(), false).await.unwrap();
+    volume.write(0, vec![2; 4096].into()).await.unwrap();
     c.open_by_name("a@s").await.unwrap().read(0, 4096).await.unwrap();
     a.check_disk("a", Default::default()).await.unwrap();
     a.status().await;

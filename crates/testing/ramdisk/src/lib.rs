@@ -23,8 +23,8 @@ const EXTENTS_MAX: usize = 16 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Call {
     Read { offset: u64, length: u64 },
-    Write { offset: u64, length: u64, fua: bool },
-    Zero { offset: u64, length: u64, fua: bool },
+    Write { offset: u64, length: u64 },
+    Zero { offset: u64, length: u64 },
     Flush,
     Extents { offset: u64, length: u64 },
 }
@@ -348,9 +348,9 @@ impl Volume for RamVolume {
         Ok(vec![rest.split_to(length / 3), rest])
     }
 
-    async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), IoError> {
+    async fn write(&self, offset: u64, data: Bytes) -> Result<(), IoError> {
         let length = data.len() as u64;
-        self.admit(Call::Write { offset, length, fua }, offset, length).await?;
+        self.admit(Call::Write { offset, length }, offset, length).await?;
         for _ in 0..self.0.doubts_per_write.get() {
             self.0.doubts_raised.update(|count| count + 1);
             let (doubt, mut dispelled) = (self.0.doubts_raised.get(), self.0.doubts_dispelled.subscribe());
@@ -361,8 +361,8 @@ impl Volume for RamVolume {
         Ok(())
     }
 
-    async fn zero(&self, offset: u64, length: u64, fua: bool) -> Result<(), IoError> {
-        self.admit(Call::Zero { offset, length, fua }, offset, length).await?;
+    async fn zero(&self, offset: u64, length: u64) -> Result<(), IoError> {
+        self.admit(Call::Zero { offset, length }, offset, length).await?;
         self.note_change();
         let mut blocks = self.0.blocks.borrow_mut();
         for (block, within) in spans(offset, length) {

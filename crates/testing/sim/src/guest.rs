@@ -86,16 +86,11 @@ impl Guest {
     }
 
     pub async fn write(&self, offset: u64, data: Vec<u8>) -> Result<(), IoError> {
-        self.request(async move |handle| handle.write(offset, data.into(), false).await).await
-    }
-
-    /// The flag adds nothing, since every write is saved before it is answered.
-    pub async fn write_fua(&self, offset: u64, data: Vec<u8>) -> Result<(), IoError> {
-        self.request(async move |handle| handle.write(offset, data.into(), true).await).await
+        self.request(async move |handle| handle.write(offset, data.into()).await).await
     }
 
     pub async fn zero(&self, offset: u64, length: u64) -> Result<(), IoError> {
-        self.request(async move |handle| handle.zero(offset, length, false).await).await
+        self.request(async move |handle| handle.zero(offset, length).await).await
     }
 
     pub async fn extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, IoError> {

@@ -52,7 +52,7 @@ impl Volume for Handle {
         })
     }
 
-    async fn write(&self, offset: u64, data: Bytes, _: bool) -> Result<(), IoError> {
+    async fn write(&self, offset: u64, data: Bytes) -> Result<(), IoError> {
         self.node.state().write_failure.map_or(Ok(()), Err)?;
         self.with(offset, data.len() as u64, |disk| {
             let sectors = data.chunks(SECTOR_SIZE as usize).map(|sector| data.slice_ref(sector));
@@ -61,7 +61,7 @@ impl Volume for Handle {
         })
     }
 
-    async fn zero(&self, offset: u64, length: u64, _: bool) -> Result<(), IoError> {
+    async fn zero(&self, offset: u64, length: u64) -> Result<(), IoError> {
         self.with(offset, length, |disk| disk.sectors.retain(|at, _| !(offset..offset + length).contains(at)))
     }
 

@@ -190,9 +190,9 @@ async fn perform(volume: &impl Volume, request: Request) -> Result<Reply, IoErro
             return Ok(Reply::Extents { data, end });
         }
         Request::Write { runs } => {
-            try_join_all(runs.into_iter().map(|run| volume.write(run.offset, run.data, false))).await?;
+            try_join_all(runs.into_iter().map(|run| volume.write(run.offset, run.data))).await?;
         }
-        Request::Zero { offset, length } => volume.zero(offset, length, false).await?,
+        Request::Zero { offset, length } => volume.zero(offset, length).await?,
         Request::Flush => volume.flush().await?,
     }
     Ok(Reply::Done)

@@ -67,7 +67,7 @@ fn requests_that_are_only_held_back_never_fail_and_keep_their_order() {
         for _ in 0..1000 {
             assert_eq!(client.reply(0).await.errno, 0);
         }
-        let call = |block: u64| Call::Write { offset: block * 4096, length: 4096, fua: false };
+        let call = |block: u64| Call::Write { offset: block * 4096, length: 4096 };
         assert_eq!(rig.disk.calls(), (0..1000).map(call).collect::<Vec<_>>());
         assert!((0..1000).all(|block| rig.disk.contents(block * 4096, 4096) == [block as u8; 4096]));
     });

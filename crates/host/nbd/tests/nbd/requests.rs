@@ -43,10 +43,7 @@ fn a_long_write_is_cut_between_blocks_and_answered_after_every_piece() {
         client.send(&[request(WRITE, FUA, 512, 2 * MIB), pattern(2 * MIB)].concat()).await;
         assert_eq!(client.ask(READ, 0, 9 * MIB, 512).await.errno, 0);
         let pieces = [(512, MIB - 512), (MIB, MIB), (2 * MIB, 512)];
-        assert_eq!(
-            rig.disk.calls()[..3],
-            pieces.map(|(offset, length)| Call::Write { offset, length, fua: true })
-        );
+        assert_eq!(rig.disk.calls()[..3], pieces.map(|(offset, length)| Call::Write { offset, length }));
         rig.disk.fail(512..513, IoError::NoSpace);
         rig.disk.hold(0..0);
         assert_eq!(client.reply(0).await.errno, ENOSPC);
@@ -64,11 +61,7 @@ fn requests_start_in_order_and_finish_in_any() {
         }
         rig.disk.hold(0..0);
         assert_eq!(client.reply(0).await.cookie, 0);
-        assert!(rig.disk.calls().into_iter().eq((0..1000).map(|offset| Call::Zero {
-            offset,
-            length: 1,
-            fua: false
-        })));
+        assert!(rig.disk.calls().into_iter().eq((0..1000).map(|offset| Call::Zero { offset, length: 1 })));
     });
 }
 

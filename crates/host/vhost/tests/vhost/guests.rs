@@ -62,7 +62,7 @@ fn a_guest_sees_only_a_pause_when_its_node_restarts() {
                 offset / 4096
             ))
             .await;
-            disk.until_calls(|calls| calls.contains(&Call::Write { offset, length: 4096, fua: false })).await;
+            disk.until_calls(|calls| calls.contains(&Call::Write { offset, length: 4096 })).await;
             more_traffic(&disk, 100).await;
             node.kill().await;
             disk.until_clients(0).await;

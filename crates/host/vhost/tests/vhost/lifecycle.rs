@@ -10,7 +10,7 @@ use crate::driver::*;
 use crate::{MIB, SIZE, idle, run, until};
 
 fn write_at(sector: u64) -> Call {
-    Call::Write { offset: sector * 512, length: 512, fua: false }
+    Call::Write { offset: sector * 512, length: 512 }
 }
 
 #[test]

@@ -69,7 +69,7 @@ fn a_migration_cannot_end_while_a_request_waits_for_the_sources_node_and_runs_no
         let mut destination = arrive(&source, &there).await;
         assert_eq!(destination.answer().await, (0, OK, 1));
         assert_eq!(destination.ask(FLUSH, 0, 0).await, OK);
-        assert_eq!(disk.calls()[calls..], [Call::Write { offset: 0, length: 512, fua: false }]);
+        assert_eq!(disk.calls()[calls..], [Call::Write { offset: 0, length: 512 }]);
     });
 }
 

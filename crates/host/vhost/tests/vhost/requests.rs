@@ -20,7 +20,7 @@ fn every_kind_of_request_works() {
         driver.put(DATA, &data);
         assert_eq!(driver.ask(OUT, 1, 2 * MIB).await, OK);
         let pieces = [(512, MIB - 512), (MIB, MIB), (2 * MIB, 512)];
-        assert_eq!(disk.calls(), pieces.map(|(offset, length)| Call::Write { offset, length, fua: false }));
+        assert_eq!(disk.calls(), pieces.map(|(offset, length)| Call::Write { offset, length }));
 
         driver.put(DATA, &[range(1, 1, 0), range(3, 2, 0)].concat());
         assert_eq!(driver.ask(DISCARD, 0, 32).await, OK);
@@ -267,7 +267,7 @@ fn a_request_as_long_as_its_disk_lets_other_work_in_between_its_pieces() {
 fn a_write_waits_for_an_unanswered_one_that_it_overlaps_and_for_no_other() {
     run(async |mut node, disk| {
         let mut driver = Driver::start(&node.socket("disk")).await;
-        let write = |sector: u64, length| Call::Write { offset: sector * 512, length, fua: false };
+        let write = |sector: u64, length| Call::Write { offset: sector * 512, length };
         disk.hold(0..1);
         for (head, sector) in [(0, 0), (3, 1), (6, 2), (9, 4)] {
             driver.submit(head, OUT, sector, 1024);
@@ -325,6 +325,6 @@ fn ranges_to_zero_that_touch_are_joined_and_one_that_is_too_long_for_nbd_is_cut(
         driver.put(DATA, &ranges);
         assert_eq!(driver.ask(DISCARD, 0, ranges.len() as u64).await, OK);
         let zeroed = [(0, 4608), (12288, 4 * GIB - 4096), (4 * GIB + 8192, GIB + 4096)];
-        assert_eq!(disk.calls(), zeroed.map(|(offset, length)| Call::Zero { offset, length, fua: false }));
+        assert_eq!(disk.calls(), zeroed.map(|(offset, length)| Call::Zero { offset, length }));
     });
 }

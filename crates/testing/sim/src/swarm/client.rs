@@ -27,8 +27,8 @@ const DEEP_WRITES: u64 = 300;
 pub enum Request {
     Read(Range<u64>),
     Extents(Range<u64>),
-    Write { sectors: Range<u64>, fua: bool },
-    Zero { sectors: Range<u64>, fua: bool },
+    Write { sectors: Range<u64> },
+    Zero { sectors: Range<u64> },
     Flush,
 }
 
@@ -174,14 +174,15 @@ impl Client {
             sectors = start - start % 8..sectors.end.next_multiple_of(8).min(window.end);
         }
         let wide = sectors.start..sectors.end.max(random.pick(&windows).end);
-        let fua = random.chance(self.stage.plan.flush_share);
+        // Unused, but the seeds that tests and the journal name replay only with this draw.
+        random.chance(self.stage.plan.flush_share);
         let only_reads = self.vm.as_ref().is_some_and(|vm| vm.watched_era.is_some());
         match random.below(100) {
             _ if only_reads => Request::Read(sectors),
             _ if random.chance(self.stage.plan.flush_share) => Request::Flush,
-            0 => Request::Zero { sectors: wide, fua },
-            1..8 => Request::Zero { sectors, fua },
-            8..55 => Request::Write { sectors, fua },
+            0 => Request::Zero { sectors: wide },
+            1..8 => Request::Zero { sectors },
+            8..55 => Request::Write { sectors },
             55..60 => Request::Extents(wide),
             _ => Request::Read(sectors),
         }
@@ -205,8 +206,8 @@ impl Client {
         let outcome = match request.clone() {
             Request::Read(sectors) => self.read(handle, sectors).await,
             Request::Extents(sectors) => self.extents(handle, sectors).await,
-            Request::Write { sectors, fua } => self.change(handle, sectors, false, fua).await,
-            Request::Zero { sectors, fua } => self.change(handle, sectors, true, fua).await,
+            Request::Write { sectors } => self.change(handle, sectors, false).await,
+            Request::Zero { sectors } => self.change(handle, sectors, true).await,
             Request::Flush => handle.flush().await,
         };
         let took = stopwatch.elapsed();
@@ -268,13 +269,7 @@ impl Client {
         Ok(())
     }
 
-    async fn change(
-        &self,
-        handle: &Handle,
-        sectors: Range<u64>,
-        zeros: bool,
-        fua: bool,
-    ) -> Result<(), IoError> {
+    async fn change(&self, handle: &Handle, sectors: Range<u64>, zeros: bool) -> Result<(), IoError> {
         let (stage, issued) = (&self.stage, self.stage.tick());
         let write = Write::new(if zeros { ZEROS } else { issued }, self.era, issued);
         let write = Rc::new(write);
@@ -285,8 +280,8 @@ impl Client {
         self.end_source(Ending::Possible);
         let offset = sectors.start * SECTOR;
         let outcome = match zeros {
-            true => handle.zero(offset, sectors.end * SECTOR - offset, fua).await,
-            false => handle.write(offset, fill(issued, sectors).into(), fua).await,
+            true => handle.zero(offset, sectors.end * SECTOR - offset).await,
+            false => handle.write(offset, fill(issued, sectors).into()).await,
         };
         outcome.inspect_err(|_| write.failed.set(stage.tick()))?;
         write.answered.set(stage.tick());

@@ -44,7 +44,7 @@ fn a_gateway_whose_clock_stopped_answers_no_write_once_it_is_replaced() {
             gateway.suspend();
 
             let new = open_reserved(&cluster, "disk", 1).await;
-            new.write_fua(0, block(2)).await.unwrap();
+            new.write(0, block(2)).await.unwrap();
             gateway.resume();
             assert_eq!(old.write(0, block(3)).await, Err(IoError::Fenced), "wrong answer");
             expect_slots(&new, 1, 2).await;

@@ -225,21 +225,21 @@ fn all_of_a_hosts_disks_are_taken_over_within_five_seconds() {
             for name in &names {
                 old.push(create(&cluster, name, 0).await);
             }
-            join_all(old.iter().map(|guest| guest.write_fua(0, block(1)))).await;
+            join_all(old.iter().map(|guest| guest.write(0, block(1)))).await;
             if logs_have_moved {
                 cluster.sleep(QUIET).await;
-                join_all(old.iter().map(|guest| guest.write_fua(0, block(1)))).await;
+                join_all(old.iter().map(|guest| guest.write(0, block(1)))).await;
             }
             // Half are idle, and half have a tail to replay.
             cluster.sleep(QUIET).await;
-            join_all(old[..33].iter().map(|guest| guest.write_fua(0, block(1)))).await;
+            join_all(old[..33].iter().map(|guest| guest.write(0, block(1)))).await;
 
             blow(&cluster);
             let began = cluster.rt().now();
             let take_over = async |disk: &String| {
                 let new = cluster.server(1).open(disk).await.unwrap();
                 expect_slots(&new, 1, 1).await;
-                new.write_fua(0, block(2)).await.unwrap();
+                new.write(0, block(2)).await.unwrap();
             };
             join_all(names.iter().map(take_over)).await;
             let took = cluster.rt().now() - began;

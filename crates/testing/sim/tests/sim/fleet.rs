@@ -48,7 +48,7 @@ async fn keep_writing(cluster: &Cluster, index: usize) -> Rc<Cell<u64>> {
         rt.clone().spawn(async move {
             rt.sleep(LAST_START * index as u32 / NODES as u32).await;
             for number in 1.. {
-                disk.write(SLOT, block(number).into(), true).await.unwrap();
+                disk.write(SLOT, block(number).into()).await.unwrap();
                 last.set(number);
                 rt.sleep(rt.jitter(secs(1) / 5)).await;
             }

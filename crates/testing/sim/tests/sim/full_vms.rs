@@ -34,7 +34,7 @@ async fn start_vm(cluster: &Cluster, outage: OutagePolicy) -> (String, Guest) {
     let attach = ReservationCommand::Attach { node, owner: None, socket: None, outage, force: false };
     let export = reserve(cluster, attach).await.unwrap();
     let guest = cluster.server(0).open(&export).await.unwrap();
-    guest.write_fua(0, block(1)).await.unwrap();
+    guest.write(0, block(1)).await.unwrap();
     snapshot(cluster, "vm", "old").await;
     cluster.sleep(QUIET).await;
     for drive in cluster.nodes().map(|node| cluster.machine(node).drive()) {

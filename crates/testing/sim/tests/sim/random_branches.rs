@@ -123,9 +123,9 @@ async fn edit_and_expect(cluster: &Cluster, name: &str, gateway: usize, edits: V
             rt.sleep(pause).await;
             let offset = offset_of(blocks.start);
             let outcome = match number {
-                0 if blocks.len() == BLOCKS => handle.zero(offset, SLOT, false).await,
-                0 => handle.zero(offset, (blocks.len() * BLOCK) as u64, false).await,
-                _ => handle.write(offset, block(number).repeat(blocks.len()).into(), false).await,
+                0 if blocks.len() == BLOCKS => handle.zero(offset, SLOT).await,
+                0 => handle.zero(offset, (blocks.len() * BLOCK) as u64).await,
+                _ => handle.write(offset, block(number).repeat(blocks.len()).into()).await,
             };
             outcome.ok()?;
         }

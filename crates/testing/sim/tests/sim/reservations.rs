@@ -45,7 +45,7 @@ pub async fn start_vm(cluster: &Cluster, outage: OutagePolicy) -> (String, Guest
     execute(cluster, "vm", DiskCommand::Create { size: SIZE }).await;
     let export = reserve(cluster, "vm", attach(0, outage, None)).await.unwrap();
     let guest = cluster.server(0).open(&export).await.unwrap();
-    guest.write_fua(0, block(1)).await.unwrap();
+    guest.write(0, block(1)).await.unwrap();
     (export, guest)
 }
 
@@ -411,7 +411,7 @@ fn stop_with_a_write_under_way(are_keepers_gone: bool) {
         let gateway = cluster.nodes().find(|node| !keepers.contains(node)).unwrap();
         let export = reserve(&cluster, "vm", attach(gateway, OutagePolicy::Wait, None)).await.unwrap();
         let guest = cluster.server(gateway).open(&export).await.unwrap();
-        guest.write_fua(0, block(1)).await.unwrap();
+        guest.write(0, block(1)).await.unwrap();
         guest.write(SLOT, block(1)).await.unwrap();
         drop(isolate_during(&cluster, gateway, write_block(&guest, 0, 2)).await);
         let gone = if are_keepers_gone { keepers } else { Vec::new() };
@@ -840,7 +840,7 @@ fn a_crash_is_only_a_pause_for_a_vm_that_flushed_on_two_queues_at_once() {
             let work = async move |node: Rc<kelpie_node::Node>| {
                 let disk = node.open(&name).await.unwrap();
                 for number in 2..=4 {
-                    disk.write(0, block(number).into(), false).await.unwrap();
+                    disk.write(0, block(number).into()).await.unwrap();
                 }
                 rt.sleep(secs(1) / 10).await;
                 let flushes = [disk.flush(), disk.flush(), disk.flush()].map(Box::pin);
@@ -868,7 +868,7 @@ fn no_answered_write_is_missed_among_flushes_on_other_queues() {
                 for number in 1.. {
                     let offset = (1 + queue as u64) * SLOT;
                     match rt.random() % 8 {
-                        0 => guest.write_fua(offset, block(number)).await.unwrap(),
+                        0 => guest.write(offset, block(number)).await.unwrap(),
                         _ => guest.write(offset, block(number)).await.unwrap(),
                     }
                     answered.borrow_mut()[queue] = number;
@@ -1179,7 +1179,7 @@ fn restart_with_a_shared_path(loses_folder: bool) {
         Cluster::simulate(seed, Layout::of(5), async move |cluster| {
             let export = share_a_path(&cluster, winner, loser, SHARED).await;
             let guest = cluster.server(0).open(&export).await.unwrap();
-            guest.write_fua(0, block(1)).await.unwrap();
+            guest.write(0, block(1)).await.unwrap();
             cluster.until_healthy(RECOVERY).await;
             if loses_folder {
                 cluster.destroy(0)
@@ -1253,7 +1253,7 @@ fn a_node_that_has_yet_to_recall_a_path_gives_it_to_no_other_disk() {
         create_two(&cluster).await;
         let export = attach_at(&cluster, "one", SHARED).await.unwrap();
         let guest = cluster.server(0).open(&export).await.unwrap();
-        guest.write_fua(0, block(1)).await.unwrap();
+        guest.write(0, block(1)).await.unwrap();
         cluster.destroy(0);
         restart(&cluster, 0).await;
         let paths = serve_sockets(&cluster).await;
@@ -1346,7 +1346,7 @@ async fn lose_a_stopped_disks_listing(cluster: &Cluster) -> &'static str {
     let stop = async |export: &str| {
         let guest = cluster.server(0).open(export).await.unwrap();
         sabotage::set(&[Rule::GarbleDiskRecords]);
-        guest.write_fua(0, block(1)).await.unwrap();
+        guest.write(0, block(1)).await.unwrap();
         sabotage::set(&[]);
         cluster.machine(0).kill();
         cluster.start(0);
@@ -1428,7 +1428,7 @@ fn a_restored_node_does_not_give_a_path_back_to_the_disk_that_once_had_it() {
             reserve(&cluster, "one", detach(0)).await.unwrap();
             let export = attach_at(&cluster, "two", SHARED).await.unwrap();
             let guest = cluster.server(0).open(&export).await.unwrap();
-            guest.write_fua(0, block(1)).await.unwrap();
+            guest.write(0, block(1)).await.unwrap();
 
             cluster.machine(0).reboot();
             cluster.machine(0).drive().restore(&backup);
@@ -1453,7 +1453,7 @@ fn a_stopped_disk_keeps_a_restarted_node_from_giving_out_paths_until_it_is_detac
         let export = attach_at(&cluster, "one", SHARED).await.unwrap();
         let guest = cluster.server(0).open(&export).await.unwrap();
         sabotage::set(&[Rule::GarbleDiskRecords]);
-        guest.write_fua(0, block(1)).await.unwrap();
+        guest.write(0, block(1)).await.unwrap();
         sabotage::set(&[]);
         cluster.destroy(0);
         restart(&cluster, 0).await;
@@ -1482,7 +1482,7 @@ fn a_restored_node_keeps_listening_at_a_path_that_has_passed_to_another_disk() {
         reserve(&cluster, "one", detach(0)).await.unwrap();
         let export = attach_at(&cluster, "two", SHARED).await.unwrap();
         let guest = cluster.server(0).open(&export).await.unwrap();
-        guest.write_fua(0, block(1)).await.unwrap();
+        guest.write(0, block(1)).await.unwrap();
 
         cluster.machine(0).reboot();
         cluster.machine(0).drive().restore(&backup);
@@ -1606,8 +1606,8 @@ fn a_dead_clients_flush_does_not_wait_for_the_limits_and_its_successors_read_doe
         let (rt, name) = (cluster.rt(), export.clone());
         let die = async move |node: Rc<kelpie_node::Node>| {
             let handle = node.open(&name).await.unwrap();
-            handle.write(0, block(2).into(), false).await.unwrap();
-            let queue = (0..40).map(|_| handle.write(BLOCK as u64, block(3).into(), false));
+            handle.write(0, block(2).into()).await.unwrap();
+            let queue = (0..40).map(|_| handle.write(BLOCK as u64, block(3).into()));
             assert!(rt.timeout(secs(2), futures::future::join_all(queue)).await.is_err());
             rt.timeout(secs(1), handle.flush()).await.expect("it waits for the limits").unwrap();
         };

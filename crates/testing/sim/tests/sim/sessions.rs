@@ -78,7 +78,7 @@ fn an_unanswered_write_that_is_appended_again_is_not_shown_until_it_is_saved() {
         guest.write(SLOT, block(1)).await.unwrap();
         cluster.machine(0).set_filter(Some(kelpie_sim_env::Filter::OutgoingLarge));
         let unanswered = async {
-            guest.write_fua(0, block(1)).await.unwrap();
+            guest.write(0, block(1)).await.unwrap();
             std::future::pending().await
         };
         let read = async {

@@ -341,7 +341,7 @@ fn tools_take_turns(seed: u64, tally: &mut Tally) {
                 match (tools[nth].connections.last().cloned(), random.below(3)) {
                     (Some(_), 0) => tools[nth].connections.clear(),
                     (Some(handle), 1) => {
-                        let write = async move |_| handle.write(0, block(1).into(), false).await;
+                        let write = async move |_| handle.write(0, block(1).into()).await;
                         let is_written = tools[nth].server.call(write).await == Some(Ok(()));
                         assert!(
                             !(is_written && tools[nth].is_dead),

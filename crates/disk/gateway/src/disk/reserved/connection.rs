@@ -165,11 +165,11 @@ impl Volume for Connection {
         self.run(Need::Writer, async |local| local.read(offset, length).await, there).await
     }
 
-    async fn write(&self, offset: u64, data: Bytes, _fua: bool) -> Result<(), IoError> {
+    async fn write(&self, offset: u64, data: Bytes) -> Result<(), IoError> {
         self.change(offset, data.len() as u64, Data::Bytes(data)).await
     }
 
-    async fn zero(&self, offset: u64, length: u64, _fua: bool) -> Result<(), IoError> {
+    async fn zero(&self, offset: u64, length: u64) -> Result<(), IoError> {
         self.change(offset, length, Data::Zeros).await
     }
 

@@ -171,7 +171,7 @@ async fn write_until_refused(cluster: &Cluster, name: &str, filling: Filling) ->
         let disk = node.open_by_name(&name).await.ok()?;
         while count.get() < WRITTEN_MAX / filling.write_size {
             let piece = filling.piece(count.get()).into();
-            disk.write(filling.offset(count.get()), piece, false).await.ok()?;
+            disk.write(filling.offset(count.get()), piece).await.ok()?;
             count.update(|count| count + 1);
         }
         Some(())

@@ -34,7 +34,7 @@ fn piece(number: u64) -> Vec<u8> {
 async fn take_over(cluster: &Cluster, node: usize, number: u64) -> bool {
     let write = async move |node: Rc<Node>| {
         let disk = node.open_by_name("disk").await.ok()?;
-        disk.write((number - 1) * PIECE, piece(number).into(), true).await.ok()
+        disk.write((number - 1) * PIECE, piece(number).into()).await.ok()
     };
     let Some(server) = cluster.try_server(node) else { return false };
     server.call(write).await.flatten().is_some()

@@ -76,7 +76,7 @@ impl Lane {
                 2..12 => self.check(guest, sectors).await,
                 kind => {
                     let (number, outcome) = match kind {
-                        12 => (number, guest.write_fua(offset, data).await),
+                        12 => (number, guest.write(offset, data).await),
                         13..22 => (0, guest.zero(offset, data.len() as u64).await),
                         _ => (number, guest.write(offset, data).await),
                     };
