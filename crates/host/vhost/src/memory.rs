@@ -13,7 +13,6 @@ use vm_memory::{
 };
 
 use crate::Fault;
-use crate::stamp_page::StampPage;
 
 const LOG_PAGE_SIZE: u64 = 4096;
 
@@ -31,7 +30,6 @@ pub struct Region {
 pub struct Memory {
     pub guest: GuestMemoryMmap,
     table: Vec<Region>,
-    pub stamp_page: Option<StampPage>,
     /// A bit for each guest page.
     log: Option<MmapRegion>,
     pub logging: bool,
@@ -52,10 +50,9 @@ pub fn map(file: File, offset: u64, size: u64) -> Result<MmapRegion, Fault> {
 }
 
 impl Memory {
-    pub fn set_table(&mut self, mut table: Vec<(Region, File)>, is_pc: bool) -> Result<(), Fault> {
+    pub fn set_table(&mut self, mut table: Vec<(Region, File)>) -> Result<(), Fault> {
         const BAD_TABLE: Fault = Fault::Protocol("memory regions overlap or wrap around");
         table.sort_by_key(|(entry, _)| entry.guest_address);
-        self.stamp_page = StampPage::find(&table, is_pc);
         let entries = table.iter().map(|(entry, _)| *entry).collect();
         let regions = table.into_iter().map(|(entry, file)| {
             let mapping = map(file, entry.file_offset, entry.size)?;

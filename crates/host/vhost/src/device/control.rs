@@ -21,8 +21,9 @@ use crate::config::{self, PROTOCOL_FEATURES, QUEUES_MAX};
 use crate::memory::Region;
 use crate::ring::Ring;
 use crate::stamp::{Stale, Stamp};
+use crate::stamp_page::{self, StampPage};
 use crate::wire::State;
-use crate::{Fault, socket, stamp_page};
+use crate::{Fault, socket};
 
 const PROTOCOL_VERSION: u32 = 1;
 const HEADER_SIZE: usize = 12;
@@ -119,7 +120,11 @@ impl Device<'_> {
             }
             SET_PROTOCOL_FEATURES => self.protocol_features = message.u64()?,
             SET_BACKEND_REQ_FD => self.notices = Some(message.file()?),
-            SET_MEM_TABLE => self.memory.set_table(message.memory_table()?, self.is_pc)?,
+            SET_MEM_TABLE => {
+                let table = message.memory_table()?;
+                self.stamp_page = StampPage::find(&table, self.is_pc);
+                self.memory.set_table(table)?;
+            }
             SET_LOG_BASE => {
                 let (size, offset) = (message.u64()?, message.u64()?);
                 self.memory.set_log(message.file()?.into(), offset, size)?;
@@ -248,11 +253,11 @@ impl Device<'_> {
 
     pub(super) fn take_spare_stamp(&self) -> Option<Stamp> {
         // This isn't logged: no copy of the guest is complete before the next stop.
-        self.memory.stamp_page.as_ref()?.take(self.disk.as_ref()?)
+        self.stamp_page.as_ref()?.take(self.disk.as_ref()?)
     }
 
     fn put_spare_stamp(&self, stamp: Stamp) {
-        if let Some((page, disk)) = self.memory.stamp_page.as_ref().zip(self.disk) {
+        if let Some((page, disk)) = self.stamp_page.as_ref().zip(self.disk) {
             page.put(&disk, stamp);
             self.memory.mark_written(stamp_page::ADDRESS, stamp_page::SIZE);
         }

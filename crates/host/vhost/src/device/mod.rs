@@ -23,8 +23,9 @@ use crate::memory::Memory;
 use crate::process::Peer;
 use crate::ring::Ring;
 use crate::stamp::{Lineage, Stale};
+use crate::stamp_page::{self, StampPage};
 use crate::wire::{Disk, Hello, REFUSAL_TIMEOUT, State, Verdict};
-use crate::{Fault, socket, stamp_page};
+use crate::{Fault, socket};
 
 /// Beyond this, a guest's requests wait in its own memory.
 const REQUESTS_MAX: usize = 4096;
@@ -55,6 +56,7 @@ pub struct Device<'a> {
     /// By the last stop, the guest had had an answer, here or on another host. So it may have cached something.
     has_been_used: bool,
     memory: Memory,
+    stamp_page: Option<StampPage>,
     rings: Vec<Ring>,
     /// The rings that may have new requests, and those that have new answers.
     kicked: VecDeque<usize>,
@@ -98,7 +100,7 @@ impl<'a> Device<'a> {
             _ => State::Died,
         };
         // This may be the last hold on the guest's memory, which takes seconds to free if it is large.
-        let _memory = std::mem::take(&mut device.memory);
+        let _memory = (std::mem::take(&mut device.memory), device.stamp_page.take());
         drop(device);
         tell(state, fault.to_string())
     }
@@ -121,6 +123,7 @@ impl<'a> Device<'a> {
             has_started: false,
             has_been_used: false,
             memory: Memory::default(),
+            stamp_page: None,
             rings: Vec::new(),
             kicked: VecDeque::new(),
             answered: Vec::new(),
