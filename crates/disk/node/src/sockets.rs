@@ -98,7 +98,7 @@ enum Unlisted {
     )]
     MayBeNameless,
     #[error(
-        "`accept-loss` may have unlisted a reservation of disk {0}, whose log doesn't answer; try again, or, if that disk is stopped or has lost its log, end its VM and delete it with its snapshots"
+        "`accept-loss` may have unlisted a reservation of disk {0}, whose log doesn't answer; try again, or, if that disk is stopped or has lost its log, end its VM, and run `kelpie disk delete {0} --with-snapshots --force`"
     )]
     SilentLog(String),
 }
