@@ -293,6 +293,8 @@ fn a_device_is_not_touched_unless_the_whole_disk_fits_and_can_be_read() {
         rig.shell(0, &script)
     };
     assert!(onto_device(1, "8M", "cmp old $device").contains("there is room for 8M"));
+    let without_a_spool = "cp old $device; ! TMPDIR=missing kelpie disk export a $device; cmp old $device";
+    assert!(onto_device(0, "48M", without_a_spool).contains("TMPDIR chooses the folder"));
     onto_device(0, "48M", "cmp -n $(stat -c %s raw) raw $device");
     rig.node.state().read_failure = Some(IoError::TimedOut);
     onto_device(1, "48M", "cmp old $device");

@@ -54,7 +54,7 @@ pub enum Source {
 }
 
 /// Not /tmp, which is often in memory.
-fn scratch_folder() -> PathBuf {
+pub fn scratch_folder() -> PathBuf {
     std::env::var_os("TMPDIR").map_or("/var/tmp".into(), PathBuf::from)
 }
 

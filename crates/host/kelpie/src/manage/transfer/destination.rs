@@ -1,4 +1,4 @@
-//! Where an export goes. A regular file, by whatever name, is replaced only by a whole one.
+//! Where an export goes. A regular file or a device, by whatever name, is touched only once there is a whole copy.
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use tempfile::TempPath;
 use xattr::FileExt as _;
 
+use super::convert::scratch_folder;
 use super::nonzero_ranges;
 use crate::units::Size;
 
@@ -33,6 +34,12 @@ pub enum DestinationError {
     Attribute(&'static str, io::Error),
     #[error("it takes {needed}, and there is room for {room}")]
     NoRoom { needed: Size, room: Size },
+    #[error(
+        "a device is overwritten only from a whole copy, which can't be made in {folder}: {0}. TMPDIR chooses the \
+         folder. To overwrite it with no such copy, export to `-` and redirect that",
+        folder = scratch_folder().display()
+    )]
+    Spool(Box<Self>),
 }
 
 impl From<Errno> for DestinationError {
@@ -44,8 +51,8 @@ impl From<Errno> for DestinationError {
 pub enum Destination {
     /// Sparse, and nameless until it is whole.
     Draft(Replacement),
-    /// It can only be overwritten in place.
-    Device,
+    /// It can only be overwritten in place. So the export goes to a sparse, nameless spool first.
+    Device(File),
     /// Standard output, a pipe or the like.
     Stream,
 }
@@ -101,7 +108,8 @@ impl Destination {
         match old {
             // The kernel then refuses one that is mounted, or a part of another device.
             Some(old) if old.file_type().is_block_device() => {
-                Ok((Self::Device, options.custom_flags(OFlags::EXCL.bits() as i32).open(path)?))
+                let device = options.custom_flags(OFlags::EXCL.bits() as i32).open(path)?;
+                Ok((Self::Device(device), tempfile::tempfile_in(scratch_folder()).map_err(in_spool)?))
             }
             Some(old) if !old.is_file() => Ok((Self::Stream, options.open(path)?)),
             Some(old) if old.len() == 0 && follow_links(path)?.is_symlink() => {
@@ -120,30 +128,42 @@ impl Destination {
     }
 
     /// For a disk of `size`, of which `data` isn't holes.
-    pub fn make_room(&self, mut file: &File, size: u64, data: u64) -> Result<(), DestinationError> {
-        let (needed, room) = match self {
-            Self::Stream => return Ok(()),
-            Self::Device => (size, file.seek(SeekFrom::End(0)).and_then(|end| file.rewind().map(|()| end))?),
-            Self::Draft(_) => {
-                file.set_len(size)?;
-                let space = rustix::fs::fstatvfs(file)?;
-                // Some file systems don't say how large they are.
-                (
-                    data,
-                    if space.f_blocks == 0 {
-                        u64::MAX
-                    } else {
-                        space.f_bavail.saturating_mul(space.f_frsize)
-                    },
-                )
+    pub fn make_room(&self, file: &File, size: u64, data: u64) -> Result<(), DestinationError> {
+        match self {
+            Self::Stream => Ok(()),
+            Self::Draft(_) => make_room_in(file, size, data),
+            Self::Device(device) => {
+                check_room(size, Seek::seek(&mut &*device, SeekFrom::End(0))?)?;
+                make_room_in(file, size, data).map_err(in_spool)
             }
-        };
-        if needed > room {
-            Err(DestinationError::NoRoom { needed: Size(needed), room: Size(room) })
-        } else {
-            Ok(())
         }
     }
+}
+
+fn in_spool(cause: impl Into<DestinationError>) -> DestinationError {
+    DestinationError::Spool(Box::new(cause.into()))
+}
+
+fn make_room_in(file: &File, size: u64, data: u64) -> Result<(), DestinationError> {
+    file.set_len(size)?;
+    let space = rustix::fs::fstatvfs(file)?;
+    // Some file systems don't say how large they are.
+    if space.f_blocks == 0 { Ok(()) } else { check_room(data, space.f_bavail.saturating_mul(space.f_frsize)) }
+}
+
+fn check_room(needed: u64, room: u64) -> Result<(), DestinationError> {
+    if needed > room {
+        Err(DestinationError::NoRoom { needed: Size(needed), room: Size(room) })
+    } else {
+        Ok(())
+    }
+}
+
+pub fn overwrite_device(mut device: File, mut spool: File) -> io::Result<()> {
+    device.rewind()?;
+    spool.rewind()?;
+    io::copy(&mut io::BufReader::with_capacity(CHUNK_SIZE, spool), &mut device)?;
+    device.sync_all()
 }
 
 fn check_replaceable(file: &File, metadata: &Metadata) -> Result<(), DestinationError> {
@@ -251,7 +271,7 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(destination: &Destination, file: File) -> Self {
-        Self { file, written: (!matches!(destination, Destination::Draft(_))).then_some(0) }
+        Self { file, written: matches!(destination, Destination::Stream).then_some(0) }
     }
 
     pub fn write(&mut self, run: &Run) -> io::Result<()> {

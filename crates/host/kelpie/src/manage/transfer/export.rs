@@ -9,7 +9,7 @@ use kelpie_http_api::{CHUNK_SIZE, Client, Reply, Request, Run, Session};
 use kelpie_node_api::Refusal;
 use tokio::task::spawn_blocking;
 
-use super::destination::{Destination, Writer, is_stdout};
+use super::destination::{Destination, Writer, is_stdout, overwrite_device};
 use super::{BATCH_SIZE, wait_for_file};
 use crate::error::{Context, Error, Result};
 use crate::output::{Output, bytes_bar, note};
@@ -44,7 +44,7 @@ pub async fn run(client: &Client, export: &str, path: &Path, output: Output) -> 
 
 async fn save(
     session: &mut Session,
-    mut destination: Destination,
+    destination: Destination,
     file: File,
     path: &Path,
     stop: impl Future<Output = ()>,
@@ -53,15 +53,18 @@ async fn save(
     let work = async {
         let size = prepare(session, &destination, &file, path).await?;
         has_begun = true;
-        let step = if matches!(destination, Destination::Draft(_)) { size } else { BATCH_SIZE as u64 };
+        let step = if matches!(destination, Destination::Stream) { BATCH_SIZE as u64 } else { size };
         Ok((size, copy(session, size, step, Writer::new(&destination, file), path).await?))
     };
     let outcome = tokio::select! {
         outcome = work => outcome,
         () = stop => Err(Error::failed("interrupted")),
     };
-    match (outcome, &mut destination) {
-        (Ok((size, file)), Destination::Draft(replacement)) => {
+    let incomplete = |error: &dyn std::fmt::Display| {
+        Error::Unfinished(format!("{error}\nWhat was written to {} is incomplete.", path.display()))
+    };
+    match (outcome, destination) {
+        (Ok((size, file)), Destination::Draft(mut replacement)) => {
             replacement.commit(&file).on("write", path)?;
             replacement.sync_name().map(|()| size).map_err(|error| {
                 Error::Unfinished(format!(
@@ -70,9 +73,17 @@ async fn save(
                 ))
             })
         }
-        (Err(error), Destination::Device | Destination::Stream) if has_begun => {
-            Err(Error::Unfinished(format!("{error}\nWhat was written to {} is incomplete.", path.display())))
+        // A request to stop is no longer heeded, since that would leave half of each.
+        (Ok((size, spool)), Destination::Device(device)) => {
+            note(format_args!(
+                "The copy is whole. Overwriting {}, which can't be interrupted.",
+                path.display()
+            ));
+            let outcome =
+                spawn_blocking(|| overwrite_device(device, spool)).await.expect("copying doesn't panic");
+            outcome.map(|()| size).map_err(|error| incomplete(&error))
         }
+        (Err(error), Destination::Stream) if has_begun => Err(incomplete(&error)),
         (outcome, _) => outcome.map(|(size, _)| size),
     }
 }
@@ -98,10 +109,6 @@ async fn prepare(session: &mut Session, destination: &Destination, file: &File, 
         let data;
         (data, offset) = extents(session, offset, size - offset).await?;
         data_bytes += data.iter().map(|range| range.end - range.start).sum::<u64>();
-        // A device's old contents go with the first write, so no block may turn out to be lost after that.
-        if matches!(destination, Destination::Device) {
-            session.pipeline(reads(data).map(Ok), |_| Result::Ok(())).await?;
-        }
     }
     destination.make_room(file, size, data_bytes).on("write", path).map(|()| size)
 }
