@@ -12,7 +12,7 @@ With `accept-loss` there are two lock-outs, and neither was known:
 
 | The rule assumes | But | Bug |
 |---|---|---|
-| The lost voters decided only *epochs* unheard | After a power cut they have begun an *era* | [911](bugs/911-lost-hosts-of-an-unheard-era.md), fixed for whole hosts |
+| The lost voters decided only *epochs* unheard | After a power cut they have begun an *era* | [911](bugs/911-lost-hosts-of-an-unheard-era.md) |
 | One epoch is forced at a time | Two nodes can take the command at once | [912](bugs/912-one-loss-accepted-twice.md) |
 
 ## Restores and drills
@@ -42,7 +42,7 @@ These were only read.
 
 ## Only read
 
-- A host that is given up twice remembers only the second undone epoch, so a store that has been idle since the first would be refused.
+- A host that is given up twice remembers only the second undone epoch, so a store that has been idle since the first would be refused. It now keeps a list.
 - A new, empty host whose `--join` address is a stray takes that history on.
 - One `--restores` seed, 17 at `5af39c7d`, was reported to give an undone block after a restore host by host and two later folders of the restored epoch. That is the shape of bug 917, but the judge excuses that only for a disk that wouldn't open. It wasn't replayed. But that commit's judge had no such excuse yet, and the seed's log shows no attach of the disk before the strays, so it was most likely that bug.
 - Backups from both sides of a power cut stop a log until `accept-loss`. That breaks no promise, and is listed among the waits.

@@ -1,8 +1,6 @@
 # Bug 912: `accept-loss` at two nodes at once splits the survivors
 
-Status: open.
-
-Known issue: if `accept-loss` for three voters runs at two nodes at the same moment, each forces an era of its own, and one of them stops or is shut out. Run it through one node, and repeat it there. Nothing is erased: name the node that is shut out in another `accept-loss`, and start it once with `--rejoin`.
+Status: fixed.
 
 ## How it showed
 
@@ -12,10 +10,11 @@ Known issue: if `accept-loss` for three voters runs at two nodes at the same mom
 
 A forced epoch goes through no round, and a witness notes any number of eras. Rivals used to be settled by their numbers. Now they are siblings, which refuse each other.
 
-## What was tried
+## Fix
 
-Nothing was built. A witness could refuse a second forced era from one epoch, but an attempt that died halfway must then be superseded, which takes ballots. The way back was only read: it is that of [bug 911](911-lost-hosts-of-an-unheard-era.md).
+Every member must answer the command or be named in it, so both nodes know the same survivors. Each sends its forced epoch to the one with the lowest id, which takes on the first and refuses the second.
+Choosing and adopting are one step there, so no attempt is left half done, and no ballots are needed. Two commands that name different hosts across a partition still give two clusters, as they must.
 
 ## Tests
 
-`one_loss_that_is_accepted_at_two_nodes_at_once_leaves_one_cluster` is expected to fail.
+`one_loss_that_is_accepted_at_two_nodes_at_once_leaves_one_cluster` passes with its schedule unchanged.

@@ -1,8 +1,6 @@
 # Bug 913: the folders of a drill on three hosts or fewer draw the real cluster in
 
-Status: open.
-
-Known issue: if a drill ran on three hosts or fewer, and one or two of its folders turn up in a real cluster that was rebooted and has had no epoch since the backup, the real hosts take the drill's era on. Those that the drill had given up stop as removed, and a cluster of three serves the drill's data after the `confirm-voter` that `status` asks for. Wipe a drill's folders when it ends.
+Status: fixed.
 
 ## How it showed
 
@@ -12,13 +10,16 @@ The rule's author listed two cases as limits. [An attack on eras](../attack-on-e
 
 A node takes an era on if all its other voters vouch for it, however few. That lets a cluster of three bear a rollback, and lets a host learn that it was given up. Within that rule two strays are enough.
 
-## What was tried
+## Fix
 
-Nothing was built. Such an era could be taken on only at an operator's word, at the price of one more command after a rollback in a small cluster.
+Fewer than three vouchers are enough only if they are all the other voters, prove their memory and are at their usual addresses, and nobody that the era has removed is running. A folder that turns up has no marker, so it can't pass.
+Otherwise it takes `kelpie cluster confirm-history`, through a node that has the era.
+
+That is a command of its own because `confirm-voter` follows every power cut in a small cluster, and what it vouches for, the list of members, is true of a drill as well. Neither it nor `member remove` passes an era on any longer.
 
 ## Tests
 
-These are expected to fail:
+These pass with their schedules unchanged. The first now also tries `confirm-voter` at every node, and recovers the real data.
 
 - `three_hosts_do_not_serve_two_folders_of_a_drill`
 - `the_folder_of_a_drill_on_one_host_stops_no_rebooted_cluster`

@@ -1,8 +1,6 @@
 # Bug 914: one folder of a drill stops a cluster that is coming back from a power cut
 
-Status: open.
-
-Known issue: if a cluster has had no epoch since a backup, and one host starts on a folder of that backup's drill as the power returns, no disk is served. `status` may advise `accept-loss` or `member remove`: run neither. Stop that host, empty it, and run `confirm-voter`. Nothing is lost.
+Status: fixed.
 
 ## How it showed
 
@@ -12,10 +10,12 @@ The rule's author listed it as a change of behaviour. [An attack on eras](../att
 
 A node that can't prove its memory, and meets a later era that too few vouch for, answers no calls. It can't tell the stray from the one real member that [ghosts](../../docs/fault-model.md#ghosts) may meet.
 
-## What was tried
+## Fix
 
-The author first let such a node go on, and that widened the ghosts' limit. Right data comes before service, so the stop stays. The advice beside it could be left out, which wasn't built.
+The two can be told apart by the later epoch's own members. Beside ghosts, three of those are silent or vouch. Beside a stray, nearly all answer and know nothing of it. In that case the epoch is outnumbered, and its holders count as silent.
+If it lists a host that the node's own epoch doesn't, or if three of those asked vouch or are silent, the node still serves nothing: that may be the real cluster.
 
 ## Tests
 
-`a_drills_folder_that_is_up_first_after_a_power_cut_stops_nobody` is expected to fail. `a_cluster_at_the_epoch_of_its_backup_goes_on_once_two_folders_of_a_drill_are_emptied` takes the way out.
+`a_drills_folder_that_is_up_first_after_a_power_cut_stops_nobody` passes. It used to pick any stray that didn't keep the disk, and in one seed the disk then still waited, along with six shards of the catalog that waited for the stray as for any silent host.
+It now first shows that the disk is served with that host off. `one_real_host_of_a_later_era_keeps_the_old_folders_from_serving` is the control, unchanged.

@@ -13,20 +13,21 @@ n0 needed three vouchers, or all of the era's voters. Only two folders of the er
 
 ## Fix
 
-An emptied voter is excused, if every other voter of both epochs vouches, and the vouchers and the emptied make three. Were the era a drill's, those would be three lost hosts, and all the other voters that the node knows of.
-A folder counts as emptied only if its own epoch doesn't list it, so a host that the real cluster replaced after a drill's backup is no help to that drill. The answers were already being asked for, so nothing more is sent.
+The word is `confirm-history`, and is given through a host that has the era.
 
-Simply leaving emptied voters out of "all the voters" was only thought through: one folder of a drill and one empty one would then draw in the third host of three.
+The first fix excused an emptied voter instead, if every other voter vouched and the vouchers and the emptied made three. It argued that a drill could pass only if three hosts were lost. A second reading broke that:
 
-The first try matched the node's own voters by id, and seed 31 still failed: the era's first epoch had replaced n2. They are now matched by name and address too.
+- An empty folder may be only unmounted, and so no loss.
+- An operator who finds three folders of a drill is told to empty them. After the second, the third would draw in the real hosts, which have the last copies.
 
-By reading, two members that both still take each other for voters stay behind, since they could be the real cluster. `confirm-voter` must then be given on a host that has the era.
-The model of eras has no emptied hosts, so it doesn't check this rule.
+So that rule is gone. Neither attack was run against it, but its own test had just those answers, and asserted that the era was taken on.
 
 ## Tests
 
-`members_that_missed_an_era_of_three_voters_take_it_on_though_some_of_those_are_emptied` fails without the fix. `emptied_voters_are_excused_only_if_nobody_is_left_to_differ` has the rule's limits.
-Bug 901's fix may shift seed 31, so that seed was also run with it backed out: it fails without this fix, and passes with it.
+`members_that_missed_an_era_of_three_voters_take_it_on_though_some_of_those_are_emptied` now asserts that they stay behind until the word.
 
-Seeds 0 to 368 pass in both weathers within two losses. Beyond two losses, 232, 248, 250 and 282 fail in the test's `record_repair`, with or without this fix, though every node is up and in one epoch.
-By reading, the test takes the highest number that it has ever seen for the newest epoch, and that may be an undone one. That wasn't traced.
+## Seeds beyond two losses
+
+`the_cluster_converges_even_if_everybody_forgets` failed in seeds 232, 248, 250 and 282, though every node was up and in one epoch. The fault was the test's: it took the highest number that it had ever seen for the newest epoch.
+In 232 that was epoch 13, which was undone, while all nodes had epoch 5 of a later era. In 248 it was epoch 24 of an era that everybody had forgotten. The other two had shifted by the time of the trace, which found eight such moments in all.
+The test now goes by the epoch that the nodes have settled on, and seeds 200 to 289 pass in all three weathers.

@@ -1,7 +1,8 @@
-//! When an era begins, and when a node may take one on. `crates/testing/model` checks these very rules.
+//! When an era begins, and when a node may take on another's epoch. `crates/testing/model` checks these very rules.
 //!
-//! A drill's era descends from the backup's epoch just as a real one would, so descent shows nothing. What shows that an
-//! era is this cluster's is that its members are here: more of them than the two stray folders that are borne.
+//! A drill's era descends from the backup's epoch just as a real one would, and so does a later epoch that a restore has
+//! undone. So descent shows nothing. What shows that an epoch is this cluster's is that its members are here: more of them
+//! than the two stray folders that are borne.
 
 use kelpie_types::COPIES;
 
@@ -17,61 +18,96 @@ pub fn witnesses_needed(voters: usize) -> usize {
     COPIES.min(voters.saturating_sub(1))
 }
 
-/// What a node has learnt about an era that descends from its epoch.
+/// What a node has learnt about an epoch that descends from its own: one of another era, or any that it meets while it
+/// can't prove its memory.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Evidence {
-    /// The node was told of the era before that began, or on an operator's word. No drill was in reach to do so.
+    /// It is of the node's own era, and [gives up](crate::Epoch::gives_up_more_than) nothing. Were it undone, taking
+    /// it on before the voters have begun an era would cost no write.
+    pub is_harmless: bool,
+    /// The node's own voters that say that their era ended before it.
+    pub undoing_voters: usize,
+    /// Those that may yet say so: they are silent, or have accepted the proposal of an era.
+    pub unsure_voters: usize,
+    /// The node has itself accepted such a proposal, which may have been decided.
+    pub may_have_begun_era: bool,
+    /// The node accepted it as a proposal, or was told of its era beforehand. No stray was in reach to do so.
     pub is_witness: bool,
-    /// The era's present voters, this node aside.
-    pub other_voters: usize,
-    /// Its members that answer, and have the era or are its witnesses.
+    /// An operator has said that it is the cluster's.
+    pub is_confirmed: bool,
+    /// Its members that answer, and have it or are its witnesses.
     pub vouchers: usize,
-    /// Those of them that are voters.
-    pub vouching_voters: usize,
-    /// The era's voters under whose names an empty folder waits to be admitted. They can never vouch again.
-    pub emptied_voters: usize,
-    /// The other voters of the node's own epoch that neither vouch nor are emptied. They may be the real cluster.
-    pub own_voters_left: usize,
-    /// Something that can prove its memory shows that the era went on from a copy.
+    /// Its members that know nothing of it, this node among them.
+    pub deniers: usize,
+    /// Its members that were asked, and are silent.
+    pub silent: usize,
+    /// It lists a host that the node's own epoch doesn't, which a restore may therefore have left running.
+    pub lists_new_hosts: bool,
+    /// Its voters, this node aside.
+    pub other_voters: usize,
+    /// Those that vouch, and prove that they have run at their usual addresses ever since they were seated.
+    /// A folder that has turned up can't.
+    pub steady_voters: usize,
+    /// The node proves its memory and the epoch lists another incarnation of it, which was therefore a copy's.
     pub is_contradicted: bool,
+    /// A node that it has removed is running, and may have saved writes since.
+    pub removes_a_running_node: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Adopt,
+    /// Leave it. The voters have gone on without it, or may have.
+    Decline,
+    /// Those that have it are too few to be the cluster. They count as silent, and stop nobody else.
+    Outnumbered,
+    /// It may be the real cluster's, and this node on an old folder. So the node serves nothing.
+    Contested,
 }
 
 impl Evidence {
-    /// A cluster too small to have three vouchers needs all that it has.
-    pub fn suffices(self) -> bool {
-        let are_all_vouching = self.vouching_voters > 0 && self.vouching_voters == self.other_voters;
-        let is_shown = self.is_witness || are_all_vouching || self.are_all_survivors_vouching();
-        self.vouchers >= COPIES || (!self.is_contradicted && is_shown)
-    }
-
-    /// If the era were a drill's, each voucher would be a lost host, as each emptied one is. That would make three,
-    /// with every other voter that the node knows of among them.
-    fn are_all_survivors_vouching(self) -> bool {
-        self.vouching_voters > 0
-            && self.vouching_voters + self.emptied_voters == self.other_voters
-            && self.own_voters_left == 0
-            && self.vouchers + self.emptied_voters >= COPIES
+    pub fn verdict(self) -> Verdict {
+        let are_all_steady = self.steady_voters > 0 && self.steady_voters == self.other_voters;
+        let is_spoken_for = (self.is_confirmed || are_all_steady) && !self.removes_a_running_node;
+        let is_shown =
+            self.vouchers >= COPIES || (!self.is_contradicted && (self.is_witness || is_spoken_for));
+        let is_era_open = !self.may_have_begun_era && self.undoing_voters + self.unsure_voters < COPIES;
+        if self.undoing_voters >= COPIES {
+            Verdict::Decline
+        } else if is_shown || (self.is_harmless && is_era_open) {
+            Verdict::Adopt
+        } else if self.is_harmless {
+            if self.may_have_begun_era { Verdict::Outnumbered } else { Verdict::Decline }
+        } else if self.deniers >= COPIES && self.vouchers + self.silent < COPIES && !self.lists_new_hosts {
+            Verdict::Outnumbered
+        } else {
+            Verdict::Contested
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::Verdict::*;
     use super::*;
 
-    fn evidence(other_voters: usize, vouchers: usize, emptied_voters: usize) -> Evidence {
-        Evidence { other_voters, vouchers, vouching_voters: vouchers, emptied_voters, ..Evidence::default() }
+    #[test]
+    fn two_vouchers_are_too_few_however_small_the_cluster() {
+        let two = Evidence { other_voters: 2, vouchers: 2, deniers: 1, ..Evidence::default() };
+        assert_eq!([two, Evidence { steady_voters: 1, ..two }].map(Evidence::verdict), [Contested; 2]);
+        for enough in [Evidence { steady_voters: 2, ..two }, Evidence { is_confirmed: true, ..two }] {
+            assert_eq!(enough.verdict(), Adopt);
+            assert_eq!(Evidence { is_contradicted: true, ..enough }.verdict(), Contested);
+            assert_eq!(Evidence { removes_a_running_node: true, ..enough }.verdict(), Contested);
+        }
     }
 
     #[test]
-    fn emptied_voters_are_excused_only_if_nobody_is_left_to_differ() {
-        for enough in [evidence(3, 2, 1), evidence(3, 1, 2), evidence(4, 2, 2)] {
-            assert!(enough.suffices(), "{enough:?}");
-            assert!(!Evidence { own_voters_left: 1, ..enough }.suffices(), "{enough:?}");
-            assert!(!Evidence { is_contradicted: true, ..enough }.suffices(), "{enough:?}");
-        }
-        // A drill's folder beside an empty one is only two losses.
-        for too_little in [evidence(2, 1, 1), evidence(3, 2, 0), evidence(4, 2, 1), evidence(3, 0, 3)] {
-            assert!(!too_little.suffices(), "{too_little:?}");
-        }
+    fn an_epoch_is_outnumbered_only_if_no_three_hosts_can_have_it() {
+        let stray = Evidence { other_voters: 4, vouchers: 1, silent: 1, deniers: 3, ..Evidence::default() };
+        assert_eq!(stray.verdict(), Outnumbered);
+        assert_eq!(Evidence { silent: 2, ..stray }.verdict(), Contested);
+        assert_eq!(Evidence { deniers: 2, ..stray }.verdict(), Contested);
+        assert_eq!(Evidence { lists_new_hosts: true, ..stray }.verdict(), Contested);
     }
 }

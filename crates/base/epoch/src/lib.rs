@@ -12,7 +12,7 @@ use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 
-pub use adoption::{Evidence, begins_era, witnesses_needed};
+pub use adoption::{Evidence, Verdict, begins_era, witnesses_needed};
 pub use balance::{Balancer, Plan, Usage, initial_weight};
 use kelpie_env::Address;
 use kelpie_types::{COPIES, ClusterId, EpochId, Eras, Incarnation, Life, Lineage, NodeId};
@@ -275,6 +275,14 @@ impl Epoch {
     /// Whether the node was removed or replaced. The cluster has gone on without its promises, so it never counts again.
     pub fn is_former(&self, id: NodeId) -> bool {
         self.is_removed(id) || self.is_replaced(id)
+    }
+
+    /// Whether going on to this epoch from the `earlier` could cost a write that was saved in that: it has removed a
+    /// node, accepted a loss, or replaced as many folders as a write has copies.
+    pub fn gives_up_more_than(&self, earlier: &Epoch) -> bool {
+        self.removed.len() > earlier.removed.len()
+            || self.losses_accepted > earlier.losses_accepted
+            || self.replaced.iter().filter(|&&node| earlier.member(node).is_some()).count() >= COPIES
     }
 
     /// Whether health has been ok, since that epoch, while the node was out, removed or replaced. Every log had left

@@ -100,6 +100,8 @@ pub enum ClusterCommand {
     DismissLoss,
     /// The operator's word, to fewer than five voters, that their epoch lists the cluster's present members.
     ConfirmVoter,
+    /// The same, and that the folder of the node which takes it is neither a drill's nor later than a restored backup.
+    ConfirmHistory,
 }
 
 /// What a disk's name stood for at one moment.

@@ -8,6 +8,11 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::NodeId;
+
+/// Logs may name epochs that the lost voters decided unheard, and wait for them. A forced epoch is this far beyond.
+pub const FORCED_LEAP: u64 = 1000;
+
 /// Zero is the era in which the cluster was founded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EraId(pub u64);
@@ -45,13 +50,34 @@ impl fmt::Display for EpochId {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// What a store says of itself: the epoch in which it last changed, and the node that had that epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Provenance {
+    pub epoch: EpochId,
+    pub node: NodeId,
+}
+
+impl Provenance {
+    /// See [`EpochId::relabel`].
+    pub fn relabel(self, label: Option<Self>) -> Self {
+        label.filter(|label| self.epoch.relabel(Some(label.epoch)) == label.epoch).unwrap_or(self)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Era {
     pub id: EraId,
     /// The epoch that it went on from. Any later one of the era before is undone.
     pub follows: u64,
-    /// An operator forced it, without the voters. They may have decided later epochs, unheard.
-    pub is_forced: bool,
+    /// If an operator forced it, without the voters: the members that were left, none of which had a later epoch.
+    pub survivors: Option<Vec<NodeId>>,
+}
+
+impl Era {
+    /// Whether it was forced without that node, which may have had epochs that the survivors never heard of.
+    fn was_forced_without(&self, node: NodeId) -> bool {
+        self.survivors.as_ref().is_some_and(|survivors| !survivors.contains(&node))
+    }
 }
 
 /// Every era but the founding one, oldest first.
@@ -118,7 +144,22 @@ impl Eras {
     /// Whether each has an era that the other lacks, and the first such of these was forced. Nobody could then vouch that
     /// the voters had begun no era of their own.
     pub fn were_forced_apart_from(&self, other: &Self) -> bool {
-        self.0.iter().zip(&other.0).find(|(one, other)| one != other).is_some_and(|(era, _)| era.is_forced)
+        self.0
+            .iter()
+            .zip(&other.0)
+            .find(|(one, other)| one != other)
+            .is_some_and(|(era, _)| era.survivors.is_some())
+    }
+
+    /// Whether the epoch's era was ended by a forced one.
+    pub fn were_forced_after(&self, epoch: EpochId) -> bool {
+        self.successor(epoch.era).is_some_and(|next| next.survivors.is_some())
+    }
+
+    /// The last epoch of each era, given that of the present one.
+    pub fn last_epochs(&self, newest: u64) -> impl Iterator<Item = EpochId> {
+        let numbers = self.0.iter().map(|era| era.follows).chain([newest]);
+        numbers.map(|number| EpochId { number, era: self.of(number) })
     }
 
     fn successor(&self, era: EraId) -> Option<&Era> {
@@ -130,12 +171,19 @@ impl Eras {
 /// What a node has stored of its cluster's history. Its logs and stores are labelled from this, and judged by it.
 ///
 /// A label is never ahead of what its node has stored, so no power cut can make a node refuse its own files.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct History {
+    pub node: NodeId,
     pub eras: Eras,
     pub newest: u64,
-    /// The undone epoch that the node had when an operator accepted its loss. It may have last copies.
-    pub given_up_in: Option<EpochId>,
+    /// The last epoch, in each era, that the node had and an `accept-loss` left out. It may have last copies from those.
+    pub given_up_in: Vec<EpochId>,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self { node: NodeId(0), eras: Eras::default(), newest: 0, given_up_in: Vec::new() }
+    }
 }
 
 impl History {
@@ -143,14 +191,27 @@ impl History {
         EpochId { number: self.newest, era: self.eras.current() }
     }
 
+    pub fn provenance(&self) -> Provenance {
+        Provenance { epoch: self.epoch(), node: self.node }
+    }
+
     /// How files with this label stand.
-    pub fn lineage(&self, label: EpochId) -> Lineage {
-        match self.given_up_in {
-            Some(last) if label.era == last.era && label.number <= last.number => Lineage::Ancestor,
-            // What the lost hosts' drives bring back may fill what the salvage left as an error.
-            _ if self.eras.successor(label.era).is_some_and(|next| next.is_forced) => Lineage::Ancestor,
-            _ => self.eras.lineage(self.newest, label),
-        }
+    pub fn lineage(&self, Provenance { epoch, node }: Provenance) -> Lineage {
+        let was_own =
+            self.given_up_in.iter().any(|last| epoch.era == last.era && epoch.number <= last.number);
+        // What the lost hosts' drives bring back may fill what the salvage left as an error.
+        let is_a_lost_hosts =
+            self.eras.successor(epoch.era).is_some_and(|next| next.was_forced_without(node));
+        if was_own || is_a_lost_hosts { Lineage::Ancestor } else { self.eras.lineage(self.newest, epoch) }
+    }
+
+    /// Whether a store may be of an era that lost hosts began unheard. A drill on those hosts leaves the same label, so
+    /// it takes an operator to let it in.
+    pub fn may_be_of_unheard_era(&self, label: Provenance) -> bool {
+        let was_skipped =
+            |era: &Era| (era.follows + 1..=era.follows + FORCED_LEAP).contains(&label.epoch.number);
+        self.lineage(label) == Lineage::Unknown
+            && self.eras.0.iter().any(|era| era.was_forced_without(label.node) && was_skipped(era))
     }
 }
 
@@ -164,7 +225,7 @@ mod tests {
     }
 
     fn eras() -> Eras {
-        Eras([(7, 10), (3, 20)].map(|(id, follows)| Era { id: EraId(id), follows, is_forced: false }).into())
+        Eras([(7, 10), (3, 20)].map(|(id, follows)| Era { id: EraId(id), follows, survivors: None }).into())
     }
 
     #[test]
@@ -187,17 +248,24 @@ mod tests {
 
     #[test]
     fn a_node_that_was_given_up_keeps_only_the_files_of_its_own_time() {
-        let history = History { eras: eras(), newest: 25, given_up_in: Some(epoch(0, 12)) };
-        let labels = [epoch(0, 12), epoch(0, 13), epoch(7, 21)];
+        let history = History { node: NodeId(1), eras: eras(), newest: 25, given_up_in: vec![epoch(0, 12)] };
+        let labels = [store(1, 0, 12), store(1, 0, 13), store(1, 7, 21)];
         assert_eq!(labels.map(|label| history.lineage(label)), [Ancestor, Undone, Undone]);
     }
 
+    fn store(node: u64, era: u64, number: u64) -> Provenance {
+        Provenance { epoch: epoch(era, number), node: NodeId(node) }
+    }
+
     #[test]
-    fn a_forced_era_takes_the_later_files_of_the_one_before_but_no_calls() {
-        let mut history = History { eras: eras(), newest: 1030, given_up_in: None };
-        history.eras.begin(Era { id: EraId(5), follows: 25, is_forced: true });
-        assert_eq!([epoch(3, 26), epoch(7, 21)].map(|label| history.lineage(label)), [Ancestor, Undone]);
-        assert_eq!(history.eras.lineage(1030, epoch(3, 26)), Undone);
+    fn a_forced_era_takes_the_later_files_of_those_that_it_went_on_without() {
+        let mut history = History { node: NodeId(1), eras: eras(), newest: 1030, given_up_in: Vec::new() };
+        history.eras.begin(Era { id: EraId(5), follows: 25, survivors: Some(vec![NodeId(1)]) });
+        let labels = [store(2, 3, 26), store(1, 3, 26), store(2, 7, 21), store(2, 9, 26)];
+        assert_eq!(labels.map(|label| history.lineage(label)), [Ancestor, Undone, Undone, Unknown]);
+        assert_eq!(history.eras.lineage(1030, epoch(3, 26)), Undone, "its calls are refused");
+        let labels = [store(2, 9, 26), store(1, 9, 26), store(2, 9, 25), store(2, 9, 1027)];
+        assert_eq!(labels.map(|label| history.may_be_of_unheard_era(label)), [true, false, false, false]);
     }
 
     #[test]

@@ -13,7 +13,7 @@ pub use block::{
     fingerprint, readdress,
 };
 pub use coverage::Coverage;
-pub use era::{EpochId, Era, EraId, Eras, History, Lineage};
+pub use era::{EpochId, Era, EraId, Eras, FORCED_LEAP, History, Lineage, Provenance};
 pub use ids::{
     Branch, ClusterId, DiskId, Incarnation, Life, LogId, NodeId, ObjectId, Origin, Partition, Position, Slot,
 };

@@ -99,16 +99,16 @@ impl Node {
         step: Step,
         is_repeat: bool,
     ) -> Answer {
-        let is_behind = || matches!(step, Step::Probe) && self.encounters.borrow().contender() == Some(epoch);
-        // A look at that era waits for its silent voters, and so outlasts a probe. The call has started one anyway.
+        let is_behind = || matches!(step, Step::Probe) && self.disputes(from.epoch());
+        // A look at that epoch waits for its silent voters, and so outlasts a probe. The call has started one anyway.
         if self.is_news(from.epoch()) && !is_behind() {
             self.fetch(&from.address).await;
         }
+        if is_behind() {
+            return Answer::Behind;
+        }
         if voter != self.identity.node {
             return Answer::Misdirected;
-        }
-        if is_behind() {
-            return Answer::Behind { incarnation: self.saver.incarnation() };
         }
         let is_news = |ballot: &Ballot| *ballot >= self.acceptor.borrow().promised;
         if let Some(ballot) = step.ballot().filter(|it| epoch == self.ledger().stamp() && is_news(it)) {

@@ -15,7 +15,7 @@
 //! | is gone or has none | some         | any             | refused; may rejoin the label's cluster only       |
 
 use kelpie_env::{Env, FileError};
-use kelpie_types::{ClusterId, EpochId, History, Lineage};
+use kelpie_types::{ClusterId, EpochId, History, Lineage, NodeId, Provenance};
 
 use crate::StartError;
 use crate::folder::peek;
@@ -33,20 +33,26 @@ pub struct Contents {
     /// The epoch that the keeper's files name.
     pub logs_epoch: Option<EpochId>,
     /// The epoch in which the store last changed.
-    pub store_epoch: Option<EpochId>,
+    pub store_epoch: Option<Provenance>,
 }
 
 /// Files that can be restored without the identity beside them, and the epoch that they name.
 #[derive(Clone, Copy)]
 pub struct FileLabel {
     files: &'static str,
-    epoch: EpochId,
+    pub(crate) epoch: EpochId,
+    /// Logs name none, since they never leave their folder.
+    node: Option<NodeId>,
 }
 
 impl FileLabel {
+    fn lineage(self, history: &History) -> Lineage {
+        history.lineage(Provenance { epoch: self.epoch, node: self.node.unwrap_or(history.node) })
+    }
+
     /// A later epoch of the same era passes: a backup of a running node may have that, and its cluster may go on from there.
     pub(crate) fn check(self, history: &History) -> Result<(), StartError> {
-        match history.lineage(self.epoch) {
+        match self.lineage(history) {
             Lineage::Ancestor | Lineage::Ahead => Ok(()),
             Lineage::Undone => Err(StartError::UndoneFiles { files: self.files, epoch: self.epoch }),
             Lineage::Unknown => Err(StartError::FilesOfOtherEra { files: self.files, epoch: self.epoch }),
@@ -56,8 +62,10 @@ impl FileLabel {
 
 impl Contents {
     pub fn epochs(&self) -> Vec<FileLabel> {
-        let labels = [("wal*", self.logs_epoch), ("store-*", self.store_epoch)];
-        labels.into_iter().filter_map(|(files, epoch)| Some(FileLabel { files, epoch: epoch? })).collect()
+        let logs = self.logs_epoch.map(|epoch| FileLabel { files: "wal*", epoch, node: None });
+        let store =
+            self.store_epoch.map(|it| FileLabel { files: "store-*", epoch: it.epoch, node: Some(it.node) });
+        logs.into_iter().chain(store).collect()
     }
 
     /// The cluster that the folder's data is labelled with, one way or another.
@@ -87,7 +95,7 @@ impl Contents {
         if let Some(record) = &record {
             // An era that the identity lacks may yet be heard of.
             let history = record.history();
-            let is_undone = |label: &FileLabel| history.lineage(label.epoch) == Lineage::Undone;
+            let is_undone = |label: &FileLabel| label.lineage(&history) == Lineage::Undone;
             self.epochs().into_iter().filter(is_undone).try_for_each(|label| label.check(&history))?;
         }
         if let Some(ledger) = record.as_ref().map(|record| &record.ledger).filter(|ledger| ledger.number > 0)

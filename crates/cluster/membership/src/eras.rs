@@ -3,7 +3,7 @@
 //! | The other's epoch, by this node's | This node's, by the other's | What follows                                    |
 //! |-----------------------------------|-----------------------------|-------------------------------------------------|
 //! | an ancestor                       | unknown                     | the other is served, and catches up             |
-//! | unknown                           | an ancestor                 | adopted, once the [`Evidence`] suffices         |
+//! | unknown                           | an ancestor                 | adopted, once it is vouched for (`vouching`)    |
 //! | unknown                           | undone, and it was given up | the same, so that it can rejoin with its copies |
 //! | undone or unknown                 | undone or unknown           | refused; it stops if three of its voters differ |
 
@@ -12,16 +12,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, Instant};
-use kelpie_epoch::{Evidence, Member, witnesses_needed};
+use kelpie_epoch::{Member, witnesses_needed};
 use kelpie_types::{EpochId, EraId, Lineage, NodeId};
 
 use crate::StartError;
-use crate::ledger::{Delta, Ledger, Stamp};
+use crate::ledger::{Delta, Ledger};
 use crate::node::Node;
 use crate::quorum::QUORUM;
-use crate::seats::SEATS;
+use crate::vouching::Opinion;
 use crate::wire::{Answer, Ask, Envelope, Sender};
 
 /// Far more than there can be rival proposals between an invitation and its decision.
@@ -29,21 +30,24 @@ const INVITATIONS_KEPT: usize = 16;
 /// How often a stray's era is looked at again.
 const STRAY_REVIEW: Duration = Duration::from_secs(2);
 
-/// What a node remembers of the eras that it has met and not taken on.
+/// What a node remembers of the epochs that it has met and not taken on.
 #[derive(Default)]
 pub struct Encounters {
     /// When each may next be fetched. Each has a timer of its own, so that a stray can't crowd out the real news.
     next_fetch: BTreeMap<EraId, Instant>,
     has_warned: bool,
-    contender: Option<Contender>,
+    contenders: BTreeMap<NodeId, Contender>,
+    /// Why this voter leaves an earlier proposal undecided.
+    pub held_back: Option<String>,
 }
 
-/// A node whose era descends from this node's epoch, met while this node couldn't prove its memory.
+/// A node whose epoch descends from this node's, met while this node couldn't prove its memory.
 #[derive(Clone)]
 struct Contender {
-    epoch: Stamp,
+    epoch: EpochId,
     address: Address,
     complaint: String,
+    is_outnumbered: bool,
 }
 
 impl Encounters {
@@ -53,26 +57,14 @@ impl Encounters {
         !self.next_fetch.contains_key(&era) && self.next_fetch.insert(era, next).is_none()
     }
 
+    /// Of one that may be the real cluster.
     pub fn contender_address(&self) -> Option<Address> {
-        Some(self.contender.as_ref()?.address.clone())
+        Some(self.contenders.values().find(|it| !it.is_outnumbered)?.address.clone())
     }
 
-    pub fn contender(&self) -> Option<Stamp> {
-        self.contender.as_ref().map(|contender| contender.epoch)
-    }
-}
-
-/// A member's answer about an epoch.
-struct Opinion {
-    voter: Sender,
-    lineage: Lineage,
-    is_witness: bool,
-    is_proven: bool,
-}
-
-impl Opinion {
-    fn vouches(&self) -> bool {
-        self.is_witness || self.lineage.is_same_history()
+    /// Whether the epoch is a contender's, or follows one in its era.
+    fn disputes(&self, epoch: EpochId) -> bool {
+        self.contenders.values().any(|it| it.epoch.era == epoch.era && it.epoch.number <= epoch.number)
     }
 }
 
@@ -87,9 +79,8 @@ impl Node {
         self.ledger.borrow().lineage(other)
     }
 
-    pub fn give_opinion(&self, epoch: EpochId) -> Answer {
-        let is_witness = self.invitations.borrow().contains(&epoch.era);
-        Answer::Opinion { lineage: self.lineage(epoch), is_witness, is_proven: self.is_proven() }
+    pub fn disputes(&self, other: EpochId) -> bool {
+        self.encounters.borrow().disputes(other)
     }
 
     pub fn note_invitation(&self, era: EraId) {
@@ -117,14 +108,6 @@ impl Node {
         invitations.take(wanted).count().await >= witnesses_needed(next.voters.len())
     }
 
-    /// Passes on an operator's word that this node's era is the cluster's, to voters that were rolled back to before it.
-    pub fn vouch_for_era(self: &Rc<Self>) {
-        let ledger = self.ledger();
-        if ledger.eras.current() != EraId::default() {
-            self.env.rt.spawn(self.invite(&ledger, ledger.eras.current()).for_each(|_| async {}));
-        }
-    }
-
     fn invite(
         self: &Rc<Self>,
         ledger: &Ledger,
@@ -146,92 +129,66 @@ impl Node {
     }
 
     /// Where the member was last met, and where that epoch has it. Either may be the newer.
-    fn addresses_of(&self, member: &Member) -> Vec<Address> {
+    pub fn addresses_of(&self, member: &Member) -> Vec<Address> {
         let mut addresses = vec![self.address_of(member), member.address.clone()];
         addresses.dedup();
         addresses
     }
 
-    /// Asks the others among `members` about an epoch, until `is_enough` holds of the answers or no more come.
-    async fn opinions(
-        self: &Rc<Self>,
-        members: impl Iterator<Item = &Member>,
-        epoch: EpochId,
-        is_enough: impl Fn(&[Opinion]) -> bool,
-    ) -> Vec<Opinion> {
-        self.canvass(members, epoch, is_enough).await.0
-    }
-
-    /// The same, and also whoever answered in a member's place.
-    async fn canvass(
-        self: &Rc<Self>,
-        members: impl Iterator<Item = &Member>,
-        epoch: EpochId,
-        is_enough: impl Fn(&[Opinion]) -> bool,
-    ) -> (Vec<Opinion>, Vec<Sender>) {
-        let others = members.filter(|member| member.id != self.identity.node);
-        let targets = others.flat_map(|voter| self.addresses_of(voter).into_iter().map(|at| (voter.id, at)));
-        let ask = async |(voter, at): (NodeId, _)| (voter, self.ask_briefly(&at, Ask::Opinion(epoch)).await);
-        let mut calls: FuturesUnordered<_> = targets.map(ask).collect();
-        let (mut opinions, mut strangers) = (Vec::<Opinion>::new(), Vec::new());
-        while !is_enough(&opinions)
-            && let Some((voter, reply)) = calls.next().await
-        {
-            match reply {
-                Some(Envelope { from, .. }) if from.node != voter => strangers.push(from),
-                Some(Envelope { from, body: Answer::Opinion { lineage, is_witness, is_proven } })
-                    if opinions.iter().all(|old| old.voter.node != voter) =>
-                {
-                    opinions.push(Opinion { voter: from, lineage, is_witness, is_proven })
-                }
-                _ => {}
-            }
-        }
-        (opinions, strangers)
-    }
-
-    /// Whether a later epoch of this node's own era has been undone. A host that starts late after a restore might
-    /// otherwise take it from a stray, and become one.
-    pub async fn is_undone(self: &Rc<Self>, epoch: EpochId) -> bool {
-        let ledger = self.ledger();
-        let others = ledger.voters.iter().filter(|&&voter| voter != self.identity.node).count();
-        let undone = |all: &[Opinion]| all.iter().filter(|it| it.lineage == Lineage::Undone).count();
-        let is_settled =
-            |all: &[Opinion]| undone(all) >= QUORUM || others - (all.len() - undone(all)) < QUORUM;
-        undone(&self.opinions(ledger.voting_members(), epoch, is_settled).await) >= QUORUM
-    }
-
     /// `theirs` is `peer`'s ledger, and of another era than this node's.
-    pub async fn meet_era(self: &Rc<Self>, theirs: Rc<Ledger>, peer: &Sender) {
+    pub async fn meet_era(self: &Rc<Self>, theirs: Rc<Ledger>, peer: &Sender, is_confirmed: bool) {
         if !self.may_follow(&theirs) {
-            return self.keep_apart(peer).await;
+            self.keep_apart(peer).await
+        } else if self.is_believable(&theirs, peer, is_confirmed).await && self.may_follow(&theirs) {
+            self.adopt_era(theirs)
         }
-        let evidence = self.gather_evidence(&theirs).await;
-        // The node may have moved on meanwhile.
-        if !self.may_follow(&theirs) {
-            return;
-        }
-        if evidence.suffices() {
-            return self.adopt_era(theirs);
-        }
+    }
+
+    /// Notes that `peer` has an epoch which this node can't take on.
+    pub fn dispute(self: &Rc<Self>, theirs: &Ledger, peer: &Sender, is_outnumbered: bool) {
         let complaint = format!(
-            "{} has {}, which too few of that era's voters vouch for, so {} takes nothing from it. If it runs on the folder \
-             of a drill, stop it and empty it. If it is the real cluster, start its voters, or follow `kelpie status` there",
+            "{0} has {1}, which too few hosts vouch for, so {2} takes nothing from it. If {0} runs on the folder of a \
+             drill, or on one from after a backup that was restored, stop it and empty it. If it has the real cluster's \
+             history, start the other hosts or, failing that, see `kelpie cluster confirm-history` there",
             peer.name,
             theirs.id(),
             self.config.name
         );
         self.warn_once(peer, &complaint);
-        // This node and its voters may be the ones who are on old folders.
-        let contender = Contender { epoch: theirs.stamp(), address: peer.address.clone(), complaint };
-        self.encounters.borrow_mut().contender = (!self.is_proven()).then_some(contender);
+        if self.is_proven() {
+            return;
+        }
+        let mut encounters = self.encounters.borrow_mut();
+        let was_contested = encounters.contender_address().is_some();
+        // A host that falls silent doesn't come to have the epoch by that.
+        let was_outnumbered =
+            encounters.contenders.values().any(|it| it.is_outnumbered && it.epoch == theirs.id());
+        let is_outnumbered = is_outnumbered || was_outnumbered;
+        let contender =
+            Contender { epoch: theirs.id(), address: peer.address.clone(), complaint, is_outnumbered };
+        encounters.contenders.insert(peer.node, contender);
+        for same in encounters.contenders.values_mut().filter(|it| it.epoch == theirs.id()) {
+            same.is_outnumbered = is_outnumbered;
+        }
+        if !was_contested && !is_outnumbered {
+            self.env.rt.spawn(self.clone().review_contenders());
+        }
+    }
+
+    /// Hosts that start later may settle the matter either way, and a contender need never call this node again.
+    async fn review_contenders(self: Rc<Self>) {
+        loop {
+            self.env.rt.sleep(STRAY_REVIEW).await;
+            let Some(address) = self.encounters.borrow().contender_address() else { return };
+            self.fetch(&address).await;
+        }
     }
 
     /// A real member may have reached only one of the old folders, and the others must hear of its era too.
     pub fn share_doubt(self: &Rc<Self>, peer: &Sender) {
         let Some(address) = peer.contender.clone().filter(|_| !self.is_proven()) else { return };
         let (mut encounters, now) = (self.encounters.borrow_mut(), self.now());
-        if encounters.contender.is_none() && encounters.take_turn(peer.era, now, now + STRAY_REVIEW) {
+        if encounters.contenders.is_empty() && encounters.take_turn(peer.era, now, now + STRAY_REVIEW) {
             let node = self.clone();
             self.env.rt.spawn(async move { node.fetch(&address).await });
         }
@@ -243,11 +200,14 @@ impl Node {
         }
     }
 
-    /// Why no operator's word is taken here just now: a node with a newer era is running, and may be the real cluster.
+    /// Why no operator's word is taken here just now: a node with a newer epoch is running, and may be the real cluster.
     pub async fn running_contender(self: &Rc<Self>) -> Option<String> {
-        let Contender { address, complaint, .. } = self.encounters.borrow().contender.clone()?;
-        let peer = self.ask_briefly(&address, Ask::Hello).await?.from;
-        (self.is_ours(&peer) && self.lineage(peer.epoch()) == Lineage::Unknown).then_some(complaint)
+        let contenders = Vec::from_iter(self.encounters.borrow().contenders.values().cloned());
+        let calls = contenders.into_iter().map(async |Contender { address, complaint, .. }| {
+            let peer = self.ask_briefly(&address, Ask::Hello).await?.from;
+            (self.is_ours(&peer) && self.is_news(peer.epoch())).then_some(complaint)
+        });
+        join_all(calls).await.into_iter().flatten().next()
     }
 
     /// Whether this node could take `theirs` on, if that is the cluster's.
@@ -267,68 +227,16 @@ impl Node {
     }
 
     pub fn adopt_era(&self, theirs: Rc<Ledger>) {
-        let mine = self.ledger().id();
-        if theirs.lineage(mine) == Lineage::Undone {
-            self.given_up_in.set(Some(mine));
-        }
+        let mine = self.ledger();
+        // A backup of a running node may have files that are later than its epoch. Giving others up doesn't end those.
+        let is_in_use =
+            |&epoch: &EpochId| mine.lineage(epoch) == Lineage::Ahead && theirs.eras.were_forced_after(epoch);
+        self.given_up_in
+            .borrow_mut()
+            .extend(self.files.borrow().iter().map(|label| label.epoch).filter(is_in_use));
+        self.given_up_in.borrow_mut().extend(mine.epochs_left_out_of(&theirs));
         self.history.borrow_mut().clear();
         self.adopt(theirs);
-    }
-
-    async fn gather_evidence(self: &Rc<Self>, theirs: &Ledger) -> Evidence {
-        let (me, mine) = (self.identity.node, self.ledger());
-        // This incarnation has lasted since the epoch that they went on from, so another one was a copy's.
-        let is_copy = |it: &Member| it.voter_incarnation != self.saver.incarnation();
-        let mut evidence = Evidence {
-            is_witness: self.invitations.borrow().contains(&theirs.eras.current()),
-            other_voters: theirs
-                .voting_members()
-                .filter(|it| it.id != me && it.name != self.config.name)
-                .count(),
-            is_contradicted: self.is_proven() && theirs.member(me).is_some_and(is_copy),
-            ..Evidence::default()
-        };
-        if evidence.suffices() {
-            return evidence;
-        }
-        let vouchers = |all: &[Opinion]| all.iter().filter(|it| it.vouches()).count();
-        // Two of the voters may have been lost, and the rest seated before they had heard of the era.
-        let others = theirs.members.iter().filter(|it| !theirs.voters.contains(&it.id) && it.id != me);
-        let mut others: Vec<_> = others.collect();
-        others.sort_by_cached_key(|member| (member.state as u8, self.env.rt.random()));
-        let asked = theirs.voting_members().chain(others.into_iter().take(SEATS));
-        let (opinions, strangers) = self.canvass(asked, theirs.id(), |all| vouchers(all) >= QUORUM).await;
-        evidence.vouchers = vouchers(&opinions);
-        evidence.vouching_voters =
-            opinions.iter().filter(|it| it.vouches() && theirs.voters.contains(&it.voter.node)).count();
-        // The era may have replaced one of this node's voters, whose host then answers under a new id.
-        let is_on_host = |peer: &Sender, voter: &Member| {
-            peer.node == voter.id || (peer.name == voter.name && peer.address == self.address_of(voter))
-        };
-        let vouches = |voter: &Member| opinions.iter().any(|it| it.vouches() && is_on_host(&it.voter, voter));
-        let is_missed = |voter: &&Member| voter.name != self.config.name && !vouches(voter);
-        let is_emptied = |voter: &&Member| strangers.iter().any(|it| self.awaits_place_of(it, voter, theirs));
-        evidence.emptied_voters = theirs.voting_members().filter(is_missed).filter(is_emptied).count();
-        evidence.own_voters_left =
-            mine.voting_members().filter(is_missed).filter(|it| !is_emptied(it)).count();
-        if evidence.vouchers < QUORUM && evidence.suffices() && theirs.is_former(me) {
-            // A drill on one host has given all the others up.
-            let objectors = |all: &[Opinion]| all.iter().filter(|it| it.is_proven && !it.vouches()).count();
-            let own = usize::from(self.is_proven() && mine.voters.contains(&me));
-            let is_majority = |all: &[Opinion]| 2 * (own + objectors(all)) > mine.voters.len().max(QUORUM);
-            let opinions = self.opinions(mine.voting_members(), theirs.id(), &is_majority).await;
-            evidence.is_contradicted = is_majority(&opinions);
-        }
-        evidence
-    }
-
-    /// Whether `peer` is a new folder under the member's name, which no epoch of its own lists. One that the real
-    /// cluster has admitted since the backup of a drill is no loss, and has an epoch that the drill lacks.
-    fn awaits_place_of(&self, peer: &Sender, member: &Member, theirs: &Ledger) -> bool {
-        peer.is_successor_of(member, theirs)
-            && theirs.member(peer.node).is_none()
-            && (peer.cluster.is_none() || self.is_ours(peer))
-            && theirs.lineage(peer.epoch()) == Lineage::Ancestor
     }
 
     /// Either of the two may be the stray. So this node stops only if three of its own voters are of another history,
@@ -349,7 +257,7 @@ impl Node {
             !it.lineage.is_same_history() && !mine.lineage(it.voter.epoch()).is_same_history()
         };
         let opinions = self
-            .opinions(mine.voting_members(), mine.id(), |all| all.iter().filter(differs).count() >= QUORUM)
+            .opinions(mine.voting_members(), &mine, |all| all.iter().filter(differs).count() >= QUORUM)
             .await;
         let voters: Vec<_> = opinions.iter().filter(differs).map(|it| it.voter.name.clone()).collect();
         if voters.len() >= QUORUM && self.ledger().eras.current() == mine.eras.current() {
@@ -358,8 +266,9 @@ impl Node {
         }
     }
 
-    /// Why this node waits, if that is because of an era which it can't take on.
-    pub fn era_problem(&self) -> Option<String> {
-        Some(self.encounters.borrow().contender.as_ref()?.complaint.clone())
+    /// The epochs that this node has met and can't take on.
+    pub fn era_problems(&self) -> Vec<String> {
+        let encounters = self.encounters.borrow();
+        encounters.contenders.values().map(|it| &it.complaint).chain(&encounters.held_back).cloned().collect()
     }
 }

@@ -37,7 +37,7 @@ pub struct Record {
     /// The eras that it is a witness of, and has yet to get. The newest is first.
     pub invitations: Vec<EraId>,
     /// See [`History::given_up_in`].
-    pub given_up_in: Option<EpochId>,
+    pub given_up_in: Vec<EpochId>,
 }
 
 impl Record {
@@ -49,7 +49,12 @@ impl Record {
     }
 
     pub fn history(&self) -> History {
-        History { eras: self.ledger.eras.clone(), newest: self.ledger.number, given_up_in: self.given_up_in }
+        History {
+            node: self.node,
+            eras: self.ledger.eras.clone(),
+            newest: self.ledger.number,
+            given_up_in: self.given_up_in.clone(),
+        }
     }
 }
 

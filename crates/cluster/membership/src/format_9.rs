@@ -71,7 +71,7 @@ impl From<EpochV9> for Epoch {
     fn from(old: EpochV9) -> Self {
         let mut eras = Eras::default();
         for gap in &old.gaps {
-            eras.begin(Era { id: EraId(gap.end), follows: gap.start.saturating_sub(1), is_forced: false });
+            eras.begin(Era { id: EraId(gap.end), follows: gap.start.saturating_sub(1), survivors: None });
         }
         Self {
             cluster: old.cluster,
@@ -129,7 +129,7 @@ pub fn decode(payload: &[u8]) -> Option<(u64, Record)> {
         invitations: accepted.iter().filter_map(|proposal| proposal.delta.era).collect(),
         acceptor: Acceptor { promised: old.promised, accepted },
         abandoned_for: old.abandoned_for,
-        given_up_in: None,
+        given_up_in: Vec::new(),
     };
     Some((old.serial, record))
 }

@@ -33,7 +33,7 @@ impl Node {
             // A power cut could still bring back an epoch in which it isn't trusted.
             problems.push(format!("{me} hasn't yet stored the epoch that lists it"));
         }
-        problems.extend(self.era_problem());
+        problems.extend(self.era_problems());
         if !self.fit.get() {
             problems.push(format!("{me} has a failing or very slow drive"));
         }

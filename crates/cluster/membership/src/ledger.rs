@@ -5,15 +5,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use kelpie_epoch::{Epoch, Losses, Member, Settings, View};
-use kelpie_types::{COPIES, ClusterId, Era, EraId, NodeId, codec};
+use kelpie_types::{COPIES, ClusterId, EpochId, Era, EraId, FORCED_LEAP, NodeId, codec};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::seats::SEATS;
 use crate::{Request, RequestError};
 
-/// Logs may name epochs that the lost voters decided unheard, and wait for them. A forced epoch is this far beyond.
-pub const FORCED_LEAP: u64 = 1000;
 const RECEIPTS_KEPT: usize = 16;
 /// No count ever gets this far. A stored one that has is damage, and would overflow when added to.
 pub const COUNT_MAX: u64 = 1 << 62;
@@ -68,6 +66,11 @@ pub struct Delta {
 }
 
 impl Delta {
+    /// Of the epoch that it makes.
+    pub fn stamp(&self) -> Stamp {
+        Stamp { number: self.number, hash: self.hash() }
+    }
+
     /// A proposal that was accepted in format 9 may have been applied in that format too, by another node. So it must
     /// hash as it did then, when there was no last field.
     fn hash(&self) -> u64 {
@@ -149,6 +152,11 @@ impl Ledger {
     pub fn name_if_usurping(&self, node: NodeId, wanted: &str) -> Option<&str> {
         let listed = self.member(node)?;
         (listed.name != wanted && self.named(wanted).is_some()).then_some(&listed.name)
+    }
+
+    /// The last epoch of each of its eras that isn't wholly in the other's history.
+    pub fn epochs_left_out_of(&self, other: &Self) -> Vec<EpochId> {
+        self.eras.last_epochs(self.number).filter(|&last| !other.lineage(last).is_same_history()).collect()
     }
 
     pub fn has_receipt(&self, order: u64) -> bool {
@@ -233,7 +241,8 @@ impl Ledger {
         next.hash = delta.hash();
         let mut eras = self.eras.clone();
         let is_forced = delta.number == self.number + 1 + FORCED_LEAP;
-        delta.era.inspect(|&id| eras.begin(Era { id, follows: self.number, is_forced }));
+        let survivors = is_forced.then(|| members.iter().map(|member| member.id).collect());
+        delta.era.inspect(|&id| eras.begin(Era { id, follows: self.number, survivors }));
         let is_establishing = next.is_established && !self.is_established;
         next.view = View::new(Epoch {
             cluster: if is_establishing { self.cluster.established_by(next.hash) } else { self.cluster },

@@ -31,6 +31,7 @@ mod seats;
 mod spread;
 mod start;
 mod verdict;
+mod vouching;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -146,9 +147,19 @@ impl Membership {
         !self.0.is_proven()
     }
 
-    /// Whether it can't prove its memory, and has met an era that may have replaced its own. It must serve nothing.
+    /// Whether it can't prove its memory, and has met an epoch that may have replaced its own. It must serve nothing.
     pub fn is_contested(&self) -> bool {
-        self.0.encounters.borrow().contender().is_some()
+        self.0.encounters.borrow().contender_address().is_some()
+    }
+
+    /// Whether this node has met that epoch, and can't take it on.
+    pub fn disputes(&self, epoch: EpochId) -> bool {
+        self.0.disputes(epoch)
+    }
+
+    /// An operator's word that this node's folder is neither a drill's, nor from after a backup that was restored.
+    pub async fn confirm_history(&self) -> Result<(), RequestError> {
+        self.0.confirm_history().await
     }
 
     /// What a power cut would leave this node with.
@@ -218,6 +229,15 @@ impl Membership {
     /// Asks the voters whether they could decide an epoch now, and gives those that they lack if not.
     pub async fn awaited_voters(&self) -> Option<Awaited> {
         self.0.awaited_voters(None).await
+    }
+
+    /// Why no word on the voters can end that wait.
+    pub async fn obstacle(&self, awaited: &Awaited) -> RequestError {
+        match self.0.running_contender().await {
+            Some(complaint) => RequestError::Refused(complaint),
+            None if awaited.behind.is_empty() => RequestError::Unavailable,
+            None => operator::disputed(&self.0.ledger(), &awaited.behind),
+        }
     }
 
     /// Whether a new folder answers under the member's name within `limit`. It takes the member's place as soon as the

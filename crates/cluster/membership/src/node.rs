@@ -62,7 +62,7 @@ pub struct Node {
     pub acceptor: RefCell<Acceptor>,
     pub abandoned_for: RefCell<Option<Address>>,
     pub invitations: RefCell<Vec<EraId>>,
-    pub given_up_in: Cell<Option<EpochId>>,
+    pub given_up_in: RefCell<Vec<EpochId>>,
 
     // For the folder's other files.
     /// As of the last save.
@@ -114,7 +114,7 @@ impl Node {
             acceptor: self.acceptor.borrow().clone(),
             abandoned_for: self.abandoned_for.borrow().clone(),
             invitations: self.invitations.borrow().clone(),
-            given_up_in: self.given_up_in.get(),
+            given_up_in: self.given_up_in.borrow().clone(),
         }
     }
 
@@ -287,7 +287,9 @@ impl Node {
             Ask::Probe { call_back, .. } => {
                 Answer::Probed(!call_back || self.send_probe(from.node, &from.address, false).await)
             }
-            Ask::Opinion(epoch) => self.give_opinion(epoch),
+            Ask::Opinion(epoch, stamp) => self.give_opinion(epoch, stamp),
+            Ask::Confirm => self.take_confirmation(&from).await,
+            Ask::Force(delta) => self.choose_forced_epoch(&from, delta).await,
             Ask::Witness(era) => self.witness(era).await,
             Ask::IsSaving => Answer::Saving(self.saver.is_busy()),
             Ask::Relay { to, request } => self.relay(&to, request).await,

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use kelpie_epoch::{Member, State};
-use kelpie_types::{EraId, Incarnation, Lineage, NodeId};
+use kelpie_types::{EpochId, EraId, FORCED_LEAP, Incarnation, Lineage, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::draft::Draft;
-use crate::ledger::{FORCED_LEAP, Ledger};
+use crate::ledger::{Delta, Ledger};
 use crate::node::{Node, Phase};
 use crate::round::{Awaited, Round, RoundError};
 use crate::seats;
@@ -112,7 +112,7 @@ pub enum RequestError {
     Refused(String),
 }
 
-fn names(ledger: &Ledger, nodes: &[NodeId]) -> String {
+pub(crate) fn names(ledger: &Ledger, nodes: &[NodeId]) -> String {
     nodes.iter().map(|&node| ledger.name_of(node)).collect::<Vec<_>>().join(", ")
 }
 
@@ -120,6 +120,13 @@ fn unconfirmed() -> RequestError {
     RequestError::Refused(
         "the voters can't tell that their epoch is the newest; see `kelpie cluster confirm-voter`".into(),
     )
+}
+
+pub(crate) fn disputed(ledger: &Ledger, behind: &[NodeId]) -> RequestError {
+    RequestError::Refused(format!(
+        "{} can't tell that this node has the cluster's history; see `kelpie status`, and `kelpie cluster confirm-history`",
+        names(ledger, behind)
+    ))
 }
 
 impl Node {
@@ -144,6 +151,7 @@ impl Node {
             // Asked before an order is sent, since afterwards nobody could say that it had no effect.
             _ => match self.awaited_voters(Some(&request)).await {
                 Some(Awaited { unconfirmed: Some(_), .. }) => return Err(unconfirmed()),
+                Some(it) if !it.behind.is_empty() => return Err(disputed(&self.ledger(), &it.behind)),
                 Some(_) => return Err(RequestError::Unavailable),
                 None => {}
             },
@@ -170,6 +178,7 @@ impl Node {
         let reason = match (present.find(|member| member.state == State::Up && !member.draining), awaited) {
             (Some(member), _) => format!("{} is up and holds data; drain it first", member.name),
             (None, Some(Awaited { unconfirmed: Some(_), .. })) => return Err(unconfirmed()),
+            (None, Some(it)) if !it.behind.is_empty() => return Err(disputed(&ledger, &it.behind)),
             (None, Some(Awaited { voters, can_be_removed: true, .. })) => format!(
                 "the voters also wait for {}; bring them back, or remove them in the same command",
                 // A sole voter is waited for even if an empty folder answers for it.
@@ -227,9 +236,6 @@ impl Node {
     }
 
     async fn order(self: &Rc<Self>, id: u64, seen: u64, request: &Request) -> Result<(), RequestError> {
-        if request.speaks_for_voters() {
-            self.vouch_for_era();
-        }
         let asking = async {
             let mut turn = 0;
             while !self.ledger().has_receipt(id) {
@@ -263,6 +269,10 @@ impl Node {
         for peer in peers.iter().rev() {
             if self.is_news(peer.epoch()) {
                 self.fetch(&peer.address).await;
+            }
+            // The voters that would say whether it is undone may be the very ones that are being given up.
+            if self.lineage(peer.epoch()) == Lineage::Ahead && !self.disputes(peer.epoch()) {
+                self.fetch_confirmed(&peer.address).await;
             }
         }
         peers
@@ -304,10 +314,14 @@ impl Node {
                 ledger.name_of(alive)
             )));
         }
+        if let Some(complaint) = self.running_contender().await {
+            return Err(RequestError::Refused(complaint));
+        }
         let request = Request::AcceptLoss { lost: lost.to_vec() };
         let mut round = Round::new(self, Some(&request));
         match round.probe().await {
             Err(RoundError::NoQuorum(Awaited { unconfirmed: Some(_), .. })) => Err(unconfirmed()),
+            Err(RoundError::NoQuorum(it)) if !it.behind.is_empty() => Err(disputed(&ledger, &it.behind)),
             Err(RoundError::NoQuorum(Awaited { voters, .. })) if round.could_reach_quorum() => {
                 Err(RequestError::Refused(format!(
                     "the voters {} don't answer either; bring them back, or name them as lost",
@@ -363,10 +377,39 @@ impl Node {
         if !self.invite_witnesses(ledger, &delta).await || self.ledger().stamp() != ledger.stamp() {
             return Err(RequestError::Unavailable);
         }
+        let delta = Rc::new(delta);
+        self.submit_forced_epoch(&survivors[0], &delta).await?;
         tracing::warn!(epoch = delta.number, "an operator gave up the voters; new ones are seated");
-        self.advance([Rc::new(delta)]);
+        self.advance([delta]);
         self.saver.settled().await;
         self.confirm_forced_voters().await;
         Ok(())
+    }
+
+    /// Two nodes may take the same command at once, and their eras would refuse each other. Both have heard from the
+    /// same survivors, so the one with the lowest id is the `arbiter`, and chooses.
+    async fn submit_forced_epoch(
+        self: &Rc<Self>,
+        arbiter: &Member,
+        delta: &Rc<Delta>,
+    ) -> Result<(), RequestError> {
+        if arbiter.id == self.identity.node {
+            return Ok(());
+        }
+        match self.ask_repeatedly(&self.address_of(arbiter), Ask::Force(delta.clone())).await {
+            Some(reply) if matches!(reply.body, Answer::Noted) => Ok(()),
+            Some(reply) if reply.from.stamp.number >= delta.number => Err(RequestError::Superseded),
+            _ => Err(RequestError::Unknown),
+        }
+    }
+
+    /// The arbiter's end of that. Choosing and adopting are one step, so no attempt can be left half done.
+    pub async fn choose_forced_epoch(self: &Rc<Self>, from: &Sender, delta: Rc<Delta>) -> Answer {
+        if self.is_news(from.epoch()) {
+            self.fetch_confirmed(&from.address).await;
+        }
+        self.advance([delta.clone()]);
+        let forced = EpochId { number: delta.number, era: delta.era.unwrap_or(from.era) };
+        if self.is_news(forced) { Answer::Misdirected } else { Answer::Noted }
     }
 }

@@ -23,10 +23,8 @@ pub enum Vote {
     Unproven,
     /// The same, on a folder that is evidently a copy.
     Copied,
-    /// The same, and it has met an era that may have replaced this epoch.
+    /// The same, and it has met an epoch that may have replaced this one.
     Contested,
-    /// It was rolled back to before this era, or else this era is a drill's.
-    Behind,
     /// An empty folder answers under its name, or an operator has given it up.
     Gone,
     Silent,
@@ -46,17 +44,11 @@ fn is_beyond_two_losses(votes: &[Vote]) -> bool {
     count(votes, Vote::Copied) + count(votes, Vote::Gone) >= QUORUM
 }
 
-/// Whether too many know nothing of this era to have all been rolled back. Then it is its holders that are the strays.
-pub fn is_outnumbered(votes: &[Vote]) -> bool {
-    count(votes, Vote::Behind) >= QUORUM
-}
-
 /// `is_confirmed` says that the epoch is known to be the newest that these voters had, or that it doesn't matter.
 pub fn is_quorum(votes: &[Vote], is_confirmed: bool) -> bool {
     let seated = count(votes, Vote::Seated);
-    let everybody_answered =
-        count(votes, Vote::Silent) == 0 && could_be_quorum(votes) && !is_outnumbered(votes);
-    let is_disputed = count(votes, Vote::Behind) + count(votes, Vote::Contested) > 0;
+    let everybody_answered = count(votes, Vote::Silent) == 0 && could_be_quorum(votes);
+    let is_disputed = count(votes, Vote::Contested) > 0;
     let is_in_doubt = !is_confirmed
         && (is_disputed
             || is_beyond_two_losses(votes)

@@ -10,11 +10,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, Env, FileError, Lane, NetError};
-use kelpie_types::{ClusterId, EraId, Life, NodeId, codec};
+use kelpie_types::{ClusterId, Life, Lineage, NodeId, codec};
 
 use crate::folder::{Record, Saver};
 use crate::ledger::Ledger;
 use crate::node::Node;
+use crate::quorum::QUORUM;
 use crate::spread::FETCH_LIMIT;
 use crate::start::{COMPLAIN_EVERY, RETRY};
 use crate::wire::{Answer, Ask, Envelope, Sender};
@@ -94,24 +95,28 @@ pub async fn renew_identity(
         }
         take_new_id(env, saver, record, give_up_logs).await?;
     } else if let Some(ledger) = epoch_that_gave_up(env, config, &record).await {
-        let record = Record { ledger, given_up_in: Some(record.ledger.id()), ..record };
+        let given_up_in = [record.given_up_in, record.ledger.epochs_left_out_of(&ledger)].concat();
+        let record = Record { ledger, given_up_in, ..record };
         contents.epochs().into_iter().try_for_each(|label| label.check(&record.history()))?;
         take_new_id(env, saver, record, give_up_logs).await?;
     }
     Ok(())
 }
 
-/// The epoch of survivors that accepted this node's loss without having heard of its era, if a join address has one.
+/// The epoch of survivors that gave this node up, and either never heard of its era or are too few to vouch for their
+/// own, if a join address has one.
 ///
 /// A running node never takes that on, since a drill that has given up the real hosts looks just the same.
 /// Here an operator has said which side is to yield.
 async fn epoch_that_gave_up(env: &Env, config: &Config, record: &Record) -> Option<Rc<Ledger>> {
     let mine = &record.ledger;
-    if mine.eras.current() == EraId::default() {
+    if !mine.is_established {
         return None;
     }
     let gave_up = |theirs: &Ledger| {
-        theirs.barred.contains(&record.node) && theirs.eras.were_forced_apart_from(&mine.eras)
+        let are_too_few = theirs.voters.len() < QUORUM && theirs.lineage(mine.id()) != Lineage::Unknown;
+        (theirs.is_removed(record.node) && are_too_few)
+            || (theirs.barred.contains(&record.node) && theirs.eras.were_forced_apart_from(&mine.eras))
     };
     ask_join_addresses(env, config, &Record::blank(&env.rt), mine.cluster, gave_up).await.ok()?
 }

@@ -17,7 +17,7 @@ use crate::Request;
 use crate::acceptor::{Acceptor, Ballot, Proposal, Step};
 use crate::ledger::{Delta, Ledger};
 use crate::node::{CALL_LIMIT, Node};
-use crate::quorum::{Vote, could_be_quorum, is_outnumbered, is_quorum};
+use crate::quorum::{QUORUM, Vote, could_be_quorum, is_quorum};
 use crate::wire::{Answer, Ask, Envelope};
 
 /// For calls that wait for a sync.
@@ -34,6 +34,8 @@ pub struct Awaited {
     pub can_be_removed: bool,
     /// Nobody is silent, but the voters that answer, in these incarnations, can't tell that the epoch is the newest.
     pub unconfirmed: Option<Vec<(NodeId, Incarnation)>>,
+    /// Those of the voters that answer, but dispute this epoch. They were rolled back, or else this node is a stray.
+    pub behind: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +47,8 @@ pub enum RoundError {
     Overtaken,
     /// Too few of the voters of the era that it would begin answer.
     NoWitnesses,
+    /// An earlier proposal may be of an undone history, and would remove a running node.
+    HeldBack,
 }
 
 /// Who spoke for a voter.
@@ -71,6 +75,7 @@ impl Speaker {
 enum Reply {
     From(Speaker, Acceptor),
     NewerEpoch,
+    Behind,
     Silent,
 }
 
@@ -78,6 +83,9 @@ struct Voter {
     member: Member,
     addresses: Vec<Address>,
     is_given_up: bool,
+    is_behind: bool,
+    /// What it had accepted, by its answer to the prepare.
+    accepted: Option<Rc<Delta>>,
     /// Who answered the probe.
     met: Vec<Speaker>,
     /// What that answer counted as.
@@ -104,7 +112,6 @@ impl Voter {
         // were lost. Otherwise a slow round could collect three losses, each repaired before the next.
         let was_met = self.met.iter().any(|met| met.is(speaker));
         self.vote = match speaker {
-            Speaker::Itself { unseated: Vote::Behind, .. } => Vote::Behind,
             Speaker::Itself { incarnation, .. } if incarnation == self.member.voter_incarnation => {
                 Vote::Seated
             }
@@ -130,6 +137,8 @@ impl Round {
                 member,
                 addresses,
                 is_given_up: given_up.contains(&id),
+                is_behind: false,
+                accepted: None,
                 met: Vec::new(),
                 probed: Vote::Silent,
                 vote: Vote::Silent,
@@ -162,6 +171,9 @@ impl Round {
         let ballot = Ballot { round, nonce: self.node.env.rt.random() };
         self.take_synced_step(&Step::Prepare(ballot)).await?;
         let delta = match self.highest_accepted.take() {
+            Some(earlier) if self.is_to_be_held_back(&earlier.delta).await => {
+                return Err(RoundError::HeldBack);
+            }
             Some(earlier) => earlier.delta,
             None => {
                 let delta = Delta { era: self.new_era(), ..draft(&self.incarnations()) };
@@ -182,6 +194,15 @@ impl Round {
         let proven = self.voters.iter().filter(|voter| voter.vote == Vote::Seated).count();
         let is_due = self.ledger.is_established && begins_era(self.voters.len(), proven);
         is_due.then(|| EraId::drawn_from(self.node.env.rt.random()))
+    }
+
+    async fn is_to_be_held_back(&self, earlier: &Rc<Delta>) -> bool {
+        let holders = self.voters.iter().filter(|voter| voter.accepted.as_ref() == Some(earlier));
+        let holders = Vec::from_iter(holders.map(|voter| voter.member.id));
+        let may_be_restored = self.voters.iter().all(|voter| voter.vote != Vote::Seated);
+        may_be_restored
+            && holders.len() < QUORUM
+            && self.node.holds_back(&self.ledger, earlier, &holders).await
     }
 
     fn incarnations(&self) -> Vec<(NodeId, Incarnation)> {
@@ -266,10 +287,14 @@ impl Round {
                     if step.ballot().is_some_and(|ballot| state.promised > ballot) {
                         return Err(RoundError::Outbid(state.promised));
                     }
+                    if let Some(proposal) = &state.accepted {
+                        self.voters[index].accepted = Some(proposal.delta.clone());
+                    }
                     self.note(state);
                     self.voters[index].count(speaker, step);
                 }
                 Reply::NewerEpoch => return Err(RoundError::Overtaken),
+                Reply::Behind => self.voters[index].is_behind = true,
                 Reply::Silent => {}
             }
             if is_quorum(&self.votes(), self.is_confirmed()) {
@@ -286,12 +311,12 @@ impl Round {
     }
 
     fn awaited(&self) -> Awaited {
-        let are_too_many_behind = is_outnumbered(&self.votes());
-        let is_missed = |vote| vote == Vote::Silent || (vote == Vote::Behind && are_too_many_behind);
+        let is_missed = |vote| vote == Vote::Silent;
         let silent = self.voters.iter().filter(|voter| is_missed(voter.vote));
         let if_removed = self.votes().into_iter().map(|it| if is_missed(it) { Vote::Gone } else { it });
         Awaited {
             unconfirmed: is_quorum(&self.votes(), true).then(|| self.incarnations()),
+            behind: silent.clone().filter(|voter| voter.is_behind).map(|voter| voter.member.id).collect(),
             voters: silent.map(|voter| voter.member.id).collect(),
             can_be_removed: self.voters.len() == 1 || could_be_quorum(&if_removed.collect::<Vec<_>>()),
         }
@@ -362,9 +387,8 @@ impl Node {
                     Reply::Silent
                 }
             }
-            Answer::Behind { incarnation } if from.node == voter.id && matches!(step, Step::Probe) => {
-                Reply::From(Speaker::Itself { incarnation, unseated: Vote::Behind }, Acceptor::default())
-            }
+            Answer::Behind if from.name == voter.name => Reply::Behind,
+            _ if self.disputes(from.epoch()) => Reply::Silent,
             _ if self.is_ours(&from) && ledger.lineage(from.epoch()) == Lineage::Ahead => Reply::NewerEpoch,
             // Its epoch may never be taken on, so the round can't wait for that.
             _ if self.is_ours(&from) && !ledger.lineage(from.epoch()).is_same_history() => Reply::Silent,

@@ -47,17 +47,33 @@ impl Node {
     }
 
     pub async fn fetch(self: &Rc<Self>, from: &Address) {
+        self.catch_up(from, false).await
+    }
+
+    /// The same, on an operator's word that the peer has the cluster's history.
+    pub async fn fetch_confirmed(self: &Rc<Self>, from: &Address) {
+        self.catch_up(from, true).await
+    }
+
+    async fn catch_up(self: &Rc<Self>, from: &Address, is_confirmed: bool) {
         let Ok(Envelope { from: peer, body }) = self.ask(from, Ask::Fetch, FETCH_LIMIT).await else { return };
-        let is_ahead = self.is_ours(&peer) && self.lineage(peer.epoch()) == Lineage::Ahead;
-        let is_member = self.ledger().member(self.identity.node).is_some();
-        if is_ahead && is_member && !self.is_proven() && self.is_undone(peer.epoch()).await {
-            return;
-        }
         let before = self.ledger();
+        // A member that can't prove its memory may be on a backup, and a later epoch one that was undone.
+        let may_be_restored =
+            before.is_established && before.member(self.identity.node).is_some() && !self.is_proven();
+        let is_believable = async |theirs: &Ledger| {
+            !may_be_restored || Box::pin(self.is_believable(theirs, &peer, is_confirmed)).await
+        };
         match body {
-            // A peer of another era sends its whole epoch.
             Answer::Deltas(deltas) => {
-                self.advance(deltas.into_iter().take_while(|delta| delta.era.is_none()))
+                // A peer of another era sends its whole epoch.
+                let (theirs, deltas) = self.following(deltas.into_iter().take_while(|it| it.era.is_none()));
+                if !deltas.is_empty() && is_believable(&theirs).await {
+                    match self.ledger().stamp() == before.stamp() {
+                        true => self.advance_to(theirs, deltas),
+                        false => self.advance(deltas),
+                    }
+                }
             }
             Answer::Whole(ledger) if before.number > 0 && !ledger.cluster.matches(before.cluster) => {}
             Answer::Whole(ledger) if before.is_established && !ledger.is_established => {
@@ -70,11 +86,15 @@ impl Node {
                 self.changed.notify();
             }
             Answer::Whole(ledger) if before.is_established && ledger.eras != before.eras => {
-                self.meet_era(ledger, &peer).await
+                Box::pin(self.meet_era(ledger, &peer, is_confirmed)).await
             }
             Answer::Whole(ledger) if ledger.number > before.number => {
-                self.history.borrow_mut().clear();
-                self.adopt(ledger);
+                let is_still_newer =
+                    || self.ledger().eras == before.eras && ledger.number > self.ledger().number;
+                if is_believable(&ledger).await && is_still_newer() {
+                    self.history.borrow_mut().clear();
+                    self.adopt(ledger);
+                }
             }
             _ => {}
         }
@@ -100,20 +120,31 @@ impl Node {
 
     /// Applies those of these agreed differences that follow on from the present epoch.
     pub fn advance(&self, deltas: impl IntoIterator<Item = Rc<Delta>>) {
-        let mut ledger = self.ledger();
+        let (ledger, deltas) = self.following(deltas);
+        if !deltas.is_empty() {
+            self.advance_to(ledger, deltas);
+        }
+    }
+
+    /// Those of the differences that follow on from the present epoch, and the epoch that they lead to.
+    fn following(&self, deltas: impl IntoIterator<Item = Rc<Delta>>) -> (Rc<Ledger>, Vec<Rc<Delta>>) {
+        let (mut ledger, mut applied) = (self.ledger(), Vec::new());
         for delta in deltas {
             if ledger.can_apply(&delta) {
                 ledger = Rc::new(ledger.apply(&delta));
-                let mut history = self.history.borrow_mut();
-                if history.len() == HISTORY_KEPT {
-                    history.pop_front();
-                }
-                history.push_back(delta);
+                applied.push(delta);
             }
         }
-        if ledger.number > self.ledger().number {
-            self.adopt(ledger);
-        }
+        (ledger, applied)
+    }
+
+    fn advance_to(&self, ledger: Rc<Ledger>, deltas: Vec<Rc<Delta>>) {
+        let mut history = self.history.borrow_mut();
+        history.extend(deltas);
+        let excess = history.len().saturating_sub(HISTORY_KEPT);
+        history.drain(..excess);
+        drop(history);
+        self.adopt(ledger);
     }
 
     /// Nobody waits for the epoch to be stored: it is agreed already, and a slow drive mustn't hide it.

@@ -186,7 +186,7 @@ impl Node {
             acceptor: RefCell::new(acceptor),
             abandoned_for: RefCell::new(abandoned_for),
             invitations: RefCell::new(invitations),
-            given_up_in: Cell::new(given_up_in),
+            given_up_in: RefCell::new(given_up_in),
             stored: RefCell::new(stored),
             files: RefCell::default(),
             label: RefCell::new(Box::new(|_| {})),

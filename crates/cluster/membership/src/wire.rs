@@ -5,12 +5,13 @@ use std::rc::Rc;
 use bytes::Bytes;
 use kelpie_env::{Address, Lane};
 use kelpie_epoch::Member;
-use kelpie_types::{ClusterId, EpochId, EraId, Incarnation, Life, Lineage, NodeId};
+use kelpie_types::{ClusterId, EpochId, EraId, Incarnation, Life, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Request;
 use crate::acceptor::{Ballot, Proposal, Step};
 use crate::ledger::{Delta, Ledger, Stamp};
+use crate::vouching::Testimony;
 
 /// Heads every request and every reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,7 +22,7 @@ pub struct Sender {
     pub is_established: bool,
     pub stamp: Stamp,
     pub era: EraId,
-    /// Where it has met an era that descends from its own, and that too few vouch for.
+    /// Where it has met an epoch that descends from its own, and that too few vouch for.
     pub contender: Option<Address>,
     pub node: NodeId,
     pub life: Life,
@@ -80,9 +81,13 @@ pub enum Ask {
     /// To a voter that is late with a step.
     IsSaving,
     /// To a voter: how does this epoch stand to yours?
-    Opinion(EpochId),
+    Opinion(EpochId, Stamp),
     /// To a voter of an era: store that it is this cluster's.
     Witness(EraId),
+    /// An operator says that the sender's epoch is the cluster's.
+    Confirm,
+    /// To the one survivor that chooses among forced epochs: take this one on, unless another came first.
+    Force(Rc<Delta>),
 }
 
 impl Ask {
@@ -143,16 +148,9 @@ pub enum Answer {
         /// Only in answer to a prepare.
         accepted: Option<Proposal>,
     },
-    /// It has met the epoch that it is asked about, and can't take that era on without an operator's word.
-    Behind {
-        incarnation: Incarnation,
-    },
-    Opinion {
-        lineage: Lineage,
-        is_witness: bool,
-        /// Whether its own epoch lists its present incarnation.
-        is_proven: bool,
-    },
+    /// It has met the epoch that it is asked about, and can't take it on without an operator's word.
+    Behind,
+    Opinion(Testimony),
     /// The only answer that a node of another cluster gets.
     OtherCluster {
         /// Whether a member has the caller's name.

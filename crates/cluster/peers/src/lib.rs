@@ -49,8 +49,12 @@ const BROADCASTS_MAX: usize = 4;
 pub trait Membership {
     /// The peer at `from` has an epoch that isn't in this node's history, or not yet.
     fn heard_of(&self, epoch: EpochId, from: &Address);
-    /// Whether this node's epoch may have been replaced by an era that it can't take on. It answers no calls then.
+    /// Whether this node's epoch may have been replaced by one that it can't take on. It answers no calls then.
     fn is_contested(&self) -> bool {
+        false
+    }
+    /// Whether this node has met that later epoch, and can't take it on. Those that have it count as silent.
+    fn disputes(&self, _epoch: EpochId) -> bool {
         false
     }
     /// Where the node was last met, if that isn't its address in the epoch.

@@ -127,6 +127,9 @@ impl Peers {
                 if is_adopted { this.handle(request) } else { envelope::reject(Rejection::WrongNode) }.await
             });
         }
+        if self.0.membership.disputes(header.epoch) {
+            return envelope::reject(Rejection::WrongNode);
+        }
         if self.0.membership.is_contested() {
             return envelope::reject(Rejection::Busy);
         }

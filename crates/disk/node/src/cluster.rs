@@ -54,6 +54,15 @@ pub(crate) fn ids_to_give_up(view: &View, names: &[String]) -> Result<Vec<NodeId
     names.iter().filter(|&name| !view.given_up.contains(name)).map(|name| id_of(view, name)).collect()
 }
 
+fn error_of(error: RequestError) -> Error {
+    match error {
+        RequestError::Unavailable => Error::Unavailable,
+        RequestError::Unknown => Error::Unknown,
+        RequestError::Superseded => Refusal::Superseded.into(),
+        RequestError::Refused(why) => Refusal::Unsafe { why }.into(),
+    }
+}
+
 impl Node {
     pub(crate) async fn change_cluster(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error> {
         let view = self.peers.view();
@@ -84,9 +93,16 @@ impl Node {
                 Some(Awaited { unconfirmed: Some(incarnations), .. }) => {
                     Request::ConfirmVoters { incarnations }
                 }
-                Some(_) => return Err(Error::Unavailable),
+                Some(awaited) => return Err(error_of(self.membership.obstacle(&awaited).await)),
                 None => return Ok(()),
             },
+            ClusterCommand::ConfirmHistory => {
+                self.membership.confirm_history().await.map_err(error_of)?;
+                match self.membership.awaited_voters().await.and_then(|awaited| awaited.unconfirmed) {
+                    Some(incarnations) => Request::ConfirmVoters { incarnations },
+                    None => return Ok(()),
+                }
+            }
             ClusterCommand::AcceptLoss { lost } => {
                 return self.accept_loss(&view, &lost, &[], epoch_seen).await;
             }
@@ -100,12 +116,7 @@ impl Node {
     }
 
     pub(crate) async fn request(&self, request: Request, epoch_seen: u64) -> Result<(), Error> {
-        self.membership.request_as_of(request, epoch_seen).await.map_err(|error| match error {
-            RequestError::Unavailable => Error::Unavailable,
-            RequestError::Unknown => Error::Unknown,
-            RequestError::Superseded => Refusal::Superseded.into(),
-            RequestError::Refused(why) => Refusal::Unsafe { why }.into(),
-        })
+        self.membership.request_as_of(request, epoch_seen).await.map_err(error_of)
     }
 
     /// Refuses a drain that would fill the other hosts, and so stop guests' writes. It goes only by what is known:

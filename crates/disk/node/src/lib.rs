@@ -338,6 +338,10 @@ impl kelpie_peers::Membership for Members {
         self.0.is_contested()
     }
 
+    fn disputes(&self, epoch: EpochId) -> bool {
+        self.0.disputes(epoch)
+    }
+
     fn moved_to(&self, node: NodeId) -> Option<Address> {
         self.0.moved_to(node)
     }

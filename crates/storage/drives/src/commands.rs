@@ -118,6 +118,7 @@ impl Drives {
         other.map_or(Ok(()), |other| Err(Unusable::OtherCluster(other)))?;
         let epoch = self.rt.timeout(ADD_TIMEOUT, kelpie_store::peek_epoch(&*claimed.folder)).await;
         let epoch = epoch.map_err(|_| CommandError::Silent)?.map_err(Unusable::File)?;
+        self.admit_if_of_a_lost_host(epoch);
         self.check_epoch(epoch)?;
         Ok(claimed)
     }

@@ -4,18 +4,22 @@
 //! node may only be behind. One of a later epoch of the node's own era serves, unless that era turns out to end before it.
 
 use kelpie_env::{Folder, Runtime};
-use kelpie_types::{EpochId, History, Lineage};
+use kelpie_types::{History, Lineage, Provenance};
 
 use crate::Drives;
-use crate::drive::Drive;
+use crate::drive::{Drive, Volume};
 use crate::opening::Unusable;
 
 impl Drives {
     /// Must come before the node acts in an era, so that no store changes in that without saying so.
     pub fn set_history(&self, history: History) {
-        let epoch = history.epoch();
-        self.history.replace(history);
+        let (epoch, eras) = (history.provenance(), history.eras.clone());
+        let before = self.history.replace(history);
         for volume in self.adopted().iter() {
+            // What could be read before an `accept-loss` can be read after it.
+            let was_served =
+                |&it: &Provenance| before.lineage(it) == Lineage::Ahead && eras.were_forced_after(it.epoch);
+            self.admitted.borrow_mut().extend(volume.store.epoch().filter(was_served));
             match self.check_epoch(volume.store.epoch()) {
                 Ok(()) => volume.store.set_epoch(epoch),
                 Err(refusal) => volume.scope.halt(&refusal.to_string()),
@@ -25,12 +29,27 @@ impl Drives {
     }
 
     /// The epoch that the data directory's store names, if that is open.
-    pub fn epoch_of_data_store(&self) -> Option<EpochId> {
+    pub fn epoch_of_data_store(&self) -> Option<Provenance> {
         self.listed().iter().find(|drive| drive.entry().path.is_none())?.volume()?.store.epoch()
     }
 
-    pub(crate) fn check_epoch(&self, label: Option<EpochId>) -> Result<(), Unusable> {
-        match label.map(|label| (label, self.history.borrow().lineage(label))) {
+    /// An operator who adds the drive of a host that was given up says that it is no drill's.
+    pub(crate) fn admit_if_of_a_lost_host(&self, label: Option<Provenance>) {
+        self.admitted
+            .borrow_mut()
+            .extend(label.filter(|&it| self.history.borrow().may_be_of_unheard_era(it)));
+    }
+
+    /// An idle store would otherwise keep its old label, and be refused at the next start.
+    pub(crate) async fn relabel_once_admitted(&self, volume: &Volume) {
+        let admitted = || volume.store.epoch().filter(|label| self.admitted.borrow().contains(label));
+        self.changed.until(admitted).await;
+        volume.store.record_epoch().await;
+    }
+
+    pub(crate) fn check_epoch(&self, label: Option<Provenance>) -> Result<(), Unusable> {
+        let label = label.filter(|label| !self.admitted.borrow().contains(label));
+        match label.map(|label| (label.epoch, self.history.borrow().lineage(label))) {
             None | Some((_, Lineage::Ancestor | Lineage::Ahead)) => Ok(()),
             Some((label, Lineage::Undone)) => Err(Unusable::Undone(label)),
             Some((label, Lineage::Unknown)) => Err(Unusable::OtherEra(label)),

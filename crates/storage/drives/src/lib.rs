@@ -33,7 +33,7 @@ use drive::{Drive, Volume};
 use kelpie_env::{FileError, Folder, Mounts, Rt, Signal};
 use kelpie_node_api::{DriveState, NodeDrives};
 pub use kelpie_store::{peek_cluster as peek_store_cluster, peek_epoch as peek_store_epoch};
-use kelpie_types::{ClusterId, History, Partition};
+use kelpie_types::{ClusterId, History, Partition, Provenance};
 pub use label::{cluster_of, has_store, label_data_directory};
 pub use opening::Unusable;
 pub use seen_damage::Finding;
@@ -88,6 +88,8 @@ pub struct Drives {
     /// No drive but the data directory is served until this is known, since it may be another cluster's.
     cluster: Cell<Option<ClusterId>>,
     history: RefCell<History>,
+    /// Labels that the history refuses, and an operator has let in. Their stores are labelled afresh at once.
+    admitted: RefCell<Vec<Provenance>>,
     listed: RefCell<Vec<Rc<Drive>>>,
     /// The volumes of the listed drives that are serving. It is replaced whole, so it can be held across a wait.
     serving: RefCell<Rc<[Rc<Volume>]>>,
@@ -121,6 +123,7 @@ impl Drives {
             mounts,
             cluster: Cell::default(),
             history: history.into(),
+            admitted: RefCell::default(),
             listed: RefCell::new(entries.into_iter().map(Drive::new).collect()),
             serving: RefCell::default(),
             changed: Signal::default(),
@@ -204,7 +207,7 @@ impl Drives {
         if let Some(volume) = drive.volume().filter(|_| was_serving != (state == DriveState::Ok)) {
             volume.set_serving(!was_serving);
             if self.cluster.get().is_some_and(ClusterId::is_established) {
-                volume.store.set_epoch(self.history.borrow().epoch());
+                volume.store.set_epoch(self.history.borrow().provenance());
             }
             if !was_serving {
                 let mut changes = self.changes.borrow_mut();

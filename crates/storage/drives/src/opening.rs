@@ -101,6 +101,7 @@ impl Drives {
         drive.task.replace(Some(self.rt.task(async move {
             futures::join!(
                 this.label_store(&volume),
+                this.relabel_once_admitted(&volume),
                 this.keep_known_whole(&volume),
                 this.watch(&watched, &volume)
             );
@@ -203,6 +204,7 @@ impl Drives {
         futures::join!(
             keep_records,
             self.label_store(&volume),
+            self.relabel_once_admitted(&volume),
             self.keep_known_whole(&volume),
             self.watch(drive, &volume)
         );

@@ -1,4 +1,4 @@
-//! The store's format version, where its log starts, whose objects it has, and the epoch in which it last changed.
+//! The store's format version, where its log starts, whose objects it has, and the epoch and node of its last change.
 //!
 //! Nothing can be found without it, so it is kept in every sector of two files. Old and new values may
 //! be mixed after a crash. Either is good, since the log is only trimmed when both files are written.
@@ -9,7 +9,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use kelpie_env::sabotage::StoreSync;
 use kelpie_env::{ALIGNMENT, File, FileError, Folder, Witness};
-use kelpie_types::{ClusterId, EpochId, EraId, crc32c};
+use kelpie_types::{ClusterId, EpochId, EraId, NodeId, Provenance, crc32c};
 
 use crate::OpenError;
 use crate::pages::PAGES_MAX;
@@ -28,7 +28,7 @@ pub struct Head {
     /// As it was last written. It is held during a write, so that a label can't bring an older start back.
     start: tokio::sync::Mutex<u64>,
     pub cluster: Cell<Option<ClusterId>>,
-    pub epoch: Cell<Option<EpochId>>,
+    pub epoch: Cell<Option<Provenance>>,
 }
 
 /// Of two, the greater is the newer.
@@ -37,7 +37,7 @@ struct Sector {
     format: u32,
     start: u64,
     cluster: Option<ClusterId>,
-    epoch: Option<EpochId>,
+    epoch: Option<Provenance>,
 }
 
 /// Whether a store has been opened in the folder.
@@ -52,7 +52,7 @@ pub async fn peek_cluster(folder: &dyn Folder) -> Result<Option<ClusterId>, File
 }
 
 /// The same for [`Store::epoch`](crate::Store::epoch).
-pub async fn peek_epoch(folder: &dyn Folder) -> Result<Option<EpochId>, FileError> {
+pub async fn peek_epoch(folder: &dyn Folder) -> Result<Option<Provenance>, FileError> {
     Ok(peek(folder).await?.and_then(|newest| newest.epoch))
 }
 
@@ -104,7 +104,7 @@ impl Head {
         Ok(())
     }
 
-    pub async fn record_epoch(&self, epoch: EpochId) -> Result<(), FileError> {
+    pub async fn record_epoch(&self, epoch: Provenance) -> Result<(), FileError> {
         let start = self.start.lock().await;
         self.write_both(*start, self.cluster.get(), Some(epoch)).await?;
         self.epoch.set(Some(epoch));
@@ -122,7 +122,7 @@ impl Head {
         &self,
         start: u64,
         cluster: Option<ClusterId>,
-        epoch: Option<EpochId>,
+        epoch: Option<Provenance>,
     ) -> Result<(), FileError> {
         let mut sector = [&MAGIC[..], &FORMAT.to_le_bytes(), &start.to_le_bytes()].concat();
         sector.extend(crc32c(&sector).to_le_bytes());
@@ -131,8 +131,8 @@ impl Head {
             sector.extend(crc32c(&id.to_le_bytes()).to_le_bytes());
         }
         sector.resize(EPOCH_AT, 0);
-        if let Some(EpochId { number, era }) = epoch {
-            sector.extend([number, era.0].into_iter().flat_map(u64::to_le_bytes));
+        if let Some(Provenance { epoch, node }) = epoch {
+            sector.extend([epoch.number, epoch.era.0, node.0].into_iter().flat_map(u64::to_le_bytes));
             sector.extend(crc32c(&sector[EPOCH_AT..]).to_le_bytes());
         }
         sector.resize(SECTOR, 0);
@@ -166,11 +166,11 @@ fn decode(sector: &[u8]) -> Option<Sector> {
     })
 }
 
-fn decode_epoch(sector: &[u8]) -> Option<EpochId> {
-    let (fields, rest) = sector.get(EPOCH_AT..)?.split_first_chunk::<16>()?;
-    let (number, era) =
-        (u64::from_le_bytes(*fields.first_chunk()?), u64::from_le_bytes(*fields.last_chunk()?));
-    rest.starts_with(&crc32c(fields).to_le_bytes()).then_some(EpochId { number, era: EraId(era) })
+fn decode_epoch(sector: &[u8]) -> Option<Provenance> {
+    let (fields, rest) = sector.get(EPOCH_AT..)?.split_first_chunk::<24>()?;
+    let [number, era, node] = std::array::from_fn(|index| u64::from_le_bytes(fields.as_chunks().0[index]));
+    let label = Provenance { epoch: EpochId { number, era: EraId(era) }, node: NodeId(node) };
+    rest.starts_with(&crc32c(fields).to_le_bytes()).then_some(label)
 }
 
 #[cfg(test)]

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use kelpie_env::{FileError, Folder, Rt, Task};
 use kelpie_types::{
-    BLOCKS_PER_OBJECT, Block, Change, ClusterId, Content, Coverage, EpochId, ObjectId, Partition, Pin,
-    Position,
+    BLOCKS_PER_OBJECT, Block, Change, ClusterId, Content, Coverage, ObjectId, Partition, Pin, Position,
+    Provenance,
 };
 
 use crate::breath::Breath;
@@ -79,13 +79,18 @@ impl Store {
     }
 
     /// The epoch in which it last changed, if it has been told of any.
-    pub fn epoch(&self) -> Option<EpochId> {
+    pub fn epoch(&self) -> Option<Provenance> {
         self.shared.log.epoch()
     }
 
     /// Has the store's own files name this epoch before they next change. An idle store writes nothing for it.
-    pub fn set_epoch(&self, epoch: EpochId) {
+    pub fn set_epoch(&self, epoch: Provenance) {
         self.shared.log.set_epoch(epoch);
+    }
+
+    /// Has them name it now.
+    pub async fn record_epoch(&self) {
+        self.shared.log.record_epoch().await
     }
 
     /// Merges each change atomically, and returns when all are durable.

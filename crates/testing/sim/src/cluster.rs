@@ -145,6 +145,11 @@ impl Server {
         problems.iter().any(|problem| problem.contains("run `kelpie cluster confirm-voter`"))
     }
 
+    /// Whether the status says that some voters dispute this node's history. Only an operator knows who is right.
+    pub async fn is_history_disputed(&self) -> bool {
+        self.status().await.is_some_and(|status| is_history_disputed(&status))
+    }
+
     /// Takes a ticket and carries the command out, once.
     ///
     /// # Panics
@@ -463,4 +468,8 @@ impl Cluster {
             self.sleep(4 * HEALTH_INTERVAL).await;
         }
     }
+}
+
+pub(crate) fn is_history_disputed(status: &Status) -> bool {
+    status.problems.iter().any(|problem| problem.contains("here with `kelpie cluster confirm-history`"))
 }

@@ -122,14 +122,23 @@ impl Storm {
                 break;
             }
             let has_joined = |&index: &usize| cluster.outcome(index) == Some(Ok(()));
-            if let Some(via) = cluster.running().into_iter().find(has_joined).filter(|_| tick % 40 == 0) {
+            let joined = Vec::from_iter(cluster.running().into_iter().filter(has_joined));
+            // The status of a node that is contested says to ask at the other.
+            let via = joined.into_iter().min_by_key(|&index| disputes_another(cluster, index));
+            if let Some(via) = via.filter(|_| tick % 40 == 0) {
                 let is_contested =
                     |index: usize| has_joined(&index) && cluster.membership(index).is_contested();
-                let is_split =
-                    self.weather == Weather::BeyondBudget && cluster.running().into_iter().any(is_contested);
+                let is_beyond_budget = self.weather == Weather::BeyondBudget;
+                let is_split = is_beyond_budget && cluster.running().into_iter().any(is_contested);
                 let (membership, process) = (cluster.membership(via), cluster.machine(via).process());
                 drop(process.expect("it runs").spawn(async move {
-                    let incarnations = membership.awaited_voters().await?.unconfirmed?;
+                    let awaited = membership.awaited_voters().await?;
+                    // Within two losses, five voters must do without this word.
+                    let may_be_needed = is_beyond_budget || membership.views().borrow().voters.len() < 5;
+                    if may_be_needed && !awaited.behind.is_empty() {
+                        return membership.confirm_history().await.ok();
+                    }
+                    let incarnations = awaited.unconfirmed?;
                     let is_needed = needs_confirming(&membership.views().borrow(), &incarnations);
                     assert!(is_needed || is_split, "a needless wait");
                     membership.request(Request::ConfirmVoters { incarnations }).await.ok()
@@ -156,6 +165,10 @@ impl Storm {
             }
         }
     }
+}
+
+fn disputes_another(cluster: &Cluster, index: usize) -> bool {
+    cluster.membership(index).problems().iter().any(|problem| problem.contains("confirm-history` there"))
 }
 
 /// Three that are rolled back to before an era are no different from a cluster that meets the folders of its drill.
@@ -200,6 +213,9 @@ fn weather_out(seed: u64, weather: Weather) {
         }
         storm.cluster.settle(Duration::ZERO);
         storm.cluster.until(secs(5), |cluster| cluster.is_settled() && cluster.problems().is_empty());
+        if weather == Weather::BeyondBudget {
+            storm.cluster.forget_undone_epochs();
+        }
         assert_eq!(storm.cluster.newest().members.len(), count, "seed {seed}");
         assert_eq!(check_seats(&storm.cluster), Ok(()), "seed {seed}");
     }

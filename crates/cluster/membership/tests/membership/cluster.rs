@@ -193,6 +193,13 @@ impl Cluster {
         history.epochs.values().max_by_key(|seen| seen.view.number).expect("there is an epoch").view.clone()
     }
 
+    /// For a settled cluster, every node of which may have been rolled back to before the highest epoch.
+    pub fn forget_undone_epochs(&self) {
+        let mut history = self.history.borrow_mut();
+        history.epochs.clear();
+        history.note(self.view(self.running()[0]), self.world.elapsed());
+    }
+
     pub fn state(&self, index: usize) -> Option<State> {
         let name = &self.hosts[index].config.name;
         self.newest().members.iter().find(|member| member.name == *name).map(|member| member.state)
@@ -251,6 +258,11 @@ impl Cluster {
         let incarnations = self.awaited_voters(via)?.unconfirmed?;
         assert!(needs_confirming(&self.view(via), &incarnations), "seed {}: a needless wait", self.seed);
         Some(self.request(via, Request::ConfirmVoters { incarnations }))
+    }
+
+    pub fn confirm_history(&self, via: usize) -> Result<(), RequestError> {
+        let (membership, process) = (self.membership(via), self.machine(via).process().expect("it runs"));
+        self.world.run(process.spawn(async move { membership.confirm_history().await })).expect("it lives")
     }
 
     /// Checks that the voters decide nothing for a while, that one word is enough, and that all then settles.

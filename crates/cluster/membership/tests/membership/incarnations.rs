@@ -136,7 +136,10 @@ fn after_a_power_cut_one_order_removes_the_voters_that_never_return() {
         let via = *cluster.running().last().expect("some are back");
         let mut awaited = cluster.awaited_voters(via).expect("agreement waits");
         [&mut nodes, &mut awaited.voters].into_iter().for_each(|ids| ids.sort());
-        assert_eq!(awaited, Awaited { voters: nodes.clone(), can_be_removed: true, unconfirmed: None });
+        assert_eq!(
+            awaited,
+            Awaited { voters: nodes.clone(), can_be_removed: true, unconfirmed: None, behind: Vec::new() }
+        );
         if let [one, other] = nodes[..] {
             let refusal = cluster.request(via, Request::Remove { nodes: vec![one] });
             let name = cluster.newest().name_of(other);
@@ -188,7 +191,11 @@ fn a_voter_from_before_the_era_asks_across_a_broken_link_by_way_of_one_that_has_
         let mut cluster = with_a_voter_from_before_the_era(seed);
         cluster.world.cut(cluster.machine(0), cluster.machine(2));
         cluster.start(2);
-        cluster.until(secs(20), |cluster| cluster.stored_era(2) == cluster.stored_era(1));
+        // A voter at another address may be a drill's copy.
+        cluster
+            .until(secs(20), |cluster| cluster.outcome(2).is_some() && cluster.membership(2).is_contested());
+        assert_eq!(cluster.confirm_history(1), Ok(()));
+        cluster.until(secs(1), |cluster| cluster.stored_era(2) == cluster.stored_era(1));
         cluster.settle_once_confirmed(1, secs(20));
     }
 }
@@ -201,6 +208,8 @@ fn a_voter_from_before_the_era_is_not_taken_for_silent_while_it_waits_for_one_th
         cluster.machine(0).set_isolated(true);
         cluster.start(2);
         cluster.run_for(secs(20));
+        assert_eq!(cluster.awaited_voters(1).map(|awaited| awaited.behind), Some(vec![cluster.id(2)]));
+        assert_eq!(cluster.confirm_history(1), Ok(()));
         assert_eq!(cluster.awaited_voters(1).map(|awaited| awaited.voters), Some(silent.clone()));
         assert_eq!(cluster.request(1, Request::Remove { nodes: silent }), Ok(()));
         cluster.until(secs(20), |cluster| cluster.view(2).number == cluster.view(1).number);
@@ -227,6 +236,13 @@ fn members_that_missed_an_era_of_three_voters_take_it_on_though_some_of_those_ar
         cluster.start(3);
         cluster.start(4);
         cluster.run_for(secs(10));
+        // The era may be a drill's, some of whose folders have been emptied, and these two the last of the real cluster.
+        assert!(
+            [3, 4].iter().all(|&index| cluster.stored_era(index) != cluster.stored_era(0)),
+            "seed {seed}"
+        );
+        assert_eq!(cluster.confirm_history(0), Ok(()));
+        cluster.run_for(secs(5));
         assert_eq!([3, 4].map(|index| cluster.stored_era(index)), [cluster.stored_era(0); 2], "seed {seed}");
         cluster.settle_once_confirmed(3, secs(20));
     }

@@ -13,4 +13,5 @@ mod scale;
 mod schedules;
 mod seats;
 mod sole_voter;
+mod strays;
 mod voters;

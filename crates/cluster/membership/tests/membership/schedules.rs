@@ -82,6 +82,11 @@ fn a_voter_that_went_back_to_before_the_era_is_found_at_a_new_address() {
         cluster.start(2);
         cluster.machine(3).set_address("elsewhere:1");
         cluster.start(3);
+        let number = cluster.newest().number;
+        cluster.run_for(secs(25));
+        assert_eq!(cluster.newest().number, number, "seed {seed}: the voters went on unconfirmed");
+        assert_eq!(cluster.awaited_voters(0).map(|it| it.behind.len()), Some(2), "seed {seed}");
+        assert_eq!(cluster.confirm_history(0), Ok(()), "seed {seed}");
         cluster.settle_once_confirmed(0, secs(20));
     }
 }

@@ -110,7 +110,12 @@ fn two_of_four_voters_wait_for_a_silent_one_when_the_other_is_emptied() {
         assert_eq!(cluster.newest().number, number);
         assert_eq!(
             cluster.awaited_voters(0),
-            Some(Awaited { voters: silent.clone(), can_be_removed: true, unconfirmed: None })
+            Some(Awaited {
+                voters: silent.clone(),
+                can_be_removed: true,
+                unconfirmed: None,
+                behind: Vec::new()
+            })
         );
         if seed % 2 == 0 {
             cluster.start(3);

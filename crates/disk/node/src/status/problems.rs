@@ -45,6 +45,15 @@ impl RollCall<'_> {
     }
 
     fn unconfirmed(&self) -> Option<String> {
+        let behind = self.awaited.as_ref()?.behind.iter().filter_map(|&voter| self.view.member(voter));
+        if let Some(names) = name_some(behind) {
+            return Some(format!(
+                "agreement on epochs waits: {names} never had this node's epoch, and too few hosts vouch for it. Start any \
+                 that are off. If this node runs on the folder of a drill, or on one from after a backup that was \
+                 restored, stop it and empty it. If instead {names} went back to an old folder by mishap, and \
+                 {LIST_IS_CURRENT}, say so here with `kelpie cluster confirm-history`, which gives up what only they have"
+            ));
+        }
         let voters = self.awaited.as_ref()?.unconfirmed.as_ref()?;
         let names = name_some(voters.iter().filter_map(|&(voter, _)| self.view.member(voter)))?;
         Some(format!(

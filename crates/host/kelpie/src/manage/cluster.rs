@@ -27,6 +27,8 @@ pub enum Command {
     DismissLoss,
     /// With fewer than five voters, when `status` asks for it: say that the nodes it lists are the present members
     ConfirmVoter,
+    /// When `status` asks for it: say that the node which takes this has the real history, and not a drill's or an undone one
+    ConfirmHistory,
 }
 
 impl Command {
@@ -40,6 +42,10 @@ impl Command {
             Self::ConfirmVoter => {
                 client.administer(ClusterCommand::ConfirmVoter).await?;
                 output.done("The voters can agree on epochs.")
+            }
+            Self::ConfirmHistory => {
+                client.administer(ClusterCommand::ConfirmHistory).await?;
+                output.done("The nodes that answered have this node's history.")
             }
             Self::DismissLoss => {
                 client.administer(ClusterCommand::DismissLoss).await?;

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::{join, join_all};
 use kelpie_env::sabotage::StoreSync;
 use kelpie_env::{FileError, Folder, Rt, Witness};
-use kelpie_types::{ClusterId, EpochId};
+use kelpie_types::{ClusterId, Provenance};
 use page::PAYLOAD;
 use page::Page;
 pub use replay::Replay;
@@ -45,7 +45,7 @@ pub struct Log {
     pub witness: Witness,
     head: Head,
     /// What the head must say before the next commit.
-    epoch: Cell<Option<EpochId>>,
+    epoch: Cell<Option<Provenance>>,
     mirrors: [Pages; 2],
     start: Cell<u64>,
     end: Cell<u64>,
@@ -105,16 +105,16 @@ impl Log {
         self.or_halt(self.head.label(cluster).await).await
     }
 
-    pub fn epoch(&self) -> Option<EpochId> {
+    pub fn epoch(&self) -> Option<Provenance> {
         self.head.epoch.get()
     }
 
-    pub fn set_epoch(&self, epoch: EpochId) {
+    pub fn set_epoch(&self, epoch: Provenance) {
         self.epoch.set(Some(epoch.relabel(self.epoch.get())));
     }
 
     /// Only a head that is damaged needs new room. The commit may be one that frees some, and the next tries again.
-    async fn record_epoch(&self) {
+    pub async fn record_epoch(&self) {
         if let Some(epoch) = self.epoch.get().filter(|&epoch| Some(epoch) != self.epoch()) {
             let _ = self.or_halt(self.head.record_epoch(epoch).await).await;
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_store::{Space, Store};
-use kelpie_types::{EpochId, EraId, crc32c};
+use kelpie_types::{EpochId, EraId, NodeId, Provenance, crc32c};
 
 use crate::rig::*;
 
@@ -15,7 +15,7 @@ fn formats(rig: &Rig) -> [u8; 2] {
 
 #[test]
 fn no_change_outlasts_a_power_cut_without_its_epoch() {
-    let epoch = EpochId { number: 9, era: EraId(7) };
+    let epoch = Provenance { epoch: EpochId { number: 9, era: EraId(7) }, node: NodeId(3) };
     let survivals = (0..200).filter(|&seed| {
         let mut rig = Rig::new(seed);
         rig.rest();

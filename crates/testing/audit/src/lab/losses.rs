@@ -151,6 +151,13 @@ impl Nemesis<'_> {
         // A node that has yet to join knows nothing of the voters.
         let advice = |node: Endpoint| {
             let status = kelpie.query(&node, "status")?;
+            // The lab has no drill and no restore, so it is the others that were rolled back.
+            let is_disputed =
+                status["problems"].to_string().contains("here with `kelpie cluster confirm-history`");
+            if is_disputed && self.lists_the_members(&status) {
+                kelpie.run(&node, "cluster confirm-history", COMMAND_TIMEOUT);
+                self.recorder.tally("confirm-history");
+            }
             let is_advised = status["problems"].to_string().contains("run `kelpie cluster confirm-voter`");
             is_advised.then_some((status, node))
         };

@@ -4,12 +4,12 @@
 //! proposal, and any host may be the only one to hear of it before the power fails. A host stores an epoch some time
 //! after it has heard of it, and labels its drive at any time.
 //!
-//! Epoch 0 is that of a backup. The strays are made beforehand: a later epoch that a restore has undone, and the era of
-//! a drill. Two hosts at most turn up with those.
+//! Epoch 0 is that of a backup. The strays are made beforehand: two later epochs that a restore has undone, of which
+//! the second removes a host, and the era of a drill. Two hosts at most turn up with those.
 
 use std::hash::{Hash, Hasher};
 
-use kelpie_epoch::{Evidence, begins_era};
+use kelpie_epoch::{Evidence, Verdict, begins_era};
 use kelpie_types::{COPIES, EpochId, Era, EraId, Eras, Lineage};
 use stateright::{Model, Property};
 
@@ -35,6 +35,14 @@ pub enum Rule {
     VotersAreWitnesses,
     /// A host that was rebooted takes a later epoch of its own era from anybody, without asking its voters.
     AskVotersFirst,
+    /// It takes the epoch if they are silent.
+    WaitForVoters,
+    /// It takes the epoch if they have accepted an era, and not heard of the decision.
+    AnAcceptedEraMayHaveBegun,
+    /// It takes one that removes a host as readily as any other.
+    RemovalsNeedVouchers,
+    /// All of an era's other voters are enough, however few, and whatever folders they run on.
+    FewMustProveTheirMemory,
     /// A drive is labelled with the newest epoch that its host has heard of.
     LabelOnlyWhatIsStored,
 }
@@ -44,8 +52,10 @@ enum Strays {
     None,
     /// The cluster was never restored, but its backup was tried out.
     Drill,
-    /// Every host starts on the backup. Later folders, and a drill's, turn up once the voters have stored an epoch.
+    /// Every host starts on the backup. Later folders, and a drill's, turn up once the voters have decided an epoch.
     Restore,
+    /// The same, but folders from after a removal turn up at any time, as before the era has begun.
+    Removal,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,8 +70,11 @@ const POWER_CUTS: Scenario = Scenario { name: "power_cuts", voters: 5, decisions
 const THREE_VOTERS: Scenario = Scenario { name: "power_cuts_of_three_voters", voters: 3, ..POWER_CUTS };
 const A_DRILL: Scenario = Scenario { name: "drill", strays: Strays::Drill, ..POWER_CUTS };
 const A_RESTORE: Scenario = Scenario { name: "restore", strays: Strays::Restore, ..POWER_CUTS };
+const A_SMALL_DRILL: Scenario =
+    Scenario { name: "drill_of_three_voters", voters: 3, decisions: 2, ..A_DRILL };
+const A_REMOVAL: Scenario = Scenario { name: "undone_removal", strays: Strays::Removal, ..POWER_CUTS };
 
-pub const QUICK: &[Scenario] = &[POWER_CUTS, THREE_VOTERS, A_DRILL, A_RESTORE];
+pub const QUICK: &[Scenario] = &[POWER_CUTS, THREE_VOTERS, A_DRILL, A_SMALL_DRILL, A_RESTORE, A_REMOVAL];
 pub const DEEP: &[Scenario] = &[Scenario { name: "five_decisions", decisions: 5, ..POWER_CUTS }];
 pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::UnprovenVotersBeginAnEra, A_RESTORE),
@@ -70,6 +83,10 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::ThreeMustVouch, A_DRILL),
     (Rule::VotersAreWitnesses, POWER_CUTS),
     (Rule::AskVotersFirst, A_RESTORE),
+    (Rule::WaitForVoters, A_RESTORE),
+    (Rule::AnAcceptedEraMayHaveBegun, A_RESTORE),
+    (Rule::RemovalsNeedVouchers, A_REMOVAL),
+    (Rule::FewMustProveTheirMemory, A_SMALL_DRILL),
     (Rule::LabelOnlyWhatIsStored, POWER_CUTS),
 ];
 
@@ -86,13 +103,16 @@ struct Histories {
 type Index = u8;
 const BACKUP: Index = 0;
 const LATER: Index = 1;
-const DRILLED: Index = 2;
+const REMOVAL: Index = 2;
+const DRILLED: Index = 3;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Epoch {
     number: u64,
     eras: Eras,
     parent: Index,
+    /// In every history, the epoch that has the number 3 removes a host, which is none of those modelled.
+    removals: u8,
 }
 
 impl Epoch {
@@ -102,8 +122,8 @@ impl Epoch {
 
     fn next(&self, index: Index, era: Option<EraId>) -> Self {
         let mut eras = self.eras.clone();
-        era.inspect(|&id| eras.begin(Era { id, follows: self.number, is_forced: false }));
-        Self { number: self.number + 1, eras, parent: index }
+        era.inspect(|&id| eras.begin(Era { id, follows: self.number, survivors: None }));
+        Self { number: self.number + 1, eras, parent: index, removals: u8::from(self.number >= 2) }
     }
 }
 
@@ -167,12 +187,20 @@ impl State {
         self.hosts.iter().filter(|host| !host.is_stray)
     }
 
+    /// Each rightful host, with each stray's epoch.
+    fn encounters(&self) -> impl Iterator<Item = (usize, Index)> {
+        let epochs = || self.hosts.iter().filter(|host| host.is_stray).map(|stray| stray.heard);
+        (0..HOSTS).filter(|&me| !self.hosts[me].is_stray).flat_map(move |me| epochs().map(move |it| (me, it)))
+    }
+
     fn descends(&self, index: Index, from: Index) -> bool {
         index == from || (index != BACKUP && self.descends(self.epoch(index).parent, from))
     }
 
-    fn has_recovered(&self) -> bool {
-        self.rightful().all(|host| !host.is_voter || host.stored != BACKUP)
+    /// Whether it has accepted the proposal of an era, and not yet heard of the decision.
+    fn awaits_era(&self, host: &Host) -> bool {
+        let proposal = host.accepted.map(|it| self.epoch(it));
+        proposal.is_some_and(|it| it.parent == host.heard && it.eras != self.epoch(host.heard).eras)
     }
 }
 
@@ -221,34 +249,52 @@ impl Histories {
             && host.accepted.is_some_and(|it| state.epoch(it).eras.current() == era)
     }
 
-    /// Whether the host would take the epoch on, if every other host answered it.
-    fn would_adopt(&self, state: &State, me: usize, theirs: Index) -> bool {
+    /// What the host would make of the epoch, if all others answered it, or else only the strays.
+    fn verdict(&self, state: &State, me: usize, theirs: Index, hears_all: bool) -> Verdict {
         let host = &state.hosts[me];
-        let others = || (0..HOSTS).filter(|&other| other != me).map(|other| &state.hosts[other]);
-        match self.lineage(state, host.heard, theirs) {
-            Lineage::Ahead => {
-                let objects =
-                    |it: &&Host| it.is_voter && self.lineage(state, it.heard, theirs) == Lineage::Undone;
-                host.is_proven
-                    || !self.keeps(Rule::AskVotersFirst)
-                    || others().filter(objects).count() < COPIES
-            }
-            Lineage::Unknown if self.lineage(state, theirs, host.heard) == Lineage::Ancestor => {
-                let vouches = |it: &&Host| {
-                    self.is_witness(state, it, theirs)
-                        || self.lineage(state, it.heard, theirs).is_same_history()
-                };
-                let evidence = Evidence {
-                    is_witness: self.is_witness(state, host, theirs),
-                    other_voters: others().filter(|it| it.is_voter).count(),
-                    vouchers: others().filter(vouches).count(),
-                    vouching_voters: others().filter(vouches).filter(|it| it.is_voter).count(),
-                    ..Evidence::default()
-                };
-                evidence.suffices() || !self.keeps(Rule::ThreeMustVouch)
-            }
-            _ => false,
+        let is_new_era = match self.lineage(state, host.heard, theirs) {
+            Lineage::Ahead if host.is_proven && !state.awaits_era(host) => return Verdict::Adopt,
+            Lineage::Ahead => false,
+            Lineage::Unknown if self.lineage(state, theirs, host.heard) == Lineage::Ancestor => true,
+            _ => return Verdict::Decline,
+        };
+        if is_new_era && !self.keeps(Rule::ThreeMustVouch) {
+            return Verdict::Adopt;
         }
+        let others = || (0..HOSTS).filter(|&other| other != me).map(|other| &state.hosts[other]);
+        let heard = || others().filter(|it| hears_all || it.is_stray);
+        let vouches = |it: &&Host| match self.lineage(state, it.heard, theirs) {
+            Lineage::Ancestor => true,
+            lineage if is_new_era => lineage == Lineage::Ahead || self.is_witness(state, it, theirs),
+            _ => it.accepted == Some(theirs),
+        };
+        let votes = |it: &&Host| it.is_voter;
+        let objects = |it: &&Host| self.lineage(state, it.heard, theirs) == Lineage::Undone;
+        let is_steady = |it: &&Host| it.is_proven || !self.keeps(Rule::FewMustProveTheirMemory);
+        let awaits_era = |it: &&Host| state.awaits_era(it) && self.keeps(Rule::AnAcceptedEraMayHaveBegun);
+        let gives_up = state.epoch(theirs).removals > state.epoch(host.heard).removals
+            && self.keeps(Rule::RemovalsNeedVouchers);
+        let other_voters = others().filter(votes).count();
+        let if_kept = |rule, count| if self.keeps(rule) { count } else { 0 };
+        Evidence {
+            is_harmless: !is_new_era && !gives_up,
+            undoing_voters: if_kept(Rule::AskVotersFirst, heard().filter(votes).filter(objects).count()),
+            unsure_voters: if_kept(Rule::WaitForVoters, other_voters - heard().filter(votes).count())
+                + heard().filter(awaits_era).count(),
+            may_have_begun_era: awaits_era(&host),
+            is_witness: vouches(&host),
+            vouchers: heard().filter(vouches).count(),
+            deniers: 1 + heard().filter(|it| !vouches(it)).count(),
+            silent: others().count() - heard().count(),
+            other_voters,
+            steady_voters: heard().filter(votes).filter(vouches).filter(is_steady).count(),
+            ..Evidence::default()
+        }
+        .verdict()
+    }
+
+    fn would_adopt(&self, state: &State, me: usize, theirs: Index, hears_all: bool) -> bool {
+        self.verdict(state, me, theirs, hears_all) == Verdict::Adopt
     }
 
     fn apply(&self, state: &mut State, action: Action) -> Option<()> {
@@ -256,7 +302,8 @@ impl Histories {
             Action::Decide { proposer } => self.decide(state, proposer)?,
             Action::Hear { host, from } => {
                 let theirs = state.hosts[from].heard;
-                (!state.hosts[host].is_stray && self.would_adopt(state, host, theirs)).then_some(())?;
+                let adopts = [true, false].into_iter().any(|it| self.would_adopt(state, host, theirs, it));
+                (!state.hosts[host].is_stray && adopts).then_some(())?;
                 state.hosts[host].heard = theirs;
             }
             Action::Store { host } => state.hosts[host].stored = state.hosts[host].heard,
@@ -281,21 +328,26 @@ impl Histories {
         state.rightful().all(|host| state.descends(state.newest, host.heard))
     }
 
-    /// A late host that still has the backup's epoch can't tell a later folder from news. Names carry their history for that.
+    /// A host that still has the backup's epoch can't tell a harmless later one from news. Names carry their history for that.
     fn refuses_strays(&self, state: &State) -> bool {
-        let mut strays = state.hosts.iter().filter(|host| host.is_stray);
-        strays.all(|stray| {
-            let refuses = |host: &Host| !self.lineage(state, host.heard, stray.heard).is_same_history();
-            state.rightful().all(|host| refuses(host) || (host.heard, stray.heard) == (BACKUP, LATER))
+        state.encounters().all(|(me, theirs)| {
+            let own = state.hosts[me].heard;
+            !self.lineage(state, own, theirs).is_same_history()
+                || (own == BACKUP && (theirs == LATER || !self.would_adopt(state, me, theirs, true)))
         })
+    }
+
+    fn strays_stop_nobody(&self, state: &State) -> bool {
+        state.encounters().all(|(me, theirs)| self.verdict(state, me, theirs, true) != Verdict::Contested)
     }
 
     /// A host that is behind can catch up with every epoch that has been heard of, unless strays have cost it that.
     fn locks_nobody_out(&self, state: &State) -> bool {
         let is_refused = |host: &Host| self.lineage(state, state.newest, host.heard) != Lineage::Ancestor;
         let refuses_drive = |host: &Host| self.lineage(state, host.stored, host.label) != Lineage::Ancestor;
-        let is_stuck =
-            |me: usize| state.hosts[me].heard != state.newest && !self.would_adopt(state, me, state.newest);
+        let is_stuck = |me: usize| {
+            state.hosts[me].heard != state.newest && !self.would_adopt(state, me, state.newest, true)
+        };
         let is_news = state.hosts.iter().any(|host| host.heard == state.newest);
         let is_one_stuck = self.scenario.strays == Strays::None && is_news && (0..HOSTS).any(is_stuck);
         !is_one_stuck && state.rightful().all(|host| !is_refused(host) && !refuses_drive(host))
@@ -307,13 +359,15 @@ impl Model for Histories {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let backup = Epoch { number: 1, eras: Eras::default(), parent: BACKUP };
-        let epochs = vec![backup.clone(), backup.next(BACKUP, None), backup.next(BACKUP, Some(DRILL))];
+        let backup = Epoch { number: 1, eras: Eras::default(), parent: BACKUP, removals: 0 };
+        let later = backup.next(BACKUP, None);
+        let epochs =
+            vec![backup.clone(), later.clone(), later.next(LATER, None), backup.next(BACKUP, Some(DRILL))];
         let host = |index: usize| {
             let is_voter = index < self.scenario.voters;
             Host {
                 is_voter,
-                is_proven: is_voter && self.scenario.strays != Strays::Restore,
+                is_proven: is_voter && matches!(self.scenario.strays, Strays::None | Strays::Drill),
                 ..Host::default()
             }
         };
@@ -323,7 +377,8 @@ impl Model for Histories {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let strays: &[Index] = match self.scenario.strays {
             Strays::Drill => &[DRILLED],
-            Strays::Restore if state.has_recovered() => &[LATER, DRILLED],
+            Strays::Restore if state.newest != BACKUP => &[LATER, DRILLED],
+            Strays::Removal => &[REMOVAL],
             Strays::Restore | Strays::None => &[],
         };
         actions.push(Action::PowerCut);
@@ -345,6 +400,7 @@ impl Model for Histories {
         vec![
             Property::always("every rightful host has the real history", Self::has_one_history),
             Property::always("strays are refused", Self::refuses_strays),
+            Property::always("strays stop nobody who hears the rest", Self::strays_stop_nobody),
             Property::always("no rightful host or drive is locked out", Self::locks_nobody_out),
             Property::sometimes("a late host takes on a second era", |_, state: &State| {
                 let era_of = |index| state.epoch(index).eras.current();

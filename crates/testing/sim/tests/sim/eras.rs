@@ -320,6 +320,17 @@ fn no_power_cut_locks_a_late_host_or_its_drives_out() {
     }
 }
 
+/// The word that follows every power cut in a small cluster must not choose between histories. Only the `newer` side is
+/// told of the one that does.
+async fn expect_no_word_but_on_the_history(cluster: &Cluster, newer: &[usize]) {
+    for server in cluster.nodes().filter_map(|node| cluster.try_server(node)) {
+        assert!(!server.is_confirmation_advised().await);
+        assert_eq!(server.is_history_disputed().await, newer.contains(&server.index), "n{}", server.index);
+        let outcome = format!("{:?}", server.administer(ClusterCommand::ConfirmVoter).await);
+        assert!(outcome.contains("Refused") && outcome.contains("confirm-history"), "{outcome}");
+    }
+}
+
 #[test]
 fn two_of_three_hosts_may_go_back_to_before_a_power_cut() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
@@ -331,8 +342,8 @@ fn two_of_three_hosts_may_go_back_to_before_a_power_cut() {
         (1..3).for_each(|node| put_back(&cluster, node, Drive::restore, &monday));
         (1..3).for_each(|node| cluster.start(node));
         cluster.sleep(secs(20)).await;
-        assert!(!cluster.server(1).is_confirmation_advised().await);
-        assert_eq!(cluster.server(0).administer(ClusterCommand::ConfirmVoter).await, Some(Ok(())));
+        expect_no_word_but_on_the_history(&cluster, &[0]).await;
+        assert_eq!(cluster.server(0).administer(ClusterCommand::ConfirmHistory).await, Some(Ok(())));
         cluster.until_healthy(RECOVERY).await;
         expect_day(&cluster, TUESDAY).await;
     });

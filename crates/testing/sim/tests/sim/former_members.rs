@@ -42,7 +42,12 @@ fn a_removed_host_beside_two_that_were_rolled_back_serves_nothing_stale() {
             assert!(!server.is_confirmation_advised().await);
             assert!(server.administer(ClusterCommand::ConfirmVoter).await.is_some_and(|it| it.is_err()));
         }
-        cluster.confirm_voters().await;
+        assert!(cluster.server(3).is_history_disputed().await);
+        let confirm = async || cluster.server(3).administer(ClusterCommand::ConfirmHistory).await;
+        assert!(confirm().await.is_some_and(|it| it.is_err()), "the removed host is running");
+        cluster.machine(2).kill();
+        assert_eq!(confirm().await, Some(Ok(())));
+        cluster.start(2);
         cluster.sleep(secs(20)).await;
         assert!(cluster.member(2).exit_reason().is_some_and(|reason| reason.contains("removed")));
         cluster.until_healthy(RECOVERY).await;

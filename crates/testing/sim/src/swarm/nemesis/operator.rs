@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use kelpie_node_api::ClusterCommand;
 
 use super::{Fault, Nemesis};
-use crate::Cluster;
+use crate::{Cluster, Server};
 
 const QUORUM: usize = 3;
 const FULL_SET: usize = 5;
@@ -107,11 +107,30 @@ impl Nemesis {
         self.remove_if_due().await;
     }
 
+    /// Any node, unless its status says to ask at another, which has a later epoch.
+    async fn node_to_ask(&self) -> Server {
+        let first = self.cluster.any_server().await;
+        let running = self.cluster.nodes().filter_map(|index| self.cluster.try_server(index));
+        for server in [first.clone()].into_iter().chain(running.filter(|it| !it.process.is_paused())) {
+            let problems = server.status().await.map(|status| status.problems).unwrap_or_default();
+            if !problems.iter().any(|problem| problem.contains("confirm-history` there")) {
+                return server;
+            }
+        }
+        first
+    }
+
     /// Runs the `confirm-voter` that the status advises, if this is a case that needs it and every node that has
     /// joined is listed. The nemesis never starts a folder again that has been removed or replaced.
     async fn confirm_if_due(&self) {
-        let (server, sound) = (self.cluster.any_server().await, self.sound());
+        let (server, sound) = (self.node_to_ask().await, self.sound());
         let Some(status) = server.status().await else { return };
+        // These runs have no drill and no restore, so it is the others that were rolled back.
+        if crate::cluster::is_history_disputed(&status) {
+            self.orders.stop_formers();
+            let outcome = server.administer(ClusterCommand::ConfirmHistory).await;
+            return tracing::info!("confirming the history ended with {outcome:?}");
+        }
         let doubted = status.voters.iter().filter(|&voter| !sound.contains(voter)).count();
         let is_due =
             (QUORUM..FULL_SET).contains(&status.voters.len()) && status.voters.len() - doubted < QUORUM;
@@ -137,7 +156,7 @@ impl Nemesis {
         if !cluster.nodes().any(may_be_awaited) || !self.lacks_a_quorum().await {
             return;
         }
-        let server = cluster.any_server().await;
+        let server = self.node_to_ask().await;
         let Some(status) = server.status().await else { return };
         let advice = status
             .problems

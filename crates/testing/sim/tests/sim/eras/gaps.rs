@@ -22,21 +22,36 @@ pub(super) async fn by_seat(cluster: &Cluster) -> (Vec<usize>, Vec<usize>) {
     cluster.nodes().partition(|&node| voters.contains(&cluster.member(node).name))
 }
 
+async fn drive_problems(cluster: &Cluster, node: usize) -> Vec<Option<String>> {
+    let nodes = cluster.server(node).status().await.unwrap().nodes;
+    let entry = nodes.into_iter().find(|it| it.name == cluster.member(node).name).unwrap();
+    entry.drives.into_iter().map(|drive| drive.cause).collect()
+}
+
+async fn remove_in_turn(cluster: &Cluster, hosts: &[usize]) {
+    for &node in hosts {
+        cluster.machine(node).power_cut();
+        cluster.sleep(secs(10)).await;
+        administer(cluster, ClusterCommand::Remove { nodes: names(cluster, &[node]), yes: false }).await;
+        cluster.until_healthy(RECOVERY).await;
+    }
+}
+
 /// Unless the disk can't be opened or read there.
 pub(super) async fn first_block(cluster: &Cluster, gateway: usize) -> Option<Vec<u8>> {
     Some(cluster.try_server(gateway)?.open("disk").await.ok()?.read(0, BLOCK).await.ok()?.to_vec())
 }
 
-/// Goes back to snapshots of the volumes, leaves one voter off, and saves a write. No epoch can be decided meanwhile.
-/// Gives that voter, unless the disk needs every voter.
+/// Goes back to snapshots of the volumes, leaves one of the `hosts` off, and saves a write. If that is a voter, no epoch
+/// can be decided meanwhile. Gives that host, unless the disk needs them all.
 pub(super) async fn save_without_an_era(
     cluster: &Cluster,
     backup: &Backup,
-    voters: &[usize],
+    hosts: &[usize],
     keepers: &[usize],
     day: u64,
 ) -> Option<usize> {
-    for &absent in voters.iter().filter(|voter| !keepers.contains(voter)) {
+    for &absent in hosts.iter().filter(|host| !keepers.contains(host)) {
         cluster.nodes().for_each(|node| put_back(cluster, node, Drive::restore, backup));
         cluster.nodes().filter(|&node| node != absent).for_each(|node| cluster.start(node));
         cluster.sleep(secs(10)).await;
@@ -49,21 +64,13 @@ pub(super) async fn save_without_an_era(
     None
 }
 
-// Known issue: bug 910.
 #[test]
-#[should_panic(expected = "a write that was saved since the restore is gone")]
 fn a_voters_later_folder_costs_nothing_though_it_turns_up_before_the_era_has_begun() {
     for seed in SEEDS {
         Cluster::simulate(seed, Layout::of(12), async |cluster| {
             let monday = begin(&cluster).await;
             let ((voters, _), (keepers, _)) = (by_seat(&cluster).await, locate(&cluster, "disk").await);
-            for &node in &keepers[1..4] {
-                cluster.machine(node).power_cut();
-                cluster.sleep(secs(10)).await;
-                let nodes = names(&cluster, &[node]);
-                administer(&cluster, ClusterCommand::Remove { nodes, yes: false }).await;
-                cluster.until_healthy(RECOVERY).await;
-            }
+            remove_in_turn(&cluster, &keepers[1..4]).await;
             let tuesday = back_up(&cluster);
             let Some(absent) = save_without_an_era(&cluster, &monday, &voters, &keepers, WEDNESDAY).await
             else {
@@ -77,6 +84,73 @@ fn a_voters_later_folder_costs_nothing_though_it_turns_up_before_the_era_has_beg
             assert!(is_kept, "a write that was saved since the restore is gone: {exits:?}");
         });
     }
+}
+
+/// What `status` advises for strays.
+async fn empty_and_recover(cluster: &Cluster, strays: &[usize]) {
+    strays.iter().for_each(|&node| cluster.destroy(node));
+    strays.iter().for_each(|&node| cluster.start(node));
+    cluster.sleep(secs(20)).await;
+    administer(cluster, ClusterCommand::ConfirmVoter).await;
+    assert_eq!(cluster.until_healthy(RECOVERY).await.nodes.len(), cluster.size());
+}
+
+/// A write has been saved since the restore, while the voter `absent` was off. In `tuesday`, three keepers are removed.
+struct UndoneRemoval {
+    tuesday: Backup,
+    absent: usize,
+    keepers: Vec<usize>,
+}
+
+fn after_an_undone_removal(check: impl AsyncFn(&Cluster, UndoneRemoval) + Copy + 'static) {
+    let has_the_case = |seed| {
+        Cluster::simulate(seed, Layout::of(12), async |cluster| {
+            let monday = begin(&cluster).await;
+            let ((voters, _), (keepers, _)) = (by_seat(&cluster).await, locate(&cluster, "disk").await);
+            remove_in_turn(&cluster, &keepers[1..4]).await;
+            let tuesday = back_up(&cluster);
+            let absent = save_without_an_era(&cluster, &monday, &voters, &keepers, WEDNESDAY).await?;
+            check(&cluster, UndoneRemoval { tuesday, absent, keepers }).await;
+            Some(())
+        })
+    };
+    assert_eq!(SEEDS.filter_map(has_the_case).take(2).count(), 2, "too few seeds have the case");
+}
+
+#[test]
+fn no_word_at_a_later_folder_removes_hosts_that_are_running() {
+    after_an_undone_removal(async |cluster, UndoneRemoval { tuesday, absent, keepers }| {
+        let strays = [absent, keepers[4]];
+        strays.into_iter().for_each(|node| put_back(cluster, node, Drive::restore, &tuesday));
+        strays.into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(30)).await;
+        assert!(cluster.server(absent).is_history_disputed().await);
+        let loss = ClusterCommand::AcceptLoss { lost: Vec::new() };
+        for word in [ClusterCommand::ConfirmVoter, ClusterCommand::ConfirmHistory, loss] {
+            for node in [absent, keepers[0]] {
+                let outcome = format!("{:?}", cluster.server(node).administer(word.clone()).await);
+                assert!(outcome.contains("Refused"), "{word:?} at n{node}: {outcome}");
+            }
+        }
+        empty_and_recover(cluster, &strays).await;
+        expect_day(cluster, WEDNESDAY).await;
+    });
+}
+
+/// Nothing in memory or in sight then shows that those three have served.
+#[test]
+fn a_later_folder_removes_no_hosts_that_are_late_after_another_power_cut() {
+    after_an_undone_removal(async |cluster, UndoneRemoval { tuesday, absent, keepers }| {
+        cut_power(cluster);
+        put_back(cluster, absent, Drive::restore, &tuesday);
+        cluster.nodes().filter(|node| !keepers[1..4].contains(node)).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(60)).await;
+        keepers[1..4].iter().for_each(|&node| cluster.start(node));
+        cluster.sleep(secs(30)).await;
+        assert!(first_block(cluster, keepers[0]).await == Some(block(WEDNESDAY)), "a saved write is gone");
+        empty_and_recover(cluster, &[absent]).await;
+        expect_day(cluster, WEDNESDAY).await;
+    });
 }
 
 fn seven_with_drives() -> Layout {
@@ -133,9 +207,7 @@ fn hosts_that_were_given_up_rejoin_though_the_survivors_missed_their_era() {
     assert!(SEEDS.into_iter().any(has_the_case), "no seed has the case");
 }
 
-// Known issue: bug 911.
 #[test]
-#[should_panic(expected = "a lost host's drive is refused")]
 fn a_lost_hosts_drive_is_served_though_the_survivors_missed_its_era() {
     Cluster::simulate(1, seven_with_drives(), async |cluster| {
         let (lost, survivor) = give_up_an_era_unheard(&cluster).await;
@@ -145,6 +217,13 @@ fn a_lost_hosts_drive_is_served_though_the_survivors_missed_its_era() {
             let added = cluster.change_drive(survivor, &path, DriveAction::Add).await;
             assert_eq!(added, Some(Ok(())), "a lost host's drive is refused");
         }
+        // The operator's word lasts, even for a drive that nothing has been written to.
+        cluster.sleep(QUIET).await;
+        cluster.machine(survivor).power_cut();
+        cluster.start(survivor);
+        cluster.sleep(secs(20)).await;
+        let causes = drive_problems(&cluster, survivor).await;
+        assert!(causes.len() > 5 && causes.iter().all(Option::is_none), "{causes:?}");
     });
 }
 
@@ -164,9 +243,7 @@ fn the_folder_of_a_drill_cannot_rejoin_once_its_host_is_given_up() {
     });
 }
 
-// Known issue: bug 912.
 #[test]
-#[should_panic(expected = "the survivors stay apart")]
 fn one_loss_that_is_accepted_at_two_nodes_at_once_leaves_one_cluster() {
     for seed in SEEDS {
         Cluster::simulate(seed, Layout::of(8), async |cluster| {
@@ -206,17 +283,20 @@ async fn meet_a_small_drill(cluster: &Cluster, hosts: usize) {
     cluster.sleep(secs(30)).await;
 }
 
-// Known issue: bug 913.
 #[test]
-#[should_panic(expected = "the drill's write is served")]
 fn three_hosts_do_not_serve_two_folders_of_a_drill() {
     Cluster::simulate(1, Layout::of(3), async |cluster| {
         meet_a_small_drill(&cluster, 3).await;
         if cluster.server(2).is_confirmation_advised().await {
             let _ = cluster.server(2).administer(ClusterCommand::ConfirmVoter).await;
         }
+        expect_no_word_but_on_the_history(&cluster, &[0, 1]).await;
         cluster.sleep(secs(20)).await;
-        assert!(first_block(&cluster, 2).await != Some(block(TUESDAY)), "the drill's write is served");
+        for node in cluster.nodes() {
+            assert!(first_block(&cluster, node).await != Some(block(TUESDAY)), "the drill's write is served");
+        }
+        empty_and_recover(&cluster, &[0, 1]).await;
+        expect_day(&cluster, MONDAY).await;
     });
 }
 
@@ -229,30 +309,26 @@ fn expect_no_real_host_to_stop(drilled: usize) {
     });
 }
 
-// Known issue: bug 913.
 #[test]
-#[should_panic(expected = "a drill has stopped a real host")]
 fn the_folder_of_a_drill_on_one_host_stops_no_rebooted_cluster() {
     expect_no_real_host_to_stop(1);
 }
 
-// Known issue: bug 913.
 #[test]
-#[should_panic(expected = "a drill has stopped a real host")]
 fn two_folders_of_a_drill_on_three_hosts_stop_no_rebooted_cluster_of_five() {
     expect_no_real_host_to_stop(3);
 }
 
-/// The stray is neither a voter nor a keeper of the disk, so nothing would wait for it if it were off.
-// Known issue: bug 914.
+/// The stray is no voter, and the disk is first shown not to wait for it if it is off.
 #[test]
-#[should_panic(expected = "one stray has stopped the cluster")]
 fn a_drills_folder_that_is_up_first_after_a_power_cut_stops_nobody() {
     for seed in SEEDS {
         Cluster::simulate(seed, Layout::of(12), async |cluster| {
             let monday = begin(&cluster).await;
             let ((voters, others), (keepers, _)) = (by_seat(&cluster).await, locate(&cluster, "disk").await);
-            let stray = others.into_iter().find(|node| !keepers.contains(node)).unwrap();
+            let stray = save_without_an_era(&cluster, &monday, &others, &keepers, MONDAY)
+                .await
+                .expect("it needs all");
             restore_all(&cluster, Drive::restore, &monday).await;
             let drill = back_up(&cluster);
             cluster.nodes().for_each(|node| put_back(&cluster, node, Drive::restore, &monday));
@@ -268,9 +344,7 @@ fn a_drills_folder_that_is_up_first_after_a_power_cut_stops_nobody() {
     }
 }
 
-// Known issue: bug 915.
 #[test]
-#[should_panic(expected = "a stray has locked a rightful host out")]
 fn a_late_host_that_hears_only_a_stray_at_first_is_let_in() {
     Cluster::simulate(1, Layout::of(8), async |cluster| {
         let monday = begin(&cluster).await;
@@ -293,9 +367,7 @@ fn a_late_host_that_hears_only_a_stray_at_first_is_let_in() {
 }
 
 /// Three hosts are never restored, so their loss is accepted, which forces an era.
-// Known issue: bug 918.
 #[test]
-#[should_panic(expected = "a drive of an undone epoch is served")]
 fn later_drives_are_refused_after_a_restore_that_needed_an_accept_loss() {
     Cluster::simulate(1, with_drives(), async |cluster| {
         let monday = begin(&cluster).await;
@@ -315,5 +387,27 @@ fn later_drives_are_refused_after_a_restore_that_needed_an_accept_loss() {
         let nodes = cluster.server(0).status().await.unwrap().nodes;
         let drives = &nodes.iter().find(|it| it.name == cluster.member(1).name).unwrap().drives;
         assert!(drives.iter().any(|it| it.cause.is_some()), "a drive of an undone epoch is served");
+    });
+}
+
+/// A host's drive was backed up an epoch after its data directory, and so is served from the start.
+#[test]
+fn a_drive_that_is_served_before_an_accept_loss_is_served_after_it() {
+    Cluster::simulate(1, with_drives(), async |cluster| {
+        let mut backup = begin(&cluster).await;
+        administer(&cluster, ClusterCommand::ScrubRate { rate: Some(1 << 20) }).await;
+        save(&cluster, MONDAY).await;
+        backup[1][1] = back_up(&cluster)[1][1].clone();
+        cluster.nodes().for_each(|node| put_back(&cluster, node, Drive::restore, &backup));
+        [0, 1, cluster.add(5)].into_iter().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10)).await;
+        let loss = ClusterCommand::AcceptLoss { lost: names(&cluster, &[2, 3, 4]) };
+        let _ = cluster.server(0).administer(loss).await;
+        for _ in 0..2 {
+            cluster.sleep(secs(30)).await;
+            assert_eq!(cluster.server(1).status().await.unwrap().nodes.len(), 3);
+            assert_eq!(drive_problems(&cluster, 1).await.into_iter().flatten().next(), None);
+            cluster.start(1);
+        }
     });
 }

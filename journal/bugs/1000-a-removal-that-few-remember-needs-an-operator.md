@@ -1,0 +1,21 @@
+# Bug 1000: a removal that fewer than three hosts remember needs an operator
+
+Status: open.
+
+Known issue: if rollbacks leave fewer than three hosts that know of a node's removal, and the rest were rebooted, agreement and the disks of those hosts wait for `kelpie cluster confirm-history`, even with five voters. `status` says so, and nothing is lost.
+
+## How it showed
+
+It is the price of [bug 910](910-later-folder-before-the-era.md)'s fix. S13 promises that two losses need no operator. With five voters it takes two rollbacks, and every other member having missed the removal or being silent.
+
+## Cause
+
+The host that remembers has the same records as a later folder that turns up after a restore. [The fault model](../../docs/fault-model.md#an-epoch-that-fewer-than-three-hosts-have) has the proof, and right data comes first.
+
+## What was tried
+
+Nothing else was built. The removal could be taken on whenever the removed node is silent, but after a second power cut that node may only be late.
+
+## Tests
+
+`a_removal_that_one_voter_remembers_needs_no_operator` is expected to fail. `a_removal_that_one_voter_remembers_is_taken_on_only_at_an_operators_word` takes the way out.
