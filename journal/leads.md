@@ -10,7 +10,9 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 - Health may stay degraded until a clone, or its deleted parent, is freed. One trial of `kelpie-audit run --scenario moving --seed 1` at 580ceb4c, on an overloaded machine, wasn't healthy for 120 s, and gave no wrong answer. Seven more passed, six of them on a later build.
   This is only read from its logs and counts: the losses were cleared 10 s into the wait, a disk with a clone was deleted just then, and the first node said `ok` again a second after the clone was deleted. The seat counts showed no leftover keeper, so it doesn't look like bug 900.
-  The audit keeps only the last status, whose one waiting seat may be no clue: with no fault, 10 of 127 polls of that workload had some. Have it keep every problem of the wait.
+  Its last status had only one waiting seat, which may be no clue: with no fault, 10 of 127 polls of that workload had some. But it does rule out a patch or a doubt that lasted throughout.
+  Eighteen more trials at 3beaac37, at a load of up to 500, passed, and the slowest recovery took 39 s. So did 196 simulated schedules that delete a clone's parent while two emptied nodes are repaired.
+  The audit now logs every problem of a wait in `audit.log`, and a failure lists them by how long they lasted.
 - While a newcomer reaches the voters only by a relay, the advice to confirm them comes and goes for a few seconds at a time (bug 440).
 - A plain `detach` of the source, just after a migration whose guest stays paused, may come before the hand-over and strand the guest.
 - A node that halts doesn't let go of its folders beside a hung drive, as one that stops does (bug 52).

@@ -8,7 +8,7 @@ Before fa0616ac, several fault tests gained excuses, and two pinned seeds stoppe
 |---|---|---|
 | The audit and the swarm | Refusals for fear of an old QEMU, and a need for force | Gone, with the refusals. Neither name is left in either. |
 | Guests' migrations | No NBD source was ended with SIGKILL. | Every source is, and `detach` then takes no force. |
-| The audit | Any flush on a replaced connection | Only until a read there has been refused at once with no fault about. Sixteen real trials, with 2.9 million requests, passed. |
+| The audit | Any flush on a replaced connection | Only until a read there has been refused at once with no fault about. 28 real trials, with 5.6 million requests, passed. |
 | Two racks | Any warning that wasn't about racks, at the moment of `ok` | Only a node that is short of CPU or slow, which a busy machine makes true. Those must still go. |
 | The swarm's `clone_disk` | A lack of room until health was `ok` | Only for a clone that began before the drives had room and the faults were over. [Bug 523](bugs/523-clone-waits-for-room.md) is open, so that much stays. |
 | The swarm's operator | Any set of four keepers, in a seed that loses messages | Only if a disk was also made within 3 s of a fault, since health was last `ok`. It still needn't be that disk's set. |
