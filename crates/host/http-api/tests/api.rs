@@ -149,6 +149,7 @@ async fn a_forged_or_missing_reply_leaves_the_outcome_unknown() {
     for edit in [ALTER, |_| false] {
         assert!(matches!(intercept(KEEP, edit).await, (Err(ClientError::Lost { .. }), 1)));
     }
+    assert!(matches!(intercept(|_| false, KEEP).await, (Err(ClientError::Lost { .. }), 0)));
 }
 
 #[tokio::test]

@@ -67,6 +67,28 @@ fn a_prefix_hides_other_disks_from_listings_clones_and_spelt_out_paths() {
     }
 }
 
+/// Bug 1147.
+#[test]
+fn a_prefix_holds_against_a_ticket_that_is_edited_to_name_another_disk() {
+    let (node, _server, operator) = start();
+    let tenant = issue(&operator, json!({"name": "a", "role": "disk-manager", "prefix": "a-"}));
+    let [mut ticket, other] = ["a-1", "b-1"].map(|disk| {
+        assert_eq!(command(&operator, &operator, disk, "commands", json!({"create": {"size": 512}})), 200);
+        let ticket = operator.call("POST", &format!("/v1/disks/{disk}/ticket"), "").1;
+        serde_json::from_str::<Value>(&ticket).unwrap()
+    });
+    assert_ne!(ticket["disk"], other["disk"]);
+    ticket["disk"] = other["disk"].clone();
+    let (executed, resize) = (node.state().executed, json!({"resize": {"size": 1024}}));
+    for (path, command) in [("commands", &resize), ("reservation", &json!({"attach": {"node": "a"}}))] {
+        let body = json!({"command": command, "ticket": ticket}).to_string();
+        let (status, reply) = tenant.call("POST", &format!("/v1/disks/a-1/{path}"), &body);
+        assert!(status == 404 && reply.contains("no_such_disk"), "{path}: {reply}");
+    }
+    assert_eq!(node.state().executed, executed);
+    assert_eq!(command(&operator, &tenant, "a-1", "commands", resize), 200);
+}
+
 #[test]
 fn a_vm_host_reserves_and_releases_only_at_its_own_node() {
     let (_node, _server, operator) = start();

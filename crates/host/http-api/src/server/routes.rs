@@ -11,8 +11,8 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskDetails, DiskSummary, DiskUrl, DriveCommand,
-    Grant, Health, Location, NodeDrives, NodeMetrics, SnapshotInfo, Stakes, Status, Ticket, TokenInfo,
-    check_export_name, check_name,
+    Error, Grant, Health, Location, NodeDrives, NodeMetrics, Refusal, SnapshotInfo, Stakes, Status, Ticket,
+    TokenInfo, check_export_name, check_name,
 };
 use serde::Deserialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -302,6 +302,22 @@ async fn ticket<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> A
     Ok(Json(link.ask(|node| async move { node.ticket(&name).await }).await??))
 }
 
+/// A token is confined by the name in the path, but a command goes to the ticket's disk, which its caller can edit.
+/// So that must be the disk that has the name. If it once was, it has been deleted since.
+async fn check_tickets_disk<N: Control>(
+    link: &Link<N>,
+    caller: &TokenInfo,
+    export: &str,
+    ticket: Ticket,
+) -> Result<(), Fault> {
+    if caller.prefix.is_none() || ticket.disk.is_none() {
+        return Ok(());
+    }
+    let name = export.split_once('@').map_or(export, |(disk, _snapshot)| disk).to_owned();
+    let present = link.ask(|node| async move { node.ticket(&name).await }).await??;
+    if present.disk == ticket.disk { Ok(()) } else { Err(Error::from(Refusal::NoSuchDisk).into()) }
+}
+
 /// The second step: creates, clones, resizes, limits, snapshots, rolls back, flattens or deletes.
 #[utoipa::path(post, path = "/v1/disks/{name}/commands", params(("name" = String, Path)),
     request_body = Execute,
@@ -314,6 +330,7 @@ async fn execute<N: Control>(
 ) -> Answer<()> {
     check_name(&name)?;
     policy::check_command(&caller, &command)?;
+    check_tickets_disk(&link, &caller, &name, ticket).await?;
     Ok(Json(link.tell(move |node| async move { node.execute(&name, command, ticket).await }).await??))
 }
 
@@ -329,6 +346,7 @@ async fn reserve<N: Control>(
 ) -> Answer<Option<Grant>> {
     check_export_name(&name)?;
     policy::check_reservation(&caller, &command)?;
+    check_tickets_disk(&link, &caller, &name, ticket).await?;
     Ok(Json(link.tell(move |node| async move { node.reserve(&name, command, ticket).await }).await??))
 }
 
