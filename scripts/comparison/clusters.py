@@ -10,198 +10,296 @@ import os
 import re
 import shlex
 import shutil
-import signal
 import subprocess
 import sys
 import urllib.request
+from abc import ABC, abstractmethod
+from argparse import Namespace
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from . import machine, reserving
-from .machine import MIB, Failure, call, is_free, wait_until
+from .hosts import NETWORK, NODES, SWITCH_ADDRESS, Loopback, Switched
+from .machine import MIB, Counters, Failure, Json, Words, call, is_free, wait_until
 
-NODES = 6
 # Both systems are told to give up on a silent host this soon, so that repair happens while we watch.
 REPAIR_AFTER_SECONDS = 8
-HOST_IMAGES = 3
 # A full host has 200 MB of memory for each TB.
 MEMORY_PER_BYTE = 200e6 / 1e12
 CEPH_SCRIPT = Path(__file__).resolve().parent.parent / "ceph"
 
 
-def host_disks(options):
+@dataclass(frozen=True)
+class Setup:
+    tmpfs: bool = False
+    vhost: bool = False
+    large_cache: bool = False
+    # Each host's link. With none, the nodes share loopback and all the cores.
+    gbit: int = 0
+
+
+def host_disks(options: Namespace, span_mib: int) -> dict[str, int]:
     """The recorded host's names, and sizes in MiB."""
-    listing = call(options.kelpie, "bench", "host", "--list", "--span", f"{options.span_mib}M")
+    listing = call(options.bench, "bench", "host", "--list", "--span", f"{span_mib}M")
     return {name: int(size) // MIB for name, size in map(str.split, listing.splitlines())}
 
 
-def gives_urls(binary: Path) -> bool:
-    """Releases up to fa0616ac serve disks under their bare names instead."""
-    return subprocess.run([binary, "disk", "url", "--help"], capture_output=True, check=False).returncode == 0
+def has_command(binary: Path, *words: str) -> bool:
+    return subprocess.run([binary, *words, "--help"], capture_output=True, check=False).returncode == 0
 
 
-def scaled_cache_bytes(data_mib):
+def scaled_cache_bytes(data_mib: float) -> int:
     """A node's memory, if it has as much for each byte of its three copies as a full host has."""
     return round(3 * data_mib * MIB / NODES * MEMORY_PER_BYTE)
 
 
-def scrape(api):
+def scrape(api: str) -> dict[str, float]:
     """A Kelpie node's metrics, by their names with any labels."""
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     lines = direct.open(f"http://{api}/metrics", timeout=10).read().decode().splitlines()
-    return {name.removeprefix("kelpie_"): float(value) for name, value in
-            (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))}
+    return {
+        name.removeprefix("kelpie_"): float(value)
+        for name, value in (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+    }
 
 
-class Cluster:
+class Cluster(ABC):
     """What is true of a system unless it says otherwise."""
 
-    has_hosts_to_lose = False
-
-    def __init__(self, folder, options, setup):
+    def __init__(self, folder: Path, options: Namespace, setup: Setup) -> None:
         self.folder, self.options, self.setup = folder, options, setup
-        self.filled = set()
+        self.hosts = Switched(setup.gbit) if setup.gbit else Loopback()
+        self.filled: set[str] = set()
 
-    def all_pids(self):
+    @abstractmethod
+    def start(self, data_mib: float, has_scaled_caches: bool) -> None: ...
+
+    @abstractmethod
+    def stop(self, keep_logs_in: Path) -> None: ...
+
+    @abstractmethod
+    def node_pids(self) -> list[int]: ...
+
+    def close(self, keep_logs_in: Path) -> None:
+        try:
+            self.stop(keep_logs_in)
+        finally:
+            self.hosts.close()
+
+    def create(self, name: str, mib: int) -> None:
+        raise NotImplementedError
+
+    def uri(self, name: str, gateway: int = 0) -> str:
+        raise NotImplementedError
+
+    def host_flags(self, gateway: int, span_mib: int) -> Words:
+        raise NotImplementedError
+
+    def all_pids(self) -> list[int]:
         return self.node_pids()
 
-    def counters(self):
-        return machine.counters(self.all_pids(), self.folder)
+    def relay_pids(self) -> list[int]:
+        return []
 
-    def settle(self):
+    def counters(self) -> Counters:
+        """A relay ends with its guest, so relays' CPU time can be counted only between two moments of one load."""
+        counted = machine.counters(self.all_pids(), self.folder, self.hosts.sent())
+        relay_cpu = 0.0
+        for pid in self.relay_pids():
+            with contextlib.suppress(OSError):
+                relay_cpu += machine.cpu_seconds(pid)
+        return counted | {"relay_cpu": relay_cpu}
+
+    def is_settled(self) -> bool:
+        return True
+
+    def settle(self) -> None:
         """Waits for repair and write-back, so that no row pays for the one before."""
+        wait_until(self.is_settled, "the cluster to settle")
 
 
-class Kelpie(Cluster):
-    has_hosts_to_lose = True
+class Replicated(Cluster):
+    """A system with snapshots, and with hosts to lose."""
+
+    poll_seconds: float
+
+    @abstractmethod
+    def snapshot(self, snapshot: str) -> None: ...
+
+    @abstractmethod
+    def clone(self, snapshot: str, name: str) -> None: ...
+
+    @abstractmethod
+    def health(self) -> tuple[bool, int]:
+        """Whether everything has three copies, and how many nodes have been given up on."""
+
+    @abstractmethod
+    def blames_drive(self, index: int) -> bool: ...
+
+    def is_settled(self) -> bool:
+        return self.health() == (True, 0)
+
+
+class Kelpie(Replicated):
+    """Any release. Those up to fa0616ac serve disks by their bare names, and the first had no reservations."""
+
     poll_seconds = 0.25
 
-    def __init__(self, binary, *common):
+    def __init__(self, binary: Path, *common: Any) -> None:
         super().__init__(*common)
-        self.binary, self.nodes, self.env, self.restarted = binary, [], None, []
+        self.binary, self.env = binary, dict(os.environ)
+        self.nodes: dict[int, subprocess.Popen[bytes]] = {}
         self.cache_mib = 1024 if self.setup.large_cache else self.options.cache_mib
-        self.gives_urls = gives_urls(binary)
-        # Only a reservation has a vhost-user socket, except in releases that served bare names.
-        self.reserves = self.setup.vhost and self.gives_urls
+        self.run_dir = self.options.work[True] / "run"
+        self.gives_urls = has_command(binary, "disk", "url")
+        self.has_reservations = has_command(binary, "disk", "attach")
+        self.reserves = self.setup.vhost or (self.setup.gbit > 0 and self.has_reservations)
         # The gateway and URI of each disk that `uri` has reserved.
-        self.reserved = {}
+        self.reserved: dict[str, tuple[int, str]] = {}
 
-    def start(self, data_mib, has_scaled_caches):
+    def endpoint(self, index: int, offset: int) -> str:
+        return f"{self.hosts.address(index)}:{self.options.base_port + 3 * index + offset}"
+
+    def api(self, index: int) -> str:
+        return self.endpoint(index, 1)
+
+    def sockets(self, index: int) -> Path:
+        return self.folder / f"n{index}.sockets"
+
+    def nbd(self, index: int) -> str:
+        """A guest's own requests must not cross a capped link."""
+        return f"unix:{self.sockets(index)}/all" if self.setup.gbit else self.endpoint(index, 2)
+
+    def start(self, data_mib: float, has_scaled_caches: bool) -> None:
         # A killed node's sockets stay open until the kernel has finished its I/O.
         ports = range(self.options.base_port, self.options.base_port + 3 * NODES)
         wait_until(lambda: all(map(is_free, ports)), "the last cluster's ports", 30)
-        flags = ["--cache-size", f"{self.cache_mib}M", *(["--vhost"] if self.setup.vhost and not self.reserves else [])]
-        # The store's memory is in proportion by itself, but for its floor. It has all of the share.
-        scaled = {"KELPIE_STORE_MEMORY": "64K", "KELPIE_BLOCK_CACHE": "64K"} if has_scaled_caches else {}
-        call(self.binary, "up", "--detach", "--dir", self.folder, "--nodes", NODES, *flags,
-             "--base-port", self.options.base_port, "--repair-after", f"{REPAIR_AFTER_SECONDS}s", env=os.environ | scaled)
-        manifest = json.loads((self.folder / "cluster.json").read_text())
-        self.nodes = manifest["nodes"]
-        self.env = dict(os.environ, KELPIE_API=self.nodes[0]["api"], KELPIE_SECRET_FILE=manifest["secret_file"])
+        if has_scaled_caches:
+            # The store's memory is in proportion by itself, but for its floor. It has all of the share.
+            self.env |= {"KELPIE_STORE_MEMORY": "64K", "KELPIE_BLOCK_CACHE": "64K"}
+        self.folder.mkdir()
+        (self.folder / "secret").touch(mode=0o600)
+        (self.folder / "secret").write_text(os.urandom(32).hex())
+        for index in range(NODES):
+            self.sockets(index).mkdir()
+            self.start_node(index, *(["--bootstrap"] if index == 0 else []))
+            wait_until(self.has_all_started, f"n{index} to join", 90, pause=0.05)
 
-    def create(self, name, mib):
-        self.command("disk", "create", name, "--size", f"{mib}M")
+    def start_node(self, index: int, *more: str) -> None:
+        flags: dict[str, object] = {
+            "--name": f"n{index}",
+            "--host": f"n{index}",
+            "--data": self.folder / f"n{index}",
+            "--listen": self.endpoint(index, 0),
+            "--nbd": self.nbd(index),
+            "--join": ",".join(self.endpoint(seed, 0) for seed in range(3)),
+            "--cache-size": f"{self.cache_mib}M",
+            "--repair-after": f"{REPAIR_AFTER_SECONDS}s",
+        }
+        known = call(self.binary, "node", "--help")
+        newer = {"--socket-dir": self.sockets(index), "--run-dir": self.run_dir}
+        flags |= {flag: value for flag, value in newer.items() if flag in known}
+        words = [f"{flag}={value}" for flag, value in flags.items()]
+        argv = [*self.hosts.enter(index), *self.program(index), "node", *words, *more]
+        if index in self.nodes:
+            self.nodes[index].wait()
+        with open(self.folder / f"n{index}.log", "a") as log:
+            self.nodes[index] = subprocess.Popen(argv, env=self.env, stdout=log, stderr=log, start_new_session=True)
 
-    def snapshot(self, snapshot):
-        self.command("snapshot", "create", snapshot)
-
-    def clone(self, snapshot, name):
-        self.command("disk", "clone", snapshot, name)
-
-    def host_flags(self):
-        manage = [str(self.binary), "--api", self.env["KELPIE_API"], "--secret-file", self.env["KELPIE_SECRET_FILE"]]
-        flags = ["--pids", ",".join(map(str, self.all_pids()))]
-        if self.reserves:
-            wrapper = [sys.executable, reserving.__file__, *self.node_and_folder(0)]
-            return ["--manage", shlex.join([*wrapper, *manage, "--"]), *flags]
-        if self.gives_urls:
-            return ["--manage", shlex.join(manage), *flags]
-        if self.setup.vhost:
-            for name in [*host_disks(self.options), *(f"bench-image-{image}" for image in range(HOST_IMAGES))]:
-                self.uri(name)
-        pattern = f"vhost-user:{self.socket('{}', 0)}" if self.setup.vhost else self.uri("{}")
-        return [pattern, "--manage", shlex.join(manage), *flags]
-
-    def stop(self, keep_logs_in):
-        # The data is about to be deleted, and nothing gentler ends a frozen node.
-        for node in self.nodes:
-            with contextlib.suppress(OSError):
-                if str(self.folder).encode() in Path(f"/proc/{node['pid']}/cmdline").read_bytes():
-                    os.kill(node["pid"], signal.SIGKILL)
-        for process in self.restarted:
-            process.wait()
+    def has_all_started(self) -> bool:
+        for index, node in self.nodes.items():
+            if node.poll() is not None:
+                raise Failure(f"n{index} ended: {(self.folder / f'n{index}.log').read_text()[-300:]}")
         with contextlib.suppress(Failure):
-            call(self.binary, "down", "--dir", self.folder, seconds=30)
+            status = json.loads(self.command("status", "--json", gateway=max(self.nodes)))
+            return [node["state"] for node in status["nodes"]] == ["up"] * len(self.nodes)
+        return False
+
+    def stop(self, keep_logs_in: Path) -> None:
+        # The data is about to be deleted, and nothing gentler ends a frozen node.
+        for node in self.nodes.values():
+            node.kill()
+        for node in self.nodes.values():
+            node.wait()
         for log in self.folder.glob("*.log"):
             shutil.copy(log, keep_logs_in)
-        shutil.rmtree(self.folder, ignore_errors=True)
+        for folder in self.folder, self.run_dir:
+            shutil.rmtree(folder, ignore_errors=True)
 
-    def command(self, *words):
-        return call(self.binary, *words, env=self.env)
+    def program(self, gateway: int) -> list[str]:
+        return [str(self.binary), "--api", self.api(gateway), "--secret-file", str(self.folder / "secret")]
 
-    def socket(self, name, gateway):
-        return self.folder / f"{self.nodes[gateway]['name']}.vhost" / f"{name}.sock"
+    def command(self, *words: object, gateway: int = 0) -> str:
+        return call(*self.program(gateway), *words)
 
-    def node_and_folder(self, gateway: int) -> tuple[str, str]:
-        name = self.nodes[gateway]["name"]
-        return name, str((self.folder / f"{name}.sockets").absolute())
+    def create(self, name: str, mib: int) -> None:
+        self.command("disk", "create", name, "--size", f"{mib}M")
+
+    def snapshot(self, snapshot: str) -> None:
+        self.command("snapshot", "create", snapshot)
+
+    def clone(self, snapshot: str, name: str) -> None:
+        self.command("disk", "clone", snapshot, name)
+
+    def reservation(self, gateway: int) -> tuple[str, str, str]:
+        return "vhost" if self.setup.vhost else "socket", f"n{gateway}", str(self.sockets(gateway))
+
+    def host_flags(self, gateway: int, span_mib: int) -> Words:
+        manage, pids = self.program(gateway), ["--pids", ",".join(map(str, self.all_pids()))]
+        if self.reserves:
+            manage = [sys.executable, "-IS", reserving.__file__, *self.reservation(gateway), *manage, "--"]
+        pattern = [] if self.reserves or self.gives_urls else [self.url("{}", gateway)]
+        return [*pattern, "--manage", shlex.join(manage), *pids]
 
     def url(self, name: str, gateway: int = 0) -> str:
         """Over NBD. A URL is good until another has had the disk."""
-        node = self.nodes[gateway]
         if self.gives_urls:
-            return self.command("disk", "url", name, "--api", node["api"]).strip()
-        return f"nbd://{node['nbd']}/{name}"
+            return self.command("disk", "url", name, gateway=gateway).strip()
+        nbd = self.nbd(gateway)
+        return f"nbd+unix:///{name}?socket={nbd.removeprefix('unix:')}" if self.setup.gbit else f"nbd://{nbd}/{name}"
 
-    def release(self, name):
+    def release(self, name: str) -> None:
         if name in self.reserved:
-            self.command("disk", "detach", name, "--node", self.nodes[self.reserved.pop(name)[0]]["name"], "--force")
+            self.command("disk", "detach", name, "--node", f"n{self.reserved.pop(name)[0]}", "--force")
 
-    def uri(self, name, gateway=0):
-        if self.reserves:
-            if name not in self.reserved or self.reserved[name][0] != gateway:
-                kelpie = functools.partial(self.command, "--api", self.nodes[gateway]["api"])
-                self.reserved[name] = gateway, reserving.reserve(kelpie, *self.node_and_folder(gateway), name)
-            return self.reserved[name][1]
-        if not self.setup.vhost:
+    def uri(self, name: str, gateway: int = 0) -> str:
+        if not self.reserves:
             return self.url(name, gateway)
-        socket = self.socket(name, gateway)
-        if not socket.exists():
-            socket.touch()
-            wait_until(socket.is_socket, "a vhost-user socket", 30, pause=0.002)
-        return f"vhost-user:{socket}"
+        if name not in self.reserved or self.reserved[name][0] != gateway:
+            kelpie = functools.partial(self.command, gateway=gateway)
+            self.reserved[name] = gateway, reserving.reserve(kelpie, *self.reservation(gateway), name)
+        return self.reserved[name][1]
 
-    def node_pids(self):
-        return [node["pid"] for node in self.nodes]
+    def node_pids(self) -> list[int]:
+        return [node.pid for node in self.nodes.values()]
 
-    def restart(self, index):
-        node = self.nodes[index]
-        with open(node["log"], "a") as log:
-            process = subprocess.Popen(node["argv"], executable=self.binary, stdout=log, stderr=log)
-        self.restarted.append(process)
-        node["pid"] = process.pid
+    def relay_pids(self) -> list[int]:
+        return machine.started_as("kelpie-relay", f"{self.folder}/") if self.setup.vhost else []
 
-    def status(self):
-        return json.loads(self.command("status", "--json"))
+    def status(self) -> Json:
+        status: Json = json.loads(self.command("status", "--json"))
+        return status
 
-    def health(self):
-        """Whether everything has three copies, and how many nodes have been given up on."""
+    def health(self) -> tuple[bool, int]:
         status = self.status()
         return status["health"] == "ok", sum(node["state"] == "out" for node in status["nodes"])
 
-    def blames_drive(self, index):
-        status, name = self.status(), self.nodes[index]["name"]
-        return any("drive" in text and re.search(rf"\b{name}\b", text) for text in status["problems"] + status["warnings"])
+    def blames_drive(self, index: int) -> bool:
+        status, name = self.status(), f"n{index}"
+        return any(
+            "drive" in text and re.search(rf"\b{name}\b", text) for text in status["problems"] + status["warnings"]
+        )
 
-    def metric(self, name):
+    def metric(self, name: str) -> float:
         """The sum over all nodes."""
-        return sum(scrape(node["api"])[name] for node in self.nodes)
+        return sum(scrape(self.api(index))[name] for index in self.nodes)
 
-    def settle(self):
-        wait_until(lambda: self.health() == (True, 0) and self.metric("dirty_bytes") == 0, "Kelpie to settle")
+    def is_settled(self) -> bool:
+        return super().is_settled() and self.metric("dirty_bytes") == 0
 
 
-class Ceph(Cluster):
-    has_hosts_to_lose = True
+class Ceph(Replicated):
     # Each look costs a Python start-up.
     poll_seconds = 1
 
@@ -214,86 +312,87 @@ class Ceph(Cluster):
         "paxos_propose_interval": 0.1,
     }
 
-    def __init__(self, settings, *common):
+    def __init__(self, settings: Json, *common: Any) -> None:
         super().__init__(*common)
-        self.settings, self.served = settings, {}
+        self.settings = settings
+        self.served: dict[str, str] = {}
 
-    def start(self, data_mib, has_scaled_caches):
+    def start(self, data_mib: float, has_scaled_caches: bool) -> None:
         # Everything must fit on five OSDs once one is out.
         osd_mib = int(3.5 * data_mib / (NODES - 1)) + 1536
         if shutil.disk_usage(self.folder.parent).free < (NODES * osd_mib + 1024) * MIB:
-            raise Failure(f"Ceph needs {NODES * osd_mib // 1024 + 1} GiB: give a smaller --span-mib or --disk-mib")
+            raise Failure(f"Ceph needs {NODES * osd_mib // 1024 + 1} GiB: make the disks smaller")
         env = dict(os.environ, CEPH_OSD_MIB=str(osd_mib), CEPH_PORT=str(self.options.base_port + 3 * NODES))
         if has_scaled_caches:
             env["CEPH_CACHE_BYTES"] = str(scaled_cache_bytes(data_mib))
+        if self.setup.gbit:
+            env |= {"CEPH_ADDRESS": SWITCH_ADDRESS, "CEPH_NETWORK": NETWORK}
+            env |= {f"CEPH_ENTER_{index}": " ".join(self.hosts.enter(index)) for index in range(NODES)}
         call(CEPH_SCRIPT, "up", self.folder, NODES, env=env, seconds=600)
         self.command("config", "set", "mon", "mon_osd_down_out_interval", REPAIR_AFTER_SECONDS)
         for name, value in self.settings.items():
             self.command("config", "set", "global", name, value)
 
-    def manage(self, *words):
+    def manage(self, *words: object) -> str:
         return call(CEPH_SCRIPT, "manage", self.folder, *words).strip()
 
-    def create(self, name, mib):
+    def create(self, name: str, mib: int) -> None:
         self.served[name] = self.manage("disk", "create", name, "--size", mib * MIB)
 
-    def snapshot(self, snapshot):
+    def snapshot(self, snapshot: str) -> None:
         self.manage("snapshot", "create", snapshot)
 
-    def clone(self, snapshot, name):
+    def clone(self, snapshot: str, name: str) -> None:
         self.served[name] = self.manage("disk", "clone", snapshot, name)
 
-    def host_flags(self):
+    def host_flags(self, gateway: int, span_mib: int) -> Words:
         script, folder = shlex.quote(str(CEPH_SCRIPT)), shlex.quote(str(self.folder))
         return ["--manage", f"{script} manage {folder}", "--pids-from", f"{script} pids {folder} | cut -d' ' -f2"]
 
-    def stop(self, keep_logs_in):
+    def stop(self, keep_logs_in: Path) -> None:
         if (self.folder / "log").exists():
             with contextlib.suppress(OSError):
                 shutil.copytree(self.folder / "log", keep_logs_in, dirs_exist_ok=True)
             call(CEPH_SCRIPT, "down", self.folder)
 
-    def command(self, *words):
+    def command(self, *words: object) -> str:
         return call("ceph", "--conf", self.folder / "ceph.conf", *words)
 
-    def uri(self, name, gateway=0):
+    def uri(self, name: str, gateway: int = 0) -> str:
         """Each disk has a qemu-nbd of its own, and no OSD is a gateway."""
         return self.served[name]
 
-    def daemons(self):
+    def daemons(self) -> dict[str, int]:
         return {name: int(pid) for name, pid in map(str.split, call(CEPH_SCRIPT, "pids", self.folder).splitlines())}
 
-    def node_pids(self):
+    def node_pids(self) -> list[int]:
         daemons = self.daemons()
         return [daemons[f"osd.{index}"] for index in range(NODES)]
 
-    def all_pids(self):
+    def all_pids(self) -> list[int]:
         """With the monitor, the manager and each qemu-nbd, which does what a Kelpie gateway does."""
         return list(self.daemons().values())
 
-    def health(self):
+    def health(self) -> tuple[bool, int]:
         status = json.loads(self.command("status", "--format", "json"))
         states = [set(group["state_name"].split("+")) for group in status["pgmap"]["pgs_by_state"]]
         whole = all("active" in state and not state & {"degraded", "undersized", "stale"} for state in states)
         osds = status["osdmap"]
         return whole and osds["num_up_osds"] == osds["num_in_osds"], NODES - osds["num_in_osds"]
 
-    def blames_drive(self, index):
+    def blames_drive(self, index: int) -> bool:
         return f"osd.{index}" in self.command("health", "detail")
-
-    def settle(self):
-        wait_until(lambda: self.health() == (True, 0), "Ceph to settle")
 
 
 class Floor(Cluster):
-    """nbdkit with one copy in plain files, synced on every write. It has no clones or snapshots, and no host to lose."""
+    """nbdkit with one copy in plain files, synced on every write. It has no snapshots, and no host to lose."""
 
-    server = None
+    server: subprocess.Popen[bytes] | None = None
 
-    def plugin(self):
+    def plugin(self) -> list[str]:
         return ["--filter=fua", "file", f"dir={self.folder}", "fuamode=force"]
 
-    def start(self, data_mib, has_scaled_caches):
+    def start(self, data_mib: float, has_scaled_caches: bool) -> None:
         port = self.options.base_port
         wait_until(lambda: is_free(port), "the last cluster's ports", 30)
         self.folder.mkdir()
@@ -301,59 +400,71 @@ class Floor(Cluster):
         self.server = subprocess.Popen(["nbdkit", *listen, *self.plugin()], stderr=subprocess.DEVNULL)
         wait_until(lambda: not is_free(port), "nbdkit to listen", 30)
 
-    def create(self, name, mib):
+    def create(self, name: str, mib: int) -> None:
         with open(self.folder / name, "wb") as file:
             file.truncate(mib * MIB)
 
-    def host_flags(self):
-        for name, mib in host_disks(self.options).items():
+    def host_flags(self, gateway: int, span_mib: int) -> Words:
+        for name, mib in host_disks(self.options, span_mib).items():
             self.create(name, mib)
-        return [self.uri("{}"), "--pids", self.server.pid]
+        return [self.uri("{}"), "--pids", *self.node_pids()]
 
-    def stop(self, keep_logs_in):
+    def stop(self, keep_logs_in: Path) -> None:
         if self.server:
             self.server.kill()
             self.server.wait()
         shutil.rmtree(self.folder, ignore_errors=True)
 
-    def uri(self, name, gateway=0):
+    def uri(self, name: str, gateway: int = 0) -> str:
         return f"nbd://127.0.0.1:{self.options.base_port}/{name}"
 
-    def node_pids(self):
-        return [self.server.pid]
+    def node_pids(self) -> list[int]:
+        return [self.server.pid] if self.server else []
 
 
 class Null(Floor):
     """nbdkit keeping nothing, which shows what the benchmark and the machine add to every wait."""
 
-    def plugin(self):
+    def plugin(self) -> list[str]:
         return ["null", "1G"]
 
-    def host_flags(self):
-        return [*super().host_flags(), "--null-server"]
+    def host_flags(self, gateway: int, span_mib: int) -> Words:
+        return [*super().host_flags(gateway, span_mib), "--null-server"]
 
 
 class Drive(Cluster):
     """fio on one full file, with direct I/O and no syncs: the most that the drive allows, for one copy."""
 
-    def start(self, data_mib, has_scaled_caches):
+    def start(self, data_mib: float, has_scaled_caches: bool) -> None:
         self.folder.mkdir()
         self.fio("--rw=write", "--bs=1m", "--iodepth=8", "--end_fsync=1")
 
-    def fio(self, *flags):
-        output = call("fio", "--name=drive", f"--filename={self.folder / 'file'}", f"--size={self.options.solo_mib}m",
-                      "--direct=1", "--ioengine=libaio", "--randrepeat=0", "--output-format=json", *flags)
-        return json.loads(output[output.index("{") :])["jobs"][0]
+    def fio(self, *flags: object) -> Json:
+        output = call(
+            "fio",
+            "--name=drive",
+            f"--filename={self.folder / 'file'}",
+            f"--size={self.options.solo_mib}m",
+            "--direct=1",
+            "--ioengine=libaio",
+            "--randrepeat=0",
+            "--output-format=json",
+            *flags,
+        )
+        job: Json = json.loads(output[output.index("{") :])["jobs"][0]
+        return job
 
-    def measure(self, mix, kib, depth, seconds):
+    def measure(self, mix: str, kib: int, depth: int, seconds: float) -> tuple[float, float]:
         """I/Os a second, and the median wait in ms."""
         pattern = {"read": "randread", "write": "randwrite", "seq-write": "write"}[mix]
-        job = self.fio(f"--rw={pattern}", f"--bs={kib}k", f"--iodepth={depth}", "--time_based", f"--runtime={seconds:.0f}")
+        job = self.fio(
+            f"--rw={pattern}", f"--bs={kib}k", f"--iodepth={depth}", "--time_based", f"--runtime={seconds:.0f}"
+        )
         side = job["read" if mix == "read" else "write"]
         return side["iops"], side["clat_ns"]["percentile"]["50.000000"] / 1e6
 
-    def node_pids(self):
+    def node_pids(self) -> list[int]:
         return []
 
-    def stop(self, keep_logs_in):
+    def stop(self, keep_logs_in: Path) -> None:
         shutil.rmtree(self.folder, ignore_errors=True)

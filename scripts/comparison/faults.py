@@ -6,53 +6,61 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager
 
-from . import machine
-from .clusters import NODES, REPAIR_AFTER_SECONDS, Kelpie, host_disks
-from .machine import Failure, wait_until
+from . import machine, stalls
+from .clusters import REPAIR_AFTER_SECONDS, Cluster, Kelpie, Replicated, host_disks
+from .hosts import NODES
+from .machine import Failure, Json, wait_until
+from .trial import Note, Trial
 
 REPAIR_PATIENCE_SECONDS = 300
 SLOW_DRIVE_OPERATIONS = 50
 SATURATED_DISK_MIB = 32
 
-
-def longest_wait(phase):
-    return max(phase[kind]["max_ms"] for kind in ("durable_write", "read", "write", "flush"))
+MarkedLoad = AbstractContextManager[tuple[Json, Note]]
 
 
-def before_and_after(report):
-    figures = {}
+def longest_wait(phase: Json) -> float:
+    return max(float(phase[kind]["max_ms"]) for kind in ("durable_write", "read", "write", "flush"))
+
+
+def before_and_after(report: Json) -> Json:
+    figures: Json = {}
     for side in ("before", "after"):
         phase = report[side]
         figures |= {
-            f"rate_{side}": phase["ios_per_second"],
+            f"rate_{side}": phase["ios"] / phase["seconds"],
             f"p99_{side}": phase["durable_write"]["p99_ms"],
             f"p999_{side}": phase["durable_write"]["p999_ms"],
             f"longest_{side}": longest_wait(phase),
             f"worst_p99_{side}": (phase["worst_disk"] or {}).get("p99_ms"),
+            f"calm_p99_{side}": phase["calm_durable_write"]["p99_ms"] or None,
+            f"median_{side}": phase["durable_write"]["p50_ms"],
+            f"read_p999_{side}": phase["read"]["p999_ms"],
             f"read_p99_{side}": phase["read"]["p99_ms"],
             f"stalled_{side}": 100 * phase["share_of_disks_over_1s"],
         }
     for tail in ("p99", "p999"):
         figures[f"{tail}_growth"] = figures[f"{tail}_after"] / figures[f"{tail}_before"]
-    return figures | {"efficiency": report["before"]["ios_per_cpu_second"], "lag_p999": report["lag"]["p999_ms"]}
+    return figures | {"lag_p999": report["lag"]["p999_ms"]}
 
 
 class Fault:
     """The middle of a fault row, for a function that harms hosts."""
 
-    def __init__(self, cluster, pids, note, seconds):
+    def __init__(self, cluster: Replicated, pids: list[int], note: Note, seconds: float) -> None:
         self.cluster, self.pids, self.note = cluster, pids, note
         self.began = time.time()
         self.end = self.began + seconds
 
-    def signal(self, number, label, node=NODES - 1):
+    def signal(self, number: int, label: str, node: int = NODES - 1) -> None:
         os.kill(self.pids[node], number)
         self.note(label)
 
-    def seconds_to_three_copies(self, lost, harming):
+    def seconds_to_three_copies(self, lost: int, harming: threading.Thread) -> float:
         """From the first harm to the last return to health with `lost` hosts out; zero if health never left."""
-        healthy_since = self.began
+        healthy_since: float | None = self.began
         while time.time() < self.began + REPAIR_PATIENCE_SECONDS:
             whole, out = self.cluster.health()
             if not whole or out < lost:
@@ -66,28 +74,28 @@ class Fault:
         raise Failure(f"not back to three copies after {REPAIR_PATIENCE_SECONDS} s")
 
 
-def even_load(trial, lost, before, after):
+def even_load(trial: Trial, lost: int, before: float, after: float) -> MarkedLoad:
     return trial.marked_load(trial.many(spared=max(1, lost)), trial.peak_load, before, after)
 
 
-def bursty_load(trial, lost, before, after):
+def bursty_load(trial: Trial, lost: int, before: float, after: float) -> MarkedLoad:
     flags = [*trial.peak_load, "--disk-skew", 2, "--burst", 512, "--seed", trial.seed]
     return trial.marked_load(trial.many(spared=NODES - 1), flags, before, after)
 
 
-def recorded_load(trial, lost, before, after):
+def recorded_load(trial: Trial, lost: int, before: float, after: float) -> MarkedLoad:
     return trial.marked_host_load(before, after)
 
 
-def aged_load(trial, lost, before, after):
+def aged_load(trial: Trial, lost: int, before: float, after: float) -> MarkedLoad:
     return trial.marked_host_load(before, after, trial.options.age)
 
 
-def suffer(fault, harm, lost):
+def suffer(fault: Fault, harm: Callable[[Fault], None], lost: int) -> float:
     """Runs `harm` on its own thread, and returns the seconds until there are three copies again."""
-    errors = []
+    errors: list[Exception] = []
 
-    def do_harm():
+    def do_harm() -> None:
         try:
             harm(fault)
         except (Failure, OSError) as error:
@@ -101,27 +109,37 @@ def suffer(fault, harm, lost):
     return repair_seconds
 
 
-def fault_row(harm, before, after, lost=0, load=even_load):
+def fault_row(
+    harm: Callable[[Fault], None],
+    before: float,
+    after: float,
+    lost: int = 0,
+    load: Callable[[Trial, int, float, float], MarkedLoad] = even_load,
+) -> Callable[[Trial], Json]:
     """`harm` runs from the mark on, and leaves `lost` hosts frozen. The yardsticks are spared it."""
 
-    def row(trial):
+    def row(trial: Trial) -> Json:
         cluster, pids = trial.cluster, trial.cluster.node_pids()
         # Failure detection takes as long in a short run as in a full one.
         seconds_after = max(trial.seconds(after), 2 * REPAIR_AFTER_SECONDS)
         figures = {}
-        with load(trial, lost, trial.seconds(before), seconds_after) as (report, note):
-            if cluster.has_hosts_to_lose:
+        with (
+            stalls.probing(cluster.folder.parent) as probed,
+            load(trial, lost, trial.seconds(before), seconds_after) as (report, note),
+        ):
+            if isinstance(cluster, Replicated):
                 figures["repair"] = suffer(Fault(cluster, pids, note, seconds_after), harm, lost)
-        return figures | before_and_after(report)
+        cpu = report.get("cpu") or {"cpu": 1e6 / report["before"]["ios_per_cpu_second"]}
+        return {**figures, **before_and_after(report), **stalls.longest(probed, report), **cpu}
 
     return row
 
 
-def freeze(fault):
+def freeze(fault: Fault) -> None:
     fault.signal(signal.SIGSTOP, "a host freezes")
 
 
-def slow_down(fault):
+def slow_down(fault: Fault) -> None:
     fault.note("a host slows to a tenth")
     while time.time() < fault.end:
         os.kill(fault.pids[-1], signal.SIGSTOP)
@@ -130,28 +148,29 @@ def slow_down(fault):
         time.sleep(0.01)
 
 
-def pause(fault):
+def pause(fault: Fault) -> None:
     freeze(fault)
     time.sleep(5)
     fault.signal(signal.SIGCONT, "it wakes")
 
 
-def restart(fault):
+def restart(fault: Fault) -> None:
     fault.signal(signal.SIGKILL, "a host crashes")
     time.sleep(2)
-    fault.cluster.restart(NODES - 1)
+    assert isinstance(fault.cluster, Kelpie), "the plan gives this row only to Kelpies"
+    fault.cluster.start_node(NODES - 1)
     fault.note("it restarts")
 
 
-def freeze_two(fault):
+def freeze_two(fault: Fault) -> None:
     freeze(fault)
     wait_until(lambda: fault.cluster.health()[1] > 0, "the first host to be out", 120)
     fault.signal(signal.SIGSTOP, "it is out, and a second freezes", NODES - 2)
 
 
-def slow_drive(trial):
+def slow_drive(trial: Trial) -> Json:
     """The recorded host, while the drive of another host slows."""
-    cluster, victim, seconds, named_after = trial.cluster, NODES - 1, trial.seconds(30), None
+    cluster, victim, seconds, named_after = trial.replicated, NODES - 1, trial.seconds(30), None
     with machine.drive_limiter(cluster.node_pids()[victim], cluster.folder) as limit:
         with trial.marked_host_load(seconds, seconds) as (report, note):
             limit(SLOW_DRIVE_OPERATIONS)
@@ -163,19 +182,21 @@ def slow_drive(trial):
     return before_and_after(report) | {"named": int(named_after is not None), "named_after": named_after}
 
 
-def takeover(trial):
+def takeover(trial: Trial) -> Json:
     """The recorded host's own gateway freezes under load, and all its VMs are started on one other at once."""
-    cluster, busy_for = trial.cluster, trial.seconds(10)
+    cluster, busy_for = trial.kelpie, trial.seconds(10)
     # The load is planned for as long as the main number's, so that its snapshots come as often.
-    with trial.host_load(6 * busy_for, mark=busy_for):
-        uris = prepare_move(cluster, list(host_disks(trial.options)))
+    with trial.recorded([trial.one_host(6 * busy_for)], trial.seconds(5)) as (_, start):
+        machine.sleep_until(start + busy_for)
+        uris = prepare_move(cluster, list(host_disks(trial.options, trial.options.span_mib)))
         frozen_at = freeze_gateway(cluster)
     return reopen(trial, uris(), "--after-host", frozen_at)
 
 
-def saturated_takeover(trial):
+def saturated_takeover(trial: Trial) -> Json:
     """The same at its worst: every disk is writing small blocks flat out, so the logs are as long as they may be."""
-    cluster, names = trial.cluster, [f"busy{index}" for index in range(len(host_disks(trial.options)))]
+    cluster, count = trial.kelpie, len(host_disks(trial.options, trial.options.span_mib))
+    names = [f"busy{index}" for index in range(count)]
     old_uris = trial.disks(names, min(SATURATED_DISK_MIB, trial.options.span_mib))
     uris = prepare_move(cluster, names)
     with trial.started([*old_uris, "--mix", "write", "--depth", 8, "--duration", "1h"], "report") as process:
@@ -199,12 +220,12 @@ def prepare_move(cluster: Kelpie, names: list[str]) -> Callable[[], list[str]]:
     return lambda: uris
 
 
-def freeze_gateway(cluster):
+def freeze_gateway(cluster: Cluster) -> float:
     os.kill(cluster.node_pids()[0], signal.SIGSTOP)
     return time.time()
 
 
-def reopen(trial, uris, contents, frozen_at):
+def reopen(trial: Trial, uris: list[str], contents: str, frozen_at: float) -> Json:
     report = trial.batch(uris, [contents, "--mix", "4k", "--skew", 0, "--requests", 32, "--depth", 8])
     opened = report["started_unix"] - frozen_at
     return {"opened": opened, "served": opened + report["before"]["seconds"]}

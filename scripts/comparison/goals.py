@@ -12,44 +12,86 @@ class Goal:
     """Kelpie's figure is no worse than `limit`, or than `limit` times that of the system `other`."""
 
     limit: float
-    other: str = None
+    other: str | None = None
     # Whether it holds only on tmpfs, or only on a drive. None means on both.
-    tmpfs: bool = None
+    tmpfs: bool | None = None
     # If set, `other`'s figure is that of this row.
-    row: str = None
+    row: str | None = None
+    # If set, it holds only with links of this speed.
+    gbit: int | None = None
 
 
 class Line:
     """`short` is its name in the summary, which leaves out those that have none."""
 
-    def __init__(self, figure, title, better, *goals, short=None):
+    def __init__(self, figure: str, title: str, better: str, *goals: Goal, short: str | None = None) -> None:
         self.figure, self.title, self.better, self.goals, self.short = figure, title, better, goals, short
 
 
-def main_number(title, *goals):
+def frozen_host(title: str, p99_goals: list[Goal], p999_goals: list[Goal]) -> list[Line]:
     return [
-        Line("p99_after", f"{title}, one host frozen: durable-write p99, ms", LESS, Goal(3, "floor"), Goal(10), *goals,
-             short="p99"),
-        Line("p999_after", "p99.9, ms", LESS, Goal(3, "floor"), Goal(50), *goals, short="p99.9"),
-        Line("p99_growth", "p99 over that before", LESS, Goal(1.5), short="growth"),
-        Line("p999_growth", "p99.9 over that before", LESS, Goal(1.5), short="growth99.9"),
-        Line("worst_p99_after", "the worst disk's p99, ms", LESS, short="worst-disk"),
-        Line("read_p99_after", "read p99, ms", LESS),
+        Line("p99_after", f"{title}, one host frozen: durable-write p99, ms", LESS, *p99_goals, short="p99"),
+        Line("p999_after", "p99.9, ms", LESS, *p999_goals, short="p99.9"),
+        Line("p99_growth", "p99 over that before", LESS, Goal(1.5)),
+        Line("p999_growth", "p99.9 over that before", LESS, Goal(1.5)),
+        Line("median_after", "median, ms", LESS),
+        Line("calm_p99_after", "p99 of guests that aren't surging, ms", LESS, Goal(20, gbit=3), short="calm"),
+        Line("worst_p99_after", "the worst disk's p99, ms", LESS),
+        Line("read_p99_after", "read p99, ms", LESS, short="read"),
+        Line("read_p999_after", "read p99.9, ms", LESS),
         Line("longest_after", "longest wait, ms", LESS, Goal(2000), short="max"),
-        Line("stalled_after", "disks that waited over 1 s, %", LESS),
+        Line("stalled_after", "disks that waited over 1 s, %", LESS, short="1s%"),
         Line("repair", "back to three copies, s", LESS, Goal(1, "baseline"), short="repair"),
-        Line("p99_before", "before the freeze: p99, ms", LESS),
+        Line("p99_before", "before the freeze: p99, ms", LESS, short="before"),
         Line("p999_before", "before: p99.9, ms", LESS),
         Line("worst_p99_before", "before: the worst disk's p99, ms", LESS),
         Line("longest_before", "before: longest wait, ms", LESS),
         Line("stalled_before", "before: disks that waited over 1 s, %", LESS),
         Line("rate_before", "before: I/Os a second; under the rate offered means overload", MORE),
-        Line("efficiency", "before: I/Os per CPU-second", MORE),
+        Line("cpu", "before: CPU for an I/O, µs", LESS, Goal(0.4, "baseline"), short="cpu"),
+        Line("relay_cpu", "of which the relays', µs", LESS, short="relays"),
+        Line("cpu_after", "after: CPU for an I/O, with repair's, µs", LESS),
+        Line("gbit", "before: what a host sends, Gbit/s", LESS),
+        Line("hosts_reporting", "before: hosts counted; the lost one isn't if it was behind", MORE),
+        Line("drive_stall_before", "another program's longest sync before, ms", LESS),
+        Line("drive_stall_after", "and after, ms", LESS),
+        Line("core_stall_before", "its longest wait for a core before, ms", LESS),
+        Line("core_stall_after", "and after, ms", LESS),
         Line("lag_p999", "the benchmark's own lateness at p99.9, ms", LESS),
     ]
 
 
-def lesser_fault(title):
+def one_gateway(title: str, *goals: Goal) -> list[Line]:
+    return frozen_host(title, [Goal(3, "floor"), Goal(10), *goals], [Goal(3, "floor"), Goal(50), *goals])
+
+
+def faster(times_baseline: float) -> list[Goal]:
+    """For a rate; a wait has the inverse. On a drive, it is to be no worse than it was, and twice as good as Ceph's."""
+    times_ceph = 2 if times_baseline > 1 else 0.5
+    return [
+        Goal(times_baseline, "baseline", tmpfs=True),
+        Goal(1, "baseline", tmpfs=False),
+        Goal(times_ceph, "ceph", tmpfs=False),
+    ]
+
+
+def misaligned(title: str) -> list[Line]:
+    return [
+        Line(
+            "ratio",
+            f"Misaligned {title} writes in order: rate over that of aligned ones",
+            MORE,
+            Goal(0.8),
+            short="ratio",
+        ),
+        Line("mib", "MiB/s", MORE, short="MiB/s"),
+        Line("aligned_mib", "aligned, MiB/s", MORE),
+        Line("read_p99", "p99 of the reads among them, ms", LESS),
+        Line("read_growth", "that over the same among aligned ones", LESS, Goal(1.5), short="reads"),
+    ]
+
+
+def lesser_fault(title: str) -> list[Line]:
     return [
         Line("longest_after", f"{title}: longest wait, ms", LESS, Goal(2000), short="max"),
         Line("p999_after", "durable-write p99.9, ms", LESS, short="p99.9"),
@@ -58,9 +100,9 @@ def lesser_fault(title):
     ]
 
 
-def one_disk_writes(title, figure, times_baseline):
+def one_disk_writes(title: str, figure: str) -> list[Line]:
     # All three copies share the one drive, so 80% of what it allows is a third of that for a guest.
-    goals = Goal(times_baseline, "baseline", tmpfs=True), Goal(0.8 / 3, "drive", tmpfs=False)
+    goals = *faster(2.5), Goal(0.8 / 3, "drive", tmpfs=False)
     return [
         Line(figure, f"One disk, {title}", MORE, *goals, short={"rate": "iops", "mib": "MiB/s"}[figure]),
         Line("p99", "p99, ms", LESS),
@@ -68,56 +110,96 @@ def one_disk_writes(title, figure, times_baseline):
         Line("network", "bytes over the network for each written", LESS),
         Line("efficiency", "I/Os per CPU-second", MORE),
         Line("generator", "cores used by the benchmark; near 1, it is the limit", LESS),
+        *BOUNDS,
     ]
 
 
-def neighbour(title):
+def neighbour(title: str) -> list[Line]:
     return [
         Line("p99_after", f"Beside a disk that {title}: durable-write p99, ms", LESS, short="p99"),
         Line("p99_growth", "that over p99 alone", LESS, Goal(2), short="growth"),
-        Line("busy_alone", "the busy disk alone, I/Os a second", MORE, short="busy"),
+        Line("busy_alone", "the busy disk alone, I/Os a second", MORE),
         Line("busy_loses", "what it loses beside the quiet one, %", LESS, Goal(10), short="loses%"),
     ]
 
 
-def takeover(title):
+def takeover(title: str) -> list[Line]:
     return [
         Line("opened", f"A frozen gateway's 67 {title}: all open on another after, s", LESS, short="open"),
         Line("served", "all have served 32 requests and a flush after, s", LESS, Goal(5), short="served"),
     ]
 
 
-def saturated(title, efficiency, rate):
+def saturated(title: str, efficiency: float, rate: float) -> list[Line]:
     return [
         Line("rate", f"Twenty disks saturated, {title}: I/Os a second", MORE, Goal(rate, "ceph"), short="iops"),
         Line("efficiency", "I/Os per CPU-second", MORE, Goal(efficiency, "ceph"), short="per-cpu"),
     ]
 
 
-def overload(title):
+def overload(title: str) -> list[Line]:
     return [
         Line("share", f"Offered twice its best rate of {title}: share of that rate, %", MORE, Goal(80), short="share%"),
         Line("best", "the best rate, I/Os a second", MORE, short="best"),
         Line("longest", "longest wait, ms", LESS, short="max"),
         Line("not_ok", "statuses that weren't ok", LESS, Goal(0), short="not-ok"),
         Line("epochs", "new epochs, as for a node marked down", LESS, Goal(0), short="epochs"),
-        Line("p99_growth", "a light load's durable-write p99 10 s after, over that before", LESS, Goal(1.5), short="growth"),
+        Line(
+            "p99_growth",
+            "a light load's durable-write p99 10 s after, over that before",
+            LESS,
+            Goal(1.5),
+            short="growth",
+        ),
     ]
 
 
+BOUNDS = [
+    Line("by_link", "I/Os a second that the link allows", MORE),
+    Line("by_drive", "I/Os a second that the drive allows", MORE),
+    Line("by_cores", "I/Os a second that the cores allow", MORE),
+    Line("by_socket", "I/Os a second that a core for each disk's socket allows", MORE),
+]
+
 COST = [
-    Line("drive", "Recorded guests, until drained: bytes to drives for each written", LESS, Goal(4.5), short="drive"),
+    Line("drive", "Recorded guests, until drained: bytes to drives for each written", LESS, Goal(4), short="drive"),
     Line("device", "the same as the drive counts them, with journals and other programs", LESS, short="device"),
     Line("network", "bytes over the network for each written", LESS, Goal(4), short="net"),
     Line("packets", "packets for each I/O, the guests' own included", LESS),
-    Line("efficiency", "I/Os per CPU-second, all threads", MORE, Goal(6, "ceph"), short="per-cpu"),
+    Line("efficiency", "I/Os per CPU-second, without relays", MORE, Goal(6, "ceph")),
+    Line("cpu", "CPU for an I/O while the load lasts, µs", LESS, Goal(0.4, "baseline"), short="cpu"),
 ]
 
-LINES = {
-    "host": main_number("Recorded guests on one gateway"),
-    "aged": main_number("The same, aged and beyond the caches", Goal(1.5, "kelpie", row="host")),
-    "bursts": main_number("Bursts of 512 on one gateway"),
-    "freeze": main_number("Mixed sizes on five gateways"),
+AS_FRESH = Goal(1.5, "kelpie", row="six-hosts")
+
+LINES: dict[str, list[Line]] = {
+    "six-hosts": frozen_host(
+        "Six gateways of recorded guests", [Goal(10, gbit=10), Goal(1.5, "limit", gbit=3)], [Goal(25, gbit=10)]
+    ),
+    "six-hosts-aged": frozen_host("The same for long, aged and beyond the caches", [AS_FRESH], [AS_FRESH]),
+    "host-4x": [
+        Line("p99", "One gateway at four times its peak: durable-write p99, ms", LESS, Goal(40), short="p99"),
+        Line("p999", "p99.9, ms", LESS, short="p99.9"),
+        Line("read_p99", "read p99, ms", LESS),
+        Line("kept_up", "I/Os answered by the end, %", MORE, Goal(99), short="done%"),
+        Line("cpu", "CPU for an I/O, µs", LESS, short="cpu"),
+    ],
+    "misaligned-4k": misaligned("4 KiB"),
+    "misaligned-64k": misaligned("64 KiB"),
+    "twenty": [
+        Line("rate", "Twenty disks on one gateway, 4 KiB mix: I/Os a second", MORE, *faster(3), short="iops"),
+        Line("cpu", "CPU for an I/O, µs", LESS),
+        *BOUNDS,
+    ],
+    "twenty-cores": [
+        Line("growth", "The same: rate with eight cores for the gateway, over that with two", MORE, short="growth"),
+        Line("rate_2", "with two, I/Os a second", MORE, short="two"),
+        Line("rate_8", "with eight", MORE),
+    ],
+    "host": one_gateway("Recorded guests on one gateway"),
+    "aged": one_gateway("The same, aged and beyond the caches", Goal(1.5, "kelpie", row="host")),
+    "bursts": one_gateway("Bursts of 512 on one gateway"),
+    "freeze": one_gateway("Mixed sizes on five gateways"),
     "cost": [*COST, Line("rate", "I/Os a second; under the rate offered means overload", MORE)],
     "slow-drive": [
         Line("p99_after", "Another host's drive at 50 operations a second: durable-write p99, ms", LESS, short="p99"),
@@ -152,15 +234,16 @@ LINES = {
         Line("hits", "found in the cache after all, %", LESS),
     ],
     "read-deep": [
-        Line("rate", "4 KiB uncached reads at depth 128, a second", MORE, Goal(3, "baseline"), short="iops"),
-        Line("hits", "found in the cache after all, %", LESS, short="hits%"),
+        Line("rate", "4 KiB uncached reads at depth 128, a second", MORE, *faster(2.5), short="iops"),
+        *BOUNDS,
+        Line("hits", "found in the cache after all, %", LESS),
     ],
     "read-cached": [Line("median", "4 KiB cached read at depth 1, median, ms", LESS, short="ms")],
-    "write-flush": [Line("median", "4 KiB write and flush at depth 1, median, ms", LESS, Goal(1, "baseline"), short="ms")],
-    "write-4k": one_disk_writes("4 KiB random writes at depth 128, a second", "rate", 5),
-    "write-32k": one_disk_writes("32 KiB random writes at depth 128, MiB/s", "mib", 6),
-    "write-32k-seq": one_disk_writes("32 KiB sequential writes at depth 128, MiB/s", "mib", 6),
-    "write-1m": one_disk_writes("1 MiB sequential writes at depth 16, MiB/s", "mib", 4),
+    "write-flush": [Line("median", "4 KiB write and flush at depth 1, median, ms", LESS, *faster(0.5), short="ms")],
+    "write-4k": one_disk_writes("4 KiB random writes at depth 128, a second", "rate"),
+    "write-32k": one_disk_writes("32 KiB random writes at depth 128, MiB/s", "mib"),
+    "write-32k-seq": one_disk_writes("32 KiB sequential writes at depth 128, MiB/s", "mib"),
+    "write-1m": one_disk_writes("1 MiB sequential writes at depth 16, MiB/s", "mib"),
     "hot-disk": [Line("rate", "One disk at depth 16, durable writes a second", MORE, Goal(16000), short="iops")],
     "neighbour": neighbour("saturates with mixed sizes"),
     "neighbour-1m": neighbour("saturates with 1 MiB writes"),
@@ -197,5 +280,10 @@ LINES = {
     ],
 }
 
-MEMORY = Line("memory", "Peak memory of the largest node beyond --cache-size, MiB", LESS, Goal(MEMORY_OVERHEAD_MIB),
-              short="MiB-over-cache")
+MEMORY = Line(
+    "memory",
+    "Peak memory of the largest node beyond --cache-size, MiB",
+    LESS,
+    Goal(MEMORY_OVERHEAD_MIB),
+    short="MiB-over-cache",
+)

@@ -7,12 +7,22 @@ import signal
 import socket
 import subprocess
 import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import Any
+
+# A report, a status, or a row's figures by name.
+Json = dict[str, Any]
+Counters = dict[str, float]
+Process = subprocess.Popen[str]
+# Of a command line. Each is made a string.
+Words = Sequence[object]
 
 MIB = 1 << 20
 BLKIO = Path("/sys/fs/cgroup/blkio")
 CPU = Path("/sys/fs/cgroup/cpu")
 CLONE_NEWNET = 0x40000000
+FIRST_NETWORK = os.readlink("/proc/self/ns/net")
 
 
 class Failure(Exception):
@@ -20,10 +30,11 @@ class Failure(Exception):
 
 
 @contextlib.contextmanager
-def running(argv, **streams):
+def running(argv: Words, **streams: Any) -> Iterator[Process]:
     """A process in a group of its own, so that whatever it starts ends with it if the block is left early."""
-    process = subprocess.Popen([str(word) for word in argv], stdin=subprocess.DEVNULL, text=True,
-                               start_new_session=True, **streams)
+    process = subprocess.Popen(
+        [str(word) for word in argv], stdin=subprocess.DEVNULL, text=True, start_new_session=True, **streams
+    )
     try:
         yield process
     finally:
@@ -32,8 +43,8 @@ def running(argv, **streams):
             process.wait()
 
 
-def call(*argv, env=None, seconds=120):
-    name = " ".join(map(str, argv[:4]))
+def call(*argv: object, env: Mapping[str, str] | None = None, seconds: float = 120) -> str:
+    name = " ".join(map(str, [Path(str(argv[0])).name, *argv[1:8]]))
     with running(argv, env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         try:
             output, complaint = process.communicate(timeout=seconds)
@@ -44,7 +55,7 @@ def call(*argv, env=None, seconds=120):
     return output
 
 
-def wait_until(condition, what, seconds=180, pause=0.2):
+def wait_until(condition: Callable[[], object], what: str, seconds: float = 180, pause: float = 0.2) -> None:
     deadline = time.monotonic() + seconds
     while not condition():
         if time.monotonic() > deadline:
@@ -52,11 +63,11 @@ def wait_until(condition, what, seconds=180, pause=0.2):
         time.sleep(pause)
 
 
-def sleep_until(unix_time):
+def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
 
 
-def is_free(port):
+def is_free(port: int) -> bool:
     try:
         socket.create_server(("127.0.0.1", port)).close()
     except OSError:
@@ -64,7 +75,7 @@ def is_free(port):
     return True
 
 
-def enter_private_network():
+def enter_private_network() -> bool:
     """From now on, the loopback interface carries only this process's and its children's traffic. It takes root."""
     if ctypes.CDLL(None).unshare(CLONE_NEWNET):
         return False
@@ -72,45 +83,66 @@ def enter_private_network():
     return True
 
 
-def proc_field(pid, file, name):
+def has_private_network() -> bool:
+    return os.readlink("/proc/self/ns/net") != FIRST_NETWORK
+
+
+def started_as(*words: str) -> list[int]:
+    """The processes whose command lines begin so."""
+    prefix, found = "\0".join(words).encode(), []
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{pid}/cmdline").read_bytes().startswith(prefix):
+                found.append(int(pid))
+    return found
+
+
+def proc_field(pid: int, file: str, name: str) -> int:
     lines = Path(f"/proc/{pid}/{file}").read_text().splitlines()
     return next((int(line.split()[1]) for line in lines if line.startswith(f"{name}:")), 0)
 
 
-def cpu_seconds(pid):
+def cpu_seconds(pid: int) -> float:
     """Of all its threads, user and system."""
     from_third = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
     return (int(from_third[11]) + int(from_third[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def machine_cpu_seconds():
+def machine_cpu_seconds() -> float:
     user, nice, system, _idle, _iowait, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
     return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
 
 
-def peak_memory_mib(pid):
+def confine(pid: int, cores: list[int]) -> None:
+    for thread in os.listdir(f"/proc/{pid}/task"):
+        # It may have ended, or be one of io_uring's that the kernel won't move.
+        with contextlib.suppress(OSError):
+            os.sched_setaffinity(int(thread), cores)
+
+
+def peak_memory_mib(pid: int) -> float:
     return proc_field(pid, "status", "VmHWM") / 1024
 
 
-def forget_peak_memory(pid):
+def forget_peak_memory(pid: int) -> None:
     Path(f"/proc/{pid}/clear_refs").write_text("5")
 
 
-def sent_on(interface):
+def sent_on(interface: str) -> tuple[int, int]:
     """Bytes and packets."""
     lines = (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines())
     fields = next(line for line in lines if line[0] == interface)
     return int(fields[9]), int(fields[10])
 
 
-def drive_of(folder):
+def drive_of(folder: Path) -> Path | None:
     """Its folder in sysfs, or None if it is on no drive."""
     device = os.stat(folder).st_dev
     path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}")
     return path.resolve() if path.exists() else None
 
 
-def space_mib(folder):
+def space_mib(folder: Path) -> float:
     total = 0
     for path in Path(folder).rglob("*"):
         with contextlib.suppress(FileNotFoundError):
@@ -118,9 +150,9 @@ def space_mib(folder):
     return total / MIB
 
 
-def counters(pids, folder, interface="lo"):
+def counters(pids: list[int], folder: Path, traffic: tuple[int, int]) -> Counters:
     """`drive` is what these processes wrote. `device` adds the file system's journal, and everybody else's writes."""
-    drive, (sent, packets) = drive_of(folder), sent_on(interface)
+    drive, (sent, packets) = drive_of(folder), traffic
     return {
         "cpu": sum(map(cpu_seconds, pids)),
         "machine_cpu": machine_cpu_seconds(),
@@ -131,12 +163,12 @@ def counters(pids, folder, interface="lo"):
     }
 
 
-def growth(earlier, later):
+def growth(earlier: Counters, later: Counters) -> Counters:
     return {name: later[name] - earlier[name] for name in earlier}
 
 
-def await_quiet(count, quiet_seconds, seconds_max=30):
-    """Waits until `count()` shows next to nothing being written or sent: work that a load left behind is its cost too."""
+def await_quiet(count: Callable[[], Counters], quiet_seconds: int, seconds_max: int = 30) -> None:
+    """Waits until `count()` shows next to nothing being written or sent: what a load left behind is its cost too."""
     deadline, last, quiet = time.monotonic() + seconds_max, count(), 0
     while quiet < quiet_seconds and time.monotonic() < deadline:
         time.sleep(1)
@@ -146,7 +178,7 @@ def await_quiet(count, quiet_seconds, seconds_max=30):
 
 
 @contextlib.contextmanager
-def drive_limiter(pid, folder):
+def drive_limiter(pid: int, folder: Path) -> Iterator[Callable[[int], None]]:
     """Yields a function that caps one process's reads, and its writes, at so many a second. It takes root."""
     drive = drive_of(folder)
     if not drive or not (BLKIO / "blkio.throttle.write_iops_device").exists():
@@ -155,7 +187,7 @@ def drive_limiter(pid, folder):
     device = (whole_drive / "dev").read_text().strip()
     with control_group(BLKIO, pid) as group:
 
-        def limit(operations):
+        def limit(operations: int) -> None:
             for kind in ("read", "write"):
                 (group / f"blkio.throttle.{kind}_iops_device").write_text(f"{device} {operations}")
 
@@ -166,13 +198,13 @@ def drive_limiter(pid, folder):
 
 
 @contextlib.contextmanager
-def cpu_limiter(pid):
+def cpu_limiter(pid: int) -> Iterator[Callable[[float, int], None]]:
     """Yields a function that gives one process so many cores' time in each period. It takes root."""
     if not (CPU / "cpu.cfs_quota_us").exists():
         raise Failure("limiting CPU takes the cpu controller of cgroup v1")
     with control_group(CPU, pid) as group:
 
-        def limit(cores, period_us):
+        def limit(cores: float, period_us: int) -> None:
             (group / "cpu.cfs_period_us").write_text(str(period_us))
             (group / "cpu.cfs_quota_us").write_text(str(round(cores * period_us)))
 
@@ -180,7 +212,7 @@ def cpu_limiter(pid):
 
 
 @contextlib.contextmanager
-def control_group(controller, pid):
+def control_group(controller: Path, pid: int) -> Iterator[Path]:
     group = controller / f"kelpie-compare-{pid}"
     group.mkdir()
     try:

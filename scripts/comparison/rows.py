@@ -1,14 +1,18 @@
-"""The experiments that harm no host. Each takes a `Trial` and returns its figures by name; `goals.py` gives their units."""
+"""The experiments that harm no host. Each takes a `Trial` and returns its figures, which `goals.py` describes."""
 
+import os
 import statistics
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 from . import machine
-from .clusters import NODES, Drive, Kelpie
+from .clusters import Drive, Kelpie
 from .faults import before_and_after, longest_wait
-from .machine import call, wait_until
-from .trial import NAMES, duration
+from .hosts import NODES
+from .machine import Failure, Json, call, wait_until
+from .trial import NAMES, Trial, duration
 
 SLOT_BYTES = 4 << 20
 BOOT_CLONES = 67
@@ -18,31 +22,34 @@ BOOT_REQUESTS = 4000
 CACHED_SPAN = "4M"
 
 
-def reads(depth, span=None):
+def reads(depth: int, span: str | None = None) -> Callable[[Trial], Json]:
     """4 KiB at random from one disk, or from its first `span`."""
 
-    def row(trial):
+    def row(trial: Trial) -> Json:
         cluster = trial.cluster
         if isinstance(cluster, Drive):
-            return dict(zip(("rate", "median"), cluster.measure("read", 4, depth, trial.seconds(4))))
+            return dict(zip(("rate", "median"), cluster.measure("read", 4, depth, trial.seconds(4)), strict=True))
         uris, flags = trial.solo(), ["--span", span] if span else []
 
-        def look_ups():
-            return [cluster.metric(f"cache_{kind}_total") if isinstance(cluster, Kelpie) else 0 for kind in ("hits", "misses")]
+        def look_ups() -> list[float]:
+            return [
+                cluster.metric(f"cache_{kind}_total") if isinstance(cluster, Kelpie) else 0
+                for kind in ("hits", "misses")
+            ]
 
         earlier = look_ups()
         phase = trial.closed_loop(uris, "read", depth, 6, 1, *flags)["before"]
-        hits, misses = (now - then for then, now in zip(earlier, look_ups()))
+        hits, misses = (now - then for then, now in zip(earlier, look_ups(), strict=True))
         share = 100 * hits / (hits + misses) if hits + misses else None
         return {"rate": phase["ios_per_second"], "median": phase["read"]["p50_ms"], "hits": share}
 
     return row
 
 
-def writes(mix, kib, depth):
+def writes(mix: str, kib: int, depth: int) -> Callable[[Trial], Json]:
     """As fast as one disk takes them, with no flushes. Each is durable when answered."""
 
-    def row(trial):
+    def row(trial: Trial) -> Json:
         if isinstance(trial.cluster, Drive):
             rate, _ = trial.cluster.measure(mix, kib, depth, trial.seconds(4))
             return {"rate": rate, "mib": rate * kib / 1024}
@@ -55,38 +62,102 @@ def writes(mix, kib, depth):
     return row
 
 
-def write_flush(trial):
+def write_flush(trial: Trial) -> Json:
     return {"median": trial.closed_loop(trial.solo(), "write-flush", 1, 6, 1)["before"]["durable_write"]["p50_ms"]}
 
 
-def hot_disk(trial):
+def hot_disk(trial: Trial) -> Json:
     phase = trial.closed_loop(trial.solo(), "write-flush", 16, 10, 2)["before"]
     return {"rate": phase["durable_write"]["count"] / phase["seconds"]}
 
 
-def saturate(mix):
-    def row(trial):
+def saturate(mix: str) -> Callable[[Trial], Json]:
+    def row(trial: Trial) -> Json:
         phase = trial.closed_loop(trial.many(), mix, 16, 20, 5)["before"]
         return {"rate": phase["ios_per_second"], "efficiency": phase["ios_per_cpu_second"]}
 
     return row
 
 
-def stream(mix):
+def twenty_disks(trial: Trial) -> Json:
+    phase = trial.closed_loop(trial.many(spared=NODES - 1), "4k", 16, 6, 2)["before"]
+    return {"rate": phase["ios_per_second"], "cpu": 1e6 / phase["ios_per_cpu_second"]}
+
+
+def gateway_cores(trial: Trial) -> Json:
+    """`twenty_disks`, with the gateway's threads held to two cores and then to eight, and the other nodes off those."""
+    gateway, *others = trial.cluster.node_pids()
+    cores, rates = sorted(os.sched_getaffinity(0)), {}
+    if len(cores) <= 8 or trial.cluster.setup.gbit:
+        raise Failure("this row takes over eight cores, and no capped links")
+    try:
+        for pid in others:
+            machine.confine(pid, cores[8:])
+        for count in 2, 8:
+            machine.confine(gateway, cores[:count])
+            rates[f"rate_{count}"] = twenty_disks(trial)["rate"]
+            trial.drain()
+    finally:
+        for pid in gateway, *others:
+            machine.confine(pid, cores)
+    return rates | {"growth": rates["rate_8"] / rates["rate_2"]}
+
+
+def misaligned(kib: int) -> Callable[[Trial], Json]:
+    """Writes in order, with a few reads from anywhere: aligned, and then as from a partition at sector 63."""
+
+    def row(trial: Trial) -> Json:
+        uris = trial.disks(["sectors"], trial.options.disk_mib)
+
+        def run(offset: int) -> Json:
+            flags = ["--prefill", "--misalign", offset, "--request-size", f"{kib}K", "--no-flushes"]
+            phase: Json = trial.closed_loop(uris, "append", 32, 3, 1, *flags, file=f"offset-{offset}")["before"]
+            trial.cluster.settle()
+            return phase
+
+        aligned, shifted = run(0), run(63 * 512 % 4096)
+        return {
+            "mib": shifted["mib_per_second"],
+            "aligned_mib": aligned["mib_per_second"],
+            "ratio": shifted["mib_per_second"] / aligned["mib_per_second"],
+            "read_p99": shifted["read"]["p99_ms"],
+            "read_growth": shifted["read"]["p99_ms"] / aligned["read"]["p99_ms"],
+        }
+
+    return row
+
+
+def fast_host(speed: int) -> Callable[[Trial], Json]:
+    """Two laps of one host's recorded guests, played so many times as fast, with no fault."""
+
+    def row(trial: Trial) -> Json:
+        guests = replace(trial.one_host(trial.seconds(60 / speed)), speed=speed, span_mib=trial.options.small_span_mib)
+        with trial.host_load(guests) as (report, _):
+            pass
+        phase, waits = report["before"], report["before"]["durable_write"]
+        # Waits are counted however late they end, and I/Os only if they end in time.
+        kept_up = 100 * phase["ios"] / (phase["read"]["count"] + phase["write"]["count"])
+        tails = {"p99": waits["p99_ms"], "p999": waits["p999_ms"], "read_p99": phase["read"]["p99_ms"]}
+        return {"kept_up": kept_up, **tails, **report["cpu"]}
+
+    return row
+
+
+def stream(mix: str) -> Callable[[Trial], Json]:
     return lambda trial: {"mib": trial.closed_loop(trial.many(), mix, 4, 12, 3)["before"]["mib_per_second"]}
 
 
-def neighbour(mix, depth):
+def neighbour(mix: str, depth: int) -> Callable[[Trial], Json]:
     """A quiet disk and a saturating one on one gateway: the quiet one alone, then both.
 
     The busy one runs alone before and after that, since a disk's speed changes as it is written.
     """
 
-    def row(trial):
+    def row(trial: Trial) -> Json:
         quiet, busy = trial.disks(["quiet"], trial.options.disk_mib), trial.solo()
 
-        def busy_rate(file):
-            return trial.closed_loop(busy, mix, depth, 8, 1, file=file)["before"]["ios_per_second"]
+        def busy_rate(file: str) -> float:
+            return float(trial.closed_loop(busy, mix, depth, 8, 1, file=file)["before"]["ios_per_second"])
 
         earlier = busy_rate("busy-before")
         trial.drain()
@@ -101,25 +172,26 @@ def neighbour(mix, depth):
     return row
 
 
-def cost(trial):
+def cost(trial: Trial) -> Json:
     """One lap of the recorded host with no fault, from a drained cluster to a drained one."""
-    seconds = trial.seconds(30)
-    with trial.host_load(seconds) as process:
-        report = trial.finish(process, seconds, "report")
-    return trial.cost_since(trial.counted_when_ready, report) | {"rate": report["before"]["ios_per_second"]}
+    with trial.host_load(trial.one_host(trial.seconds(30))) as (report, _):
+        pass
+    figures = trial.cost_since(trial.counted_when_ready, report)
+    return {**figures, **report["cpu"], "rate": report["before"]["ios_per_second"]}
 
 
-def long_run(trial):
+def long_run(trial: Trial) -> Json:
     """The recorded host for half an hour, with no fault."""
     cluster, minute, minutes = trial.cluster, trial.seconds(60), trial.options.minutes
-    memory, space = [], []
-    with trial.host_load(minutes * minute, flags=["--interval", duration(minute)]) as process:
-        start = time.time() + trial.seconds(5)
+    memory: list[float] = []
+    space: list[float] = []
+    guests = replace(trial.one_host(minutes * minute), flags=["--interval", duration(minute)])
+    with trial.recorded([guests], trial.seconds(5)) as ([process], start):
         while len(memory) < minutes and process.poll() is None:
             machine.sleep_until(start + (len(memory) + 1) * minute)
             memory.append(max(machine.proc_field(pid, "status", "VmRSS") for pid in cluster.node_pids()) / 1024)
             space.append(machine.space_mib(cluster.folder) / 1024)
-        report = trial.finish(process, 0, "report")
+        report = trial.finish(process, 0, guests.name)
     phase, waits = report["before"], [interval["durable_write"] for interval in report["intervals"]]
     p99s, p999s = ([wait[tail] for wait in waits] for tail in ("p99_ms", "p999_ms"))
     return trial.cost_since(trial.counted_when_ready, report) | {
@@ -132,9 +204,9 @@ def long_run(trial):
     }
 
 
-def boot_storm(trial):
+def boot_storm(trial: Trial) -> Json:
     """Clones of one image all start at once, on a gateway that has read none of it."""
-    cluster, names = trial.cluster, [f"clone{index}" for index in range(BOOT_CLONES)]
+    cluster, names = trial.replicated, [f"clone{index}" for index in range(BOOT_CLONES)]
     trial.disks(["golden"], min(1024, trial.options.solo_mib))
     cluster.snapshot("golden@base")
     with ThreadPoolExecutor(5) as pool:
@@ -152,7 +224,7 @@ def boot_storm(trial):
     }
 
 
-def memory(trial):
+def memory(trial: Trial) -> Json:
     """Deep queues on twenty disks of one gateway. Every row reports its peak memory, so this has no figures."""
     uris = trial.many(spared=NODES - 1)
     for mix, depth in ("seq-write", 32), ("seq-read", 32), ("write", 128), ("mixed", 128):
@@ -160,10 +232,10 @@ def memory(trial):
     return {}
 
 
-def snapshots(trial):
-    cluster = trial.cluster
+def snapshots(trial: Trial) -> Json:
+    cluster = trial.kelpie
 
-    def timed_ms(*words):
+    def timed_ms(*words: object) -> float:
         began = time.monotonic()
         cluster.command(*words)
         return 1000 * (time.monotonic() - began)
@@ -186,12 +258,12 @@ def snapshots(trial):
     }
 
 
-def first_writes(trial):
+def first_writes(trial: Trial) -> Json:
     """One 4 KiB write into each full slot of a disk that was just snapshotted, and of a clone."""
-    cluster, slots = trial.cluster, trial.options.disk_mib * 2**20 // SLOT_BYTES
+    cluster, slots = trial.kelpie, trial.options.disk_mib * 2**20 // SLOT_BYTES
 
-    def at_rest():
-        def unchanging():
+    def at_rest() -> tuple[float, ...]:
+        def unchanging() -> bool:
             used = cluster.metric("used_bytes")
             time.sleep(2)
             return cluster.metric("used_bytes") == used
@@ -200,9 +272,9 @@ def first_writes(trial):
         wait_until(unchanging, "the space in use to stop changing", 120)
         return time.monotonic(), cluster.metric("peer_sent_bytes_total"), cluster.metric("used_bytes")
 
-    def change(since):
+    def change(since: tuple[float, ...]) -> tuple[tuple[float, ...], list[float]]:
         now = at_rest()
-        return now, [later - earlier for earlier, later in zip(since, now)]
+        return now, [later - earlier for earlier, later in zip(since, now, strict=True)]
 
     trial.disks(["image"], trial.options.disk_mib)
     cluster.release("image")

@@ -27,7 +27,7 @@ pub struct Bench {
     /// A file of more URIs, one a line
     #[arg(long, value_name = "FILE")]
     uris_from: Option<PathBuf>,
-    /// 4k, mixed, mixed-write, commit, boot, write, write-flush, read, seq-write or seq-read
+    /// 4k, mixed, mixed-write, commit, boot, write, write-flush, read, seq-write, seq-read or append
     #[arg(long, default_value = "4k")]
     mix: Mix,
     /// For a mix with one size, another: from 4K to 1M
@@ -36,6 +36,10 @@ pub struct Bench {
     /// Leave out the mix's flushes
     #[arg(long)]
     no_flushes: bool,
+    /// Begin requests this far past a multiple of 4K; a partition at sector 63 has 3584. Any later load must prefill
+    /// the disks again
+    #[arg(long, value_name = "SIZE", requires = "prefill")]
+    misalign: Option<Size>,
     /// Make only this many requests of each disk, with no warm-up, and report how long that took
     #[arg(long, conflicts_with_all = ["rate", "warm_up", "duration"])]
     requests: Option<u64>,
@@ -117,7 +121,7 @@ struct Common {
 struct Host {
     /// For a server that takes disks' names: where each is served, with {} for its name, such as nbd://HOST:PORT/{}.
     /// Their data is overwritten! For Kelpie, give only --manage
-    #[arg(value_name = "URI", required_unless_present_any = ["manage", "describe", "list"])]
+    #[arg(value_name = "URI", required_unless_present_any = ["manage", "describe", "list", "ideal"])]
     uri: Option<String>,
     /// Creates, clones and snapshots the disks, and gives their URLs: `kelpie`, or a command that takes the same words. Without it the
     /// disks must exist, and there are no clones or snapshots
@@ -140,6 +144,9 @@ struct Host {
     /// Runs once the disks have been made and filled; the load waits for it to end
     #[arg(long, value_name = "COMMAND")]
     when_ready: Option<String>,
+    /// Runs after --when-ready, and prints the time for --start-at, so that hosts can agree on one once all are ready
+    #[arg(long, value_name = "COMMAND", conflicts_with = "start_at")]
+    start_from: Option<String>,
     /// Prints more --pids, once the disks have been made
     #[arg(long, value_name = "COMMAND")]
     pids_from: Option<String>,
@@ -149,6 +156,9 @@ struct Host {
     /// Only print the load's statistics
     #[arg(long)]
     describe: bool,
+    /// Only work out the writes' waits at an ideal server that takes this much a second, from each disk in turn
+    #[arg(long, value_name = "SIZE", conflicts_with_all = ["describe", "list", "manage", "uri"])]
+    ideal: Option<Size>,
     /// Only print each disk's name and size in bytes
     #[arg(long, conflicts_with = "describe")]
     list: bool,
@@ -225,6 +235,7 @@ impl Bench {
             overrides: Overrides {
                 request_size: self.request_size.map(|size| size.0),
                 no_flushes: self.no_flushes,
+                misalignment: self.misalign.map(|size| size.0),
             },
             pace,
             depth: self.depth.unwrap_or(depth),
@@ -267,6 +278,9 @@ impl Host {
         if self.describe {
             return output.show(&Statistics::of(self.seed), Statistics::to_string);
         }
+        if let Some(rate) = self.ideal {
+            return self.common.files.deliver(&host::ideal_report(&plan, rate.0).map_err(explain)?, output);
+        }
         if self.list {
             let line = |(name, bytes): &(String, u64)| format!("{name} {bytes}");
             let disks = site.names_and_sizes(plan.span);
@@ -275,6 +289,11 @@ impl Host {
         host::set_up(&site, &mut plan).map_err(explain)?;
         if let Some(command) = &self.when_ready {
             kelpie_bench::output_of(command).map_err(explain)?;
+        }
+        if let Some(command) = &self.start_from {
+            let time = kelpie_bench::output_of(command).map_err(explain)?;
+            let unclear = |why| Error::failed(format!("--start-from printed {time:?}: {why}"));
+            plan.start_at = Some(unix_time(time.trim()).map_err(unclear)?);
         }
         if let Some(command) = &self.pids_from {
             for pid in kelpie_bench::output_of(command).map_err(explain)?.split_whitespace() {

@@ -13,7 +13,7 @@ use slab::Slab;
 use crate::Fault;
 use crate::block::BLOCK_SIZE;
 use crate::flushes::{Flushes, Written};
-use crate::host::{Operation, Recorded, SMALL_WRITE_MAX};
+use crate::host::{Operation, Recorded, SurgeMeter};
 use crate::ledger::{Allowed, Ledger};
 use crate::link::{Command, Link, Part};
 use crate::mix::{Kind, Request, Requests};
@@ -45,7 +45,7 @@ enum SavedBy {
 
 enum Flight {
     Read { blocks: Range<u64>, next_block: u64, allowed: Allowed },
-    Write { blocks: Range<u64>, write: u32, saved_by: SavedBy },
+    Write { blocks: Range<u64>, write: u32, saved_by: SavedBy, measure: Measure },
     Trim { blocks: Range<u64>, trim: u32 },
     Flush { covered: Vec<Written> },
 }
@@ -62,12 +62,13 @@ pub struct Disk<'a> {
     /// A mix's writes that were answered since the last flush was sent.
     unflushed: Vec<Written>,
     recorded_flushes: Flushes,
+    surge: SurgeMeter,
 }
 
 impl<'a> Disk<'a> {
     pub fn new(index: usize, link: &'a mut Link, ledger: Ledger, demand: Demand, depth: usize) -> Self {
-        let (flights, unflushed, recorded_flushes) = Default::default();
-        Self { index, link, ledger, demand, depth, flights, unflushed, recorded_flushes }
+        let (flights, unflushed, recorded_flushes, surge) = Default::default();
+        Self { index, link, ledger, demand, depth, flights, unflushed, recorded_flushes, surge }
     }
 
     pub fn in_flight(&self) -> usize {
@@ -125,7 +126,8 @@ impl<'a> Disk<'a> {
 
     fn start_drawn(&mut self, due: Instant, request: Request) {
         let scale = (BLOCK_SIZE / self.link.block_size) as u64;
-        let blocks = request.blocks.start * scale..request.blocks.end * scale;
+        let place = |block: u64| (block * scale).saturating_sub(request.sectors_early);
+        let blocks = place(request.blocks.start)..place(request.blocks.end);
         match request.kind {
             Kind::Read => self.read(due, blocks),
             Kind::Write { flush_at } => self.write(due, blocks, SavedBy::PromptedFlush(flush_at)),
@@ -163,7 +165,10 @@ impl<'a> Disk<'a> {
     fn write(&mut self, due: Instant, blocks: Range<u64>, saved_by: SavedBy) {
         let stamp = self.ledger.begin_write(blocks.clone());
         let command = Command::Write { blocks: blocks.clone(), stamp, fua: matches!(saved_by, SavedBy::Fua) };
-        self.send(due, command, Flight::Write { blocks, write: stamp.write, saved_by });
+        let bytes = (blocks.end - blocks.start) * self.link.block_size as u64;
+        let is_recorded = matches!(self.demand, Demand::Replay(_));
+        let measure = if is_recorded { self.surge.classify(due, bytes) } else { Measure::DurableWrite };
+        self.send(due, command, Flight::Write { blocks, write: stamp.write, saved_by, measure });
     }
 
     fn flush_unflushed(&mut self, now: Instant) {
@@ -201,10 +206,8 @@ impl<'a> Disk<'a> {
         let bytes = |blocks: &Range<u64>| (blocks.end - blocks.start) * block_size;
         match flight {
             Flight::Read { blocks, .. } => tally.count(self.index, Measure::Read(bytes(&blocks)), wait, now),
-            Flight::Write { blocks, write, saved_by } => {
+            Flight::Write { blocks, write, saved_by, measure } => {
                 tally.count(self.index, Measure::Write(bytes(&blocks)), wait, now);
-                let is_large = matches!(self.demand, Demand::Replay(_)) && bytes(&blocks) > SMALL_WRITE_MAX;
-                let measure = if is_large { Measure::LargeDurableWrite } else { Measure::DurableWrite };
                 let written = Written { measure, wait, answered: now };
                 self.ledger.end_write(blocks, write);
                 match saved_by {

@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 
-use crate::block::BLOCK_SIZE;
+use crate::block::{BLOCK_SIZE, SECTOR_SIZE};
 
 /// 1 MiB: the largest request, and so the smallest disk.
 pub const REQUEST_BLOCKS_MAX: u64 = 256;
@@ -19,6 +19,7 @@ const FLUSHED_WRITE: Kind = Kind::Write { flush_at: 1 };
 const LAZY_WRITE: Kind = Kind::Write { flush_at: usize::MAX };
 
 const WRITE_SHARE: f64 = 0.7;
+const APPEND_READ_SHARE: f64 = 0.05;
 const BOOT_WRITE_SHARE: f64 = 0.1;
 /// Sizes in blocks, with their shares in thousandths. Three quarters are 16 KiB or less, as in
 /// Alibaba's and Tencent's published traces, and the mean is 25 KiB.
@@ -40,9 +41,10 @@ pub enum Mix {
     Read,
     SeqWrite,
     SeqRead,
+    Append,
 }
 
-const NAMES: [(&str, Mix); 10] = [
+const NAMES: [(&str, Mix); 11] = [
     ("4k", Mix::Small),
     ("mixed", Mix::Mixed),
     ("mixed-write", Mix::MixedWrite),
@@ -53,6 +55,7 @@ const NAMES: [(&str, Mix); 10] = [
     ("read", Mix::Read),
     ("seq-write", Mix::SeqWrite),
     ("seq-read", Mix::SeqRead),
+    ("append", Mix::Append),
 ];
 
 #[derive(Debug, thiserror::Error)]
@@ -90,6 +93,8 @@ pub struct Overrides {
     pub request_size: Option<u64>,
     /// No flushes at all, as in most of fio's jobs.
     pub no_flushes: bool,
+    /// Requests begin this many bytes past a multiple of 4 KiB. Even with 0, each sector is stamped and checked.
+    pub misalignment: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,6 +110,8 @@ pub enum Kind {
 pub struct Request {
     pub kind: Kind,
     pub blocks: Range<u64>,
+    /// Moves it towards the start of the disk, where it is cut short, so that it can't overhang the end.
+    pub sectors_early: u64,
 }
 
 pub struct Requests {
@@ -166,10 +173,15 @@ impl Requests {
             Mix::WriteFlush => (FLUSHED_WRITE, self.uniform(small)),
             Mix::Read => (Kind::Read, self.uniform(small)),
             Mix::SeqWrite => (USUAL_WRITE, self.onward(USUAL_WRITE, large, self.disk_blocks)),
+            Mix::Append if self.rng.random_bool(APPEND_READ_SHARE) => (Kind::Read, self.uniform(1)),
+            Mix::Append => (USUAL_WRITE, self.onward(USUAL_WRITE, small, self.disk_blocks)),
             Mix::SeqRead => (Kind::Read, self.onward(Kind::Read, large, self.disk_blocks)),
         };
         let is_unflushed = self.overrides.no_flushes && kind != Kind::Read;
-        Request { kind: if is_unflushed { Kind::UnflushedWrite } else { kind }, blocks }
+        let bytes_early =
+            self.overrides.misalignment.map_or(0, |past| past.next_multiple_of(BLOCK_SIZE as u64) - past);
+        let sectors_early = bytes_early / SECTOR_SIZE as u64;
+        Request { kind: if is_unflushed { Kind::UnflushedWrite } else { kind }, blocks, sectors_early }
     }
 
     fn uniform(&mut self, length: u64) -> Range<u64> {

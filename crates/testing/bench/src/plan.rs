@@ -115,6 +115,11 @@ impl Plan {
             )?;
             require(self.mix.has_one_size(), "this mix has sizes of its own")?;
         }
+        if let Some(bytes) = self.overrides.misalignment {
+            let fits = bytes < BLOCK_SIZE as u64 && bytes.is_multiple_of(SECTOR_SIZE as u64);
+            require(fits, "a misalignment is a multiple of 512, under 4K")?;
+            require(self.contents == Contents::Prefill, "a misaligned load must prefill its disks")?;
+        }
         if let Pace::Batch { .. } = self.pace {
             let is_plain = self.warm_up.is_zero() && self.actions.is_empty() && self.mark_at.is_none();
             require(is_plain, "a fixed number of requests can have no warm-up and no mark")?;
@@ -136,7 +141,9 @@ impl Plan {
     }
 
     pub(crate) fn block_size(&self) -> usize {
-        let has_sectors = matches!(self.pace, Pace::Host { .. }) || self.contents == Contents::LeftByHost;
+        let has_sectors = matches!(self.pace, Pace::Host { .. })
+            || self.contents == Contents::LeftByHost
+            || self.overrides.misalignment.is_some();
         if has_sectors { SECTOR_SIZE } else { BLOCK_SIZE }
     }
 }

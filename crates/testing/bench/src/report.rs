@@ -76,7 +76,7 @@ impl Interval {
         self.ios += u64::from(matches!(measure, Measure::Read(_) | Measure::Write(_)));
         match measure {
             Measure::Read(_) => self.read.record(wait),
-            Measure::DurableWrite => self.durable_write.record(wait),
+            Measure::DurableWrite | Measure::CalmDurableWrite => self.durable_write.record(wait),
             _ => {}
         }
     }
@@ -106,6 +106,9 @@ pub struct Phase {
     pub share_of_disks_over_1s: f64,
     /// A write's own wait, and then the wait for the flush that covers it.
     pub durable_write: Waits,
+    /// Those of them that recorded guests made while they weren't surging.
+    #[serde(default)]
+    pub calm_durable_write: Waits,
     /// A replay counts those over 64 KiB here instead, since the main number is about small writes.
     #[serde(default)]
     pub large_durable_write: Waits,
@@ -252,6 +255,7 @@ impl Phase {
         self.write.merge(&other.write);
         self.flush.merge(&other.flush);
         self.trim.merge(&other.trim);
+        self.calm_durable_write.merge(&other.calm_durable_write);
         self.large_durable_write.merge(&other.large_durable_write);
         if let Some(disk) = &other.worst_disk {
             self.keep_if_worse(disk.clone());

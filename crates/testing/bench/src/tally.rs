@@ -29,6 +29,8 @@ pub enum Measure {
     Flush,
     Trim,
     DurableWrite,
+    /// Of a recorded guest that wasn't surging. It counts as a durable write too.
+    CalmDurableWrite,
     LargeDurableWrite,
 }
 
@@ -63,7 +65,10 @@ impl Tally {
             Measure::Write(bytes) => (&mut phase.write, Some(bytes)),
             Measure::Flush => (&mut phase.flush, None),
             Measure::Trim => (&mut phase.trim, None),
-            Measure::DurableWrite => {
+            Measure::DurableWrite | Measure::CalmDurableWrite => {
+                if matches!(measure, Measure::CalmDurableWrite) {
+                    phase.calm_durable_write.record(wait);
+                }
                 self.durable_writes_by_disk[side].entry(disk).or_insert_with(Waits::coarse).record(wait);
                 (&mut phase.durable_write, None)
             }
@@ -84,7 +89,8 @@ impl Tally {
             tick.bytes += bytes;
         }
         // A durable write's wait is the sum of two, so it has no one place in time.
-        let is_durable_write = matches!(measure, Measure::DurableWrite | Measure::LargeDurableWrite);
+        let is_durable_write =
+            matches!(measure, Measure::DurableWrite | Measure::CalmDurableWrite | Measure::LargeDurableWrite);
         if !is_durable_write && now - wait < self.window.end {
             let (tick, wait_us) = (self.tick(elapsed.saturating_sub(wait)), wait.as_micros() as u64);
             tick.due += 1;

@@ -77,6 +77,7 @@ impl Report {
         let rows = [
             Some(summed_up("durable write", &phase.durable_write)),
             worst.map(|disk| ("  worst disk", disk.durable_writes, disk.waits)),
+            Some(summed_up("  not surging", &phase.calm_durable_write)),
             Some(summed_up("  over 64 KiB", &phase.large_durable_write)),
             Some(summed_up("read", &phase.read)),
             Some(summed_up("write", &phase.write)),

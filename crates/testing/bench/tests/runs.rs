@@ -113,13 +113,47 @@ fn assert_void(report: &Report, why: &str) {
 async fn every_mix_passes_on_an_honest_server() {
     with_server(async |_, plan| {
         assert_eq!(run(Plan { contents: Contents::Prefill, ..plan.clone() }).await.void, None);
-        for name in ["4k", "mixed", "commit", "boot", "write", "write-flush", "read", "seq-write", "seq-read"]
-        {
+        for name in [
+            "4k",
+            "mixed",
+            "commit",
+            "boot",
+            "write",
+            "write-flush",
+            "read",
+            "seq-write",
+            "seq-read",
+            "append",
+        ] {
             let plan = Plan { mix: name.parse().unwrap(), contents: Contents::Prefilled, ..plan.clone() };
             assert_eq!(run(Plan { pace: Pace::Closed, ..plan.clone() }).await.void, None, "{name}");
             let report = run(plan).await;
             assert_eq!(report.void, None, "{name}");
             assert!(report.before.read.count() + report.before.write.count() > 300, "{name}");
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn misaligned_writes_begin_past_a_block_and_are_read_back_by_the_sector() {
+    with_both_servers(async |_, over_nbd, over_vhost| {
+        let overrides = Overrides { request_size: Some(4096), misalignment: Some(3584), no_flushes: false };
+        let (pace, duration) = (Pace::Batch { requests: 400 }, Duration::from_secs(3600));
+        for plan in [over_nbd, over_vhost] {
+            let report = run(Plan {
+                mix: Mix::Append,
+                contents: Contents::Prefill,
+                overrides,
+                pace,
+                duration,
+                ..plan
+            })
+            .await;
+            assert_eq!(report.void, None);
+            assert!(report.before.read.count() > 0);
+            // Each disk's first write ends at byte 3584.
+            assert_eq!(report.totals.bytes_written, 4096 * report.before.write.count() - 2 * 512);
         }
     })
     .await;
@@ -237,7 +271,7 @@ async fn vhost_user_reads_what_nbd_wrote_and_notices_wrong_data_and_errors() {
 #[tokio::test]
 async fn a_batch_makes_exactly_its_requests_in_the_size_asked_for() {
     with_server(async |_, plan| {
-        let overrides = Overrides { request_size: Some(32 << 10), no_flushes: true };
+        let overrides = Overrides { request_size: Some(32 << 10), no_flushes: true, misalignment: None };
         let (pace, duration) = (Pace::Batch { requests: 50 }, Duration::from_secs(3600));
         let report = run(Plan { mix: Mix::Write, overrides, pace, duration, ..plan }).await;
         assert_eq!((report.totals.ios, report.totals.bytes_written), (100, 100 * (32 << 10)));

@@ -2,17 +2,22 @@
 //!
 //! `traces/host.txt` gives each disk 30 s of a recording from `trace`, which `replay` plays round and round.
 //! `setup` makes, fills and clones the disks, and plans their snapshots. `statistics` describes the result.
+//! `surge` says which writes are part of one, and `ideal` what they would all wait if only a link held them up.
 
+mod ideal;
 mod replay;
 mod setup;
 mod statistics;
+mod surge;
 mod trace;
 
 use std::sync::LazyLock;
 
+pub use ideal::ideal_report;
 pub(crate) use replay::{Replay, Replays};
 pub use setup::{Site, set_up};
 pub use statistics::Statistics;
+pub(crate) use surge::SurgeMeter;
 pub(crate) use trace::{Operation, Recorded};
 
 use crate::block::{GOLDEN, scramble};
@@ -20,7 +25,7 @@ use crate::block::{GOLDEN, scramble};
 /// As long as the main number's two phases, so that they meet the same requests.
 const PERIOD_US: u64 = 30_000_000;
 /// The main number is the wait of writes up to this size.
-pub(crate) const SMALL_WRITE_MAX: u64 = 64 << 10;
+const SMALL_WRITE_MAX: u64 = 64 << 10;
 
 #[derive(Debug)]
 pub struct HostDisk {
