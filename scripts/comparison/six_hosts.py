@@ -58,10 +58,12 @@ def lose_a_host(trial: Trial, before: float, age: int) -> Json:
     report = trial.merge([guests.name for guests in everybody[:reporting]])
     trial.plot(report, marks, before + after)
     used = machine.growth(counted[0], counted[1])
+    # The lost host used CPU time even if it left no report, so it is taken to have done as much as each other one.
+    whole = report["before"] | {"ios": report["before"]["ios"] * NODES / reporting}
     return {
         **before_and_after(report),
         **stalls.longest(probed, report),
-        **cpu_per_io(counted[0], counted[1], report["before"]),
+        **cpu_per_io(counted[0], counted[1], whole),
         "cpu_after": cpu_per_io(counted[1], counted[2], report["after"])["cpu"],
         "gbit": 8e-9 * used["sent"] / used["unix"] / NODES,
         "repair": repair,
