@@ -58,6 +58,7 @@ pub enum DiskCommand {
     Rollback {
         snapshot: String,
     },
+    Mirror(crate::MirrorCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -232,6 +233,20 @@ pub enum Refusal {
         "node {node} has {limit} URLs, which is the limit; use them again, choose another node, or wait for idle ones to lapse"
     )]
     TooManyUrls { node: String, limit: u64 },
+    #[error(
+        "the disk is a mirror, which only `kelpie mirror` changes; `kelpie disk promote` makes it an ordinary disk"
+    )]
+    IsMirror,
+    #[error(
+        "the disk is not a mirror; if it is to take another cluster's copies, run `kelpie disk demote` on it"
+    )]
+    NotMirror,
+    #[error("the disk is a mirror whose first transfer has not ended, so it has nothing to read")]
+    EmptyMirror,
+    #[error(
+        "the disk has changed since its newest snapshot; stop whatever writes it, and repeat the command"
+    )]
+    ChangedSinceSnapshot,
     #[error(
         "node {node} is up, so its VM may be running; stop the VM there, or wait for the node to be marked down"
     )]

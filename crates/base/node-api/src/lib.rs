@@ -8,6 +8,7 @@ mod access;
 mod control;
 mod diff;
 mod drives;
+mod mirror;
 mod names;
 mod reports;
 mod reservation;
@@ -19,6 +20,7 @@ pub use access::{KnownToken, Role, TokenInfo, TokenList};
 pub use control::{CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
 pub use diff::{ChangedRange, DiffPage};
 pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};
+pub use mirror::{MirrorCommand, MirrorInfo};
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;
 pub use reservation::{

@@ -46,6 +46,8 @@ pub struct DiskDetails {
     pub limits: Limits,
     /// What its next reservation gets, unless that says otherwise.
     pub outage: crate::OutagePolicy,
+    /// Set if it is another cluster's mirror.
+    pub mirror: Option<crate::MirrorInfo>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

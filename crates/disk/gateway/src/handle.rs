@@ -53,7 +53,7 @@ macro_rules! with_volume {
 impl Gateway {
     pub async fn open_url(self: &Rc<Self>, url: Rc<Url>, deadline: Instant) -> Result<Handle, Error> {
         let volume = match &url.target {
-            Target::Disk { .. } => {
+            Target::Disk { .. } | Target::Incoming { .. } => {
                 let client = self.attach_by_url(&url, deadline).await;
                 client.map(|client| Direct::live(self.clone(), client, OutagePolicy::Fail))
             }

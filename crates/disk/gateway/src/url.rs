@@ -33,6 +33,8 @@ pub(crate) enum Target {
     Disk { rolled_back: Position },
     /// The snapshot with this name and [id](kelpie_inode::Snapshot::id).
     Snapshot { name: Rc<str>, id: u64 },
+    /// A mirror, for writing, while it is receiving the snapshot with this name.
+    Incoming { name: Rc<str> },
 }
 
 impl Url {
@@ -44,7 +46,7 @@ impl Url {
 
     pub fn snapshot_id(&self) -> Option<u64> {
         match self.target {
-            Target::Disk { .. } => None,
+            Target::Disk { .. } | Target::Incoming { .. } => None,
             Target::Snapshot { id, .. } => Some(id),
         }
     }
@@ -53,9 +55,17 @@ impl Url {
         matches!(self.target, Target::Snapshot { .. })
     }
 
+    pub fn is_for_incoming_snapshot(&self) -> bool {
+        matches!(self.target, Target::Incoming { .. })
+    }
+
     /// What it leads to in this state of its disk. A refusal that rests on a committed state is final.
     pub(crate) fn check(&self, meta: &Meta) -> Result<VolumeInfo, Refusal> {
         let info = match &self.target {
+            Target::Disk { .. } if meta.mirror.is_some() => return Err(Refusal::IsMirror),
+            Target::Incoming { name } => {
+                meta.is_receiving(name).then_some(VolumeInfo { size: meta.size, read_only: false })
+            }
             Target::Disk { rolled_back } => {
                 let is_replaced =
                     self.is_used.get() && meta.last_url != Some(self.id) && !broken(Rule::ReviveUrls);
@@ -89,15 +99,11 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<Rc<Url>, Error> {
         let target = match snapshot {
-            None => {
-                let found = self.rt().deadline(deadline, self.disk(disk).find_last_rollback()).await;
-                Target::Disk { rolled_back: found.map_err(|_| Error::Unavailable)?? }
-            }
-            Some(snapshot) => {
-                let meta = self.describe(disk, Settle::No, deadline).await?.meta;
-                let snapshot = meta.snapshot(snapshot).ok_or(Refusal::NoSuchSnapshot)?;
-                Target::Snapshot { name: snapshot.name.clone(), id: snapshot.id() }
-            }
+            None => match self.rt().deadline(deadline, self.disk(disk).find_last_rollback()).await {
+                Ok(Err(Refusal::IsMirror)) => self.find_snapshot(disk, None, deadline).await?,
+                found => Target::Disk { rolled_back: found.map_err(|_| Error::Unavailable)?? },
+            },
+            Some(_) => self.find_snapshot(disk, snapshot, deadline).await?,
         };
         Ok(Rc::new(Url {
             id: self.rt().random(),
@@ -106,6 +112,22 @@ impl Gateway {
             target,
             is_used: Cell::new(false),
         }))
+    }
+
+    /// With no name it is the newest, which is what a mirror reads as.
+    async fn find_snapshot(
+        &self,
+        disk: DiskId,
+        name: Option<&str>,
+        deadline: Instant,
+    ) -> Result<Target, Error> {
+        let meta = self.describe(disk, Settle::No, deadline).await?.meta;
+        let snapshot = match name {
+            Some(name) if meta.is_receiving(name) => return Ok(Target::Incoming { name: name.into() }),
+            Some(name) => meta.snapshot(name).ok_or(Refusal::NoSuchSnapshot)?,
+            None => meta.newest_snapshot().ok_or(Refusal::EmptyMirror)?,
+        };
+        Ok(Target::Snapshot { name: snapshot.name.clone(), id: snapshot.id() })
     }
 
     /// Looks at what a URL leads to, which doesn't count as using it.

@@ -24,6 +24,7 @@ impl Action {
                 check_name(name).is_ok()
             }
             Self::Reservation(change) => change.is_well_formed(),
+            Self::Mirror(change) => change.check_fields().is_ok(),
             Self::Refused { intent } => intent.len() <= INTENT_SIZE_MAX,
             Self::Salvaged { leap, .. } => *leap <= LEAP_MAX,
             _ => true,

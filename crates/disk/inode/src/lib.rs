@@ -19,6 +19,7 @@ mod layer;
 mod limits;
 mod merging;
 mod meta;
+mod mirror;
 mod op;
 mod page;
 mod reservation;
@@ -38,6 +39,7 @@ pub use inode::{Allocation, Inode};
 use kelpie_types::ObjectId;
 pub use layer::{Layer, Layers};
 pub use meta::{Attached, LostWrite, Meta, Snapshot, Verdict};
+pub use mirror::{Incoming, Mirror, MirrorChange};
 pub use op::{Action, Op, Step};
 pub use page::{BLOCKS_PER_PAGE, Page, SLOTS_PER_PAGE, blocks_of_page, page_of, slot_runs};
 pub use reservation::{

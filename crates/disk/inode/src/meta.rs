@@ -9,7 +9,9 @@ use kelpie_types::{DiskId, Map, NodeId, Novelty, ObjectId, Position, Promoted, R
 use serde::{Deserialize, Serialize};
 
 use crate::reservation::format_9::{self, OldDevices};
-use crate::{Action, Ancestry, Branches, Guests, Inode, Leap, LostHolds, Op, Reservation, SnapshotList};
+use crate::{
+    Action, Ancestry, Branches, Guests, Inode, Leap, LostHolds, Mirror, Op, Reservation, SnapshotList,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
@@ -63,6 +65,8 @@ pub struct Meta {
     pub last_url: Option<u64>,
     #[serde(deserialize_with = "absent_in_format_9")]
     pub guests: Guests,
+    #[serde(deserialize_with = "absent_in_format_9")]
+    pub mirror: Option<Mirror>,
 }
 
 /// A checkpoint of that format ends before this field.
@@ -180,6 +184,7 @@ impl Meta {
             lost_writes: Vec::new(),
             last_url: None,
             guests: Guests::default(),
+            mirror: None,
         }
     }
 
@@ -283,6 +288,7 @@ impl Meta {
                 return Ok(Verdict::AlreadyDone);
             }
             _ if self.deleted => return Err(Refusal::NoSuchDisk),
+            _ if let Err(refusal) = self.vet_for_mirror(action) => return Err(refusal),
             Action::Rollback { .. } | Action::Delete { .. } if let Some(held) = &self.reservation => {
                 return Err(held.refusal());
             }
@@ -373,6 +379,7 @@ impl Meta {
     fn act(&mut self, position: Position, action: &Action) {
         assert!(self.allows(action), "{action:?} at {position} of {} was appended unvetted", self.disk);
         assert!(self.floor() < position, "{position} of {} is applied after a later snapshot", self.disk);
+        let original_created = self.act_on_mirror(action);
         match action {
             Action::Resize { size } => self.size = *size,
             Action::SetLimits(limits) => self.limits = *limits,
@@ -386,7 +393,7 @@ impl Meta {
                     name: name.as_str().into(),
                     position,
                     size: self.size,
-                    created: *created,
+                    created: original_created.unwrap_or(*created),
                     root: self.root,
                     inherits: self.inherits,
                     has_unconfirmed_loss,
@@ -444,7 +451,7 @@ impl Meta {
             Action::ReservationV9(change) => self.change_reservation_v9(change, position),
             Action::Relay(record) => self.change_relay(record),
             Action::DeviceV9(record) => self.change_device_v9(record),
-            Action::Refused { .. } | Action::Stopped | Action::StoreInode => {}
+            Action::Refused { .. } | Action::Stopped | Action::StoreInode | Action::Mirror(_) => {}
             Action::Listed(change) => drop(self.unlisted.take_if(|unlisted| unlisted == change)),
         }
     }

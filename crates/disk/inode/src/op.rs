@@ -6,7 +6,7 @@ use kelpie_types::{BLOCK_SIZE, Branch, DiskId, Life, NodeId, ObjectId, Origin, P
 use serde::{Deserialize, Serialize};
 
 use crate::reservation::format_9::{ChangeV9, DeviceRecordV9};
-use crate::{RelayRecord, ReservationChange};
+use crate::{MirrorChange, RelayRecord, ReservationChange};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
@@ -128,6 +128,7 @@ pub enum Action {
         /// An operator has accepted a loss.
         is_salvage: bool,
     },
+    Mirror(MirrorChange),
 }
 
 /// One record, decoded.
@@ -205,6 +206,8 @@ impl Action {
             Self::Reservation(ReservationChange::Attach(it)) => format!("attach {} {}", it.node, it.force),
             Self::Reservation(ReservationChange::Migrate { to, .. }) => format!("migrate {to}"),
             Self::Reservation(ReservationChange::Detach { node, force }) => format!("detach {node} {force}"),
+            Self::Mirror(MirrorChange::Promote) => "promote".into(),
+            Self::Mirror(_) => "mirror".into(),
             Self::Refused { intent } => intent.clone(),
             _ => self.subject().unwrap_or_default(),
         };
@@ -216,7 +219,9 @@ impl Action {
         match self {
             Self::Snapshot { name, .. } | Self::DeleteSnapshot { name } => Some(format!("@{name}")),
             Self::Hold { clone, .. } | Self::Release { clone } => Some(clone.to_string()),
-            Self::Rollback { .. } => Some("rollback".into()),
+            // Nothing that a sender has on its way may reach the promoted disk.
+            Self::Mirror(MirrorChange::Promote) => Some(kelpie_types::Recent::EVERY_SUBJECT.into()),
+            Self::Rollback { .. } | Self::Mirror(_) => Some("rollback".into()),
             Self::SetLimits(_) => Some("limits".into()),
             Self::Resize { .. } => Some("size".into()),
             Self::Delete { .. } => Some("delete".into()),

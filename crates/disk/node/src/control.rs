@@ -2,12 +2,12 @@
 
 use kelpie_env::Instant;
 use kelpie_gateway::{Handle, Settle};
-use kelpie_inode::{Action, Inode};
+use kelpie_inode::{Action, Inode, MirrorChange};
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskSummary, DiskUrl,
-    DriveCommand, Error, Exports, Grant, KnownToken, Limits, Location, NodeDrives, NodeMetrics, Refusal,
-    Relay, RelayFault, ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status, Ticket, TokenList,
-    VolumeInfo, check_name, check_size, is_reserved, is_url,
+    DriveCommand, Error, Exports, Grant, KnownToken, Limits, Location, MirrorInfo, NodeDrives, NodeMetrics,
+    Refusal, Relay, RelayFault, ReservationCommand, ReservedExport, SnapshotInfo, Stakes, Status, Ticket,
+    TokenList, VolumeInfo, check_name, check_size, is_reserved, is_url,
 };
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Slot};
 
@@ -109,6 +109,10 @@ impl Control for Node {
                 Action::Snapshot { name: named(snapshot)?, created: self.rt().unix_time() }
             }
             DiskCommand::DeleteSnapshot { snapshot } => Action::DeleteSnapshot { name: named(snapshot)? },
+            DiskCommand::Mirror(command) => {
+                let change = MirrorChange::from(command);
+                change.check_fields().map(|()| Action::Mirror(change))?
+            }
             DiskCommand::Rollback { snapshot } => Action::Rollback { name: named(snapshot)? },
         };
         self.gateway.act(disk?, ticket.id, ticket.disk_seen, action, deadline).await
@@ -176,6 +180,12 @@ impl Control for Node {
                 reservation: meta.reservation_info(),
                 snapshots: meta.visible_snapshots().count() as u64,
                 limits: meta.limits,
+                mirror: meta.mirror.as_ref().map(|_| MirrorInfo {
+                    snapshot: meta.newest_snapshot().map(|it| it.name.to_string()),
+                    lag_seconds: meta
+                        .newest_snapshot()
+                        .map(|it| self.rt().unix_time().saturating_sub(it.created)),
+                }),
                 outage: meta.reservation_info().map_or(meta.guests.outage.into(), |held| held.outage),
             });
         }

@@ -124,6 +124,12 @@ impl Node {
 
     /// The one moment at which `NAME` or `NAME@SNAP` is looked up.
     pub(crate) async fn resolve(&self, name: &str, deadline: Instant) -> Result<Rc<Url>, Error> {
+        let url = self.resolve_for_transfer(name, deadline).await?;
+        if url.is_for_incoming_snapshot() { Err(Refusal::NoSuchSnapshot.into()) } else { Ok(url) }
+    }
+
+    /// It also finds the snapshot that a mirror is receiving, which no NBD client or VM may have.
+    async fn resolve_for_transfer(&self, name: &str, deadline: Instant) -> Result<Rc<Url>, Error> {
         let (disk, snapshot) = name.split_once('@').map_or((name, None), |(disk, rest)| (disk, Some(rest)));
         let disk = DiskId(self.find(disk, deadline).await?.id);
         self.gateway.make_url(disk, name, snapshot, deadline).await
@@ -133,7 +139,7 @@ impl Node {
     pub(crate) async fn open_once(&self, name: &str) -> Result<Handle, Error> {
         let deadline = self.deadline();
         loop {
-            match self.gateway.open_url(self.resolve(name, deadline).await?, deadline).await {
+            match self.gateway.open_url(self.resolve_for_transfer(name, deadline).await?, deadline).await {
                 // It was rolled back or deleted in between, so this comes after that command.
                 Err(Error::Refused(Refusal::UrlEnded)) => {}
                 outcome => return outcome,

@@ -97,6 +97,7 @@ impl Control for Pretend {
                 reservation: None,
                 snapshots: disk.snapshots.len() as u64,
                 limits: disk.limits,
+                mirror: None,
                 outage: Default::default(),
             }
         })

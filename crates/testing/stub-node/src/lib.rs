@@ -129,7 +129,7 @@ impl State {
             DiskCommand::Flatten => disk.summary.parent = None,
             DiskCommand::CreateSnapshot { snapshot } => disk.snapshots.push(snapshot),
             DiskCommand::DeleteSnapshot { snapshot } => disk.snapshots.retain(|name| *name != snapshot),
-            DiskCommand::Rollback { .. } => {}
+            DiskCommand::Rollback { .. } | DiskCommand::Mirror(_) => {}
         }
         self.executed += 1;
         Ok(())

@@ -61,6 +61,7 @@ impl Gateway {
                 Command::FindLastRollback => {
                     let reply = match &*session.head.borrow() {
                         head if head.deleted => Reply::Refused(Refusal::NoSuchDisk),
+                        head if head.mirror.is_some() => Reply::Refused(Refusal::IsMirror),
                         head => Reply::RolledBackAt(head.rolled_back),
                     };
                     session.commit_commands().await.map(|()| reply)
@@ -122,8 +123,9 @@ impl Disk {
         action: Action,
         mut objection: Option<Refusal>,
     ) -> Result<Reply, Deposed> {
+        let ends_transfer = session.head.borrow().ends_transfer(&action);
         let needs_vacancy = match &action {
-            Action::Rollback { .. } | Action::Delete { .. } => true,
+            Action::Rollback { .. } | Action::Delete { .. } | Action::Mirror(_) => !ends_transfer,
             Action::Reservation(ReservationChange::Attach(application)) => {
                 !application.force && session.head.borrow().reservation.is_none()
             }
@@ -164,7 +166,8 @@ impl Disk {
             session.admit_command().await?;
         }
         session.writer.confirm().await?;
-        if !is_due && vet() == Ok(Verdict::Append) {
+        let has_changed_role = ends_transfer != session.head.borrow().ends_transfer(&action);
+        if has_changed_role || (!is_due && vet() == Ok(Verdict::Append)) {
             // Another command has cleared its way meanwhile, and nobody has asked the disk's gateway.
             return Box::pin(self.act(session, ticket, seen, action, objection)).await;
         }
@@ -185,13 +188,14 @@ impl Disk {
         let is_about_reservation = matches!(action, Action::Reservation(_));
         let before = session.head.borrow().reservation.clone();
         if verdict == Ok(Verdict::Append) {
-            let frees = needs_vacancy || matches!(action, Action::DeleteSnapshot { .. });
+            let frees = needs_vacancy || ends_transfer || matches!(action, Action::DeleteSnapshot { .. });
             let position = session.append_command(Op::act(ticket, action.clone()));
             // Keepers' checkpoints tell what a node's loss would stop, even when the disk has no writer.
             if frees || is_about_reservation {
                 session.ask_for_checkpoint(position);
             }
-            if is_about_reservation || matches!(action, Action::Relay(_)) {
+            if is_about_reservation || ends_transfer || matches!(action, Action::Relay(_) | Action::Mirror(_))
+            {
                 self.obey_reservation(session);
             }
         }

@@ -2,5 +2,6 @@
 
 mod costs;
 mod flat_model;
+mod mirrors;
 mod old_reservations;
 mod store;
