@@ -64,3 +64,6 @@ No request is in flight during a backup or a restore, no disk is reserved, and n
 
 At `f9292fb1`, seeds 0 to 73 pass. The sweep was stopped there, since the machine had more than twice as much work as cores, so this is far from the thousands that the other modes have had.
 In a debug build eight seeds took 0.4 to 19 s of CPU each, and 6 s on average. The slow ones have stranded logs, whose takeovers are tried again several times a second for as long as the seed lasts.
+
+At `3beaac37`, seeds 256 to 1,052 pass, with bug 917 still allowed. At `13140c2b`, which fixed that and took the allowance away, seeds 256 to 541 pass.
+Seed 396 ran out of real time in that sweep, at idle priority, and passed by itself in 110 s of CPU.
