@@ -49,3 +49,17 @@ The rig no longer has a way out for a guest that doesn't arrive, and kills the s
 |---|--:|--:|--:|
 | at the source | 30 | 6 | 10 |
 | at the destination | 16 | 17 | 21 |
+
+## With two disks, saves and reboots
+
+The guest now has two ext4 disks, and each seed ends with two saves and restores and a reset, each under a fault of its own. The aim was 100 migrations in each row, but the overloaded machine was needed for other work, and the runs were cut short.
+Everything that is counted here finished, with no wrong byte, no guest error and no `--force`. `e2fsck` was clean on both disks after each reboot.
+
+| QEMU | Front end | Migrations | Saves and restores | Reboots |
+|---|---|--:|--:|--:|
+| 7.2.22 | vhost-user | 94 | 18 | 7 |
+| 7.2.22 | NBD | 74 | 12 | 6 |
+| 10.0.2 | vhost-user | 87 | 14 | 6 |
+| 10.0.2 | NBD | 67 | 11 | 5 |
+
+One seed failed, over vhost-user under 10.0.2, after its migrations and saves. Its guest didn't read all its files back within 180 s, beside four writers on one emulated CPU. The nodes' logs show it still reading and writing meanwhile. The writers are now paused for that step.

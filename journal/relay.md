@@ -72,9 +72,14 @@ So only a disk that had a vhost-user guest in format 9 keeps its cut-off name, a
 - The tether first went with every answer, as in the prototype. The old tests recalled that Linux limits a user's unread descriptors, so it goes once.
 - A node that was stopping dropped a relay's last word. Its next process took the relay for dead, and kept the socket from the next QEMU until the log had heard so, which in an outage was never. An old test of sockets caught it, in one run of two. A departure is now noted first, and a death is reported afterwards.
 - Ranges to discard went one gigabyte at a time, each behind any that it overlapped. The hostile guest's 65 discards of 32 times its whole disk then took three minutes. A request's ranges are now joined first.
+- Requests were sent again in the order of the times at which they were taken. All that are taken in one turn share a time, so those went in reverse. No data was at risk, since overlapping writes are held. The test failed in CI, and then in 83 of 100 runs on a loaded machine. They now have numbers, and the test forces both cases.
+- `a_guest_cannot_leave_once_its_relay_and_its_node_have_been_killed` failed once in CI, and the output was lost. It then passed 60 runs under load, so **the cause is not known.** Three races were found by reading, and removed:
+  - The test slowed its migration down only after a poll. With the test's process held up for 0.3 s at a time, QEMU was once in its 11th pass by then, and a guest that has lost its disk is idle enough to leave unasked. The stream now goes through the test, which holds it.
+  - It gave QEMU 6 s to reach the switchover. It now waits until QEMU sleeps on the relay's socket.
+  - A `detach` just after QEMU was killed gave the relay 500 ms to report, and the relay first freed the guest's memory. It now reports first, and a QEMU whose process has gone no longer counts.
 - The tests of timeouts ran on a paused clock, which another process doesn't share. They now really wait, up to 64 s.
 
 ## What is not known
 
-No model covers the relay's resending or its stamps; the log's side of both is in the simulator. The relay's own speed wasn't measured. Nothing ran under KVM, libvirt, systemd itself or a QEMU after 7.2, and no test moves a relay between control groups.
+No model covers the relay's resending or its stamps; the log's side of both is in the simulator. The relay's own speed wasn't measured. Nothing ran under KVM or libvirt. `scripts/under-systemd` has passed, but isn't part of CI.
 A node that starts its own relays forks with every descriptor open, so by reading, a hostile client's lingering socket could delay a neighbour's start. The package's service doesn't fork from the node.

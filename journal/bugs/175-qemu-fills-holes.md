@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-The node maps no guest's memory. Pages are touched by [the relay](../relay.md), which joins its QEMU's control groups. That takes root, which the package's unit has; a node that runs as another user and starts its own relays logs that it can't. The move between groups has only a unit test of its paths. Socket buffers that an NBD client leaves unread are as they were.
+The node maps no guest's memory. Pages are touched by [the relay](../relay.md), which joins its QEMU's control groups. That takes root, which the package's unit has; a node that runs as another user and starts its own relays logs that it can't. `scripts/under-systemd` checks the move between groups, though not the memory that is then charged. Socket buffers that an NBD client leaves unread are as they were.
 Tests: `a_qemu_cannot_have_its_node_allocate_memory_for_it`.
 
 The rest of this page describes the code before that, in which the node itself served vhost-user.

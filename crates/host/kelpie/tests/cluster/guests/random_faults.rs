@@ -177,7 +177,8 @@ fn reboot_and_finish(
     (mut vm, node): (Vm, usize),
     random: &mut Rng,
 ) {
-    vm.run("cp /tmp/synced /tmp/all && echo 3 >/proc/sys/vm/drop_caches && (cd /mnt && md5sum -sc /tmp/all)");
+    // The writers would leave it too little of the guest's CPU.
+    vm.run("kill -STOP -1; echo 3 >/proc/sys/vm/drop_caches; (cd /mnt && md5sum -sc /tmp/synced) && kill -CONT -1");
     files::await_progress(&vm);
     let synced = [files::synced(&vm), vm.run("cat /tmp/second") + "\n"];
     let after = Duration::from_millis(random.u64(..REBOOT_FAULT_WITHIN_MS));

@@ -112,11 +112,13 @@ impl Vm {
     /// Waits for a guest that has been sent here to run.
     #[track_caller]
     pub fn await_arrival(&self) {
-        until(
-            "the guest to arrive",
-            || self.command("query-status", json!({})),
-            |state| state["running"] == true,
-        );
+        let status = || self.command("query-status", json!({}))["status"].clone();
+        // From 9.0 on, QEMU leaves a guest suspended if it was.
+        if until("the guest to arrive", status, |status| status == "running" || status == "suspended")
+            == "suspended"
+        {
+            self.command("system_wakeup", json!({}));
+        }
     }
 
     /// Whether QEMU waits for an answer from a relay. It sleeps in that call for nothing else.
@@ -286,6 +288,7 @@ impl Vm {
 
     #[track_caller]
     pub fn await_waking(&self) {
+        self.await_arrival();
         self.read_until("<<done 0>>");
     }
 
