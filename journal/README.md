@@ -14,6 +14,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [forks](forks.md) | a salvage never chooses between two histories |
 | [merging-beside-writes](merging-beside-writes.md) | why an idle disk's layers are left alone |
 | [finding-clones](finding-clones.md) | the search that follows each branch, with a shard away |
+| [resuming](resuming.md) | going on after a power cut without the hosts that stay away |
 | [undone-keepers](undone-keepers.md) | branches in the log, against a registry |
 | [disk-ids](disk-ids.md) | a random prefix for ids, and listings without an order |
 | [giving-up](giving-up.md) | copies only fill each other, so accepting a loss destroys nothing |

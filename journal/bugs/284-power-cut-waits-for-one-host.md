@@ -1,8 +1,8 @@
-# Bug 284: after a power cut, one host that stays down stops disks until it is removed
+# Bug 284: after a power cut, one host that stays down stops disks until an operator acts
 
 Status: open.
 
-Known issue: after a power cut, or whenever fewer than three of a disk's keepers are running that haven't rebooted, the disk waits for every one of its keepers and homes, however large the cluster. If one of its keepers has also lost its folder, it waits for every host, even one that is `out`. Bring the hosts back, or run the `kelpie member remove` that `status` names. No data is lost.
+Known issue: after a power cut, or whenever fewer than three of a disk's keepers are running that haven't rebooted, the disk waits for every one of its keepers and homes, however large the cluster. If one of its keepers has also lost its folder, it waits for every host, even one that is `out`. Bring the hosts back, or run `kelpie cluster resume`, which removes nobody. Hosts with `--trust-drives` need neither. No data is lost.
 
 ## How it showed
 
@@ -35,13 +35,15 @@ That proves that some member besides the keepers and homes must be heard, and no
 Only by reasoning. A takeover could pass over a member that is `out`, if health has been `ok` since, because every log had left it by then. But the taker's epoch may be as old as the rollbacks, and that member may have returned since, and be the only one that answers for the newest roster.
 That would widen what is left of [bug 127](127-keeper-restored-long-ago.md), and wouldn't help with a host that is merely down, so it wasn't built.
 
+[`cluster resume`](../resuming.md) ends the wait on an operator's word that no running host was restored. The default is unchanged, so the bug stays open.
+
 ## Cost
 
 The wait itself.
 
 ## Tests
 
-In `old_sets::waits`, `a_disk_is_served_after_a_power_cut_with_one_keeper_down` and `a_disk_is_served_after_a_power_cut_with_one_keeper_emptied_and_a_bystander_down` are expected to fail. Both first check the advice.
+In `old_sets::waits`, `a_disk_is_served_after_a_power_cut_with_one_keeper_down` and `a_disk_is_served_after_a_power_cut_with_one_keeper_emptied_and_a_bystander_down` are expected to fail. Both first check the advice, and that `cluster resume` ends the wait.
 `a_host_that_never_kept_the_first_set_may_have_the_only_copy_of_a_write` plays the second history of other members.
 `one_removal_ends_the_wait_for_a_keeper_and_for_a_node_that_is_out` follows it. The controls are `a_node_that_is_out_is_not_waited_for_if_no_keeper_is_lost` and `after_a_power_cut_a_disk_needs_its_keepers_and_any_three_voters`.
 

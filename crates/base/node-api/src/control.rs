@@ -103,6 +103,9 @@ pub enum ClusterCommand {
     ConfirmVoter,
     /// The same, and that the folder of the node which takes it is neither a drill's nor later than a restored backup.
     ConfirmHistory,
+    /// The operator's word that no running host's files have been restored. Any three keepers of a log, or three
+    /// voters, then go on without the rest. It removes nobody, and covers each host until that is next rebooted.
+    Resume,
 }
 
 /// What a disk's name stood for at one moment.

@@ -10,6 +10,7 @@ use kelpie_types::{COPIES, LogId, NodeId};
 
 use crate::ancestry::{self, BranchId};
 use crate::messages::{Held, Holdings, Standing};
+use crate::resume::{self, Claim};
 use crate::roster::{Roster, Seat, quorum_size};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +41,8 @@ pub(crate) enum Verdict {
     Strong,
     /// Everybody has answered who may know more, and no set has lost more than two.
     Weak,
+    /// Every set has a quorum that has forgotten nothing, if an operator's word is true.
+    Attested,
     TooFew,
 }
 
@@ -50,6 +53,8 @@ pub(crate) struct Obstacle {
     pub silent: Vec<NodeId>,
     /// Some record may have no copy left, unless one of them returns with it.
     pub too_many_lost: bool,
+    /// A quorum of every set answers with the log, so an operator's word might do instead.
+    pub could_resume: bool,
 }
 
 impl Obstacle {
@@ -69,7 +74,9 @@ impl Obstacle {
         silent.dedup();
         let too_many_lost = !roster.survives(|seat| is_lost(seat) || silent.contains(&seat.node))
             || (is_newest_heard && roster.is_known_to_be_old(view));
-        (too_many_lost || !silent.is_empty()).then_some(Self { silent, too_many_lost })
+        let could_resume =
+            !too_many_lost && roster.has_quorum(|seat| !is_lost(seat) && !silent.contains(&seat.node));
+        (too_many_lost || !silent.is_empty()).then_some(Self { silent, too_many_lost, could_resume })
     }
 }
 
@@ -150,7 +157,17 @@ impl Answers {
     }
 
     pub fn trust(&self, seat: Seat) -> Trust {
-        self.trust_on(self.branch, seat)
+        match self.trust_on(self.branch, seat) {
+            Trust::OffBranch if seat.is_excused() && self.are_absentees_only_late() => Trust::Unproven,
+            trust => trust,
+        }
+    }
+
+    fn are_absentees_only_late(&self) -> bool {
+        let heard = self.by_node.values().filter_map(|standing| Some(&standing.roster.as_ref()?.ancestry));
+        self.roster
+            .as_ref()
+            .is_some_and(|it| resume::are_absentees_only_late(&it.ancestry, it.provisional, heard))
     }
 
     fn trust_on(&self, branch: BranchId, seat: Seat) -> Trust {
@@ -182,6 +199,33 @@ impl Answers {
         roster.is_some_and(|roster| roster.has_quorum(|seat| self.trust(seat) == Trust::Trusted))
     }
 
+    /// Whether an operator's word makes a quorum of every set, and nothing shows that word to be false.
+    pub fn has_attested_quorum(&self) -> bool {
+        let is_any_attested = self.by_node.values().any(|standing| standing.is_attested);
+        let Some(roster) = self.roster.as_ref().filter(|_| is_any_attested) else { return false };
+        roster.has_quorum(|seat| self.has_forgotten_nothing(seat))
+            && self.hosts() >= COPIES
+            && !roster.is_known_to_be_old(&self.view)
+            && !self.has_latecomers()
+    }
+
+    pub fn has_forgotten_nothing(&self, seat: Seat) -> bool {
+        let is_provisional = self.roster.as_ref().is_some_and(|roster| roster.provisional);
+        self.claim_to(seat).is_some_and(|claim| claim.has_forgotten_nothing(is_provisional))
+    }
+
+    fn claim_to(&self, seat: Seat) -> Option<Claim> {
+        let standing = self.standing_of(seat)?;
+        let actual = standing.seat?;
+        Some(Claim {
+            is_same_node: actual.node == seat.node,
+            is_same_tenure: actual.tenure == seat.tenure,
+            is_same_incarnation: actual.incarnation == seat.incarnation,
+            is_same_history: matches!(self.trust(seat), Trust::Trusted | Trust::Unproven),
+            is_attested: standing.is_attested,
+        })
+    }
+
     /// Whether three of a set can't prove their memory. They may have been the only keepers of some commit, as after
     /// a restore. A power cut looks just the same.
     pub fn may_have_gone_back(&self) -> bool {
@@ -205,6 +249,8 @@ impl Answers {
         let is_in_doubt = self.is_epoch_in_doubt() || roster.sets().any(|set| self.is_set_in_doubt(set));
         if is_corroborated && !is_in_doubt && nobody_refused && is_clear {
             Verdict::Weak
+        } else if self.has_attested_quorum() {
+            Verdict::Attested
         } else {
             Verdict::TooFew
         }
@@ -271,7 +317,7 @@ impl Answers {
     /// has since been removed or replaced.
     pub fn may_be_of_a_destroyed_log(&self) -> bool {
         let mut seats = self.roster.iter().flat_map(Roster::all_seats);
-        self.verdict() == Verdict::Weak
+        matches!(self.verdict(), Verdict::Weak | Verdict::Attested)
             && seats.any(|seat| seat.is_given_up(&self.view) || self.trust(seat) == Trust::Lost)
     }
 
@@ -328,7 +374,7 @@ impl Answers {
 
     /// Why the answers allow no takeover, unless they do or found no log.
     pub fn obstacle(&self) -> Option<Obstacle> {
-        let roster = self.roster.as_ref().filter(|_| !self.is_strong())?;
+        let roster = self.roster.as_ref().filter(|_| !self.is_strong() && !self.has_attested_quorum())?;
         let is_silent = |node| !self.by_node.contains_key(&node);
         let mut witnesses = self.witnesses();
         witnesses
@@ -355,6 +401,7 @@ impl Answers {
     pub fn has_trusted_majority(&self) -> bool {
         let roster = self.roster.as_ref().filter(|roster| !roster.provisional);
         roster.is_some_and(|roster| roster.has_majority(|seat| self.trust(seat) == Trust::Trusted))
+            || self.has_attested_quorum()
     }
 }
 
@@ -439,7 +486,10 @@ mod tests {
     #[test]
     fn a_weak_takeover_waits_for_the_placement_of_the_newest_epoch() {
         let mut answers = fence(&[Unproven; 3], epoch_of(4));
-        assert_eq!(answers.obstacle(), Some(Obstacle { silent: vec![NodeId(3)], too_many_lost: false }));
+        assert_eq!(
+            answers.obstacle(),
+            Some(Obstacle { silent: vec![NodeId(3)], too_many_lost: false, could_resume: true })
+        );
         answers.by_node.insert(NodeId(3), Standing { epoch: 1, ..Standing::default() });
         assert_eq!(answers.verdict(), TooFew);
         answers.by_node.insert(NodeId(3), Standing::default());
@@ -458,7 +508,10 @@ mod tests {
                 roster.next = Some(roster.seats.clone());
                 roster.seats.pop();
             }
-            assert_eq!(answers.obstacle(), Some(Obstacle { silent: vec![NodeId(5)], too_many_lost: false }));
+            assert_eq!(
+                answers.obstacle(),
+                Some(Obstacle { silent: vec![NodeId(5)], too_many_lost: false, could_resume: true })
+            );
             answers.by_node.insert(NodeId(5), Standing::default());
             assert!(answers.verdict() == Weak && answers.may_be_of_a_destroyed_log());
         }
@@ -471,7 +524,10 @@ mod tests {
         epoch.losses.note_return(NodeId(0), 7);
         let mut answers = fence(&[Unproven; 5], epoch);
         answers.roster.as_mut().unwrap().epoch = 6;
-        assert_eq!(answers.obstacle(), Some(Obstacle { silent: vec![NodeId(5)], too_many_lost: true }));
+        assert_eq!(
+            answers.obstacle(),
+            Some(Obstacle { silent: vec![NodeId(5)], too_many_lost: true, could_resume: false })
+        );
         answers.roster.as_mut().unwrap().epoch = 7;
         assert_eq!(answers.verdict(), Weak);
     }
@@ -508,7 +564,10 @@ mod tests {
     fn no_weak_takeover_goes_on_from_a_roster_with_a_node_that_has_been_made_up_for() {
         let epoch = Epoch { replaced: [NodeId(3)].into(), ..epoch_of(3) };
         let answers = fence(&[Unproven, Unproven, Unproven, Silent], epoch);
-        assert_eq!(answers.obstacle(), Some(Obstacle { silent: Vec::new(), too_many_lost: true }));
+        assert_eq!(
+            answers.obstacle(),
+            Some(Obstacle { silent: Vec::new(), too_many_lost: true, could_resume: false })
+        );
     }
 
     #[test]
@@ -547,6 +606,42 @@ mod tests {
             answers.hear(NodeId(5), Standing { seat: Some(Seat { node: NodeId(5), ..seat }), ..standing });
             assert_eq!(answers.trust(seat), trust);
         }
+    }
+
+    fn attest(mut answers: Answers) -> Answers {
+        answers.by_node.values_mut().for_each(|standing| standing.is_attested = true);
+        answers
+    }
+
+    #[test]
+    fn an_operators_word_covers_only_the_seats_that_were_seated() {
+        for (third, verdict) in
+            [(Unproven, Verdict::Attested), (OffBranch, TooFew), (Lost, TooFew), (Silent, TooFew)]
+        {
+            let answers = attest(fence(&[Trusted, Unproven, third, Silent, Silent], epoch_of(5)));
+            assert_eq!(answers.verdict(), verdict, "{third:?}");
+        }
+        let mut epoch = Epoch { replaced: [NodeId(0)].into(), ..epoch_of(6) };
+        epoch.losses.folders.insert(NodeId(0), epoch.members.remove(0).host);
+        let mut answers = attest(fence(&[Unproven, Unproven, Unproven, Silent, Silent], epoch));
+        let standing = answers.by_node.remove(&NodeId(0)).unwrap();
+        let seat = standing.seat.unwrap();
+        answers.hear(NodeId(5), Standing { seat: Some(Seat { node: NodeId(5), ..seat }), ..standing });
+        assert_eq!(
+            (answers.trust(seat), answers.verdict()),
+            (Unproven, TooFew),
+            "it is back under another id"
+        );
+    }
+
+    #[test]
+    fn an_attested_takeover_branches_and_excuses_whoever_the_word_does_not_cover() {
+        let mut answers = attest(fence(&[Unproven, Unproven, Unproven, Unproven, Silent], epoch_of(5)));
+        answers.by_node.get_mut(&NodeId(0)).unwrap().is_attested = false;
+        let generation = Generation { round: 1, ..Generation::default() };
+        let (roster, must_store) = restamp(&answers, generation, answers.verdict(), || 1).unwrap();
+        assert!(roster.seats.iter().map(|seat| seat.is_excused()).eq([true, false, false, false, true]));
+        assert!(must_store == roster.seats[1..4] && roster.ancestry.proposal().is_some());
     }
 
     #[test]

@@ -19,6 +19,7 @@ mod poll;
 mod recalls;
 mod record;
 mod remains;
+pub mod resume;
 mod roster;
 mod salvage;
 mod slow_drives;

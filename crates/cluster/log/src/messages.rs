@@ -84,6 +84,8 @@ pub(crate) struct Standing {
     pub is_unlisted: bool,
     /// It evidently started on a copy of its folder.
     pub started_on_copy: bool,
+    /// An operator has said that its files were not restored, and nothing shows otherwise.
+    pub is_attested: bool,
     /// The node that it made that promise to, unless that has given the log up.
     pub writer: Option<NodeId>,
     /// How many bytes of guests' writes its drive has room for.

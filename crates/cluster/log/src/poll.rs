@@ -84,6 +84,9 @@ impl Logs {
             };
             let Ok(next) = next else { break };
             let Some((node, reply)) = next else {
+                if answers.has_attested_quorum() {
+                    break;
+                }
                 to_ask.extend(answers.witnesses().into_iter().filter(|node| !asked.contains(node)));
                 if !to_ask.is_empty() {
                     continue;
@@ -123,6 +126,11 @@ impl Logs {
             }
             // Three voters are enough, and the rest may be dead.
             if is_asking_further && answers.verdict() == Verdict::Weak {
+                break;
+            }
+            // A quorum is enough, but a keeper that isn't heard loses its seat, and any node may show the word to be false.
+            let is_awaited = |node: &NodeId| !answers.by_node.contains_key(node) && answers.view.is_up(*node);
+            if answers.has_attested_quorum() && !asked.iter().any(is_awaited) {
                 break;
             }
             let is_conclusive = match purpose {

@@ -30,6 +30,16 @@ impl Seat {
         self.tenure == VACANT
     }
 
+    /// What is left of a seat that a takeover went on without, on an operator's word. No keeper answers as this, so
+    /// none takes the new branch's records beside its old ones. Unlike a vacancy it makes no quorum smaller.
+    pub fn excused(self) -> Self {
+        Self { incarnation: Incarnation::default(), ..self }
+    }
+
+    pub fn is_excused(self) -> bool {
+        self == self.excused() && !self.is_vacant()
+    }
+
     /// Whether its node is no member any more. A folder that was only replaced may come back under another id.
     pub fn is_given_up(self, view: &View) -> bool {
         self.is_vacant() || view.is_removed(self.node) || view.is_replaced(self.node)
@@ -220,11 +230,13 @@ impl Roster {
     pub fn fits(&self, log: LogId, view: &View) -> bool {
         let near = self.follows.and_then(|gateway| view.keepers_near(gateway));
         let wanted = near.unwrap_or_else(|| view.keepers(log.partition()));
+        // Nothing can be done for an excused seat until its node is back, or out.
+        let is_in_order = |seat: Seat| seat.is_current(view) || (seat.is_excused() && !view.is_up(seat.node));
         self.next.is_none()
             && !self.provisional
             && !self.is_known_to_be_old(view)
             && wanted.len() == self.seats.len()
-            && self.seats.iter().all(|seat| wanted.contains(&seat.node) && seat.is_current(view))
+            && self.seats.iter().all(|&seat| wanted.contains(&seat.node) && is_in_order(seat))
     }
 }
 

@@ -387,7 +387,9 @@ pub(crate) fn restamp(
     }
     let provisional = verdict != Verdict::Strong;
     let mut roster = Roster { stamp: Stamp { generation, serial: 0 }, provisional, ..heard };
-    if verdict == Verdict::TooFew || answers.may_have_gone_back() || roster.ancestry.proposal().is_some() {
+    // If an operator's word is false, a silent keeper may have commits that this takeover undoes.
+    let may_undo_commits = matches!(verdict, Verdict::TooFew | Verdict::Attested);
+    if may_undo_commits || answers.may_have_gone_back() || roster.ancestry.proposal().is_some() {
         let salvages = if verdict == Verdict::TooFew { answers.next_count_of_salvages() } else { 0 };
         roster.ancestry.propose(BranchId { salvages, random: random() });
         roster.is_branch_unrecorded = true;
@@ -395,14 +397,18 @@ pub(crate) fn restamp(
     let mut must_store = Vec::new();
     match verdict {
         Verdict::Strong => {}
-        Verdict::Weak => {
+        Verdict::Weak | Verdict::Attested => {
             for seat in roster.seats.iter_mut().chain(roster.next.iter_mut().flatten()) {
                 *seat = match answers.trust(*seat) {
-                    Trust::Trusted | Trust::Unproven => answers.standing_of(*seat)?.seat?,
                     Trust::OffBranch | Trust::Lost => seat.vacated(),
+                    // On the new branch, one that was rolled back would hide that a commit is left only on an absentee.
+                    _ if verdict == Verdict::Attested && !answers.has_forgotten_nothing(*seat) => {
+                        seat.excused()
+                    }
+                    Trust::Trusted | Trust::Unproven => answers.standing_of(*seat)?.seat?,
                     Trust::Unwilling | Trust::Silent => continue,
                 };
-                must_store.extend(Some(*seat).filter(|seat| !seat.is_vacant()));
+                must_store.extend(Some(*seat).filter(|seat| !seat.is_vacant() && !seat.is_excused()));
             }
         }
         // A salvage: those that have anything left of the log are the whole roster now.

@@ -85,6 +85,7 @@ impl Node {
         Answer::Vote {
             incarnation: self.saver.incarnation(),
             is_on_copy: self.is_on_copy(),
+            is_attested: self.is_attested(),
             promised: state.promised,
             accepted: state.accepted.filter(|_| matches!(step, Step::Prepare(_))),
         }

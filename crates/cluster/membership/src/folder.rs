@@ -201,6 +201,11 @@ impl Saver {
         self.marker.incarnation()
     }
 
+    /// Whether this process found that the folder lacks the record that the last one synced.
+    pub fn found_rollback(&self) -> bool {
+        self.marker.found_rollback
+    }
+
     /// Writes both copies. Only for use before [`run`](Self::run).
     pub async fn write(&self, record: Record) -> Result<(), FileError> {
         self.request();

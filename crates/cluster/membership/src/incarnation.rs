@@ -32,13 +32,15 @@ struct Note {
 pub struct VoterMarker {
     marker: Box<dyn Marker>,
     note: Cell<Note>,
+    pub found_rollback: bool,
 }
 
 impl VoterMarker {
     /// `found` is the record that the folder holds, if any.
     pub fn open(env: &Env, node: NodeId, found: Option<Digest>) -> Self {
         let marker = env.run_dir.marker(&format!("voter-{node}"));
-        let incarnation = match marker.load().and_then(|bytes| codec::decode::<Note>(&bytes).ok()) {
+        let last = marker.load().and_then(|bytes| codec::decode::<Note>(&bytes).ok());
+        let incarnation = match last {
             Some(note) if found == Some(note.synced) || found == Some(note.in_flight) => note.incarnation,
             Some(_) => {
                 tracing::warn!(
@@ -49,7 +51,8 @@ impl VoterMarker {
             None => Incarnation(env.rt.random()),
         };
         let synced = found.unwrap_or_default();
-        Self { marker, note: Cell::new(Note { incarnation, synced, in_flight: synced }) }
+        let found_rollback = last.is_some_and(|last| last.incarnation != incarnation);
+        Self { marker, note: Cell::new(Note { incarnation, synced, in_flight: synced }), found_rollback }
     }
 
     pub fn incarnation(&self) -> Incarnation {

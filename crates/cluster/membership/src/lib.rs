@@ -6,6 +6,7 @@
 
 mod acceptor;
 mod agenda;
+mod attestation;
 mod chair;
 mod contents;
 mod downtime;
@@ -22,7 +23,7 @@ mod operator;
 mod origin;
 mod petition;
 mod probes;
-mod quorum;
+pub mod quorum;
 mod refounding;
 mod rejoin;
 mod relay;
@@ -71,6 +72,8 @@ pub struct Config {
     pub bootstrap: bool,
     /// How long a node may be down before it is out.
     pub repair_after: Duration,
+    /// This host's files are never restored, so each of its incarnations is [attested](Membership::is_attested).
+    pub trust_drives: bool,
 }
 
 impl Config {
@@ -160,6 +163,21 @@ impl Membership {
     /// An operator's word that this node's folder is neither a drill's, nor from after a backup that was restored.
     pub async fn confirm_history(&self) -> Result<(), RequestError> {
         self.0.confirm_history().await
+    }
+
+    /// Whether an operator has said that this incarnation's files were not restored, and nothing shows otherwise.
+    pub fn is_attested(&self) -> bool {
+        self.0.is_attested()
+    }
+
+    /// Whether the node would take that word.
+    pub fn may_be_attested(&self) -> bool {
+        self.0.may_be_attested()
+    }
+
+    /// Gives that word for every member that answers.
+    pub async fn resume(&self) -> Result<(), RequestError> {
+        self.0.resume().await
     }
 
     /// What a power cut would leave this node with.

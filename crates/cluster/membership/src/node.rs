@@ -13,6 +13,7 @@ use tokio::sync::watch;
 
 use crate::acceptor::Acceptor;
 use crate::agenda::Agenda;
+use crate::attestation::Attestation;
 use crate::eras::Encounters;
 use crate::folder::{Record, Saver};
 use crate::heartbeats::{Findings, Inbox, Plan};
@@ -48,6 +49,7 @@ pub struct Node {
     pub config: Config,
     pub identity: Identity,
     pub started_on_copy: bool,
+    pub attestation: Attestation,
     pub phase: Cell<Phase>,
     pub keeper_incarnation: Cell<kelpie_types::Incarnation>,
     /// The bytes of objects that its drives can hold.
@@ -291,6 +293,7 @@ impl Node {
             Ask::Confirm => self.take_confirmation(&from).await,
             Ask::Force(delta) => self.choose_forced_epoch(&from, delta).await,
             Ask::Witness(era) => self.witness(era).await,
+            Ask::Attest(life) => self.take_attestation(life),
             Ask::IsSaving => Answer::Saving(self.saver.is_busy()),
             Ask::Relay { to, request } => self.relay(&to, request).await,
             Ask::Vote { epoch, voter, step, is_repeat } => {

@@ -4,6 +4,9 @@
 //! each other, because there are five voters at most. And any three include one that isn't lost, which a
 //! quorum of everybody has to hear. No lapse of time makes a quorum.
 //!
+//! An operator may say that a rebooted voter has forgotten nothing. It then counts towards the three. Two of three
+//! voters still aren't enough, since the third may have decided alone while empty folders stood in for them.
+//!
 //! With fewer than five voters, a decision that gives some up is stored by fewer than three, who may all be lost
 //! once the cluster has grown again. Those that were given up know nothing of it. So there a quorum of everybody
 //! may need an operator's word too. So it does among any number, if three are evidently copies or gone: those may
@@ -21,7 +24,9 @@ pub enum Vote {
     Seated,
     /// Granted by another incarnation. The host was rebooted, and may have been rolled back.
     Unproven,
-    /// The same, on a folder that is evidently a copy.
+    /// The same, but an operator says that it wasn't.
+    Attested,
+    /// Unproven, on a folder that is evidently a copy.
     Copied,
     /// The same, and it has met an epoch that may have replaced this one.
     Contested,
@@ -53,7 +58,7 @@ pub fn is_quorum(votes: &[Vote], is_confirmed: bool) -> bool {
         && (is_disputed
             || is_beyond_two_losses(votes)
             || may_be_superseded(votes.len(), votes.len() - seated));
-    seated >= QUORUM || (everybody_answered && !is_in_doubt)
+    seated + count(votes, Vote::Attested) >= QUORUM || (everybody_answered && !is_in_doubt)
 }
 
 #[cfg(test)]
@@ -80,6 +85,16 @@ mod tests {
             &[Gone],
         ];
         too_few.iter().for_each(|votes| assert!(!is_quorum(votes, true), "{votes:?}"));
+    }
+
+    #[test]
+    fn attested_voters_count_towards_three_and_never_as_a_mere_majority() {
+        assert!(is_quorum(&[Attested, Attested, Seated, Silent, Silent], false));
+        assert!(is_quorum(&[Attested; 3], false));
+        assert!(!is_quorum(&[Attested, Attested, Silent], true));
+        for third in [Unproven, Copied, Contested, Behind, Gone] {
+            assert!(!is_quorum(&[Attested, Attested, third, third, Silent], true), "{third:?}");
+        }
     }
 
     #[test]

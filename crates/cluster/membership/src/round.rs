@@ -373,12 +373,15 @@ impl Node {
             (reply.from, reply.body)
         };
         match answer {
-            Answer::Vote { incarnation, is_on_copy, promised, accepted } if from.node == voter.id => {
+            Answer::Vote { incarnation, is_on_copy, is_attested, promised, accepted }
+                if from.node == voter.id =>
+            {
                 let state = Acceptor { promised, accepted };
                 let is_sound = state.is_possible(ledger) && step.ballot() <= Some(promised);
                 let unseated = match (is_on_copy, from.contender.is_some()) {
                     (_, true) => Vote::Contested,
                     (true, false) => Vote::Copied,
+                    (false, false) if is_attested => Vote::Attested,
                     (false, false) => Vote::Unproven,
                 };
                 if is_sound {

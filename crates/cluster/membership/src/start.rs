@@ -13,6 +13,7 @@ use kelpie_types::{ClusterId, EpochId, Life, NodeId};
 use tokio::sync::watch;
 
 use crate::agenda::Agenda;
+use crate::attestation::Attestation;
 use crate::draft::Draft;
 use crate::folder::Record;
 use crate::heartbeats::Heartbeats;
@@ -166,6 +167,8 @@ impl Node {
                 "the data folder is a copy, so it counts as a loss until an epoch lists this start"
             );
         }
+        let is_evidently_restored = started_on_copy || saver.found_rollback();
+        let attestation = Attestation::open(&env, node, saver.incarnation(), is_evidently_restored);
         let life = Life(env.rt.random());
         let identity = Identity { node, life };
         let (heartbeats, plan, inbox) = Heartbeats::new(&identity, config.address.clone());
@@ -176,6 +179,7 @@ impl Node {
             config,
             identity,
             started_on_copy,
+            attestation,
             phase: Cell::new(Phase::Joining),
             keeper_incarnation: Cell::default(),
             capacity: Default::default(),

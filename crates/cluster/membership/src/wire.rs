@@ -78,6 +78,8 @@ pub enum Ask {
         /// The proposer is going through the step again, for the sake of a voter with a slow drive.
         is_repeat: bool,
     },
+    /// An operator's word that the files of this process were not restored. Without one, it only asks who runs.
+    Attest(Option<Life>),
     /// To a voter that is late with a step.
     IsSaving,
     /// To a voter: how does this epoch stand to yours?
@@ -140,9 +142,14 @@ pub enum Answer {
     Refused(String),
     /// Whether it is waiting for its drive.
     Saving(bool),
+    Attest {
+        /// Nothing shows that its files were restored.
+        is_eligible: bool,
+    },
     Vote {
         incarnation: Incarnation,
         is_on_copy: bool,
+        is_attested: bool,
         /// After the step, which was refused if this is above its ballot.
         promised: Ballot,
         /// Only in answer to a prepare.

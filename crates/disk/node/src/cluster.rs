@@ -86,6 +86,7 @@ impl Node {
                 }
                 Request::Remove { nodes }
             }
+            ClusterCommand::Resume => return self.membership.resume().await.map_err(error_of),
             ClusterCommand::RecoveryRate { rate } => Request::RecoveryRate(rate),
             ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),
             ClusterCommand::DismissLoss => Request::DismissLosses { serial: view.losses.serial },

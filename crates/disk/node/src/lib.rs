@@ -179,6 +179,7 @@ impl Node {
         let peers = Peers::new(env.rt, identity.node, env.network, views, Members(membership.clone()));
         let logs = Logs::new(peers.clone(), identity.life);
         let catalog = Catalog::start(peers.clone(), logs.clone());
+        let attester = membership.clone();
         let node = Rc::new(Self {
             keeper: Keeper::start(
                 peers.clone(),
@@ -186,6 +187,7 @@ impl Node {
                 wal.clone(),
                 recovered,
                 membership.is_on_copy(),
+                move || attester.is_attested(),
             ),
             folder: env.folder.clone(),
             wal,

@@ -42,6 +42,10 @@ pub(crate) struct NodeReport {
     pub drives: Vec<DriveStatus>,
     pub keeper: KeeperReport,
     pub shards: Vec<LogId>,
+    /// An operator has said that its files were not restored.
+    pub is_attested: bool,
+    /// Nothing shows that they were.
+    pub may_be_attested: bool,
     /// Some of the logs that it can't replay, and why.
     pub stopped: Vec<(LogId, String)>,
     pub problems: Vec<String>,
@@ -101,6 +105,8 @@ impl Node {
             drives: holder.drives,
             keeper: self.keeper_report(&request.absent),
             shards: self.catalog.served(),
+            is_attested: self.membership.is_attested(),
+            may_be_attested: self.membership.may_be_attested(),
             stopped: self.logs.list_stopped(STOPPED_MAX),
             problems,
             relayed,

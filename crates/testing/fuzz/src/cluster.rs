@@ -38,6 +38,7 @@ pub fn membership_config(index: usize) -> kelpie_membership::Config {
         join: vec!["n0:1".into()],
         bootstrap: index == 0,
         repair_after: Duration::from_secs(60),
+        trust_drives: false,
     }
 }
 

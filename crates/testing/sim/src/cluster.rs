@@ -34,6 +34,7 @@ pub struct Layout {
     pub staging: StagingPolicy,
     pub repair_after: Duration,
     pub scrub_period: Duration,
+    pub trust_drives: bool,
     pub bounds: Bounds,
     /// The longest that a message between a node's threads is now and then held up.
     pub thread_stall_max: Duration,
@@ -53,6 +54,7 @@ impl Layout {
             staging: StagingPolicy::default(),
             repair_after: Duration::from_secs(600),
             scrub_period: kelpie_node::SCRUB_PERIOD_DEFAULT,
+            trust_drives: false,
             bounds: Bounds::STANDARD,
             thread_stall_max: Duration::ZERO,
             drive_sizes: Vec::new(),
@@ -141,8 +143,16 @@ impl Server {
     }
 
     pub async fn is_confirmation_advised(&self) -> bool {
+        self.advises("run `kelpie cluster confirm-voter`").await
+    }
+
+    pub async fn is_resume_advised(&self) -> bool {
+        self.advises("run `kelpie cluster resume`").await
+    }
+
+    async fn advises(&self, advice: &str) -> bool {
         let problems = self.status().await.map(|status| status.problems).unwrap_or_default();
-        problems.iter().any(|problem| problem.contains("run `kelpie cluster confirm-voter`"))
+        problems.iter().any(|problem| problem.contains(advice))
     }
 
     /// Whether the status says that some voters dispute this node's history. Only an operator knows who is right.
@@ -295,6 +305,7 @@ impl Cluster {
             weight: 1,
             join,
             bootstrap,
+            trust_drives: self.layout.trust_drives,
             repair_after: self.layout.repair_after,
         };
         Config {

@@ -52,6 +52,11 @@ struct Additions {
     /// Add operators' commands, old folders and slow syncs to each seed's faults.
     #[arg(long)]
     chores: bool,
+    // Finds faults in going on without some keepers and voters. Off so that a plain seed keeps its schedule. Turn
+    // it on after a change to membership or takeovers. See `journal/resuming.md`.
+    /// Add power cuts that some hosts stay away from, and a `cluster resume` after each.
+    #[arg(long)]
+    resumes: bool,
     // Finds histories that mix. Off because it is a schedule of its own, with none of the other faults;
     // `scripts/test` runs some seeds with it. Turn it on after a change to branches, eras, takeovers or how
     // stores are admitted. See `journal/random-restores.md`.
@@ -76,7 +81,7 @@ fn main() -> ExitCode {
     }
 }
 
-fn replay(seed: u64, level: Level, Additions { fill, chores, restores }: Additions) -> ExitCode {
+fn replay(seed: u64, level: Level, Additions { fill, chores, resumes, restores }: Additions) -> ExitCode {
     kelpie_sim::print_logs(level);
     if restores {
         println!("{:?}", within_time_limit(|| kelpie_sim::run_seed_with_restores(seed)));
@@ -85,6 +90,7 @@ fn replay(seed: u64, level: Level, Additions { fill, chores, restores }: Additio
     let run = match (fill, chores) {
         (true, _) => kelpie_sim::run_seed_and_fill,
         (_, true) => kelpie_sim::run_seed_with_chores,
+        _ if resumes => kelpie_sim::run_seed_with_resumes,
         _ => kelpie_sim::run_seed,
     };
     let summary = within_time_limit(|| run(seed));
@@ -116,7 +122,11 @@ fn within_time_limit<T>(run: impl FnOnce() -> T) -> T {
 }
 
 /// Each seed gets a process of its own, because a node that panics aborts.
-fn run_all(seeds: Range<u64>, jobs: usize, Additions { fill, chores, restores }: Additions) -> ExitCode {
+fn run_all(
+    seeds: Range<u64>,
+    jobs: usize,
+    Additions { fill, chores, resumes, restores }: Additions,
+) -> ExitCode {
     let program = std::env::current_exe().expect("this program has a path");
     let (next, failed, began) = (AtomicU64::new(seeds.start), AtomicU64::new(0), Instant::now());
     let work = || {
@@ -126,7 +136,7 @@ fn run_all(seeds: Range<u64>, jobs: usize, Additions { fill, chores, restores }:
             let mut child = Command::new(&program);
             child.args(["--log", "error", "--seed", &seed.to_string()]).env("RUST_BACKTRACE", "0");
             child.args(fill.then_some("--fill")).args(chores.then_some("--chores"));
-            child.args(restores.then_some("--restores"));
+            child.args(resumes.then_some("--resumes")).args(restores.then_some("--restores"));
             let output = child.output().expect("this program can be run again");
             if !output.status.success() {
                 failed.fetch_add(1, Ordering::Relaxed);

@@ -59,6 +59,7 @@ impl Keeper {
             epoch,
             is_unlisted,
             started_on_copy: self.started_on_copy,
+            is_attested: (self.is_attested)(),
             writer: kept.duty.writer,
             room,
             holdings,
@@ -135,6 +136,7 @@ impl Keeper {
             }
             kept.promise(&self.wal, authority.generation, from);
             kept.note_move(optional_move);
+            kept.join_late(&self.wal, &roster);
             // The mark goes first: a keeper that a crash leaves with a roster must have a mark too.
             if let Some(mark) = mark {
                 kept.set_mark(&self.wal, mark);

@@ -181,6 +181,20 @@ impl Kept {
         })
     }
 
+    /// For a keeper that was absent when the roster's branch began, and that a takeover has now seated in its old tenure.
+    /// What it holds may be of another history, if the operator's word was false.
+    pub fn join_late(&mut self, wal: &Wal, roster: &Roster) {
+        let branch = roster.ancestry.branch();
+        // A brief that arrives after a later one names an earlier branch.
+        let is_news = self.duty.roster.as_ref().is_none_or(|mine| mine.stamp < roster.stamp);
+        if let Some(tenure) =
+            self.duty.tenure.filter(|_| roster.provisional && is_news && !self.is_on(branch))
+        {
+            self.join(wal, branch, || tenure);
+            self.save_duty(wal);
+        }
+    }
+
     /// A writer sends records only once every seat has stored its proposal, so the first shows that the branch has begun.
     fn note_beginning_of_branch(&mut self, wal: &Wal, writer: Generation) {
         let roster = self.duty.roster.as_mut().filter(|roster| roster.stamp.generation == writer);

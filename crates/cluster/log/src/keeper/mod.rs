@@ -39,6 +39,8 @@ pub struct Keeper {
     life: Life,
     incarnation: Incarnation,
     started_on_copy: bool,
+    /// Whether an operator has said by now that this incarnation's files were not restored.
+    is_attested: Box<dyn Fn() -> bool>,
     /// Part of every seat's tenure. Drawing a new one says of all logs at once that some of each may be lost.
     damage_id: u64,
     wal: Wal,
@@ -62,6 +64,7 @@ impl Keeper {
         wal: Wal,
         recovered: Recovered,
         started_on_copy: bool,
+        is_attested: impl Fn() -> bool + 'static,
     ) -> Rc<Self> {
         let incarnation = recovered.incarnation;
         let Loaded { logs, damage_id } = loading::load(peers.rt(), &wal, recovered);
@@ -71,6 +74,7 @@ impl Keeper {
             life,
             incarnation,
             started_on_copy,
+            is_attested: Box::new(is_attested),
             damage_id,
             wal,
             has_rot: Cell::new(false),

@@ -28,6 +28,8 @@ pub struct KeeperReport {
     pub has_lost_too_many: bool,
     /// The sides in all the stranded logs that have two histories.
     pub forks: Fork,
+    /// Some stranded log has a quorum of its keepers running.
+    pub could_resume: bool,
     /// The catalog's logs that are kept here.
     pub shards: Vec<LogId>,
 }
@@ -57,6 +59,7 @@ impl Keeper {
                 report.stranded.push(log);
             }
             logs[&log].fork().inspect(|fork| report.forks.add(fork));
+            report.could_resume |= obstacle.could_resume;
             report.awaited.extend(obstacle.silent);
             report.has_lost_too_many |= obstacle.too_many_lost;
         }

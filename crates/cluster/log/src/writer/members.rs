@@ -90,7 +90,7 @@ impl Members {
             let member = Member {
                 seat,
                 host: seat.node,
-                gone: seat.is_vacant(),
+                gone: seat.is_vacant() || seat.is_excused(),
                 down: !view.is_up(seat.node),
                 stamp: None,
                 mark: None,

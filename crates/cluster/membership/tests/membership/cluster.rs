@@ -100,6 +100,7 @@ impl Cluster {
             join: vec!["n0:1".into(), "n1:1".into(), "n2:1".into()],
             bootstrap: index == 0,
             repair_after: secs(60),
+            trust_drives: false,
         };
         self.hosts.push(Host { machine, config, start: Rc::default() });
         index

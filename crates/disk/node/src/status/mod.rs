@@ -3,6 +3,7 @@
 mod drives;
 mod figures;
 mod problems;
+mod resume;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -33,6 +34,7 @@ pub(crate) enum Scope {
 #[derive(Default)]
 struct Stranded {
     logs: BTreeSet<LogId>,
+    could_resume: bool,
     awaited: BTreeSet<NodeId>,
     has_lost_too_many: bool,
     forks: kelpie_log::Fork,
@@ -41,6 +43,7 @@ struct Stranded {
 impl Stranded {
     fn add(&mut self, report: &KeeperReport) {
         self.logs.extend(&report.stranded);
+        self.could_resume |= report.could_resume;
         self.awaited.extend(&report.awaited);
         self.has_lost_too_many |= report.has_lost_too_many;
         self.forks.add(&report.forks);
@@ -128,6 +131,7 @@ impl Node {
             problems.push(roll.loss());
             problems.extend(roll.drives_that_may_have_lost_data(&of_those_out));
         }
+        problems.extend(roll.advice_to_resume(&stranded, &running));
         problems.extend(roll.waits(&stranded, &running));
         problems.extend(roll.absences());
         problems.extend(roll.awaited_drives());

@@ -1,4 +1,4 @@
-//! `kelpie cluster`: the last resorts, for when nodes or data are gone for good.
+//! `kelpie cluster`: the operator's word, for when nodes are missing, or they or data are gone for good.
 
 use kelpie_http_api::{Client, LossPreview};
 use kelpie_node_api::{ClusterCommand, Health, Stakes, Status};
@@ -12,6 +12,11 @@ const SALVAGED: &str = "Done. Run `kelpie check`, and have the guests check thei
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// After a power cut, go on without the hosts that are missing: say that no running host's files have been restored
+    ///
+    /// Every disk that has three keepers running is then served. Nobody is removed, and the missing hosts may return at
+    /// any time. If a running host was restored from a backup or a snapshot after all, saved writes may be lost.
+    Resume,
     /// Remove the nodes that don't answer and carry on, although saved writes may be lost
     AcceptLoss {
         /// The nodes that are gone for good; it is refused if any other is silent [default: those just previewed]
@@ -46,6 +51,10 @@ impl Command {
             Self::ConfirmHistory => {
                 client.administer(ClusterCommand::ConfirmHistory).await?;
                 output.done("The nodes that answered have this node's history.")
+            }
+            Self::Resume => {
+                client.administer(ClusterCommand::Resume).await?;
+                output.done("Disks with three keepers running are resuming, and nobody was removed. See `kelpie status`.")
             }
             Self::DismissLoss => {
                 client.administer(ClusterCommand::DismissLoss).await?;

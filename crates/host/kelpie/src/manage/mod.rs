@@ -59,7 +59,7 @@ pub enum Command {
     /// Make, list and revoke tokens for the API
     #[command(subcommand)]
     Token(token::Command),
-    /// Last resorts
+    /// Go on when hosts are missing or lost
     #[command(subcommand)]
     Cluster(cluster::Command),
 }

@@ -195,6 +195,7 @@ fn config(settings: &Settings, front_ends: &FrontEnds) -> Config {
         weight: settings.weight,
         join: settings.join.iter().map(|address| address.as_str().into()).collect(),
         bootstrap: settings.bootstrap,
+        trust_drives: settings.trust_drives,
         repair_after: settings.repair_after,
     };
     Config {

@@ -101,6 +101,12 @@ pub struct Flags {
     /// If this node was removed or replaced, join again as a new one: its objects come back, and its logs are erased
     #[arg(long)]
     rejoin: bool,
+    // Gains a recovery with no operator: after a power cut that 2% of hosts don't return from, a fifth of all disks
+    // otherwise wait for `cluster resume`. Off because one host that is rolled back unseen can then lose saved writes.
+    // Turn it on where no drive is ever restored, snapshotted or virtual. See `journal/resuming.md`.
+    /// Say at each boot that this host's files have not been restored, as `kelpie cluster resume` does once
+    #[arg(long)]
+    trust_drives: bool,
     /// No two copies share a host [default: the hostname]
     #[arg(long, value_name = "LABEL")]
     host: Option<String>,
@@ -162,6 +168,7 @@ pub struct Settings {
     pub join: Vec<String>,
     pub bootstrap: bool,
     pub rejoin: bool,
+    pub trust_drives: bool,
     pub host: String,
     pub rack: String,
     pub weight: u32,
@@ -222,6 +229,7 @@ impl Flags {
             // Old objects in a new cluster would pass for those of its disks.
             bootstrap: (self.bootstrap || file.bootstrap) && !rejoin,
             rejoin,
+            trust_drives: self.trust_drives || file.trust_drives,
             host: self.host.or(file.host).unwrap_or_else(hostname),
             rack: self.rack.or(file.rack).unwrap_or_default(),
             weight: self.weight.or(file.weight).map_or(WEIGHT_DEFAULT, u32::from),

@@ -31,6 +31,7 @@ mod package;
 mod power_cuts;
 mod predecessors;
 mod reservations;
+mod resuming;
 mod returning;
 mod sickness;
 mod slips;

@@ -58,7 +58,9 @@ enum Answer {
     Seated,
     /// Granted by another incarnation.
     Unproven,
-    /// The same, on a data directory that is evidently a copy.
+    /// The same, with an operator's word that it has forgotten nothing.
+    Attested,
+    /// Unproven, on a data directory that is evidently a copy.
     Copied,
     Gone,
 }
@@ -68,6 +70,7 @@ struct Host {
     is_voter: [bool; EPOCHS],
     /// Whether each epoch names its present incarnation.
     is_seated: [bool; EPOCHS],
+    is_attested: bool,
     epoch: u8,
     promised: Option<Ballot>,
     accepted: Option<Ballot>,
@@ -99,6 +102,7 @@ enum Round {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Tally {
     seated: u8,
+    attested: u8,
     copied: u8,
     gone: u8,
 }
@@ -275,7 +279,15 @@ impl Model for Epochs {
                 model.rounds().all(|round| matches!(state.rounds[round], Round::Decided { .. }))
             }),
             Property::sometimes("a proposal is accepted after a power cut", |model: &Self, state: &State| {
-                !model.scenario.reboots || model.is_deciding(state, |tally| tally == Tally::default())
+                !model.scenario.reboots
+                    || model.is_deciding(state, |tally| Tally { attested: 0, ..tally } == Tally::default())
+            }),
+            Property::sometimes("attested voters decide without the rest", |model: &Self, state: &State| {
+                let count = |test: fn(&Host) -> bool| state.hosts.iter().filter(|it| test(it)).count();
+                !model.scenario.attestations
+                    || (state.decided[0].is_some()
+                        && count(|it| it.promised.is_some()) == 3
+                        && count(|it| it.promised.is_some() && it.is_attested) == 3)
             }),
             Property::sometimes("a proposal is made with two voters gone", |model: &Self, state: &State| {
                 !model.scenario.departures || model.is_deciding(state, |tally| tally.gone == 2)

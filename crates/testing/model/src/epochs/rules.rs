@@ -18,6 +18,12 @@ pub enum Rule {
     OneOfThreeNeedsConfirmation,
     /// Five voters are "everybody" without an operator's word, although three are evidently copies or gone.
     ThreeCopiesNeedConfirmation,
+    /// An operator's word that a host wasn't restored outlasts its next boot.
+    WordEndsWithTheIncarnation,
+    /// That word covers a data directory that is evidently a copy, or is behind its marker.
+    WordCoversNoCopy,
+    /// With that word, two of three voters are a quorum.
+    WordNeedsThree,
     /// Any number of voters may be excused for being emptied or removed.
     AtMostTwoGone,
     /// Answers count from incarnations, and empty data directories, that began after the round did.

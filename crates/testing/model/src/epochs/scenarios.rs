@@ -20,6 +20,8 @@ pub struct Scenario {
     /// Whether every rollback is made by copying files, which shows. Then retired hosts may be lost at no cost.
     /// To keep that small, rollbacks and later rounds come only after the first decision.
     pub copies: bool,
+    /// Whether an operator may say of a rebooted host that it wasn't restored. Quorums are then judged by the shipping rule.
+    pub attestations: bool,
 }
 
 const THREE: Scenario = Scenario {
@@ -32,6 +34,7 @@ const THREE: Scenario = Scenario {
     departures: true,
     retirements: 0,
     copies: false,
+    attestations: false,
 };
 const FOUR: Scenario = Scenario { name: "four_voters", voters: [0b1111, 0], ..THREE };
 const FIVE: Scenario = Scenario { name: "five_voters", voters: [0b11111, 0], ..THREE };
@@ -80,6 +83,12 @@ const FIVE_TWO_RETIRED: Scenario =
 /// A retired host starts on a backup or on an empty data directory, beside two members that do.
 const FIVE_COPIED: Scenario =
     Scenario { name: "five_voters_copied", retirements: 1, copies: true, reboots: false, ..FIVE };
+const THREE_ATTESTED: Scenario =
+    Scenario { name: "three_voters_attested", attestations: true, rollbacks: false, ..THREE };
+const FOUR_ATTESTED: Scenario =
+    Scenario { name: "four_voters_attested", attestations: true, departures: false, ..FOUR };
+const FIVE_ATTESTED: Scenario =
+    Scenario { name: "five_voters_attested", attestations: true, rollbacks: false, ..FIVE_ROLLED_BACK };
 
 /// Checked by the tests.
 pub const QUICK: &[Scenario] = &[
@@ -93,6 +102,8 @@ pub const QUICK: &[Scenario] = &[
     THREE_TWO_RETIRED,
     FOUR_EMPTIED_TWO_RETIRED,
     FIVE_COPIED,
+    THREE_ATTESTED,
+    FIVE_ATTESTED,
 ];
 
 pub const DEEP: &[Scenario] = &[
@@ -105,6 +116,8 @@ pub const DEEP: &[Scenario] = &[
     SHRINKAGE,
     FOUR_TWO_RETIRED,
     FIVE_TWO_RETIRED,
+    Scenario { name: "three_voters_attested_any_loss", attestations: true, ..THREE },
+    Scenario { name: "five_voters_attested_rolled_back", attestations: true, losses: 1, ..FIVE_ROLLED_BACK },
 ];
 
 /// Each rule, with a scenario that is safe with it and unsafe without.
@@ -119,6 +132,9 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::FewVotersNeedConfirmation, FOUR_EMPTIED_TWO_RETIRED),
     (Rule::OneOfThreeNeedsConfirmation, THREE_TWO_RETIRED),
     (Rule::ThreeCopiesNeedConfirmation, FIVE_COPIED),
+    (Rule::WordEndsWithTheIncarnation, FOUR_ATTESTED),
+    (Rule::WordCoversNoCopy, FOUR_ATTESTED),
+    (Rule::WordNeedsThree, THREE_ATTESTED),
     (Rule::AtMostTwoGone, THREE_GONE),
     (Rule::OnlyProbedIncarnations, THREE),
     (Rule::VoteOnlyInOwnEpoch, THREE),

@@ -1,5 +1,7 @@
 //! What each action does. `None` means that it can't happen in this state.
 
+use kelpie_membership::quorum::{self, Vote};
+
 use super::{Action, Answer, Ballot, Directory, Epochs, Host, Round, Rule, State, Tally};
 
 /// One more than the losses that are borne, and a majority of the most voters that there are.
@@ -7,7 +9,7 @@ const QUORUM: u8 = 3;
 
 impl Host {
     fn end_incarnation(&mut self) {
-        (self.is_seated, self.was_met) = Default::default();
+        (self.is_seated, self.is_attested, self.was_met) = Default::default();
     }
 
     fn learn(&mut self, epoch: u8) {
@@ -47,15 +49,22 @@ impl Epochs {
                 state.hosts[host].lose(Directory::Gone, self.scenario.rounds[round] + 1);
                 self.count(state, host, round, Answer::Gone);
             }
-            Action::Reboot { host } => state.hosts[host].end_incarnation(),
+            Action::Reboot { host } => {
+                let host = &mut state.hosts[host];
+                host.end_incarnation();
+                // As with `--trust-drives`. A word that came later would only allow less.
+                host.is_attested = self.scenario.attestations && !host.is_rolled_back;
+            }
             Action::RollBack { host, epoch, accepted } => {
                 let host = &mut state.hosts[host];
                 host.lose(Directory::RolledBack, host.next_epoch());
-                host.is_rolled_back = self.scenario.retirements > 0;
+                host.is_rolled_back = self.scenario.retirements > 0 || self.scenario.attestations;
+                let keeps_word = host.is_attested && !self.keeps(Rule::WordEndsWithTheIncarnation);
                 (host.epoch, host.promised, host.accepted) = (epoch, accepted, accepted);
                 if self.keeps(Rule::RollbackEndsIncarnation) {
                     host.end_incarnation();
                 }
+                host.is_attested = keeps_word || !self.keeps(Rule::WordCoversNoCopy);
             }
             Action::Depart { host } => state.hosts[host].lose(Directory::Gone, newest + 1),
             Action::Confirm { host } => {
@@ -107,6 +116,7 @@ impl Epochs {
         let is_seated = voter.is_seated[usize::from(epoch)] || !self.keeps(Rule::OnlySeatedIncarnations);
         let answer = match (is_seated, voter.is_rolled_back && self.scenario.copies) {
             (true, _) => Answer::Seated,
+            _ if voter.is_attested => Answer::Attested,
             (false, true) => Answer::Copied,
             (false, false) => Answer::Unproven,
         };
@@ -119,7 +129,7 @@ impl Epochs {
         let voter = &mut state.hosts[host];
         let was_probed = match answer {
             Answer::Seated => true,
-            Answer::Unproven | Answer::Copied => voter.was_met[round],
+            Answer::Unproven | Answer::Attested | Answer::Copied => voter.was_met[round],
             Answer::Gone => voter.was_gone[round],
         };
         let is_over = matches!(state.rounds[round], Round::Decided { .. });
@@ -128,6 +138,7 @@ impl Epochs {
         }
         voter.is_counted[round] = true;
         state.tallies[round].seated += u8::from(answer == Answer::Seated);
+        state.tallies[round].attested += u8::from(answer == Answer::Attested);
         state.tallies[round].copied += u8::from(answer == Answer::Copied);
         state.tallies[round].gone += u8::from(answer == Answer::Gone);
         if self.is_quorum(state, round) {
@@ -142,8 +153,13 @@ impl Epochs {
 
     /// The one rule for both phases: three seated incarnations, or everybody who isn't gone.
     fn is_quorum(&self, state: &State, round: usize) -> bool {
-        let Tally { seated, copied, gone } = state.tallies[round];
+        let Tally { seated, attested, copied, gone } = state.tallies[round];
         let voters = self.voter_count(self.epoch_of(round));
+        if self.scenario.attestations {
+            let is_majority = attested > 0 && seated + attested > voters / 2;
+            return self.is_shipping_quorum(state, round)
+                || (is_majority && !self.keeps(Rule::WordNeedsThree));
+        }
         if voters == 1 && self.keeps(Rule::SoleVoterMustBeSeated) {
             return seated == 1;
         }
@@ -162,6 +178,18 @@ impl Epochs {
         }
         let is_confirmed = state.is_confirmed[round] || !self.keeps(Rule::FewVotersNeedConfirmation);
         seated >= needed || (everybody_answered && few_are_gone && (is_confirmed || !may_be_superseded))
+    }
+
+    fn is_shipping_quorum(&self, state: &State, round: usize) -> bool {
+        let Tally { seated, attested, copied, gone } = state.tallies[round];
+        let mut votes = vec![Vote::Silent; self.silent(state, round)];
+        for (vote, count) in
+            [(Vote::Seated, seated), (Vote::Attested, attested), (Vote::Copied, copied), (Vote::Gone, gone)]
+        {
+            votes.extend(std::iter::repeat_n(vote, count.into()));
+        }
+        votes.resize(self.voter_count(self.epoch_of(round)).into(), Vote::Unproven);
+        quorum::is_quorum(&votes, state.is_confirmed[round])
     }
 
     fn end_phase(&self, state: &mut State, round: usize) {

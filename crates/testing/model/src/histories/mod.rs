@@ -9,6 +9,7 @@
 //! is safe from undone keepers.
 
 mod forks;
+mod resume;
 mod rules;
 pub mod scenarios;
 mod takeover;
@@ -54,6 +55,10 @@ struct Seat {
     /// A vacant seat has none.
     tenure: Option<u8>,
     incarnation: u8,
+}
+
+impl Seat {
+    const VACANT: Self = Self { tenure: None, incarnation: 0 };
 }
 
 type Set = [Option<Seat>; NODES];
@@ -113,6 +118,12 @@ struct State {
     stranded_with: Option<Writes>,
     left: Budget,
     lost: Nodes,
+    /// Those of them that are on a folder of another time.
+    swapped: Nodes,
+    /// Those that some takeover went on without.
+    absent: Nodes,
+    /// Those whose folders are back under new ids.
+    renamed: Nodes,
     is_wrong: bool,
     has_served_beside_undone: bool,
 }
@@ -138,6 +149,8 @@ enum Action {
     TakeOver {
         after_power_cut: bool,
         asking: Nodes,
+        /// It hears only those, on an operator's word.
+        has_word: bool,
         end: TakeoverEnd,
     },
     Lose {
@@ -145,6 +158,7 @@ enum Action {
         loss: Loss,
     },
     FindStranded,
+    SalvageWithoutUnmounted,
     BackUp,
     /// These nodes go back, and the rest keep their later folders.
     Restore {
@@ -169,6 +183,11 @@ impl Roster {
 
     fn nodes(&self) -> Nodes {
         those(|node| self.sets().any(|set| set[node].is_some()))
+    }
+
+    fn reseated(&self, seat_now: impl Fn(usize, Seat) -> Seat) -> Self {
+        let reseat = |set: Set| std::array::from_fn(|node| set[node].map(|seat| seat_now(node, seat)));
+        Self { seats: reseat(self.seats), next: self.next.map(reseat), ..self.clone() }
     }
 
     /// The fewest and the most seats of any one set that pass the test.
@@ -242,16 +261,21 @@ impl Histories {
         match action {
             Action::Write { on, is_checkpointed } => self.write(state, on, is_checkpointed)?,
             Action::Move { to, end } => self.move_log(state, to, end)?,
-            Action::TakeOver { after_power_cut, asking, end } => {
+            Action::TakeOver { after_power_cut, asking, has_word, end } => {
                 state.left.takeovers -= 1;
                 if after_power_cut {
                     state.now.incarnations = [state.fresh(); NODES];
                 }
-                self.take_over(state, asking, end)?;
+                let plan =
+                    if has_word { self.plan_on_word(state, asking) } else { self.plan(&state.now, asking) }?;
+                state.absent |= if has_word { plan.absent() } else { 0 };
+                self.take_over(state, &plan, end)?;
             }
+            Action::SalvageWithoutUnmounted => self.salvage_without_unmounted(state)?,
             Action::Lose { node, loss } => {
                 state.left.losses -= 1;
                 state.lost |= 1 << node;
+                state.swapped |= Nodes::from(self.scenario.has_word() && loss != Loss::Emptied) << node;
                 state.now.incarnations[node] = state.fresh();
                 state.now.folders[node] = match loss {
                     Loss::Emptied => Folder::default(),
@@ -271,6 +295,10 @@ impl Histories {
                 if let Action::Restore { nodes } = action {
                     each(!nodes).for_each(|node| state.now.folders[node] = later.folders[node].clone());
                     (state.now.incarnations, state.now.writer, state.now.saved) = ([64; NODES], None, None);
+                    // A host that is absent may be only cut off, and still be the seat that it was.
+                    for node in each(!nodes).filter(|_| self.scenario.has_word()) {
+                        state.now.incarnations[node] = later.incarnations[node];
+                    }
                 }
                 (state.undone, state.left) = (Some(Arc::new(later.folders)), self.scenario.stages[2]);
             }
@@ -313,6 +341,9 @@ impl Model for Histories {
             stranded_with: None,
             left,
             lost: 0,
+            swapped: 0,
+            absent: 0,
+            renamed: 0,
             is_wrong,
             has_served_beside_undone,
         }]
@@ -321,6 +352,9 @@ impl Model for Histories {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         self.writer_actions(state, actions);
         self.takeover_actions(state, actions);
+        actions.extend(
+            (self.scenario.may_salvage && state.left.moves > 0).then_some(Action::SalvageWithoutUnmounted),
+        );
         match state.stage() {
             0 => actions.push(Action::BackUp),
             1 if self.scenario.is_drill => actions.push(Action::EndDrill),
@@ -357,8 +391,14 @@ impl Model for Histories {
             Property::always("a takeover that hears everybody can go on", |model: &Self, state| {
                 !model.is_stuck(state)
             }),
-            Property::sometimes("a takeover serves beside two lost folders", |_, state: &State| {
-                state.has_served_beside_undone
+            Property::sometimes(
+                "a takeover serves beside two lost folders",
+                |model: &Self, state: &State| {
+                    state.has_served_beside_undone || u32::from(model.scenario.stages[2].losses) < LOSSES_MAX
+                },
+            ),
+            Property::sometimes("a writer goes on without two keepers", |model: &Self, state: &State| {
+                !model.scenario.has_word() || (state.absent.count_ones() >= 2 && state.now.writer.is_some())
             }),
         ]
     }

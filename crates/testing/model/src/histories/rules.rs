@@ -16,6 +16,28 @@ pub enum Rule {
     SalvageNeverChooses,
     /// Keepers keep no note that their log was stranded, so later folders complete it.
     NoteStranding,
+    /// An operator's word covers a folder that is evidently a copy, or was put in place since the word was given.
+    WordEndsWithTheFolder,
+    /// It covers a keeper that was emptied, or has found damage.
+    WordNeedsTheSameTenure,
+    /// It covers a real folder that is back after an empty one stood in.
+    WordNeedsTheSameNode,
+    /// A seat of a provisional roster counts without the word, if its incarnation is the same.
+    ProvisionalSeatsNeedTheWord,
+    /// A takeover on that word begins no branch.
+    WordBranches,
+    /// It leaves the seats of silent keepers as they are.
+    SilentSeatsAreExcused,
+    /// It seats a keeper that answers, though the word doesn't cover that.
+    UncoveredSeatsAreExcused,
+    /// An excused keeper that returns counts as a loss.
+    AbsenteesAreNoLoss,
+    /// It is no loss even if the takeover that excused it has yet to commit what it found.
+    AbsenteesAreLossesUntilStart,
+    /// It is no loss even if some node is on a rival branch.
+    RivalsMakeAbsenteesLosses,
+    /// It keeps its mark and records when it is seated again.
+    LateKeepersDiscard,
     /// With a registry, what keepers have from below the registered term still counts.
     Floor,
 }

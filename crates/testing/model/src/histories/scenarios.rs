@@ -1,6 +1,6 @@
 //! The bounds within which restores are explored.
 
-use super::takeover::TakeoverEnd::{self, Appended, Briefed};
+use super::takeover::TakeoverEnd::{self, Appended, Begun, Briefed};
 use super::{HOMES, Loss, Nodes, Rule};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,8 +34,17 @@ pub struct Scenario {
     pub(super) interruptions: &'static [TakeoverEnd],
     pub(super) losses: &'static [Loss],
     pub(super) may_be_lost: Nodes,
+    /// The sets of nodes that may be all that run when an operator gives the word.
+    pub(super) resuming: &'static [Nodes],
+    pub(super) may_salvage: bool,
     /// Otherwise a write goes to the lowest or the highest quorum.
     pub(super) tries_all_subsets: bool,
+}
+
+impl Scenario {
+    pub(super) fn has_word(&self) -> bool {
+        !self.resuming.is_empty()
+    }
 }
 
 const fn budget(writes: u8, moves: u8, takeovers: u8, losses: u8) -> Budget {
@@ -55,6 +64,8 @@ const RESTORE: Scenario = Scenario {
     interruptions: &[],
     losses: &[Loss::Undone],
     may_be_lost: HOMES,
+    resuming: &[],
+    may_salvage: false,
     tries_all_subsets: false,
 };
 /// A folder that turns up is given a seat again.
@@ -101,6 +112,55 @@ const REAL_MOVES: Scenario = Scenario {
     ..MOVES
 };
 
+/// The cluster is never restored, so the word is true. Two hosts are lost besides those that are absent.
+const RESUME: Scenario = Scenario {
+    name: "histories_resume",
+    stages: [NOTHING, NOTHING, budget(1, 0, 3, 2)],
+    is_drill: true,
+    losses: &[Loss::Backup, Loss::Emptied],
+    may_be_lost: 0b00111,
+    resuming: &[0b00111, 0b11100, 0b11110],
+    ..RESTORE
+};
+const RESUME_INTERRUPTED: Scenario = Scenario {
+    name: "histories_resume_interrupted",
+    stages: [NOTHING, NOTHING, budget(1, 0, 3, 1)],
+    interruptions: INTERRUPTED.interruptions,
+    may_be_lost: 0b10100,
+    ..RESUME
+};
+const RESUME_INTERRUPTED_LOSSES: Scenario = Scenario {
+    name: "histories_resume_interrupted_losses",
+    stages: [NOTHING, NOTHING, budget(1, 0, 2, 2)],
+    interruptions: &[Briefed(3), Begun, Appended(1)],
+    may_be_lost: HOMES,
+    ..RESUME_INTERRUPTED
+};
+const RESUME_MOVES: Scenario = Scenario {
+    name: "histories_resume_moves",
+    stages: [NOTHING, NOTHING, budget(1, 1, 2, 0)],
+    destinations: MOVES.destinations,
+    resuming: &[0b0000_0111, 0b1110_0111, 0b1111_1100, 0b0011_1110],
+    may_salvage: true,
+    ..RESUME
+};
+/// Hosts were restored after all. Those that weren't, and later folders, turn up afterwards.
+const FALSE_WORD: Scenario = Scenario {
+    name: "histories_false_word",
+    stages: [NOTHING, budget(1, 0, 1, 0), budget(1, 0, 2, 2)],
+    restored: &[Nodes::MAX, 0b00111],
+    may_be_lost: 0b00011,
+    resuming: &[0b00111, 0b11100],
+    ..RESTORE
+};
+const FALSE_WORD_INTERRUPTED: Scenario = Scenario {
+    name: "histories_false_word_interrupted",
+    stages: [NOTHING, budget(1, 0, 0, 0), budget(1, 0, 3, 0)],
+    restored: &[0b00111],
+    interruptions: INTERRUPTED.interruptions,
+    ..FALSE_WORD
+};
+
 const fn with_registry(name: &'static str, scenario: Scenario) -> Scenario {
     Scenario { name, design: Design::Registry, ..scenario }
 }
@@ -108,11 +168,31 @@ const fn with_registry(name: &'static str, scenario: Scenario) -> Scenario {
 const REGISTRY: Scenario = with_registry("registry_restore", RESTORE);
 
 /// Checked by the tests.
-pub const QUICK: &[Scenario] =
-    &[RESTORE, RESEAT, INTERRUPTED, HOST_BY_HOST, DRILL, MOVES, REAL_MOVES, REGISTRY];
+pub const QUICK: &[Scenario] = &[
+    RESTORE,
+    RESEAT,
+    INTERRUPTED,
+    HOST_BY_HOST,
+    DRILL,
+    MOVES,
+    REAL_MOVES,
+    REGISTRY,
+    RESUME,
+    RESUME_INTERRUPTED,
+    RESUME_INTERRUPTED_LOSSES,
+    RESUME_MOVES,
+    FALSE_WORD,
+    FALSE_WORD_INTERRUPTED,
+];
 
 /// Too big for the tests, or only of the design that wasn't built.
 pub const DEEP: &[Scenario] = &[
+    Scenario {
+        name: "histories_resume_interrupted_twice",
+        stages: [NOTHING, NOTHING, budget(1, 0, 3, 2)],
+        resuming: &[0b00111, 0b01101, 0b11100, 0b11110],
+        ..RESUME_INTERRUPTED_LOSSES
+    },
     with_registry("registry_reseat", RESEAT),
     with_registry("registry_interrupted", INTERRUPTED),
     with_registry("registry_host_by_host", HOST_BY_HOST),
@@ -142,5 +222,16 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::HearThreeRosters, MOVES),
     (Rule::SalvageNeverChooses, DRILL),
     (Rule::NoteStranding, HOST_BY_HOST),
+    (Rule::WordEndsWithTheFolder, RESUME),
+    (Rule::WordNeedsTheSameTenure, RESUME),
+    (Rule::WordNeedsTheSameNode, RESUME_MOVES),
+    (Rule::ProvisionalSeatsNeedTheWord, RESUME_INTERRUPTED_LOSSES),
+    (Rule::WordBranches, FALSE_WORD),
+    (Rule::SilentSeatsAreExcused, FALSE_WORD),
+    (Rule::AbsenteesAreNoLoss, RESUME),
+    (Rule::AbsenteesAreLossesUntilStart, RESUME_INTERRUPTED_LOSSES),
+    (Rule::UncoveredSeatsAreExcused, RESUME_INTERRUPTED_LOSSES),
+    (Rule::RivalsMakeAbsenteesLosses, FALSE_WORD),
+    (Rule::LateKeepersDiscard, FALSE_WORD_INTERRUPTED),
     (Rule::Floor, REGISTRY),
 ];

@@ -15,6 +15,8 @@ use super::{
 pub(super) enum TakeoverEnd {
     /// Only so many seats have stored its roster.
     Briefed(u32),
+    /// All have, and the lowest has accepted the first of its records, which it had already.
+    Begun,
     /// All have, and so many have accepted its records.
     Appended(u32),
     Served,
@@ -22,15 +24,21 @@ pub(super) enum TakeoverEnd {
 
 /// What a takeover makes of the nodes that it has heard.
 pub(super) struct Plan {
-    heard: Nodes,
+    pub heard: Nodes,
     /// Those whose marks and records count.
-    sources: Nodes,
+    pub sources: Nodes,
     /// Nothing from an earlier term does.
-    floor: u8,
+    pub floor: u8,
     /// As it was heard, but with each seat as it now is.
-    roster: Roster,
-    is_weak: bool,
-    must_branch: bool,
+    pub roster: Roster,
+    pub is_weak: bool,
+    pub must_branch: bool,
+}
+
+impl Plan {
+    pub fn absent(&self) -> Nodes {
+        self.roster.nodes() & !self.heard
+    }
 }
 
 fn is_strong(cluster: &Cluster, heard: Nodes, branch: BranchId, roster: &Roster) -> bool {
@@ -40,7 +48,7 @@ fn is_strong(cluster: &Cluster, heard: Nodes, branch: BranchId, roster: &Roster)
     !roster.provisional && roster.count(is_trusted).0 >= QUORUM
 }
 
-fn rosters(cluster: &Cluster, heard: Nodes) -> Vec<&Roster> {
+pub(super) fn rosters(cluster: &Cluster, heard: Nodes) -> Vec<&Roster> {
     each(heard).filter_map(|node| cluster.folders[node].roster.as_deref()).collect()
 }
 
@@ -58,7 +66,7 @@ impl Histories {
     /// A takeover that isn't strong on the word of `heard` asks whoever it must, and nobody else.
     pub(super) fn plan(&self, cluster: &Cluster, mut heard: Nodes) -> Option<Plan> {
         loop {
-            let Some((branch, mut roster)) = choose(cluster, heard) else {
+            let Some((branch, roster)) = choose(cluster, heard) else {
                 if heard == Nodes::MAX {
                     return None;
                 }
@@ -76,7 +84,9 @@ impl Histories {
             let is_lost = |node: usize, seat: Seat| {
                 seat.tenure.is_none() || seat.tenure != cluster.folders[node].tenure
             };
-            let is_loss = |node: usize, seat| is_lost(node, seat) || !cluster.folders[node].is_on(branch);
+            let is_loss = |node: usize, seat| {
+                is_lost(node, seat) || !self.is_of_history(cluster, heard, &roster, (node, seat))
+            };
             let mut witnesses = heard | HOMES | roster.nodes();
             if witnesses == heard && (roster.count(is_lost).1 > 0 || roster.count(is_loss).1 > LOSSES_MAX) {
                 witnesses = Nodes::MAX;
@@ -95,15 +105,8 @@ impl Histories {
             (roster.count(is_loss).1 <= LOSSES_MAX && !cluster.has_latecomers(heard, branch)).then_some(())?;
             let unproven = roster.count(|node, seat| !cluster.is_seated(node, seat)).1;
             let must_branch = unproven >= QUORUM || roster.ancestry.proposal().is_some();
-            for set in [Some(&mut roster.seats), roster.next.as_mut()].into_iter().flatten() {
-                for (node, seat) in
-                    set.iter_mut().enumerate().filter_map(|(node, it)| Some((node, it.as_mut()?)))
-                {
-                    let is_vacant = is_loss(node, *seat);
-                    *seat =
-                        if is_vacant { Seat { tenure: None, incarnation: 0 } } else { cluster.seat(node) };
-                }
-            }
+            let roster = roster
+                .reseated(|node, seat| if is_loss(node, seat) { Seat::VACANT } else { cluster.seat(node) });
             return Some(Plan { heard, sources, floor: 0, roster, is_weak: true, must_branch });
         }
     }
@@ -138,10 +141,12 @@ impl Histories {
     /// Before a restore's first recovery the hosts' backups may not fit together. And a drill's branch looks just like
     /// one that three rollbacks have left, so that stops the log unless three keepers are trusted.
     pub(super) fn is_stuck(&self, state: &State) -> bool {
+        let has_drilled = self.scenario.is_drill && self.scenario.stages[1].takeovers > 0;
         // A log that the restore had stranded goes on with the seats that it cost still vacant.
         let may_stop = state.now.saved.is_none()
             || state.stranded_with.is_some()
-            || (self.scenario.is_drill && state.lost != 0);
+            || (has_drilled && state.lost != 0)
+            || self.may_stop_for_absentees(state);
         !may_stop
             && self.plan(&state.now, Nodes::MAX).is_none_or(|plan| self.merge(&state.now, &plan).is_none())
     }
@@ -155,16 +160,20 @@ impl Histories {
         let ends = if is_last { &[] } else { self.scenario.interruptions };
         for &end in ends.iter().chain([&TakeoverEnd::Served]).filter(|_| state.left.takeovers > 0) {
             for (&asking, after_power_cut) in askings.iter().flat_map(|it| [(it, false), (it, true)]) {
-                actions.push(Action::TakeOver { after_power_cut, asking, end });
+                actions.push(Action::TakeOver { after_power_cut, asking, has_word: false, end });
+            }
+            for (&asking, after_power_cut) in
+                self.scenario.resuming.iter().flat_map(|it| [(it, false), (it, true)])
+            {
+                actions.push(Action::TakeOver { after_power_cut, asking, has_word: true, end });
             }
         }
     }
 
-    pub(super) fn take_over(&self, state: &mut State, asking: Nodes, end: TakeoverEnd) -> Option<()> {
+    pub(super) fn take_over(&self, state: &mut State, plan: &Plan, end: TakeoverEnd) -> Option<()> {
         let (fresh, stage) = (state.fresh(), state.stage());
         let cluster = &mut state.now;
-        let plan = self.plan(cluster, asking)?;
-        let mut writer = self.merge(cluster, &plan)?;
+        let mut writer = self.merge(cluster, plan)?;
         let promises = each(plan.heard).map(|node| cluster.folders[node].promised);
         let highest = promises.chain(rosters(cluster, plan.heard).iter().map(|it| it.stamp.0)).max()?;
         let is_recovery = plan.is_weak && self.has_registry();
@@ -172,8 +181,11 @@ impl Histories {
         let term = if is_recovery { (highest.0 + 1).max(32 * stage) } else { plan.roster.stamp.0.0 };
         let generation = (term, highest.1 + 1, fresh);
         (generation > highest).then_some(())?;
-        for folder in each(plan.heard) {
-            let folder = &mut cluster.folders[folder];
+        for node in each(plan.heard) {
+            let folder = &mut cluster.folders[node];
+            if !self.keeps(Rule::WordNeedsTheSameTenure) {
+                folder.tenure = folder.tenure.or(plan.roster.seats[node].and_then(|seat| seat.tenure));
+            }
             if is_recovery {
                 folder.tenure.get_or_insert(0);
             }
@@ -184,7 +196,7 @@ impl Histories {
         cluster.writer = None;
         let roster = Arc::make_mut(&mut writer.roster);
         (roster.stamp, roster.provisional) = ((generation, 0), plan.is_weak);
-        let branch = BranchId { salvages: 0, random: fresh.into() };
+        let branch = BranchId { salvages: roster.ancestry.salvages(), random: fresh.into() };
         if plan.must_branch && self.keeps(Rule::Branches) {
             roster.ancestry.propose(branch);
             if !self.keeps(Rule::ProposeFirst) {
@@ -206,6 +218,10 @@ impl Histories {
         }
         self.brief(cluster, &writer, seated);
         Arc::make_mut(&mut writer.roster).ancestry.begin(branch);
+        if end == TakeoverEnd::Begun {
+            cluster.folders[each(seated).next()?].roster = Some(writer.roster);
+            return Some(());
+        }
         if let TakeoverEnd::Appended(count) = end {
             self.append(cluster, &writer, highest_seats(count)?);
             return Some(());

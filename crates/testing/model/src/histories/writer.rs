@@ -50,6 +50,10 @@ impl Histories {
         for node in each(nodes & cluster.obeying(&writer.roster)) {
             let folder = &mut cluster.folders[node];
             folder.promised = generation;
+            let is_late = writer.roster.provisional && !folder.is_on(writer.roster.ancestry.branch());
+            if is_late && self.keeps(Rule::LateKeepersDiscard) {
+                (folder.mark, folder.records) = (None, None);
+            }
             let is_kept = |(term, mark): &(u8, Vec<u8>)| {
                 mark.len() > writer.mark.len() && (*term == generation.0 || !self.keeps(Rule::Floor))
             };

@@ -65,11 +65,20 @@ pub fn run_seed_with_chores(seed: u64) -> Summary {
     run(seed, Variant::Chores)
 }
 
+/// The same seed, with power cuts after which an operator goes on without some hosts.
+///
+/// # Panics
+/// As [`run_seed`] does.
+pub fn run_seed_with_resumes(seed: u64) -> Summary {
+    run(seed, Variant::Resumes)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Variant {
     Plain,
     Fill,
     Chores,
+    Resumes,
 }
 
 impl Variant {
@@ -78,6 +87,7 @@ impl Variant {
         match self {
             Self::Plain => plan,
             Self::Fill => Plan { filling: Some(Filling::draw(seed)), ..plan },
+            Self::Resumes => Plan { resumes: true, ..plan },
             Self::Chores => Plan { chores: plan::draw_chores(seed, plan.layout.nodes), ..plan },
         }
     }

@@ -45,6 +45,8 @@ pub struct Plan {
     pub drive_faults: Vec<DriveFault>,
     /// They come between the faults, and only when asked for.
     pub chores: Vec<Chore>,
+    /// Episodes may begin with a power cut that some hosts stay away from, and a `cluster resume`.
+    pub resumes: bool,
     pub episodes: u64,
     /// It comes after the last episode.
     pub filling: Option<Filling>,
@@ -149,6 +151,7 @@ impl Plan {
             } else {
                 kelpie_node::SCRUB_PERIOD_DEFAULT
             },
+            trust_drives: false,
             bounds: scaled_bounds(seed).unwrap_or(Bounds::STANDARD),
         };
         let reach = *random.pick(&[16, 32, 64]);
@@ -183,6 +186,7 @@ impl Plan {
             },
             filling: None,
             chores: Vec::new(),
+            resumes: false,
             lasting_cut: LastingCut::draw(seed, nodes),
             episodes: 2 + random.below(4),
             weather: Conditions::faulty(*random.pick(&[0.0, 0.0, 0.0, 0.001, 0.01])),

@@ -31,6 +31,7 @@ pub struct Work {
     pub unaware_rollbacks: u64,
     /// Times that the operator had to give up nodes that were gone for good.
     pub removals: u64,
+    pub resumes: u64,
     /// Clocks that were stopped, or set to run at a wrong rate.
     pub clock_faults: u64,
     pub drive_faults: u64,

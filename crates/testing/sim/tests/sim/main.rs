@@ -47,6 +47,7 @@ mod removals;
 mod reservations;
 mod resting;
 mod restores;
+mod resuming;
 mod rig;
 mod rotting_folders;
 #[cfg(feature = "sabotage")]

@@ -63,14 +63,7 @@ fn a_flipped_bit_in_the_last_record_and_two_late_nodes_lose_nothing() {
         Cluster::simulate(seed, Layout::of(5), async |cluster| {
             write_on_three(&cluster).await;
             (0..rebooted).for_each(|index| cluster.machine(index).reboot());
-            let drive = cluster.machine(0).drive();
-            let find = |name: String| {
-                let at = drive.read_file(&name)?.windows(BLOCK).position(|bytes| bytes == block(2))?;
-                Some((name, at as u64))
-            };
-            let (file, offset) =
-                drive.files().into_iter().filter(|it| it.starts_with("wal-")).find_map(find).unwrap();
-            drive.flip_bit_at(&file, offset + 100);
+            damage_first_record_of(&cluster.machine(0).drive(), 2);
             expect_wait_for_the_other_two(&cluster).await;
         });
     }

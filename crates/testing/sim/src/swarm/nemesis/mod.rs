@@ -12,6 +12,7 @@ mod filling;
 mod old_folders;
 mod operator;
 mod orders;
+mod resuming;
 mod slow_drives;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -146,8 +147,11 @@ impl Nemesis {
             stage.until_resting(|| stage.resting_gateway().is_some()).await;
             stage.dally(Duration::from_secs(8)).await;
         }
-        stage.calm_since.set(NEVER);
+        let was_healthy = stage.calm_since.replace(NEVER) != NEVER;
         self.keep_cut();
+        if stage.plan.resumes && random.chance(0.8) {
+            self.black_out_and_resume(was_healthy).await;
+        }
         for nth in 0..=random.below(4) {
             self.back_up();
             self.strike(if nth == 0 { first_fault } else { *random.pick(&stage.plan.faults) }).await;

@@ -1,0 +1,42 @@
+//! Going on without silent keepers, on an operator's word: "Resuming" in `docs/log.md`.
+//!
+//! These rules have no I/O, and `crates/testing/model` runs them as they are.
+
+use crate::ancestry::Ancestry;
+
+/// How a keeper's answer compares with a seat of the roster that a takeover goes on from.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    /// A folder that was replaced comes back under another id, and the log may have been salvaged meanwhile.
+    pub is_same_node: bool,
+    /// A keeper that is emptied, or finds damage, has another.
+    pub is_same_tenure: bool,
+    pub is_same_incarnation: bool,
+    /// It is on the takeover's branch, or [was only absent](are_absentees_only_late) when that began.
+    pub is_same_history: bool,
+    /// An operator has said that this incarnation's files were not restored, and nothing shows otherwise.
+    pub is_attested: bool,
+}
+
+impl Claim {
+    /// Whether the keeper counts as having all that the seat acknowledged. A quorum of such seats shares one with every
+    /// commit, fence and move, so the takeover need hear nobody else.
+    ///
+    /// A provisional roster may seat an incarnation that began on a backup, so there only the word will do.
+    pub fn has_forgotten_nothing(self, is_roster_provisional: bool) -> bool {
+        let is_proven = self.is_same_incarnation && !is_roster_provisional;
+        self.is_same_node && self.is_same_tenure && self.is_same_history && (is_proven || self.is_attested)
+    }
+}
+
+/// Whether the keepers that were absent when the `chosen` branch began are no loss, although they aren't on it.
+///
+/// They have acknowledged nothing in it, and once its roster is no longer provisional the others have every earlier
+/// commit. But they would go just as well with any other branch that began without them, so none may have been `heard` of.
+pub fn are_absentees_only_late<'a>(
+    chosen: &Ancestry,
+    is_roster_provisional: bool,
+    mut heard: impl Iterator<Item = &'a Ancestry>,
+) -> bool {
+    !is_roster_provisional && heard.all(|other| other.is_on(chosen.branch()) || chosen.supersedes(other))
+}

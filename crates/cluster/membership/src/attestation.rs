@@ -1,0 +1,143 @@
+//! The operator's word that a host's files have not been restored: `kelpie cluster resume`, and `--trust-drives`.
+//!
+//! A rebooted host can't prove that it has forgotten nothing, so by default a recovery hears every voter, or every
+//! keeper. An **attested** incarnation is taken to have forgotten nothing, so any three will do. It still proves
+//! nothing: eras and branches begin as after any reboot, in case the word is false.
+//!
+//! The word is kept in the run directory. So it outlasts the process, but not a reboot, and no backup has it.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use futures::future::join_all;
+use kelpie_env::{Env, Marker};
+use kelpie_types::{Incarnation, Life, NodeId, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::RequestError;
+use crate::node::Node;
+use crate::quorum::QUORUM;
+use crate::wire::{Answer, Ask, Envelope, Sender};
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Note {
+    /// The keeper's files can be put back without the voter's, so it names both.
+    Attested { voter: Incarnation, keeper: Incarnation },
+    /// The incarnation began on files that had evidently been restored. A later process may find no sign of that.
+    Refuted { voter: Incarnation },
+}
+
+pub struct Attestation {
+    marker: Box<dyn Marker>,
+    note: Cell<Option<Note>>,
+}
+
+impl Attestation {
+    pub fn open(env: &Env, node: NodeId, voter: Incarnation, is_evidently_restored: bool) -> Self {
+        let marker = env.run_dir.marker(&format!("attestation-{node}"));
+        let note = Cell::new(marker.load().and_then(|bytes| codec::decode(&bytes).ok()));
+        let attestation = Self { marker, note };
+        if is_evidently_restored {
+            attestation.store(Note::Refuted { voter });
+        }
+        attestation
+    }
+
+    fn store(&self, note: Note) {
+        self.marker.store(&codec::encode(&note));
+        self.note.set(Some(note));
+    }
+}
+
+/// A member's answer to [`Ask::Attest`].
+struct Reply {
+    from: Sender,
+    is_eligible: bool,
+}
+
+impl Node {
+    /// Evidence outweighs anybody's word. A node that has met a later era may itself be on an old folder.
+    pub fn may_be_attested(&self) -> bool {
+        let is_refuted =
+            self.attestation.note.get() == Some(Note::Refuted { voter: self.saver.incarnation() });
+        !is_refuted && self.encounters.borrow().contender_address().is_none()
+    }
+
+    fn present_attestation(&self) -> Note {
+        Note::Attested { voter: self.saver.incarnation(), keeper: self.keeper_incarnation.get() }
+    }
+
+    pub fn is_attested(&self) -> bool {
+        let has_word =
+            self.config.trust_drives || self.attestation.note.get() == Some(self.present_attestation());
+        has_word && self.may_be_attested()
+    }
+
+    /// The word names one process, so that a late or repeated message can't cover a later boot.
+    pub fn take_attestation(&self, life: Option<Life>) -> Answer {
+        let is_eligible = self.may_be_attested();
+        if is_eligible && life == Some(self.identity.life) {
+            tracing::info!("an operator says that this host's files have not been restored");
+            self.attestation.store(self.present_attestation());
+        }
+        Answer::Attest { is_eligible }
+    }
+
+    /// Attests every member that answers and may be attested. It needs no agreement, and changes no epoch.
+    pub async fn resume(self: &Rc<Self>) -> Result<(), RequestError> {
+        if let Some(complaint) = self.running_contender().await {
+            return Err(RequestError::Refused(complaint));
+        }
+        let (eligible, refuted): (Vec<_>, Vec<_>) =
+            self.running_members().await.into_iter().partition(|reply| reply.is_eligible);
+        if eligible.len() < QUORUM {
+            return Err(too_few(eligible.len(), &refuted));
+        }
+        let attest = async |Reply { from, .. }: &Reply| {
+            let reply = self.ask_to_attest(from.node, Some(from.life)).await;
+            reply.is_some_and(|reply| reply.is_eligible && reply.from.life == from.life)
+        };
+        let all_are_attested = !join_all(eligible.iter().map(attest)).await.contains(&false);
+        all_are_attested.then_some(()).ok_or(RequestError::Unknown)
+    }
+
+    /// Their answers may bring a newer epoch, whose newcomers are then asked too.
+    async fn running_members(self: &Rc<Self>) -> Vec<Reply> {
+        let mut replies = BTreeMap::new();
+        loop {
+            let mut unasked: Vec<_> = self.ledger().members.iter().map(|member| member.id).collect();
+            unasked.retain(|node| !replies.contains_key(node));
+            if unasked.is_empty() {
+                return replies.into_values().flatten().collect();
+            }
+            let ask = async |node| (node, self.ask_to_attest(node, None).await);
+            replies.extend(join_all(unasked.into_iter().map(ask)).await);
+        }
+    }
+
+    /// Neither an empty folder under the member's name nor a stray answers for it.
+    async fn ask_to_attest(self: &Rc<Self>, node: NodeId, life: Option<Life>) -> Option<Reply> {
+        let Envelope { from, body } = if node == self.identity.node {
+            Envelope { from: self.sender(), body: self.take_attestation(life) }
+        } else {
+            let address = self.address_of(self.ledger().member(node)?);
+            self.ask_repeatedly(&address, Ask::Attest(life)).await?
+        };
+        let Answer::Attest { is_eligible } = body else { return None };
+        (from.node == node && self.lineage(from.epoch()).is_same_history())
+            .then_some(Reply { from, is_eligible })
+    }
+}
+
+fn too_few(eligible: usize, refuted: &[Reply]) -> RequestError {
+    let mut why = format!(
+        "it takes {QUORUM} running nodes whose files have not been restored, and there are {eligible}"
+    );
+    if !refuted.is_empty() {
+        let mut names: Vec<_> = refuted.iter().map(|reply| reply.from.name.as_str()).collect();
+        names.sort_unstable();
+        why += &format!("; the files of {} show signs of a restore", names.join(", "));
+    }
+    RequestError::Refused(why + ". See `kelpie status`")
+}

@@ -1,0 +1,48 @@
+//! `cluster resume` and `--trust-drives`: going on after a power cut without the hosts that stay away.
+
+use crate::harness::*;
+
+/// Reads the disk through n2, and saves one more write.
+fn assert_serves(cluster: &Cluster, image: &mut Image) {
+    let mut client = eventually("the disk to open", || cluster.try_connect(2, "vm"));
+    assert_same(&client.read_all(), image, "vm");
+    image.scribble(&mut client, 0, BLOCK);
+}
+
+#[test]
+fn one_command_goes_on_without_the_missing_hosts_and_removes_nobody() {
+    let mut cluster = Cluster::start(5);
+    let mut image = cluster.fill("vm", MIB);
+    cluster.await_five_keepers("vm");
+    cluster.await_ok();
+    cluster.cut_power(&cluster.all());
+    cluster.revive(&[2, 3]);
+    cluster.try_via(2, "cluster resume").exits(1).says("it takes 3 running nodes");
+
+    cluster.revive(&[4]);
+    cluster.await_status("advice", |status| {
+        let problems = status["problems"].to_string();
+        problems.contains("missing: n0, n1.") && problems.contains("`kelpie cluster resume`")
+    });
+    cluster.run("cluster resume");
+    assert_serves(&cluster, &mut image);
+    cluster.revive(&[0, 1]);
+    cluster.assert_heals(&[("vm", &image)]);
+}
+
+#[test]
+fn hosts_that_trust_their_drives_need_no_command() {
+    let mut cluster = Cluster::plan(5, &[]);
+    let config = cluster.path("trusting.toml");
+    std::fs::write(&config, "trust-drives = true").unwrap();
+    cluster.all().into_iter().for_each(|node| cluster.set_flag(node, "config", config.display()));
+    let mut cluster = cluster.launch();
+    let mut image = cluster.fill("vm", MIB);
+    cluster.await_five_keepers("vm");
+    cluster.await_ok();
+    cluster.cut_power(&cluster.all());
+    cluster.revive(&[2, 3, 4]);
+    assert_serves(&cluster, &mut image);
+    cluster.revive(&[0, 1]);
+    cluster.assert_heals(&[("vm", &image)]);
+}

@@ -1,0 +1,100 @@
+//! Takeovers on an operator's word, which hear only some keepers. They run the shipping [`kelpie_log::resume`].
+//!
+//! The word covers every node that is heard, but for one whose own folder has been swapped. So after a restore of the
+//! cluster it is false.
+
+use kelpie_log::ancestry::BranchId;
+use kelpie_log::resume::{Claim, are_absentees_only_late};
+
+use super::takeover::{Plan, choose, rosters};
+use super::writer::MoveEnd;
+use super::{Cluster, Histories, Nodes, QUORUM, Roster, Rule, Seat, State, each, those};
+
+/// The incarnation of a seat that a takeover went on without. No node has it.
+const EXCUSED: u8 = u8::MAX;
+/// The keepers for which empty folders may stand in.
+const UNMOUNTED: Nodes = 0b111;
+
+impl Histories {
+    /// Whether the node's folder is on the branch, or was only absent when that began.
+    pub(super) fn is_of_history(
+        &self,
+        cluster: &Cluster,
+        heard: Nodes,
+        roster: &Roster,
+        (node, seat): (usize, Seat),
+    ) -> bool {
+        let is_only_late = || {
+            let rivals =
+                rosters(cluster, if self.keeps(Rule::RivalsMakeAbsenteesLosses) { heard } else { 0 });
+            let is_provisional = roster.provisional && self.keeps(Rule::AbsenteesAreLossesUntilStart);
+            are_absentees_only_late(&roster.ancestry, is_provisional, rivals.iter().map(|it| &it.ancestry))
+        };
+        cluster.folders[node].is_on(roster.ancestry.branch())
+            || (seat.incarnation == EXCUSED && self.keeps(Rule::AbsenteesAreNoLoss) && is_only_late())
+    }
+
+    /// Absentees count among the losses if a resume was cut short, or beside a rival branch.
+    pub(super) fn may_stop_for_absentees(&self, state: &State) -> bool {
+        let may_count = !self.scenario.interruptions.is_empty() || self.scenario.stages[1].takeovers > 0;
+        let is_anything_lost = state.lost != 0 || !self.scenario.is_drill;
+        may_count && is_anything_lost && (state.lost | state.absent).count_ones() > super::LOSSES_MAX
+    }
+
+    pub(super) fn plan_on_word(&self, state: &State, heard: Nodes) -> Option<Plan> {
+        let cluster = &state.now;
+        let (branch, found) = choose(cluster, heard)?;
+        let attested = if self.keeps(Rule::WordEndsWithTheFolder) { !state.swapped } else { Nodes::MAX };
+        let claim = |node: usize, seat: Seat| Claim {
+            is_same_node: state.renamed >> node & 1 == 0 || !self.keeps(Rule::WordNeedsTheSameNode),
+            is_same_tenure: seat.tenure.is_some()
+                && (seat.tenure == cluster.seat(node).tenure || !self.keeps(Rule::WordNeedsTheSameTenure)),
+            is_same_incarnation: seat.incarnation == cluster.incarnations[node],
+            is_same_history: self.is_of_history(cluster, heard, &found, (node, seat)),
+            is_attested: attested >> node & 1 == 1,
+        };
+        let is_provisional = found.provisional && self.keeps(Rule::ProvisionalSeatsNeedTheWord);
+        let counts =
+            |node, seat| heard >> node & 1 == 1 && claim(node, seat).has_forgotten_nothing(is_provisional);
+        (found.count(counts).0 >= QUORUM && !cluster.has_latecomers(heard, branch)).then_some(())?;
+        let roster = found.reseated(|node, seat| {
+            let Claim { is_same_tenure, is_same_history, .. } = claim(node, seat);
+            let incarnation = match heard >> node & 1 == 1 {
+                _ if seat == Seat::VACANT => return seat,
+                true if !is_same_tenure || !is_same_history => return Seat::VACANT,
+                true if counts(node, seat) || !self.keeps(Rule::UncoveredSeatsAreExcused) => {
+                    cluster.incarnations[node]
+                }
+                false if !self.keeps(Rule::SilentSeatsAreExcused) => seat.incarnation,
+                _ => EXCUSED,
+            };
+            Seat { incarnation, ..seat }
+        });
+        let sources = heard & those(|node| cluster.folders[node].is_on(branch));
+        Some(Plan {
+            heard,
+            sources,
+            floor: 0,
+            roster,
+            is_weak: true,
+            must_branch: self.keeps(Rule::WordBranches),
+        })
+    }
+
+    /// Empty folders stand in for three keepers, the log is salvaged onto the other nodes, and the real folders
+    /// come back under new ids.
+    pub(super) fn salvage_without_unmounted(&self, state: &mut State) -> Option<()> {
+        let real = state.now.folders.clone();
+        let branch = BranchId { salvages: 1, random: state.fresh().into() };
+        state.now.writer = Some(state.now.writer.as_ref()?.restamped(|roster| {
+            roster.ancestry.propose(branch);
+            roster.ancestry.begin(branch);
+        }));
+        self.move_log(state, !UNMOUNTED, MoveEnd::Done { is_announced: false })?;
+        for node in each(UNMOUNTED) {
+            (state.now.folders[node], state.now.incarnations[node]) = (real[node].clone(), state.fresh());
+        }
+        state.renamed = UNMOUNTED;
+        Some(())
+    }
+}

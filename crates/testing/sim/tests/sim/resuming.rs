@@ -1,0 +1,345 @@
+//! `cluster resume` and `--trust-drives`: going on after a power cut without the hosts that stay away.
+
+use std::time::Duration;
+
+use kelpie_node_api::{ClusterCommand, Control, DiskCommand, Error, Health, Status};
+use kelpie_sim::{Cluster, Guest, Layout};
+use kelpie_sim_env::DriveImage;
+
+use crate::rig::*;
+
+const SLOTS: u64 = 4;
+const RESUME_LIMIT: Duration = secs(60);
+
+fn cut_power(cluster: &Cluster) {
+    cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+}
+
+/// Starts these nodes. Those that aren't running fall silent, as a host without power does.
+async fn start(cluster: &Cluster, nodes: &[usize]) {
+    nodes.iter().for_each(|&node| cluster.start(node));
+    for machine in cluster.nodes().map(|node| cluster.machine(node)) {
+        machine.set_isolated(machine.process().is_none());
+    }
+    cluster.sleep(secs(5)).await;
+}
+
+async fn resume(cluster: &Cluster, via: usize) -> Result<(), Error> {
+    cluster.server(via).administer(ClusterCommand::Resume).await.expect("the node runs on")
+}
+
+async fn status(cluster: &Cluster, via: usize) -> Status {
+    cluster.server(via).status().await.expect("the node runs on")
+}
+
+async fn open_in_time(cluster: &Cluster, disk: &str, via: usize) -> Option<Guest> {
+    let opening = async {
+        loop {
+            match cluster.server(via).open(disk).await {
+                Ok(guest) => return guest,
+                Err(_) => cluster.sleep(secs(1)).await,
+            }
+        }
+    };
+    cluster.rt().timeout(RESUME_LIMIT, opening).await.ok()
+}
+
+/// Reads `number`, and saves the next.
+async fn expect_service(cluster: &Cluster, disk: &str, via: usize, number: u64) {
+    let guest = open_in_time(cluster, disk, via).await.expect("the disk is still stopped");
+    expect_slots(&guest, SLOTS, number).await;
+    write_slots(&guest, SLOTS, number + 1).await;
+}
+
+async fn expect_no_service(cluster: &Cluster, via: usize) {
+    let epoch = status(cluster, via).await.epoch;
+    if let Some(guest) = open_in_time(cluster, "disk", via).await {
+        panic!("wrong answer: the disk is served, with write {}", read_number(&guest, 0).await);
+    }
+    assert_eq!(status(cluster, via).await.epoch, epoch, "wrong answer: too few voters decided an epoch");
+}
+
+async fn expect_health(cluster: &Cluster, number: u64) {
+    let status = cluster.until_healthy(RECOVERY).await;
+    assert_eq!(status.nodes.len(), cluster.size(), "a node was removed");
+    expect_slots(&open(cluster, "disk").await, SLOTS, number).await;
+    expect_three_copies(cluster, "disk").await;
+}
+
+/// Saves 1, and then 2 on n0, n1 and n2 alone, and kills every node. Gives the folders from in between.
+async fn write_on_three(cluster: &Cluster) -> Vec<DriveImage> {
+    let guest = create(cluster, "disk", 1).await;
+    write_slots(&guest, SLOTS, 1).await;
+    cluster.sleep(QUIET).await;
+    let before = cluster.nodes().map(|node| cluster.machine(node).drive().copy()).collect();
+    // A start rewrites the voter's record, so the copy is behind in that too.
+    start(cluster, &[0]).await;
+    (3..cluster.size()).for_each(|node| cluster.machine(node).kill());
+    write_slots(&guest, SLOTS, 2).await;
+    (0..3).for_each(|node| cluster.machine(node).kill());
+    before
+}
+
+#[test]
+fn one_command_serves_a_disk_with_three_keepers_and_the_others_may_return() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        write_on_three(&cluster).await;
+        cut_power(&cluster);
+        start(&cluster, &[0, 3, 4]).await;
+        expect_no_service(&cluster, 3).await;
+        let problems = status(&cluster, 3).await.problems;
+        let is_advice =
+            |it: &String| it.contains("missing: n1, n2.") && it.contains("`kelpie cluster resume`");
+        assert!(problems.iter().any(is_advice), "{problems:?}");
+
+        assert_eq!(resume(&cluster, 4).await, Ok(()));
+        assert!(!cluster.server(3).is_resume_advised().await);
+        expect_service(&cluster, "disk", 3, 2).await;
+        start(&cluster, &[1, 2]).await;
+        expect_health(&cluster, 3).await;
+    });
+}
+
+/// Two voters stay away. Every disk's log follows its gateway, and one of those is among the two.
+#[test]
+fn the_catalog_and_repair_go_on_without_the_missing_hosts() {
+    for trust_drives in [false, true] {
+        let layout = Layout { trust_drives, repair_after: secs(90), ..Layout::of(10) };
+        Cluster::simulate(1, layout, async |cluster| {
+            let name = |node: usize| if node == 0 { "disk".into() } else { format!("vm{node}") };
+            let guests = futures::future::join_all(cluster.nodes().map(async |node| {
+                let guest = create(&cluster, &name(node), node).await;
+                cluster.sleep(STAY).await;
+                write_slots(&guest, SLOTS, 1).await;
+                cluster.sleep(QUIET).await;
+                write_slots(&guest, SLOTS, 2).await;
+                guest
+            }));
+            let _guests = guests.await;
+            let voters = status(&cluster, 0).await.voters;
+            let missing = [cluster.index_of(&voters[0]), cluster.index_of(&voters[1])];
+            let running = Vec::from_iter(cluster.nodes().filter(|node| !missing.contains(node)));
+            cut_power(&cluster);
+            start(&cluster, &running).await;
+            assert_eq!(cluster.server(running[0]).is_resume_advised().await, !trust_drives);
+
+            let began = cluster.rt().now();
+            if !trust_drives {
+                assert_eq!(resume(&cluster, running[7]).await, Ok(()));
+            }
+            futures::future::join_all(cluster.nodes().map(async |node| {
+                expect_service(&cluster, &name(node), running[node % running.len()], 2).await;
+                execute(&cluster, &format!("new{node}"), DiskCommand::Create { size: SIZE }).await;
+            }))
+            .await;
+            let disks = cluster.server(running[0]).call(async |node| node.disks().await).await;
+            assert_eq!(disks.unwrap().unwrap().len(), 2 * cluster.size());
+            assert!(cluster.rt().now() - began < RESUME_LIMIT);
+
+            cluster.sleep(cluster.layout.repair_after).await;
+            expect_health(&cluster, 3).await;
+            start(&cluster, &missing).await;
+            expect_health(&cluster, 3).await;
+        });
+    }
+}
+
+#[test]
+fn the_word_outlasts_a_restart_but_not_a_reboot() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        write_on_three(&cluster).await;
+        for reboots in [true, false] {
+            cut_power(&cluster);
+            start(&cluster, &[0, 3, 4]).await;
+            // So that nothing is stored on the strength of the word before the restart.
+            let machine = cluster.machine(0);
+            machine.drive().freeze();
+            assert_eq!(resume(&cluster, 3).await, Ok(()));
+            if reboots {
+                machine.power_cut_losing_all()
+            } else {
+                machine.kill()
+            }
+            machine.drive().mend();
+            start(&cluster, &[0]).await;
+            if reboots {
+                expect_no_service(&cluster, 3).await;
+                assert!(cluster.server(3).is_resume_advised().await);
+            }
+        }
+        expect_service(&cluster, "disk", 3, 2).await;
+    });
+}
+
+#[test]
+fn the_word_does_not_cover_a_host_that_starts_afterwards() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        assert_eq!(resume(&cluster, 3).await, Ok(()));
+        let before = write_on_three(&cluster).await;
+        cluster.machine(0).power_cut();
+        cluster.machine(0).drive().restore(&before[0]);
+        start(&cluster, &[0, 3, 4]).await;
+        expect_no_service(&cluster, 3).await;
+        start(&cluster, &[1, 2]).await;
+        expect_health(&cluster, 2).await;
+    });
+}
+
+/// n0 is the only running keeper of the last write, and has visibly lost it.
+fn expect_no_cover_for(harm: impl Fn(&Cluster, &DriveImage)) {
+    for trust_drives in [false, true] {
+        Cluster::simulate(0, Layout { trust_drives, ..Layout::of(5) }, async |cluster| {
+            let before = write_on_three(&cluster).await;
+            (1..5).for_each(|node| cluster.machine(node).power_cut());
+            harm(&cluster, &before[0]);
+            start(&cluster, &[0, 3, 4]).await;
+            // The sign must outlast the process that saw it.
+            start(&cluster, &[0]).await;
+            assert!(!cluster.server(3).is_resume_advised().await);
+            let outcome = resume(&cluster, 3).await;
+            assert!(matches!(outcome, Err(Error::Refused(_))), "{outcome:?}");
+            expect_no_service(&cluster, 3).await;
+
+            start(&cluster, &[1]).await;
+            assert_eq!(resume(&cluster, 3).await, Ok(()));
+            expect_service(&cluster, "disk", 3, 2).await;
+            start(&cluster, &[2]).await;
+            expect_health(&cluster, 3).await;
+        });
+    }
+}
+
+#[test]
+fn the_word_does_not_cover_an_empty_folder() {
+    expect_no_cover_for(|cluster, _| cluster.destroy(0));
+}
+
+#[test]
+fn the_word_does_not_cover_a_folder_that_is_evidently_a_copy() {
+    expect_no_cover_for(|cluster, before| {
+        cluster.machine(0).power_cut();
+        cluster.machine(0).drive().restore_files(before);
+    });
+}
+
+#[test]
+fn the_word_does_not_cover_a_folder_that_is_behind_its_marker() {
+    expect_no_cover_for(|cluster, before| cluster.machine(0).drive().restore(before));
+}
+
+#[test]
+fn the_word_does_not_cover_a_damaged_log() {
+    Cluster::simulate(0, Layout { trust_drives: true, ..Layout::of(5) }, async |cluster| {
+        write_on_three(&cluster).await;
+        cut_power(&cluster);
+        damage_first_record_of(&cluster.machine(0).drive(), 2);
+        start(&cluster, &[0, 3, 4]).await;
+        assert!(
+            open_in_time(&cluster, "disk", 3).await.is_none(),
+            "wrong answer: served without a saved write"
+        );
+        start(&cluster, &[1]).await;
+        expect_service(&cluster, "disk", 3, 2).await;
+    });
+}
+
+#[test]
+fn three_hosts_resume_only_all_together() {
+    for trust_drives in [false, true] {
+        Cluster::simulate(0, Layout { trust_drives, ..Layout::of(3) }, async |cluster| {
+            write_on_three(&cluster).await;
+            cut_power(&cluster);
+            start(&cluster, &[0, 1]).await;
+            assert!(matches!(resume(&cluster, 0).await, Err(Error::Refused(_))));
+            expect_no_service(&cluster, 0).await;
+            start(&cluster, &[2]).await;
+            if !trust_drives {
+                assert_eq!(status(&cluster, 0).await.health, Health::Unavailable);
+                assert_eq!(resume(&cluster, 0).await, Ok(()));
+            }
+            expect_health(&cluster, 2).await;
+        });
+    }
+}
+
+/// The two that were absent are on no branch that has the disk's last writes, and yet they have lost nothing.
+#[test]
+fn keepers_that_were_absent_count_again_when_two_others_are() {
+    for are_emptied in [false, true] {
+        Cluster::simulate(0, Layout::of(12), async |cluster| {
+            let voters = status(&cluster, 0).await.voters;
+            write_slots(&create(&cluster, "disk", 0).await, SLOTS, 1).await;
+            let mut keepers = locate(&cluster, "disk").await.0;
+            keepers.sort_by_key(|&node| voters.contains(&cluster.member(node).name));
+            let all_but =
+                |absent: &[usize]| Vec::from_iter(cluster.nodes().filter(|it| !absent.contains(it)));
+            let (second, first, via) = (&keepers[..2], &keepers[2..4], keepers[4]);
+            cut_power(&cluster);
+            start(&cluster, &all_but(first)).await;
+            assert_eq!(resume(&cluster, via).await, Ok(()));
+            expect_service(&cluster, "disk", via, 1).await;
+            cluster.sleep(secs(30)).await;
+
+            cut_power(&cluster);
+            if are_emptied {
+                second.iter().for_each(|&node| cluster.destroy(node));
+            } else {
+                start(&cluster, &all_but(second)).await;
+                assert_eq!(resume(&cluster, via).await, Ok(()));
+                expect_service(&cluster, "disk", via, 2).await;
+            }
+            start(&cluster, &all_but(&[])).await;
+            expect_health(&cluster, if are_emptied { 2 } else { 3 }).await;
+        });
+    }
+}
+
+/// Three hosts go back to snapshots, and the operator says that none has. The other two have the undone writes, in
+/// objects and in their logs, under a higher checkpoint.
+#[test]
+fn a_false_word_undoes_writes_but_mixes_no_histories() {
+    for resumes_again in [false, true] {
+        Cluster::simulate(0, Layout::of(7), async |cluster| {
+            write_slots(&create(&cluster, "disk", 0).await, 2 * SLOTS, 1).await;
+            cluster.sleep(2 * QUIET).await;
+            let keepers = locate(&cluster, "disk").await.0;
+            let (later, via) = (&keepers[..2], keepers[2]);
+            let restored = Vec::from_iter(cluster.nodes().filter(|node| !later.contains(node)));
+            let backups = Vec::from_iter(restored.iter().map(|&node| cluster.machine(node).drive().copy()));
+            let guest = cluster.server(later[0]).open("disk").await.unwrap();
+            for number in [7, 8, 9] {
+                cluster.sleep(secs(1) / 2).await;
+                for slot in 0..2 * SLOTS {
+                    write_block(&guest, slot * SLOT + BLOCK as u64, number).await;
+                }
+            }
+            cluster.sleep(QUIET).await;
+
+            cut_power(&cluster);
+            restored.iter().zip(&backups).for_each(|(&node, it)| cluster.machine(node).drive().restore(it));
+            start(&cluster, &restored).await;
+            assert_eq!(resume(&cluster, via).await, Ok(()));
+            expect_service(&cluster, "disk", via, 1).await;
+            cluster.sleep(secs(30)).await;
+            if resumes_again {
+                cut_power(&cluster);
+                start(&cluster, &Vec::from_iter(cluster.nodes().filter(|it| !keepers[3..].contains(it))))
+                    .await;
+                assert_eq!(resume(&cluster, via).await, Ok(()));
+                expect_slots(&open_in_time(&cluster, "disk", later[0]).await.unwrap(), SLOTS, 2).await;
+            }
+            start(&cluster, if resumes_again { &keepers[3..] } else { later }).await;
+
+            expect_health(&cluster, 2).await;
+            let guest = cluster.server(later[1]).open("disk").await.unwrap();
+            for slot in 0..2 * SLOTS {
+                assert_eq!(read_number(&guest, slot * SLOT).await, if slot < SLOTS { 2 } else { 1 });
+                assert_eq!(
+                    read_number(&guest, slot * SLOT + BLOCK as u64).await,
+                    0,
+                    "wrong answer: an undone write"
+                );
+            }
+        });
+    }
+}
