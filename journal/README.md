@@ -100,6 +100,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [memory](memory.md) | two allocators and a slab |
 | [overload](overload.md) | queues that outgrew their timeouts; the memory bound; a host that is short of CPU |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |
+| [ordinary-days](ordinary-days.md) | planned stops, DNS outages, the advertised address, and room for guests |
 | [balance](balance.md) | fitted weights, full drives, an even repair, and filling a host |
 | [scale](scale.md) | bottlenecks met on separate machines, and the figures that took one-off tools |
 

@@ -15,6 +15,7 @@ A draining host gives up its logs, so each has four keepers, and needs three.
 ## What was tried
 
 Nothing was built. A draining host could stay a keeper while there is no fifth to take its seat. But then a cluster of five could never finish a drain, and removing the host would lose a seat of every log.
+So it would count among the two losses, which a drain is there to avoid. A whole fix would move the logs off only once `member remove` is given, which takes a further state of a member, and let write-back use a draining host as a last resort.
 
 ## Tests
 

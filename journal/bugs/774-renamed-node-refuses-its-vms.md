@@ -1,8 +1,6 @@
 # Bug 774: a node that restarts under another name refuses its VMs
 
-Status: open.
-
-Known issue: a node that restarts under another name, as it does if its hostname changes and `name` isn't set, refuses the VMs whose disks are reserved at it. Health stays `ok`, and `member drain` names none of those disks. Nothing is lost. Set `name` to the old name, and restart the node.
+Status: fixed.
 
 ## How it showed
 
@@ -10,16 +8,18 @@ A tester restarted `n1` on its own folder as `n1.example.com`. Its VM's export w
 
 ## Cause
 
-A member may take any name that is free (`Draft::admit`). A reservation goes by the node's name, so that it outlasts an emptied folder.
+A member could take any name that was free (`Draft::admit`). A reservation goes by the node's name, so that it outlasts an emptied folder.
 
-## What was tried
+## Fix
 
-Nothing was built. To refuse the start would take a host's copies and votes away whenever its hostname changes, and end the renaming that [epochs.md](../../docs/epochs.md) allows. To keep the stored name when none is given would spare that, but an emptied folder would then join beside its member, and not replace it.
+A member keeps its name. A node on its own folder runs under the name in its stored epoch, whatever it was started under, and the voters list no member under another. `status` warns, since an emptied folder there would join beside its member and not replace it.
+
+The others were only thought through. To refuse the start would take a host's copies and votes away whenever its hostname changes. To list former names in the epoch would have every use of a name go through that list, in reservations, sockets' notes and commands.
 
 ## Cost
 
-None.
+A node can't be renamed in place, which also moved all its data, since placement hashes names. Drain and remove it, and start it with `--rejoin`. A folder from before a rename by an earlier release starts twice.
 
 ## Tests
 
-`a_reservation_outlasts_a_restart_under_another_name` is expected to fail. Its first restart, under the same name, is the control.
+`a_reservation_outlasts_a_restart_under_another_name`, which also checks the warning. The second start of an old folder has no test.

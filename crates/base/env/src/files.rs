@@ -82,6 +82,10 @@ pub trait Folder {
     fn free_space_now(&self) -> u64 {
         self.free_space()
     }
+    /// Bytes in use on its file system, by anybody, as of a moment ago. Zero if that isn't known.
+    fn used_space(&self) -> u64 {
+        0
+    }
 }
 
 /// The folders on a machine's other drives, by absolute path. Neither call holds up the thread, even on a hung drive.

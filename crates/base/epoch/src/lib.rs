@@ -5,6 +5,7 @@ mod adoption;
 mod balance;
 mod placement;
 mod racks;
+mod stopping;
 mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use kelpie_types::{COPIES, ClusterId, EpochId, Eras, Incarnation, Life, Lineage,
 pub use placement::Nodes;
 pub use racks::RackLoss;
 use serde::{Deserialize, Serialize};
+pub use stopping::StopRefusal;
 pub use tokens::{TokenRecord, TokenRole};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

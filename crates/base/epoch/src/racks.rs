@@ -23,19 +23,30 @@ pub enum RackLoss {
 }
 
 impl Epoch {
-    /// The racks that the cluster can't do without, by label. None if no node has a label.
-    pub fn critical_racks(&self) -> Vec<(&str, RackLoss)> {
+    fn hosts_by_rack(&self) -> BTreeMap<&str, BTreeSet<&str>> {
         let mut hosts: BTreeMap<&str, BTreeSet<&str>> = BTreeMap::new();
         for member in self.members.iter().filter(|member| member.state != State::Out && !member.draining) {
             hosts.entry(&member.rack).or_default().insert(&member.host);
         }
+        hosts
+    }
+
+    /// Racks take turns, for as long as they have hosts. Any rack may be the one to get the last seat.
+    pub(crate) fn keepers_per_rack_max(&self) -> usize {
+        let hosts = self.hosts_by_rack();
+        let seated_after = |turns: usize| hosts.values().map(|hosts| hosts.len().min(turns)).sum::<usize>();
+        let seats = seated_after(KEEPERS).min(KEEPERS);
+        (1..KEEPERS).find(|&turns| seated_after(turns) >= seats).unwrap_or(KEEPERS)
+    }
+
+    /// The racks that the cluster can't do without, by label. None if no node has a label.
+    pub fn critical_racks(&self) -> Vec<(&str, RackLoss)> {
+        let hosts = self.hosts_by_rack();
         if hosts.keys().all(|rack| rack.is_empty()) {
             return Vec::new();
         }
-        // Racks take turns, for as long as they have hosts. Any rack may be the one to get the last seat.
-        let seated_after = |turns: usize| hosts.values().map(|hosts| hosts.len().min(turns)).sum::<usize>();
-        let seats = seated_after(KEEPERS).min(KEEPERS);
-        let turns = (1..KEEPERS).find(|&turns| seated_after(turns) >= seats).unwrap_or(KEEPERS);
+        let seats = hosts.values().map(BTreeSet::len).sum::<usize>().min(KEEPERS);
+        let turns = self.keepers_per_rack_max();
         let loss_of = |rack: &str| {
             let elsewhere = hosts.iter().filter(|(other, _)| **other != rack);
             let hosts_left: usize = elsewhere.map(|(_, hosts)| hosts.len()).sum();

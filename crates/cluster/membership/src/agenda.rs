@@ -164,7 +164,7 @@ impl Agenda {
             return;
         }
         // Its own epoch may be too old to show it the mistake.
-        if ledger.name_if_usurping(entry.id, &entry.name).is_some() {
+        if ledger.member(entry.id).is_some_and(|listed| listed.name != entry.name) {
             return;
         }
         if draft.must_keep_waiting(entry) {

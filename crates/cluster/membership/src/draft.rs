@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kelpie_epoch::{Losses, Member, Settings, Sickness, State};
+use kelpie_epoch::{Losses, Member, Settings, Sickness, State, StopRefusal};
 use kelpie_types::{COPIES, Incarnation, NodeId};
 
 use crate::ledger::{Delta, Ledger};
@@ -25,6 +25,8 @@ pub enum Objection {
     NoSuchMember(NodeId),
     #[error("without {name}, fewer than three hosts could hold data")]
     Needed { name: String },
+    #[error("stopping {name} {why}")]
+    WouldStopDisks { name: String, why: StopRefusal },
     #[error("that would leave no member")]
     NobodyLeft,
     #[error("there have been further losses meanwhile")]
@@ -137,6 +139,12 @@ impl<'a> Draft<'a> {
         self.three_hosts_without(node, takes_data)
     }
 
+    /// One that is down has stopped already.
+    fn check_stop(&self, member: &Member) -> Result<(), Objection> {
+        let refusal = self.base.check_stop(&member.host).err().filter(|_| member.state == State::Up);
+        refusal.map_or(Ok(()), |why| Err(Objection::WouldStopDisks { name: member.name.clone(), why }))
+    }
+
     /// Three or more hosts are down unplanned, and they are over a third of all. That is more likely
     /// a power or network fault than lost drives, and re-copying would swamp or fill the rest.
     fn is_mass_failure(&self) -> bool {
@@ -159,10 +167,18 @@ impl<'a> Draft<'a> {
                 if on && takes_data(member) && is_needed {
                     return Err(Objection::Needed { name: member.name.clone() });
                 }
+                // Its logs move off it first, so only the number of hosts matters.
+                let stays_up = |it: &Member| it.state == State::Up && takes_data(it) && !it.maintenance;
+                if on && takes_data(member) && !self.three_hosts_without(node, stays_up) {
+                    self.check_stop(member)?;
+                }
                 self.edit(node, |member| member.draining = on);
             }
             Request::Maintenance { node, on } => {
-                listed(node)?;
+                let member = listed(node)?;
+                if on && !member.maintenance {
+                    self.check_stop(member)?;
+                }
                 self.edit(node, |member| member.maintenance = on);
             }
             Request::Remove { ref nodes } => self.remove(nodes)?,

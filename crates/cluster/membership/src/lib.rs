@@ -135,6 +135,16 @@ impl Membership {
         self.0.until_former().await
     }
 
+    /// A member keeps its name, whatever it is started under.
+    pub fn name(&self) -> &str {
+        &self.0.config.name
+    }
+
+    /// The name that it was started under, if that is another.
+    pub fn unused_name(&self) -> Option<&str> {
+        self.0.unused_name.as_deref()
+    }
+
     pub fn identity(&self) -> &Identity {
         &self.0.identity
     }

@@ -48,6 +48,8 @@ pub struct Node {
     pub env: Env,
     pub config: Config,
     pub identity: Identity,
+    /// The name that it was started under, if that isn't the member's.
+    pub unused_name: Option<String>,
     pub started_on_copy: bool,
     pub attestation: Attestation,
     pub phase: Cell<Phase>,

@@ -118,6 +118,9 @@ pub enum StartError {
          folder from one backup, or set it aside and give --data an empty one"
     )]
     FilesOfOtherEra { files: &'static str, epoch: EpochId },
+    /// Only a release that let members change their names can have done that.
+    #[error("the data folder is from before this node was renamed {name}; start it again")]
+    Renamed { name: String },
     /// The process must be started again, and needs no other flags.
     #[error("this node has given up its identity, and joins as a new one when it is started again")]
     IdentityGivenUp,
@@ -138,12 +141,25 @@ struct Survey {
     waiting: usize,
 }
 
-/// Fails if the folder is one member's, and the name another's.
+/// Fails if the folder is one member's, and the name another's or a former one.
 pub fn check_name(ledger: &Ledger, node: NodeId, name: &str) -> Result<(), StartError> {
     match ledger.name_if_usurping(node, name) {
         Some(owner) => Err(StartError::WrongFolder { owner: owner.into(), name: name.into() }),
-        None => Ok(()),
+        None => match ledger.member(node).filter(|member| member.name != name) {
+            Some(member) => Err(StartError::Renamed { name: member.name.clone() }),
+            None => Ok(()),
+        },
     }
+}
+
+/// Reservations and placement go by name, and a hostname may change without anybody's meaning to rename a node. Gives
+/// the name that it replaced. Another member's is left for [`check_name`], since that shows a mix-up.
+fn keep_members_name(ledger: &Ledger, node: NodeId, name: &mut String) -> Option<String> {
+    let own = &ledger.member(node).filter(|_| ledger.named(name).is_none())?.name;
+    tracing::warn!(
+        "this node is the member {own}, and not {name}. To rename it, drain and remove it, and start it with --rejoin"
+    );
+    Some(std::mem::replace(name, own.clone()))
 }
 
 impl Node {
@@ -155,6 +171,7 @@ impl Node {
         let (saver, record) = open_folder(&env, &config, give_up_logs).await?;
         let stored = record.history();
         let Record { node, ledger, acceptor, abandoned_for, invitations, given_up_in } = record;
+        let unused_name = keep_members_name(&ledger, node, &mut config.name);
         // Before anybody is called, or the others would take this address for the owner's.
         check_name(&ledger, node, &config.name)?;
         if let Some(address) = &abandoned_for {
@@ -178,6 +195,7 @@ impl Node {
             env,
             config,
             identity,
+            unused_name,
             started_on_copy,
             attestation,
             phase: Cell::new(Phase::Joining),
@@ -381,7 +399,11 @@ impl Node {
                 self.saver.settled().await;
                 return Err(self.until_former().await);
             }
-            check_name(&ledger, self.identity.node, &self.config.name)?;
+            if let Err(error) = check_name(&ledger, self.identity.node, &self.config.name) {
+                // The next start takes its name from the stored epoch.
+                self.saver.settled().await;
+                return Err(error);
+            }
             if let Some(address) = self.namesake(&ledger).await {
                 return Err(StartError::NameTaken { name: self.config.name.clone(), address });
             }

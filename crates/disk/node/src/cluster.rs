@@ -75,7 +75,11 @@ impl Node {
                 Request::Drain { node, on }
             }
             ClusterCommand::Maintenance { node, on } => {
-                Request::Maintenance { node: id_of(&view, &node)?, on }
+                let node = id_of(&view, &node)?;
+                if on {
+                    self.check_logs_without(&view, node).await?;
+                }
+                Request::Maintenance { node, on }
             }
             ClusterCommand::Remove { nodes, yes } => {
                 let nodes = nodes.iter().filter(|&name| !view.given_up.contains(name));

@@ -25,6 +25,7 @@ mod sockets;
 mod speed;
 mod stakes;
 mod status;
+mod stopping;
 mod survey;
 mod tokens;
 mod upkeep;
@@ -118,9 +119,9 @@ pub struct Opening(Rc<Node>);
 impl StartError {
     /// Whether the node has only now learnt that it needs a new identity, which another start would give it.
     pub fn calls_for_restart(&self, is_rejoining: bool) -> bool {
-        use kelpie_membership::StartError::{IdentityGivenUp, Removed, Replaced};
+        use kelpie_membership::StartError::{IdentityGivenUp, Removed, Renamed, Replaced};
         match self {
-            Self::Membership(IdentityGivenUp) => true,
+            Self::Membership(IdentityGivenUp | Renamed { .. }) => true,
             Self::Membership(Removed | Replaced) => is_rejoining,
             _ => false,
         }
@@ -286,6 +287,10 @@ impl Node {
             .collect()
     }
 
+    pub fn member_addresses(&self) -> Vec<Address> {
+        self.peers.view().members.iter().map(|member| member.address.clone()).collect()
+    }
+
     /// Lets go the requests that disks' limits are holding back, so that none delays the dismissal of the guests.
     pub fn lift_limits(&self) {
         self.gateway.lift_limits();
@@ -311,6 +316,11 @@ impl Node {
 }
 
 impl Opening {
+    /// The name that the node goes by, which for a member is the one that it joined under.
+    pub fn name(&self) -> &str {
+        self.0.membership.name()
+    }
+
     /// What answers other nodes. It must be listening before [`join`](Self::join) is called.
     pub fn service(&self) -> Rc<dyn Service> {
         self.0.clone()

@@ -49,6 +49,7 @@ pub(crate) struct NodeReport {
     /// Some of the logs that it can't replay, and why.
     pub stopped: Vec<(LogId, String)>,
     pub problems: Vec<String>,
+    pub warnings: Vec<String>,
     pub harmed_disks: Vec<String>,
     pub has_unreported_damage: bool,
     /// The nodes that it reaches only by way of a third.
@@ -109,6 +110,7 @@ impl Node {
             may_be_attested: self.membership.may_be_attested(),
             stopped: self.logs.list_stopped(STOPPED_MAX),
             problems,
+            warnings: self.host_warnings(),
             relayed,
             harmed_disks: self.harmed_disks.borrow().clone(),
             // A report that speaks for an earlier epoch mustn't pass with the others' from before they compared.

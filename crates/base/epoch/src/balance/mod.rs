@@ -62,8 +62,9 @@ impl Usage {
         self.capacity.saturating_sub(self.left_for_guests()).max(self.used)
     }
 
+    /// Every overwrite takes new room before it frees the old, so guests need some even if their disks don't grow.
     fn left_for_guests(&self) -> u64 {
-        (self.capacity / 50).max(1 << 20)
+        (self.capacity / 20).max(1 << 20)
     }
 
     pub fn is_nearly_full(&self) -> bool {

@@ -295,6 +295,10 @@ impl Holder {
             if !chunk.coverage.includes(promised) {
                 return None;
             }
+            // Other fetches may have used the room since this one began.
+            if !urgent && !self.usage().has_room() {
+                return None;
+            }
             let bytes = data_bytes(&chunk.blocks);
             self.intake.record_chunk(bytes, round_trip, pace.rate);
             blocks.extend(chunk.blocks);

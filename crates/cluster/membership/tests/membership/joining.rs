@@ -154,13 +154,13 @@ fn a_backup_from_before_a_member_joined_does_not_get_its_name() {
 }
 
 #[test]
-fn a_member_may_take_a_name_that_is_not_in_use() {
+fn a_member_keeps_its_name_when_it_starts_under_one_that_is_not_in_use() {
     let mut cluster = Cluster::formed(1, 5);
     let id = cluster.id(2);
     cluster.hosts[2].config.name = "other".into();
     cluster.start(2);
     cluster.settle(secs(10));
-    assert_eq!(cluster.newest().name_of(id), "other");
+    assert_eq!(cluster.newest().name_of(id), "n2");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod drives;
 mod figures;
+mod hosts;
 mod problems;
 mod resume;
 
@@ -162,6 +163,7 @@ impl Node {
                 roll.overdue_scrubs(),
                 roll.ailing_drives(),
                 roll.nearly_full(),
+                roll.host_warnings(),
             ]
             .concat(),
             stranded: self.name_logs(stranded.logs, deadline).await,

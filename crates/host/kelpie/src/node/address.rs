@@ -1,12 +1,15 @@
 //! The addresses by which nodes know each other.
+//!
+//! What a node advertises goes into the epoch, and every other node then calls it there. So it would sooner not start
+//! than guess.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::str::FromStr;
 
-use crate::error::{Error, Result};
+use kelpie_os::RESOLVER;
 
-/// An address that is reserved for documentation, so only the default route leads to it.
-const OUTSIDE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 9);
+use crate::error::{Context, Error, Result};
 
 /// `HOST:PORT`. The host isn't looked up until it is used.
 #[derive(Clone)]
@@ -23,27 +26,84 @@ impl FromStr for HostPort {
     }
 }
 
-/// For a node that listens on every interface: the one that leads to the members, or else outside.
+/// For a node that listens on every interface: the one that leads to the members or, if none is given, the only one.
 pub fn reachable_at(listen: SocketAddr, join: &[String]) -> Result<SocketAddr> {
     if !listen.ip().is_unspecified() {
         return Ok(listen);
     }
+    let candidates = if join.is_empty() { interfaces(listen)? } else { routes(listen, join)? };
+    match Vec::from_iter(candidates)[..] {
+        // Not a mistake in the configuration: the network may be late, and the service manager must try again.
+        [] => Err(Error::failed(
+            "there is no route to other nodes yet; bring the network up, or give --advertise",
+        )),
+        [ip] => Ok(SocketAddr::new(ip, listen.port())),
+        [one, other, ..] => Err(Error::failed(format!(
+            "other nodes might reach this one at {one} or at {other}; give --advertise"
+        ))),
+    }
+}
+
+fn interfaces(listen: SocketAddr) -> Result<BTreeSet<IpAddr>> {
+    let all = if_addrs::get_if_addrs().doing("list this host's addresses")?;
+    let external = all.iter().filter(|it| !it.is_loopback() && !it.is_link_local()).map(|it| it.ip());
+    Ok(of_one_family(external.filter(|&ip| hears(listen, ip)).collect()))
+}
+
+/// This host's ends of the routes to the members.
+fn routes(listen: SocketAddr, join: &[String]) -> Result<BTreeSet<IpAddr>> {
     // Connecting a UDP socket consults the routing table, and sends nothing.
-    let source = |target: SocketAddr| -> Option<IpAddr> {
+    let source = |target: &SocketAddr| -> Option<IpAddr> {
         let socket = UdpSocket::bind((listen.ip(), 0)).ok()?;
         socket.connect(target).and_then(|()| socket.local_addr()).ok().map(|local| local.ip().to_canonical())
     };
-    let route = |address: &String| {
-        address.to_socket_addrs().into_iter().flatten().filter_map(source).min_by_key(IpAddr::is_loopback)
-    };
-    let routes: Vec<_> = join.iter().map(route).collect();
+    let members: Vec<_> = join.iter().map(|name| RESOLVER.refresh(name)).collect();
+    let route =
+        |addresses: &Vec<SocketAddr>| addresses.iter().filter_map(source).min_by_key(IpAddr::is_loopback);
+    let routes: Vec<_> = members.iter().map(route).collect();
     // Debian maps a host's own name to loopback, so that is used only if every member is known to be there.
     let are_all_local = routes.iter().all(|route| route.is_some_and(|ip| ip.is_loopback()));
-    let ip = (routes.into_iter().flatten().find(|ip| are_all_local || !ip.is_loopback()))
-        .or_else(|| source(OUTSIDE))
-        // Not a mistake in the configuration: the network may be late, and the service manager must try again.
-        .ok_or(Error::failed(
-            "there is no route to other nodes yet; bring the network up, or give --advertise",
-        ))?;
-    Ok(SocketAddr::new(ip, listen.port()))
+    let sources: BTreeSet<_> =
+        routes.into_iter().flatten().filter(|ip| are_all_local || !ip.is_loopback()).collect();
+    match join.iter().zip(&members).find(|(_, addresses)| sources.is_empty() && addresses.is_empty()) {
+        Some((name, _)) => Err(Error::failed(format!(
+            "there is no route to other nodes yet, since {name} can't be resolved; check DNS, or give --advertise"
+        ))),
+        None => Ok(of_one_family(sources)),
+    }
+}
+
+/// An interface with an address of each family leaves nothing to guess.
+fn of_one_family(mut addresses: BTreeSet<IpAddr>) -> BTreeSet<IpAddr> {
+    let has_ipv4 = addresses.iter().any(IpAddr::is_ipv4);
+    addresses.retain(|ip| ip.is_ipv4() == has_ipv4);
+    addresses
+}
+
+/// Whether a socket at `listen` gets what is sent to this address of its own host.
+fn hears(listen: SocketAddr, local: IpAddr) -> bool {
+    listen.ip().to_canonical() == local
+        || (listen.ip().is_unspecified() && (listen.is_ipv6() || local.is_ipv4()))
+}
+
+/// Refuses an address at which the node evidently won't be heard. Another port, or another host's address, may be
+/// forwarded to it.
+pub fn check_advertised(advertised: &str, listen: SocketAddr) -> Result {
+    let mut addresses = RESOLVER.refresh(advertised);
+    if advertised.parse::<SocketAddr>().is_err() {
+        // The other hosts resolve this one's name otherwise.
+        addresses.retain(|address| !address.ip().is_loopback());
+    }
+    let is_unheard = |address: &SocketAddr| {
+        let is_beside_listener =
+            address.port() == listen.port() && !hears(listen, address.ip().to_canonical());
+        let is_local_and_unused = || UdpSocket::bind(address).is_ok();
+        address.ip().is_unspecified() || address.port() == 0 || (is_beside_listener && is_local_and_unused())
+    };
+    if addresses.is_empty() || !addresses.iter().all(is_unheard) {
+        return Ok(());
+    }
+    Err(Error::Usage(format!(
+        "other nodes would call this one at {advertised}, and not reach it at {listen}; check --advertise and --listen"
+    )))
 }

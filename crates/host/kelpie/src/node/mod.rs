@@ -6,6 +6,7 @@ mod address;
 mod claims;
 mod joining;
 mod logging;
+mod name_cache;
 mod settings;
 mod sockets;
 mod systemd;
@@ -43,7 +44,7 @@ enum Ending {
     Rejoin,
 }
 
-pub async fn run(rt: Rt, settings: Settings) -> Result {
+pub async fn run(rt: Rt, mut settings: Settings) -> Result {
     let mut stop = pin!(stop_request()?);
     let mut retire = signal(SignalKind::user_defined1()).doing("catch SIGUSR1")?;
     let mut ending = Box::pin(async {
@@ -92,6 +93,7 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         opened = opened => opened?,
         _ = &mut ending => return Ok(()),
     };
+    settings.name = opening.name().into();
     let beat = move || kelpie_os::run(|rt| heartbeats.run(rt.clone(), socket.start(rt)));
     std::thread::Builder::new().name("heartbeats".into()).spawn(beat).doing("start a thread")?;
     peers.serve(&secret, Destination::new(&rt, opening.service()), holder_thread.destination());
@@ -116,6 +118,12 @@ pub async fn run(rt: Rt, settings: Settings) -> Result {
         rt.spawn(node.clone().watch_event_loop());
         let caller = node.clone();
         rt.spawn(network.keep_connected(move || caller.peers_of_guests()));
+        rt.spawn(name_cache::maintain(
+            rt.clone(),
+            node.clone(),
+            settings.join.clone(),
+            settings.data.clone(),
+        ));
         rt.spawn(calls.serve(node.clone()));
         tracing::info!(api = %settings.api, "serving");
         tokio::select! {

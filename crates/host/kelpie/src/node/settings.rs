@@ -12,7 +12,7 @@ use kelpie_node::{DRIVES_MAX, SCRUB_PERIOD_DEFAULT, StagingPolicy};
 use kelpie_os::Engine;
 use serde::{Deserialize, Deserializer};
 
-use super::address::{HostPort, reachable_at};
+use super::address::{HostPort, check_advertised, reachable_at};
 use super::logging::LogFormat;
 use crate::environment;
 use crate::error::{Context, Error, Result};
@@ -38,7 +38,7 @@ pub struct Flags {
     #[arg(long, value_name = "FILE")]
     #[serde(skip)]
     config: Option<PathBuf>,
-    /// Unique in the cluster [default: the hostname]
+    /// Unique in the cluster. A member keeps the name that it joined under [default: the hostname]
     #[arg(long)]
     name: Option<String>,
     /// This node's own folder; it is made if need be
@@ -198,6 +198,7 @@ impl Flags {
         let rejoin = self.rejoin || file.rejoin;
         let usual_staging = StagingPolicy::default();
         let data = self.data.or(file.data).ok_or(needs("data"))?;
+        super::name_cache::load(&data);
         let settings = Settings {
             name: self.name.or(file.name).unwrap_or_else(hostname),
             data_path: drive_name(&data)?,
@@ -214,7 +215,7 @@ impl Flags {
                 .ok_or(needs("secret-file"))?,
             listen,
             advertise: match self.advertise.or(file.advertise) {
-                Some(Parsed(HostPort(address))) => address,
+                Some(Parsed(HostPort(address))) => check_advertised(&address, listen).map(|()| address)?,
                 None => reachable_at(listen, &join)?.to_string(),
             },
             api: api.parse().map_err(|_| Error::Usage(format!("a node's --api is IP:PORT, not {api:?}")))?,

@@ -4,6 +4,7 @@
 //! A failing test prints the end of each node's log. Set `KELPIE_KEEP=1` to keep its folder too.
 
 mod access;
+mod addresses;
 mod backups;
 mod bad_input;
 mod bench;

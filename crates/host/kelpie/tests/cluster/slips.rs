@@ -167,12 +167,17 @@ fn two_racks_are_warned_of_until_there_is_a_third() {
     let third = cluster.plan_node();
     cluster.set_flag(third, "rack", "north");
     cluster.revive(&[third]);
-    let warnings = cluster.await_ok()["warnings"].clone();
+    // This machine's own drive may be nearly full.
+    let warnings_of = |status: &serde_json::Value| -> Vec<String> {
+        let all = status["warnings"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+        all.filter(|it| !it.starts_with("the file system of")).map(String::from).collect()
+    };
+    let warnings = warnings_of(&cluster.await_ok());
     // On a busy machine, a node may rightly be called short of CPU or slow for a while.
     let is_timing = |it: &str| ["short of CPU", "has a slow drive"].iter().any(|words| it.contains(words));
-    assert!(warnings.as_array().unwrap().iter().all(|it| is_timing(it.as_str().unwrap())), "{warnings}");
+    assert!(warnings.iter().all(|it| is_timing(it)), "{warnings:?}");
     assert_eq!(cluster.metric(third, "critical_racks"), 0);
-    cluster.await_status("every warning to go", |status| status["warnings"] == json!([]));
+    cluster.await_status("every warning to go", |status| warnings_of(status).is_empty());
 }
 
 #[test]

@@ -142,6 +142,12 @@ impl Directory {
         self.list()?.into_iter().filter(|name| name.starts_with(prefix)).map(with_time).collect()
     }
 
+    /// Of the whole file system.
+    pub fn used_space(&self) -> io::Result<u64> {
+        let drive = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(drive.f_blocks.saturating_sub(drive.f_bfree).saturating_mul(drive.f_frsize))
+    }
+
     pub fn free_space(&self) -> io::Result<u64> {
         let drive = rustix::fs::fstatvfs(&self.handle)?;
         Ok(drive.f_bavail.saturating_mul(drive.f_frsize))

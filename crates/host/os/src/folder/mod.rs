@@ -85,6 +85,7 @@ pub struct DataFolder {
     ring: Option<Rc<Rings>>,
     polling: Polling,
     free_space: Cell<u64>,
+    used_space: Cell<u64>,
     location: String,
     /// Whether the keeper shares it. If not, it may hang while the node goes on, so the event loop never waits for it.
     has_keeper: bool,
@@ -141,7 +142,16 @@ impl DataFolder {
                 .ok(),
         };
         let free_space = free_space.into();
-        let folder = Rc::new(Self { directory, pool, ring, polling, free_space, location, has_keeper });
+        let folder = Rc::new(Self {
+            directory,
+            pool,
+            ring,
+            polling,
+            free_space,
+            used_space: Cell::new(0),
+            location,
+            has_keeper,
+        });
         rt.spawn(watch_free_space(rt.clone(), Rc::downgrade(&folder)));
         folder
     }
@@ -222,6 +232,10 @@ impl Folder for DataFolder {
         if self.free_space.get() < FREE_SPACE_LOW { self.free_space_now() } else { self.free_space.get() }
     }
 
+    fn used_space(&self) -> u64 {
+        self.used_space.get()
+    }
+
     fn free_space_now(&self) -> u64 {
         if self.has_keeper
             && let Ok(exact) = self.directory.free_space()
@@ -238,6 +252,9 @@ async fn watch_free_space(rt: Rt, folder: Weak<DataFolder>) {
         let Some(folder) = folder.upgrade() else { return };
         if let Ok(free_space) = folder.run(Directory::free_space).await {
             folder.free_space.set(free_space);
+        }
+        if let Ok(used_space) = folder.run(Directory::used_space).await {
+            folder.used_space.set(used_space);
         }
     }
 }

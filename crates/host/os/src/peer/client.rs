@@ -23,7 +23,7 @@ use super::link::{Call, Link};
 use super::ticker::{Alarm, Ticker, ticks};
 use super::wire::Wire;
 use super::{Channel, HANDSHAKE_TIME_MAX, TLS_PURPOSE, tcp};
-use crate::Secret;
+use crate::{RESOLVER, Secret};
 
 /// Long enough for the kernel to repeat its SYN once, and too short for its back-off to build up.
 const CONNECT_TIME_MAX: Duration = Duration::from_millis(1900);
@@ -185,10 +185,10 @@ impl Links {
     }
 }
 
-/// Tries each of a name's addresses in turn. Tokio looks names up on another thread.
+/// Tries each of a name's addresses in turn.
 async fn dial(to: &Address) -> io::Result<TcpStream> {
     let mut failure = ErrorKind::NotFound.into();
-    for address in tokio::net::lookup_host(&*to.0).await? {
+    for address in RESOLVER.resolve(&to.0).await {
         match timeout(CONNECT_TIME_MAX, TcpStream::connect(address))
             .await
             .unwrap_or_else(|late| Err(late.into()))

@@ -280,7 +280,8 @@ impl Model for Epochs {
             }),
             Property::sometimes("a proposal is accepted after a power cut", |model: &Self, state: &State| {
                 !model.scenario.reboots
-                    || model.is_deciding(state, |tally| Tally { attested: 0, ..tally } == Tally::default())
+                    || model.scenario.attestations
+                    || model.is_deciding(state, |tally| tally == Tally::default())
             }),
             Property::sometimes("attested voters decide without the rest", |model: &Self, state: &State| {
                 let count = |test: fn(&Host) -> bool| state.hosts.iter().filter(|it| test(it)).count();

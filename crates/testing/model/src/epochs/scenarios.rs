@@ -107,6 +107,7 @@ pub const QUICK: &[Scenario] = &[
 ];
 
 pub const DEEP: &[Scenario] = &[
+    FOUR_ATTESTED,
     FOUR,
     FIVE,
     THREE_ROUNDS,

@@ -36,9 +36,14 @@ impl Histories {
 
     /// Absentees count among the losses if a resume was cut short, or beside a rival branch.
     pub(super) fn may_stop_for_absentees(&self, state: &State) -> bool {
+        if state.absent == 0 {
+            return false;
+        }
         let may_count = !self.scenario.interruptions.is_empty() || self.scenario.stages[1].takeovers > 0;
         let is_anything_lost = state.lost != 0 || !self.scenario.is_drill;
-        may_count && is_anything_lost && (state.lost | state.absent).count_ones() > super::LOSSES_MAX
+        let roster = choose(&state.now, Nodes::MAX).map(|(_, roster)| roster);
+        let vacant = those(|node| roster.as_ref().is_some_and(|it| it.seats[node] == Some(Seat::VACANT)));
+        may_count && is_anything_lost && (state.lost | state.absent | vacant).count_ones() > super::LOSSES_MAX
     }
 
     pub(super) fn plan_on_word(&self, state: &State, heard: Nodes) -> Option<Plan> {

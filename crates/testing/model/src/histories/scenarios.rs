@@ -153,6 +153,14 @@ const FALSE_WORD: Scenario = Scenario {
     resuming: &[0b00111, 0b11100],
     ..RESTORE
 };
+/// The undone history went on without the same two keepers, and has the higher generation.
+const FALSE_WORD_TWICE: Scenario = Scenario {
+    name: "histories_false_word_twice",
+    stages: [NOTHING, budget(0, 0, 2, 0), budget(1, 0, 2, 2)],
+    restored: &[Nodes::MAX],
+    resuming: &[0b00111],
+    ..FALSE_WORD
+};
 const FALSE_WORD_INTERRUPTED: Scenario = Scenario {
     name: "histories_false_word_interrupted",
     stages: [NOTHING, budget(1, 0, 0, 0), budget(1, 0, 3, 0)],
@@ -182,6 +190,7 @@ pub const QUICK: &[Scenario] = &[
     RESUME_INTERRUPTED_LOSSES,
     RESUME_MOVES,
     FALSE_WORD,
+    FALSE_WORD_TWICE,
     FALSE_WORD_INTERRUPTED,
 ];
 
@@ -231,7 +240,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::AbsenteesAreNoLoss, RESUME),
     (Rule::AbsenteesAreLossesUntilStart, RESUME_INTERRUPTED_LOSSES),
     (Rule::UncoveredSeatsAreExcused, RESUME_INTERRUPTED_LOSSES),
-    (Rule::RivalsMakeAbsenteesLosses, FALSE_WORD),
+    (Rule::RivalsMakeAbsenteesLosses, FALSE_WORD_TWICE),
     (Rule::LateKeepersDiscard, FALSE_WORD_INTERRUPTED),
     (Rule::Floor, REGISTRY),
 ];

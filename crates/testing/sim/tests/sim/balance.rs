@@ -111,3 +111,27 @@ fn recovery_waits_for_a_full_drive_that_it_cannot_go_round() {
         expect_three_copies(&cluster, "disk").await;
     });
 }
+
+#[test]
+fn repair_that_runs_out_of_room_leaves_some_for_guests() {
+    let layout = Layout { drives: 1, repair_after: secs(5), ..Layout::of(4) };
+    Cluster::simulate(1, layout, async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        for slot in 0..1024 {
+            guest.write(slot * (SLOT / 4), block(1).repeat(40)).await.unwrap();
+        }
+        cluster.sleep(4 * QUIET).await;
+        // Three hosts would need 160 MiB each.
+        cluster.nodes().for_each(|node| cluster.machine(node).drives()[1].set_capacity(156 * MIB));
+        cluster.destroy(3);
+        cluster.sleep(secs(60)).await;
+        let stuck = status(&cluster).await;
+        assert!(stuck.problems.iter().any(|it| it.starts_with("out of space: n0, n1, n2")), "{stuck:?}");
+        for node in stuck.nodes.iter().filter(|node| node.reporting) {
+            assert!(node.free_bytes >= 4 * MIB, "repair left {} bytes on {}", node.free_bytes, node.name);
+        }
+        write_slots(&guest, 256, 2).await;
+        cluster.sleep(2 * QUIET).await;
+        expect_slots(&guest, 256, 2).await;
+    });
+}

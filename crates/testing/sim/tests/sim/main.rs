@@ -36,6 +36,7 @@ mod newcomers;
 mod old_sets;
 mod overload;
 mod patches;
+mod planned_stops;
 mod power_cuts;
 mod racks;
 mod random_branches;

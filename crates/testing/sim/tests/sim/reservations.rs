@@ -69,15 +69,14 @@ pub async fn restart(cluster: &Cluster, node: usize) {
     }
 }
 
-// Known issue: bug 774.
 #[test]
-#[should_panic(expected = "the VM is refused at renamed")]
 fn a_reservation_outlasts_a_restart_under_another_name() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (export, _) = start_vm(&cluster, OutagePolicy::Wait).await;
         for name in ["n0", "renamed"] {
             cluster.restart_as(0, name.into(), 0);
-            cluster.until_healthy(RECOVERY).await;
+            let warnings = cluster.until_healthy(RECOVERY).await.warnings;
+            assert_eq!(warnings.iter().any(|it| it.contains("n0 was started as renamed")), name != "n0");
             let opened = cluster.server(0).open(&export).await;
             let guest = opened.unwrap_or_else(|error| panic!("the VM is refused at {name}: {error}"));
             assert_eq!(read_number(&guest, 0).await, 1);

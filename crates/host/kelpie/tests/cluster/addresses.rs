@@ -1,0 +1,70 @@
+//! Host names, and the address that a node advertises. Each test has a network and a hosts file of its own.
+
+use std::fs;
+
+use crate::harness::network::in_namespaces;
+use crate::harness::*;
+
+/// From here on, names come only from the file `hosts` in the cluster's folder.
+fn use_own_resolver(cluster: &Cluster) {
+    cluster.shell(
+        "ip link set lo up && echo 'hosts: files' > nsswitch && touch hosts && \
+         mount --bind nsswitch /etc/nsswitch.conf && mount --bind hosts /etc/hosts",
+    );
+}
+
+#[test]
+fn a_cluster_restarts_and_serves_while_no_name_resolves() {
+    in_namespaces(|| {
+        let mut cluster = Cluster::plan(4, &[]);
+        use_own_resolver(&cluster);
+        let (mut hosts, mut names) = (String::new(), Vec::new());
+        for node in cluster.all() {
+            let (ip, port) = cluster.flag(node, "listen").split_once(':').unwrap();
+            hosts += &format!("{ip} store{node}\n");
+            names.push(format!("store{node}:{port}"));
+        }
+        for node in cluster.all() {
+            cluster.set_flag(node, "advertise", &names[node]);
+            cluster.set_flag(node, "join", &names[0]);
+        }
+        fs::write(cluster.path("hosts"), hosts).unwrap();
+        let mut cluster = cluster.launch();
+        let mut image = cluster.fill("vm", MIB);
+        for node in cluster.all() {
+            let saved = || fs::read_to_string(cluster.data(node).join("resolved-names")).unwrap_or_default();
+            until("every name to be saved", saved, |text| text.lines().count() == names.len());
+        }
+
+        fs::write(cluster.path("hosts"), "").unwrap();
+        cluster.kill(&cluster.all());
+        cluster.revive(&cluster.all());
+        image.scribble(&mut eventually("the disk to open", || cluster.try_connect(3, "vm")), 0, BLOCK);
+        cluster.assert_heals(&[("vm", &image)]);
+        until("a warning", || cluster.log(3), |log| log.contains("check DNS"));
+    });
+}
+
+#[test]
+fn a_node_advertises_no_address_that_it_guessed_or_does_not_listen_on() {
+    in_namespaces(|| {
+        let cluster = Cluster::plan(1, &[]);
+        use_own_resolver(&cluster);
+        cluster.shell(
+            "ip addr add 10.1.0.1/24 dev lo && ip addr add 10.2.0.1/24 dev lo && \
+             ip route add default dev lo src 10.1.0.1 && echo '10.2.0.1 store1' > hosts",
+        );
+        for (flags, code, complaint) in [
+            ("--listen 0.0.0.0:7400 --join store2:7400", 1, "store2:7400 can't be resolved"),
+            ("--listen 0.0.0.0:7400 --bootstrap", 1, "at 10.1.0.1 or at 10.2.0.1"),
+            ("--listen 0.0.0.0:7400 --join 10.1.0.1:7400,10.2.0.1:7400", 1, "at 10.1.0.1 or at 10.2.0.1"),
+            ("--listen 0.0.0.0:7400 --advertise 0.0.0.0:7400", 2, "check --advertise"),
+            ("--listen 10.1.0.1:7400 --advertise 10.2.0.1:7400", 2, "check --advertise"),
+            ("--listen 127.0.0.1:7400 --advertise store1:7400", 2, "check --advertise"),
+        ] {
+            let node =
+                "timeout 60 $KELPIE node --data data --run-dir run --secret-file secret --api 127.0.0.1:7401";
+            cluster.try_shell(&format!("{node} {flags}")).exits(code).says(complaint);
+        }
+    });
+}
