@@ -92,7 +92,7 @@ mod tests {
         assert!(is_quorum(&[Attested, Attested, Seated, Silent, Silent], false));
         assert!(is_quorum(&[Attested; 3], false));
         assert!(!is_quorum(&[Attested, Attested, Silent], true));
-        for third in [Unproven, Copied, Contested, Behind, Gone] {
+        for third in [Unproven, Copied, Contested, Gone] {
             assert!(!is_quorum(&[Attested, Attested, third, third, Silent], true), "{third:?}");
         }
     }

@@ -144,11 +144,10 @@ const RESUME_MOVES: Scenario = Scenario {
     may_salvage: true,
     ..RESUME
 };
-/// Hosts were restored after all. Those that weren't, and later folders, turn up afterwards.
+/// Hosts were restored after all. Two later folders turn up afterwards.
 const FALSE_WORD: Scenario = Scenario {
     name: "histories_false_word",
     stages: [NOTHING, budget(1, 0, 1, 0), budget(1, 0, 2, 2)],
-    restored: &[Nodes::MAX, 0b00111],
     may_be_lost: 0b00011,
     resuming: &[0b00111, 0b11100],
     ..RESTORE
@@ -157,10 +156,10 @@ const FALSE_WORD: Scenario = Scenario {
 const FALSE_WORD_TWICE: Scenario = Scenario {
     name: "histories_false_word_twice",
     stages: [NOTHING, budget(0, 0, 2, 0), budget(1, 0, 2, 2)],
-    restored: &[Nodes::MAX],
     resuming: &[0b00111],
     ..FALSE_WORD
 };
+/// Two hosts weren't restored. They are the two later folders that are borne, so nothing else is lost.
 const FALSE_WORD_INTERRUPTED: Scenario = Scenario {
     name: "histories_false_word_interrupted",
     stages: [NOTHING, budget(1, 0, 0, 0), budget(1, 0, 3, 0)],
@@ -189,13 +188,13 @@ pub const QUICK: &[Scenario] = &[
     RESUME_INTERRUPTED,
     RESUME_INTERRUPTED_LOSSES,
     RESUME_MOVES,
-    FALSE_WORD,
     FALSE_WORD_TWICE,
     FALSE_WORD_INTERRUPTED,
 ];
 
 /// Too big for the tests, or only of the design that wasn't built.
 pub const DEEP: &[Scenario] = &[
+    FALSE_WORD,
     Scenario {
         name: "histories_resume_interrupted_twice",
         stages: [NOTHING, NOTHING, budget(1, 0, 3, 2)],
@@ -235,8 +234,8 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::WordNeedsTheSameTenure, RESUME),
     (Rule::WordNeedsTheSameNode, RESUME_MOVES),
     (Rule::ProvisionalSeatsNeedTheWord, RESUME_INTERRUPTED_LOSSES),
-    (Rule::WordBranches, FALSE_WORD),
-    (Rule::SilentSeatsAreExcused, FALSE_WORD),
+    (Rule::WordBranches, FALSE_WORD_INTERRUPTED),
+    (Rule::SilentSeatsAreExcused, FALSE_WORD_INTERRUPTED),
     (Rule::AbsenteesAreNoLoss, RESUME),
     (Rule::AbsenteesAreLossesUntilStart, RESUME_INTERRUPTED_LOSSES),
     (Rule::UncoveredSeatsAreExcused, RESUME_INTERRUPTED_LOSSES),
