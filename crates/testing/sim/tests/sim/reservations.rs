@@ -1388,7 +1388,11 @@ fn a_stopped_disk_whose_listing_went_with_a_loss_keeps_its_path_until_it_is_dele
         cluster.sleep(secs(30)).await;
 
         let refusal = attach_at(&cluster, "other", SHARED).await.unwrap_err().to_string();
-        assert!(refusal.contains(&format!("disk {disk},")) && refusal.contains("delete it"), "{refusal}");
+        assert!(
+            refusal.contains(&format!("disk {disk},"))
+                && refusal.contains(&format!("kelpie disk delete {disk} ")),
+            "{refusal}"
+        );
         execute(&cluster, disk, DiskCommand::ForceDelete { with_snapshots: true }).await;
         let export = attach_at(&cluster, "other", SHARED).await.unwrap();
         assert_eq!(paths.0.borrow()[SHARED], export);
