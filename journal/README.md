@@ -98,6 +98,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [separate-machines](separate-machines.md) | a host's peak on a dozen small machines, and a limit that choked the keepers |
 | [slow-requests](slow-requests.md) | how a node breaks a request's time down, and two rows of the comparison that were wrong at first |
 | [memory](memory.md) | two allocators and a slab |
+| [short-of-cpu](short-of-cpu.md) | why a starved fleet collapsed, and the slack and queues that end it |
 | [overload](overload.md) | queues that outgrew their timeouts; the memory bound; a host that is short of CPU |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |
 | [ordinary-days](ordinary-days.md) | planned stops, DNS outages, the advertised address, and room for guests |

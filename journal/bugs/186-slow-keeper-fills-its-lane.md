@@ -1,8 +1,6 @@
 # Bug 186: a slow keeper with very many logs being taken over seems silent
 
-Status: open.
-
-Known issue: if more calls wait for one node's slow drive than its control lane has places (1,024 from each peer), it seems silent, its logs' takeovers may keep failing, and `status` may advise removing it. Check its drive before you do.
+Status: fixed.
 
 ## How it showed
 
@@ -19,10 +17,14 @@ The questions that [bug 48](48-slow-keeper.md) added were moved to the probe lan
 A limit at the caller was built, which gave the log's synced calls half of each lane. The test failed as before. By reading, votes then fill the rest: each `status` sends a slow voter four copies of a probe, and they keep their places after the caller has given up.
 It wasn't kept. The limit must be at the node that answers, and a copy that is turned away there mustn't end the wait for an earlier one.
 
+## Fix
+
+Fences, briefs, installs, pointers, dismissals and votes have a lane of their own, `Lane::Synced`. A slow drive can fill that, and pings and reports still get through.
+
 ## Cost
 
-None.
+One more dedicated connection to a peer that gets many such calls.
 
 ## Tests
 
-`slow_keepers::a_slow_keeper_still_reports_with_more_logs_than_its_lane_has_places` is expected to fail, and has a control.
+`slow_keepers::a_slow_keeper_still_reports_with_more_logs_than_its_lane_has_places` has a control.

@@ -7,6 +7,7 @@ import os
 import random
 import re
 import shutil
+import signal
 import subprocess
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable
@@ -89,9 +90,16 @@ class Fleet:
             "join": ",".join(f"127.0.0.1:{peer_port(founder)}" for founder in range(3)),
         }
         # With `nice`, so that the guests keep time.
-        command = ["nice", self.kelpie, "node", *(f"--{key}={value}" for key, value in options.items())]
+        command = ["nice", "-n5", self.kelpie, "node", *(f"--{key}={value}" for key, value in options.items())]
         with open(self.folder / f"{name}.log", "a") as log:
             self.processes[node] = subprocess.Popen([*command, *NODE_FLAGS, *flags], stdout=log, stderr=log)
+
+    def restore_power(self) -> None:
+        """All at once, or the first would starve the starting of the last, which would rightly be marked down."""
+        for node in range(self.size):
+            self.start(node)
+            self.processes[node].send_signal(signal.SIGSTOP)
+        os.killpg(0, signal.SIGCONT)
 
     def cut_power(self) -> None:
         for process in self.processes.values():

@@ -32,8 +32,7 @@ async def power_cut(fleet: Fleet, nodes: int, disks: int) -> bool:
     fleet.cut_power()
     say("power cut")
     await asyncio.sleep(1)
-    for node in range(nodes):
-        fleet.start(node)
+    fleet.restore_power()
     began = now()
     served: list[float] = []
 
@@ -73,7 +72,7 @@ async def add_hosts(fleet: Fleet, nodes: int, disks: int) -> bool:
         await fleet.must("snapshot", "create", f"{guest.name}@night")
 
     await each(guests, prepare)
-    load = asyncio.gather(*(guest.run(5) for guest in guests), return_exceptions=True)
+    load = [asyncio.ensure_future(guest.run(5)) for guest in guests]
     await asyncio.sleep(20)
     await fleet.until_healthy(60)
     first, down_before = await fleet.status(), fleet.times_marked_down()
@@ -89,7 +88,8 @@ async def add_hosts(fleet: Fleet, nodes: int, disks: int) -> bool:
     joining = asyncio.ensure_future(join())
     advice = await fleet.advice_during(joining)
     last, down = await fleet.status(), fleet.times_marked_down() - down_before
-    load.cancel()
+    for task in load:
+        task.cancel()
     say("while hosts joined:", tally.take_waits())
     say("one node's calls:", (await fleet.calls(7) - calls).most_common(8))
     say(f"{fleet.cpu_seconds() - cpu:.0f} CPU-s in {now() - began:.0f} s; {down} marked down; advice: {advice}")

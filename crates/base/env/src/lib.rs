@@ -7,6 +7,7 @@
 
 pub mod birthmark;
 mod bounds;
+mod congestion;
 mod files;
 mod network;
 mod pace;
@@ -23,6 +24,7 @@ mod waits;
 use std::rc::Rc;
 
 pub use bounds::{Bound, BoundCounts, Bounds, MESSAGE_OVERHEAD, REQUEST_OVERHEAD};
+pub use congestion::Congestion;
 pub use files::{ALIGNMENT, File, FileError, Folder, Mounts};
 pub use network::{
     Address, Datagrams, FULL_PACKET, Lane, MESSAGE_SIZE_MAX, Message, NetError, Network, Service,

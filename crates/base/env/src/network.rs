@@ -34,8 +34,11 @@ impl fmt::Display for Address {
 /// Each lane to a peer has its own queue and flow control, so none waits for more than a moment behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
-    /// Small messages that keep things alive: epochs, confirmations, fences, management.
+    /// Small messages that keep things alive: epochs, confirmations, management.
     Control,
+    /// Small messages that are answered only after a sync: fences, rosters and votes. Behind a slow drive they fill
+    /// their lane, and if that were the control lane, the node would seem silent.
+    Synced,
     /// What a guest is waiting for: appends and reads.
     Guest,
     /// The same, where the request or its reply is large.
@@ -75,14 +78,16 @@ impl Lane {
     pub(crate) fn work_limit(self) -> usize {
         match self {
             Self::Guest | Self::GuestBulk | Self::Read => 8 << 20,
-            Self::Control | Self::HolderBulk | Self::Bulk | Self::Repair | Self::Probe => 16 << 20,
+            Self::Control | Self::Synced | Self::HolderBulk | Self::Bulk | Self::Repair | Self::Probe => {
+                16 << 20
+            }
         }
     }
 
     /// See [`Bounds::queue_bytes`](crate::Bounds::queue_bytes). A frozen peer can hold the sum of these.
     pub(crate) fn queue_limit(self) -> usize {
         match self {
-            Self::Control => 4 << 20,
+            Self::Control | Self::Synced => 4 << 20,
             Self::Read | Self::HolderBulk | Self::Guest | Self::GuestBulk => 32 << 20,
             Self::Bulk => 16 << 20,
             Self::Repair | Self::Probe => 8 << 20,

@@ -25,6 +25,7 @@ mod salvage;
 mod slow_drives;
 mod stopped;
 mod takeover;
+mod takeover_queue;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -87,6 +88,7 @@ struct Inner {
     appender: Appender,
     confirmer: Rc<Confirmer>,
     recalls: Recalls,
+    takeovers: takeover_queue::TakeoverQueue,
     follow_permits: Semaphore,
     hedges: Cell<u64>,
     rounds: Cell<u64>,
@@ -107,6 +109,7 @@ impl Logs {
             owner_hints: Hints::new(),
             abandoned: Hints::new(),
             recalls: Recalls::new(),
+            takeovers: takeover_queue::TakeoverQueue::new(),
             follow_permits: Semaphore::new(FOLLOWS_AT_ONCE),
             hedges: Cell::new(0),
             rounds: Cell::new(0),

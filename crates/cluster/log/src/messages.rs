@@ -127,6 +127,14 @@ impl Call for Ask {
     fn is_well_formed(&self) -> bool {
         self.fence.is_none_or(is_in_range)
     }
+
+    fn lane(&self) -> Lane {
+        if self.is_instant() { Lane::Control } else { Lane::Synced }
+    }
+
+    fn is_instant(&self) -> bool {
+        self.fence.is_none() && !self.durable
+    }
 }
 
 /// The log is moving by choice, from keepers that were in order in this epoch. That is no fault to report.
@@ -148,6 +156,10 @@ pub(crate) struct Install {
 impl Call for Install {
     const KIND: Kind = Kind::Install;
     type Reply = Result<Seat, Refusal>;
+
+    fn lane(&self) -> Lane {
+        Lane::Synced
+    }
 
     fn is_well_formed(&self) -> bool {
         is_in_range(self.stamp.generation)
@@ -177,10 +189,10 @@ impl Call for Brief {
     const KIND: Kind = Kind::Brief;
     type Reply = Result<(), Refusal>;
 
-    /// A checkpoint of megabytes would fill the control lane's queue by itself.
+    /// A checkpoint of megabytes would fill the small lane's queue by itself.
     fn lane(&self) -> Lane {
         let is_bulky = self.mark.as_ref().is_some_and(|mark| mark.state.len() > CONTROL_CHECKPOINT_MAX);
-        if is_bulky { Lane::Bulk } else { Lane::Control }
+        if is_bulky { Lane::Bulk } else { Lane::Synced }
     }
 
     fn is_well_formed(&self) -> bool {
@@ -350,11 +362,6 @@ pub(crate) struct AskDriveTime;
 impl Call for AskDriveTime {
     const KIND: Kind = Kind::DriveTime;
     type Reply = u32;
-
-    /// Calls that wait for that drive may fill the control lane.
-    fn lane(&self) -> Lane {
-        Lane::Probe
-    }
 }
 
 /// Tells one of a log's homes where the log is. The roster stands, and leaves that node out.
@@ -368,6 +375,10 @@ impl Call for Point {
     const KIND: Kind = Kind::Point;
     /// Whether it has stored that roster or a later one.
     type Reply = Result<bool, Refusal>;
+
+    fn lane(&self) -> Lane {
+        Lane::Synced
+    }
 
     fn is_well_formed(&self) -> bool {
         is_storable(&self.roster)
@@ -390,6 +401,10 @@ pub(crate) enum Dismiss {
 impl Call for Dismiss {
     const KIND: Kind = Kind::Dismiss;
     type Reply = ();
+
+    fn lane(&self) -> Lane {
+        Lane::Synced
+    }
 
     fn is_well_formed(&self) -> bool {
         !matches!(self, Self::Retire(_, roster) if !is_storable(roster))

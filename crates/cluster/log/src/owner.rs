@@ -78,13 +78,24 @@ impl Logs {
             unanswered.maybe_done = true;
             if matches!(outcome, Err(CallError::Busy)) {
                 // It hasn't failed, and looking for another would only add to the load.
-                self.rt().sleep(self.rt().jitter(PAUSE_MAX)).await;
+                let _ = self.rt().deadline(deadline, self.peers().back_off(PAUSE_MAX)).await;
                 continue;
             }
+            // The caller's time has run out, and the owner most likely only has a long queue.
+            if self.rt().now() >= deadline
+                && self.peers().is_congested()
+                && self.peers().view().is_up(owner)
+                && self.peers().silence(owner) < OWNER_SILENCE
+            {
+                break;
+            }
             self.0.owner_hints.take(log);
-            failed = Some(owner);
+            // In congestion a keeper would fare no better than this node, which would then have to take the log from it.
+            let tries_again_itself =
+                owner == self.peers().me() && self.peers().is_congested() && pause < PAUSE_MAX;
+            failed = Some(owner).filter(|_| !tries_again_itself);
             if hint.is_none() {
-                self.rt().sleep(self.rt().jitter(pause)).await;
+                let _ = self.rt().deadline(deadline, self.peers().back_off(pause)).await;
                 pause = (pause * 2).min(PAUSE_MAX);
             }
         }

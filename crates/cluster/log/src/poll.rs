@@ -103,7 +103,9 @@ impl Logs {
                 if !to_ask.is_empty() {
                     continue;
                 }
-                match wider.next().filter(|_| !answers.leads_somewhere()) {
+                // Where the homes may only be late, asking three times as many would make them later.
+                let may_be_late = self.peers().is_congested() && 2 * answers.by_node.len() <= asked.len();
+                match wider.next().filter(|_| !answers.leads_somewhere() && !may_be_late) {
                     Some(Widening::RunnersUp) => to_ask.extend(view.first_up(log.partition(), RUNNERS_UP)),
                     Some(Widening::Everybody) => {
                         broadcast = self.peers().broadcast(answers.by_node.len(), asked.len());

@@ -81,7 +81,10 @@ impl SlowDrives {
 
     /// The same, for a call that has ended.
     pub fn note_call(self: &Rc<Self>, node: NodeId, took: Duration) {
-        if took >= PATIENCE && !self.times.borrow().contains_key(&node) {
+        if took >= PATIENCE
+            && took >= PATIENCE + self.peers.slack_for(node)
+            && !self.times.borrow().contains_key(&node)
+        {
             self.times.borrow_mut().insert(node, Duration::ZERO);
             self.peers.rt().spawn(self.clone().follow(node));
         }
@@ -90,7 +93,7 @@ impl SlowDrives {
     async fn follow(self: Rc<Self>, node: NodeId) {
         while let Ok(millis @ 1..) = self.peers.call_untimed(node, AskDriveTime, 2 * PATIENCE).await {
             self.times.borrow_mut().insert(node, Duration::from_millis(millis.into()));
-            self.peers.rt().sleep(ASK_INTERVAL).await;
+            self.peers.rt().sleep(ASK_INTERVAL + self.peers.slack()).await;
         }
         self.times.borrow_mut().remove(&node);
     }

@@ -182,6 +182,11 @@ impl Logs {
         if self.peers().view().sickness(self.peers().me()) == Some(Sickness::Network) {
             return Err(TakeoverError::Unavailable);
         }
+        // Shards don't queue, since a disk's takeover may be waiting for one.
+        let _permit = match log.disk() {
+            Some(_) => Some(self.0.takeovers.admit(self.peers()).await),
+            None => None,
+        };
         let (answers, cut_off) = self.probe(log).await?;
         self.judge(log, &answers, mode)?;
 

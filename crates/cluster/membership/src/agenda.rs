@@ -27,6 +27,13 @@ const ROLL_CALL_KEPT: Duration = Duration::from_secs(4);
 /// Every epoch costs every node work, so a large cluster gathers announcements for longer.
 const GATHER_PER_MEMBER: Duration = Duration::from_millis(2);
 
+/// An epoch with newcomers costs far more, since data moves, and some of it would move again for the next. So those
+/// that come soon after one wait, and share an epoch: for 6.5 s among 150 members. Nothing else waits for them.
+const JOIN_PAUSE_PER_MEMBER: Duration = Duration::from_millis(50);
+const JOIN_PAUSE_MAX: Duration = Duration::from_secs(10);
+/// A cluster of so many has no such pause.
+const FEW_MEMBERS: usize = 20;
+
 struct Report {
     life: Life,
     serial: u64,
@@ -51,6 +58,9 @@ pub struct NextEpoch {
 pub struct Agenda {
     pub downtime: Downtime,
     epoch_since: Instant,
+    members: usize,
+    /// Newcomers alone are no reason for an epoch before this.
+    next_join_at: Instant,
     reports: BTreeMap<NodeId, Report>,
     /// By sender and, for orders, their id.
     petitions: BTreeMap<(NodeId, Option<u64>), Petition>,
@@ -65,6 +75,8 @@ pub struct Agenda {
     pub pending_since: Option<Instant>,
     /// Another voter is proposing, or this one has just failed to.
     pub quiet_until: Instant,
+    /// Nodes repeat their announcements this much more slowly, in congestion.
+    pub slack: Duration,
 }
 
 impl Agenda {
@@ -75,6 +87,10 @@ impl Agenda {
     /// Takes note of a new epoch.
     pub fn follow(&mut self, ledger: &Ledger, now: Instant) {
         self.downtime.follow(ledger, now);
+        if std::mem::replace(&mut self.members, ledger.members.len()) < self.members {
+            let pause = JOIN_PAUSE_PER_MEMBER * self.members.saturating_sub(FEW_MEMBERS) as u32;
+            self.next_join_at = now + pause.min(JOIN_PAUSE_MAX);
+        }
         self.absent.clear();
         self.expire(now);
         (self.epoch_since, self.quiet_until) = (now, now);
@@ -100,7 +116,10 @@ impl Agenda {
 
     fn expire(&mut self, now: Instant) {
         self.reports.retain(|_, report| now - report.at < REPORT_KEPT);
-        self.petitions.retain(|_, petition| now - petition.at < WISH_KEPT);
+        self.petitions.retain(|_, petition| match petition.wish {
+            Wish::Announce(_) => now - petition.at < WISH_KEPT + self.slack,
+            Wish::Advance | Wish::Order { .. } => now - petition.at < WISH_KEPT,
+        });
         if now - self.roll_called > ROLL_CALL_KEPT {
             self.absent.clear();
         }
@@ -230,16 +249,20 @@ impl Agenda {
     /// Like the two below, it says whether what it found calls for an epoch now.
     fn grant_wishes(&self, draft: &mut Draft, ledger: &Ledger, now: Instant) -> bool {
         let ordered = self.next_order(ledger).is_some_and(|(id, request)| draft.order(id, request).is_ok());
-        let mut advance = false;
+        let (mut advance, mut changes_member) = (false, false);
         for Petition { seen, wish, .. } in self.petitions.values() {
             match wish {
-                Wish::Announce(entry) => self.announce(draft, ledger, entry, *seen, now),
+                Wish::Announce(entry) => {
+                    self.announce(draft, ledger, entry, *seen, now);
+                    changes_member |= draft.has_touched(entry.id) && ledger.named(&entry.name).is_some();
+                }
                 Wish::Advance => advance |= *seen == ledger.number,
                 Wish::Order { .. } => {}
             }
         }
         let gathered = now - self.epoch_since >= GATHER_PER_MEMBER * ledger.members.len() as u32;
-        ordered || advance || (gathered && !draft.is_empty())
+        let may_wait = !changes_member && now < self.next_join_at;
+        ordered || advance || (gathered && !may_wait && !draft.is_empty())
     }
 
     fn mark_down(

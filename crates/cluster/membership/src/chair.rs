@@ -76,7 +76,7 @@ impl Node {
     /// Leaves the floor to others for a while.
     pub fn stand_back(&self, round: u64) {
         let pause = self.env.rt.jitter(BACK_OFF_PER_ROUND * round.clamp(1, BACK_OFF_ROUNDS_MAX) as u32);
-        self.agenda.borrow_mut().quiet_until = self.now() + pause;
+        self.agenda.borrow_mut().quiet_until = self.now() + pause + self.slack();
     }
 
     /// A rival would only make the slow voter start its sync again. The pause lasts until the step's next repeat.
@@ -134,6 +134,7 @@ impl Node {
 
     fn is_my_turn(self: &Rc<Self>, ledger: &Rc<Ledger>) -> bool {
         let (mut agenda, now) = (self.agenda.borrow_mut(), self.now());
+        agenda.slack = self.timeout_slack();
         if let Some(watchers) = agenda.take_roll_call(ledger, now) {
             self.env.rt.spawn(self.clone().call_watchers(ledger.clone(), watchers));
         }
@@ -143,7 +144,8 @@ impl Node {
             return false;
         }
         let since = *agenda.pending_since.get_or_insert(now);
-        now >= agenda.quiet_until && now - since >= TURN * agenda.rank(ledger, self.identity.node)
+        now >= agenda.quiet_until
+            && now - since >= (TURN + self.slack()) * agenda.rank(ledger, self.identity.node)
     }
 
     /// Waits until it is worth looking at the agenda again.
@@ -151,7 +153,7 @@ impl Node {
         let rt = &self.env.rt;
         let busy = !self.agenda.borrow().is_quiet() || self.agenda.borrow().pending_since.is_some();
         if busy {
-            rt.sleep(LOOK_EVERY).await;
+            rt.sleep(LOOK_EVERY + self.slack() / 8).await;
         } else if self.agenda.borrow().downtime.has_nodes_down() {
             let _ = rt.timeout(LOOK_EVERY_WHEN_QUIET, self.agenda_grew.notified()).await;
         } else {

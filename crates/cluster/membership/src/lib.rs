@@ -289,6 +289,17 @@ impl Membership {
         self.0.suspects()
     }
 
+    /// For the node's other calls to add to and go by. The membership's own are too few to tell much.
+    pub fn congestion(&self) -> Rc<kelpie_env::Congestion<NodeId>> {
+        self.0.congestion.clone()
+    }
+
+    /// The nodes whose heartbeats this one has heard in about the last second. Those have a thread of their own, and
+    /// go on however busy a node is.
+    pub fn heard(&self) -> Vec<NodeId> {
+        self.0.findings.borrow().running.clone()
+    }
+
     /// What else this node knows to be wrong with the membership, in plain words.
     pub fn problems(&self) -> Vec<String> {
         self.0.problems()

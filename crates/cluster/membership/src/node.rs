@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{Address, Env, Instant, NetError, Signal};
+use kelpie_env::{Address, Congestion, Env, Instant, NetError, Signal};
 use kelpie_epoch::{Identity, Member, State, View};
 use kelpie_types::{EpochId, EraId, History, NodeId, codec};
 use tokio::sync::watch;
@@ -81,12 +81,15 @@ pub struct Node {
     pub history: RefCell<VecDeque<Rc<Delta>>>,
     /// No new fetch starts before this, unless the last one ends.
     pub next_fetch: Cell<Instant>,
+    /// How many that news has started are under way.
+    pub fetches: Cell<u32>,
     pub encounters: RefCell<Encounters>,
     /// Members met at an address that isn't in the epoch yet. Voters that have all moved need this.
     pub moved: RefCell<BTreeMap<NodeId, Address>>,
     /// The last node of another, established cluster that called.
     pub foreign_caller: Cell<Option<Address>>,
     pub unanswered: RefCell<Unanswered>,
+    pub congestion: Rc<Congestion<NodeId>>,
     pub relaying: RefCell<Relaying>,
 
     // To and from the heartbeats.
@@ -105,6 +108,15 @@ pub struct Node {
 impl Node {
     pub fn now(&self) -> Instant {
         self.env.rt.now()
+    }
+
+    /// See [`Congestion`].
+    pub fn slack(&self) -> Duration {
+        self.congestion.slack(self.now())
+    }
+
+    pub fn timeout_slack(&self) -> Duration {
+        self.congestion.timeout_slack(self.now())
     }
 
     pub fn ledger(&self) -> Rc<Ledger> {
@@ -189,8 +201,12 @@ impl Node {
         body: Ask,
         limit: Duration,
     ) -> Result<Envelope<Answer>, NetError> {
+        let (asked_at, is_instant) = (self.now(), body.is_instant());
         let reply = self.send(to, body, limit).await?;
         let reply: Envelope<Answer> = codec::decode(&reply).map_err(|_| NetError::Unreachable)?;
+        if is_instant {
+            self.congestion.note_answer(reply.from.node, asked_at, self.now());
+        }
         self.met(&reply.from);
         Ok(reply)
     }

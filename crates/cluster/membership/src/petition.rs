@@ -32,14 +32,14 @@ impl Node {
     pub async fn wish(self: &Rc<Self>, wish: Wish, turn: usize) -> Option<String> {
         let ledger = self.ledger();
         let voter = ledger.member(ledger.voters[turn % ledger.voters.len()]).expect("voters are members");
-        let limit = WISH_HELD + CALL_LIMIT / 2;
+        let limit = WISH_HELD + CALL_LIMIT / 2 + self.timeout_slack();
         match self.ask(&self.address_of(voter), Ask::Wish(wish), limit).await.map(|reply| reply.body) {
             Ok(Answer::Refused(reason)) => return Some(reason),
             Ok(Answer::Noted) => {}
             _ if turn >= ledger.voters.len() => self.search(),
             _ => {}
         }
-        self.await_epoch_after(ledger.number, RETRY).await;
+        self.await_epoch_after(ledger.number, RETRY + self.timeout_slack() / 2).await;
         None
     }
 

@@ -95,7 +95,7 @@ impl Node {
     pub async fn probe_neighbours(self: Rc<Self>) {
         let rt = &self.env.rt;
         loop {
-            rt.sleep(ROUND).await;
+            rt.sleep(ROUND + self.slack() / 2).await;
             let (ledger, findings, mut links) =
                 (self.ledger(), self.findings.borrow(), self.links.borrow_mut());
             if std::mem::replace(&mut links.epoch, ledger.number) != ledger.number {
@@ -131,7 +131,7 @@ impl Node {
     /// Says whether `node` answered, after calling back if it was asked to.
     pub async fn send_probe(self: &Rc<Self>, node: NodeId, address: &Address, call_back: bool) -> bool {
         let probe = Ask::Probe { call_back, padding: Bytes::from_static(&FULL_PACKET) };
-        let reply = self.ask(address, probe, PROBE_TIMEOUT).await;
+        let reply = self.ask(address, probe, PROBE_TIMEOUT + self.timeout_slack()).await;
         reply.is_ok_and(|reply| reply.from.node == node && matches!(reply.body, Answer::Probed(true)))
     }
 }

@@ -39,10 +39,14 @@ impl Node {
             return self.transmit(to, lane, request, limit).await;
         }
         let relay = self.unanswered.borrow().contains(to).then(|| self.draw_relay(to)).flatten();
-        let direct = self.transmit_and_note(to, request.clone(), limit);
+        let direct = self.transmit_and_note(to, lane, request.clone(), limit);
         let Some(relay) = relay else { return direct.await };
-        let relayed =
-            self.transmit_and_note(&relay, self.encode(Ask::Relay { to: to.clone(), request }), limit);
+        let relayed = self.transmit_and_note(
+            &relay,
+            Lane::Synced,
+            self.encode(Ask::Relay { to: to.clone(), request }),
+            limit,
+        );
         let relayed = relayed.map(|reply| match codec::decode(&reply?) {
             Ok(Envelope { body: Answer::Relayed(Some(reply)), .. }) => Ok(reply),
             _ => Err(NetError::Unreachable),
@@ -62,10 +66,10 @@ impl Node {
     /// Passes a request on, always directly, so that none can go round in circles.
     pub async fn relay(&self, to: &Address, request: Bytes) -> Answer {
         let Some(_place) = self.admit_relay(to) else { return Answer::Relayed(None) };
-        Answer::Relayed(self.transmit(to, Lane::Control, request, RELAY_TIMEOUT).await.ok())
+        Answer::Relayed(self.transmit(to, Lane::Synced, request, RELAY_TIMEOUT).await.ok())
     }
 
-    /// Calls for a silent address would otherwise fill this node's control lane, and it would seem silent itself.
+    /// Calls for a silent address would otherwise fill this node's lane, and its own votes wouldn't be heard.
     fn admit_relay(&self, to: &Address) -> Option<Rc<Address>> {
         let mut relaying = self.relaying.borrow_mut();
         relaying.retain(|call| call.strong_count() > 0);
@@ -98,12 +102,13 @@ impl Node {
     fn transmit_and_note(
         self: &Rc<Self>,
         to: &Address,
+        lane: Lane,
         request: Bytes,
         limit: Duration,
     ) -> impl Future<Output = Result<Bytes, NetError>> + use<> {
         let ((sender, receiver), node, to) = (oneshot::channel(), self.clone(), to.clone());
         self.env.rt.spawn(async move {
-            let reply = node.transmit(&to, Lane::Control, request, limit).await;
+            let reply = node.transmit(&to, lane, request, limit).await;
             let mut unanswered = node.unanswered.borrow_mut();
             if reply.is_ok() {
                 unanswered.remove(&to);

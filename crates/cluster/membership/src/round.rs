@@ -166,7 +166,7 @@ impl Round {
         outbid: Ballot,
         draft: impl FnOnce(&[(NodeId, Incarnation)]) -> Delta,
     ) -> Result<Rc<Delta>, RoundError> {
-        self.probe().await?;
+        self.ask_voters(&Step::Probe, CALL_LIMIT + self.node.timeout_slack(), false).await?;
         let round = self.highest_promised.max(outbid).round + 1;
         let ballot = Ballot { round, nonce: self.node.env.rt.random() };
         self.take_synced_step(&Step::Prepare(ballot)).await?;
@@ -243,7 +243,9 @@ impl Round {
                 join_all(inquiries).await;
                 std::future::pending().await
             };
-            let outcome = race(self.ask_voters(step, SYNC_TIMEOUT, is_repeat), inquiry).await;
+            let outcome =
+                race(self.ask_voters(step, SYNC_TIMEOUT + self.node.timeout_slack(), is_repeat), inquiry)
+                    .await;
             let is_on_its_way = |voter: &Voter| saving.borrow().contains(&voter.member.id);
             let expected = self.voters.iter().map(|it| if is_on_its_way(it) { it.probed } else { it.vote });
             is_repeat = matches!(outcome, Err(RoundError::NoQuorum(_)))
@@ -342,8 +344,11 @@ impl Node {
     pub async fn ask_repeatedly(self: &Rc<Self>, at: &Address, ask: Ask) -> Option<Envelope<Answer>> {
         let mut copies = FuturesUnordered::new();
         for _ in 0..COPIES_MAX {
-            copies.push(self.ask(at, ask.clone(), SYNC_TIMEOUT));
-            if let Ok(Ok(reply)) = self.env.rt.timeout(RESEND_INTERVAL, copies.select_next_some()).await {
+            let slack = self.timeout_slack();
+            copies.push(self.ask(at, ask.clone(), SYNC_TIMEOUT + slack));
+            if let Ok(Ok(reply)) =
+                self.env.rt.timeout(RESEND_INTERVAL + slack / 2, copies.select_next_some()).await
+            {
                 return Some(reply);
             }
         }
@@ -352,7 +357,7 @@ impl Node {
 
     /// The same, for a call that waits for no drive.
     pub async fn ask_briefly(self: &Rc<Self>, at: &Address, ask: Ask) -> Option<Envelope<Answer>> {
-        self.env.rt.timeout(CALL_LIMIT, self.ask_repeatedly(at, ask)).await.ok()?
+        self.env.rt.timeout(CALL_LIMIT + self.timeout_slack(), self.ask_repeatedly(at, ask)).await.ok()?
     }
 
     async fn call_voter(

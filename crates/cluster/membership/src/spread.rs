@@ -15,7 +15,8 @@ use crate::wire::{Answer, Ask, Envelope, Sender};
 
 /// A node that is further behind than this gets the whole epoch.
 const HISTORY_KEPT: usize = 32;
-/// After this long, a second source is tried beside the first.
+/// After this long, a second source is tried beside the first. It doubles with each that is under way, since every
+/// one may put questions to the voters, who have the whole cluster's to answer.
 const FETCH_LATE: Duration = Duration::from_millis(300);
 pub const FETCH_LIMIT: Duration = Duration::from_secs(5);
 
@@ -27,22 +28,27 @@ impl Node {
 
     pub fn heard_of(self: &Rc<Self>, epoch: EpochId, from: &Address) {
         let now = self.now();
+        let late = || now + (FETCH_LATE + self.slack()) * 2_u32.saturating_pow(self.fetches.get());
         let is_due = match self.lineage(epoch) {
             // A node without an epoch takes its first only from a join address.
             _ if self.ledger.borrow().number == 0 => false,
             Lineage::Ancestor => false,
             Lineage::Ahead if now < self.next_fetch.get() => false,
             Lineage::Ahead => {
-                self.next_fetch.set(now + FETCH_LATE);
+                self.next_fetch.set(late());
                 true
             }
             Lineage::Undone | Lineage::Unknown => {
-                self.encounters.borrow_mut().take_turn(epoch.era, now, now + FETCH_LATE)
+                self.encounters.borrow_mut().take_turn(epoch.era, now, late())
             }
         };
         if is_due {
             let (node, from) = (self.clone(), from.clone());
-            self.env.rt.spawn(async move { node.fetch(&from).await });
+            self.fetches.update(|count| count + 1);
+            self.env.rt.spawn(async move {
+                node.fetch(&from).await;
+                node.fetches.update(|count| count - 1);
+            });
         }
     }
 
@@ -56,7 +62,8 @@ impl Node {
     }
 
     async fn catch_up(self: &Rc<Self>, from: &Address, is_confirmed: bool) {
-        let Ok(Envelope { from: peer, body }) = self.ask(from, Ask::Fetch, FETCH_LIMIT).await else { return };
+        let limit = FETCH_LIMIT + self.timeout_slack();
+        let Ok(Envelope { from: peer, body }) = self.ask(from, Ask::Fetch, limit).await else { return };
         let before = self.ledger();
         // A member that can't prove its memory may be on a backup, and a later epoch one that was undone.
         let may_be_restored =

@@ -219,6 +219,8 @@ impl Node {
             encounters: RefCell::default(),
             moved: RefCell::default(),
             unanswered: RefCell::default(),
+            congestion: Default::default(),
+            fetches: Default::default(),
             relaying: RefCell::default(),
             plan,
             inbox: Cell::new(Some(inbox)),

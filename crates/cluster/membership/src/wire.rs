@@ -98,9 +98,25 @@ impl Ask {
         !matches!(self, Self::Hello | Self::Report { .. } | Self::Probe { .. } | Self::Relay { .. })
     }
 
+    /// Whether it waits for no drive and no third node.
+    pub fn is_instant(&self) -> bool {
+        matches!(
+            self,
+            Self::Hello
+                | Self::Fetch
+                | Self::Report { .. }
+                | Self::Opinion(..)
+                | Self::Probe { call_back: false, .. }
+        )
+    }
+
     pub fn lane(&self) -> Lane {
-        // Votes that wait for a slow drive may fill the control lane.
-        if matches!(self, Self::Probe { .. } | Self::IsSaving) { Lane::Probe } else { Lane::Control }
+        match self {
+            Self::Probe { .. } => Lane::Probe,
+            // What is relayed may be a vote.
+            Self::Vote { .. } | Self::Witness(_) | Self::Relay { .. } => Lane::Synced,
+            _ => Lane::Control,
+        }
     }
 }
 

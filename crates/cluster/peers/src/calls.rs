@@ -12,7 +12,8 @@
 //! | `call_unless_dead`        | the way in use, then both | if it is lost | after 2 s of silence by every way   |
 //!
 //! Only the first three count towards the node's promptness. A time limit on guests' data doesn't run while the
-//! call is moving up a long queue (`backlog`).
+//! call is moving up a long queue (`backlog`). While the cluster is congested, every silence is given the
+//! [slack](Peers::slack) too, and so are the time limits of `call`, `call_reliably` and `call_unless_dead`.
 
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -26,6 +27,7 @@ use kelpie_types::NodeId;
 use crate::backlog::{Queue, queue_of};
 use crate::detours::Way;
 use crate::envelope::Ping;
+use crate::liveness::Path;
 use crate::{Call, Peers};
 
 const RELAYS_AT_ONCE: usize = 3;
@@ -54,6 +56,14 @@ pub enum CallError {
     Busy,
 }
 
+#[derive(Clone, Copy)]
+enum Limit {
+    /// The caller has a deadline of its own.
+    Strict(Duration),
+    /// It is only there to tell that the node has failed.
+    WithSlack(Duration),
+}
+
 pub(crate) type Outcome<C> = Result<<C as Call>::Reply, CallError>;
 
 impl Peers {
@@ -63,6 +73,15 @@ impl Peers {
         to: NodeId,
         request: C,
         patience: Duration,
+    ) -> impl Future<Output = Outcome<C>> + use<C> {
+        self.call_within(to, request, Limit::WithSlack(patience))
+    }
+
+    fn call_within<C: Call>(
+        &self,
+        to: NodeId,
+        request: C,
+        limit: Limit,
     ) -> impl Future<Output = Outcome<C>> + use<C> {
         // A call that is bound to a link known to be broken says nothing about the node.
         let is_telling = request.may_be_relayed() || !self.is_relayed(to);
@@ -74,7 +93,7 @@ impl Peers {
         } else {
             self.send(self.way_for(to, &request), to, &request, None).right_future()
         };
-        self.wait(to, queue, patience, reply).inspect(move |reply| {
+        self.wait(to, queue, limit, reply).inspect(move |reply| {
             if let Err(error) = reply {
                 tracing::trace!(%to, kind = ?C::KIND, %error, "a call failed");
             }
@@ -94,7 +113,7 @@ impl Peers {
         let (this, timing) = (self.clone(), self.0.promptness.begin(to, C::KIND));
         self.notice_kind(C::KIND as u8);
         Box::pin(async move {
-            let reply = this.call_untimed(to, request, limit).await;
+            let reply = this.call_until_answered(to, request, Limit::WithSlack(limit)).await;
             timing.end(matches!(reply, Ok(_) | Err(CallError::Busy)));
             reply
         })
@@ -103,22 +122,31 @@ impl Peers {
     /// For a call that is cheap to repeat and answered at once, by a node that no other can stand in for.
     pub async fn call_repeatedly<C: Call>(&self, to: NodeId, request: C, limit: Duration) -> Outcome<C> {
         if to == self.me() {
-            return self.call(to, request, limit).await;
+            return self.call_within(to, request, Limit::Strict(limit)).await;
         }
         let timing = self.0.promptness.begin(to, C::KIND);
         let reply = self.send_repeatedly(self.way_for(to, &request), to, &request, limit);
-        let reply = self.wait(to, None, limit, reply).await;
+        let reply = self.wait(to, None, Limit::Strict(limit), reply).await;
         timing.end(reply.is_ok());
         reply
     }
 
     /// For a call that is long by nature, and says nothing of the node's promptness.
-    pub async fn call_untimed<C: Call>(&self, to: NodeId, request: C, patience: Duration) -> Outcome<C> {
+    pub fn call_untimed<C: Call>(
+        &self,
+        to: NodeId,
+        request: C,
+        patience: Duration,
+    ) -> impl Future<Output = Outcome<C>> {
+        self.call_until_answered(to, request, Limit::Strict(patience))
+    }
+
+    async fn call_until_answered<C: Call>(&self, to: NodeId, request: C, limit: Limit) -> Outcome<C> {
         let queue = queue_of(to, &request);
         if to == self.me() {
-            return self.wait(to, queue, patience, self.call_myself(request)).await;
+            return self.wait(to, queue, limit, self.call_myself(request)).await;
         }
-        self.wait(to, queue, patience, self.send_until_answered(to, &request)).await
+        self.wait(to, queue, limit, self.send_until_answered(to, &request)).await
     }
 
     pub(crate) fn way_for(&self, to: NodeId, request: &impl Call) -> Way {
@@ -133,26 +161,35 @@ impl Peers {
         &self,
         to: NodeId,
         queue: Option<Queue>,
-        limit: Duration,
+        limit: Limit,
         reply: F,
     ) -> impl Future<Output = F::Output> + use<T, F> {
         let (this, began) = (self.clone(), self.rt().now());
         async move {
             let (rt, backlogs, mut reply) = (this.rt(), &this.0.backlogs, pin!(reply));
-            let mut deadline = began + limit;
+            let (Limit::Strict(usual) | Limit::WithSlack(usual)) = limit;
+            let mut deadline = began + usual;
             let reply = loop {
                 if let Ok(reply) = rt.deadline(deadline, reply.as_mut()).await {
                     break reply;
                 }
-                match queue.map(|queue| backlogs.last_progress(queue, began) + limit) {
-                    Some(later) if later > deadline => deadline = later,
-                    _ => break Err(CallError::TimedOut),
+                let slack = if let Limit::WithSlack(_) = limit { this.slack_for(to) } else { Duration::ZERO };
+                let later = queue.map_or(began, |queue| backlogs.last_progress(queue, began)) + usual + slack;
+                if later <= deadline {
+                    break Err(CallError::TimedOut);
                 }
+                // The slack may be gone before then.
+                deadline = if slack.is_zero() { later } else { later.min(rt.now() + usual.max(slack / 4)) };
             };
             if let Some(queue) = queue.filter(|_| reply.is_ok()) {
                 backlogs.note_answer(queue, began, rt.now());
             }
-            if reply.as_ref().is_err_and(|&error| error != CallError::Busy) {
+            let is_telling = |&error: &CallError| match (error, limit) {
+                (CallError::Busy, _) => false,
+                (CallError::TimedOut, Limit::Strict(_)) => !this.is_congested(),
+                _ => true,
+            };
+            if reply.as_ref().is_err_and(is_telling) {
                 this.miss(to);
             }
             reply
@@ -215,10 +252,12 @@ impl Peers {
         patience: Duration,
         silence: Duration,
     ) -> Outcome<C> {
+        // First, or the requests of all who wait for a dead node would fill the relays' lanes.
+        self.shared_ping(to, Path::Around, silence).await?;
         let silent = async {
             loop {
-                self.call_around(to, Ping, silence).await?;
-                self.rt().sleep(silence).await;
+                self.outwait(to, silence).await;
+                self.shared_ping(to, Path::Around, silence).await?;
             }
         };
         race(Box::pin(self.call_around(to, request, patience)), Box::pin(silent)).await
@@ -234,12 +273,16 @@ impl Peers {
         request: C,
         timeout: Duration,
     ) -> Outcome<C> {
+        let timeout = timeout + 2 * self.slack_for(to);
         // A node whose answers take longer than `LAST_WORD` would otherwise never be heard.
         let patient = async {
-            self.rt().sleep(LAST_WORD).await;
+            self.outwait(to, LAST_WORD).await;
             let pinging = async {
                 loop {
-                    let _ = join(self.call(to, Ping, DEAD_AFTER), self.rt().sleep(LAST_WORD)).await;
+                    if !self.0.promptness.answered_within(to, LAST_WORD + self.slack()) {
+                        drop(self.shared_ping(to, Path::Usual, DEAD_AFTER));
+                    }
+                    self.outwait(to, LAST_WORD).await;
                 }
             };
             match race(self.call_untimed(to, request.clone(), timeout), pinging).await {
@@ -285,13 +328,22 @@ impl Peers {
 
     /// Whether the node answers within `limit`. It does so at once, however busy its drive is.
     pub async fn ping(&self, node: NodeId, limit: Duration) -> bool {
-        self.call(node, Ping, limit).await.is_ok()
+        self.call_within(node, Ping, Limit::Strict(limit)).await.is_ok()
+    }
+
+    /// Waits for `time`, and then for whatever slack the node has by then.
+    pub async fn outwait(&self, node: NodeId, time: Duration) {
+        self.rt().sleep(time).await;
+        if self.is_congested() {
+            self.rt().sleep(self.slack_for(node)).await;
+        }
     }
 
     /// Ends when the node has answered nothing at all for `silence`, by the way that calls take now.
     pub async fn until_silent(&self, node: NodeId, silence: Duration) -> CallError {
-        let (way, pause, began) = (self.way_to(node), silence / LOOKS_PER_SILENCE, self.rt().now());
+        let (way, began) = (self.way_to(node), self.rt().now());
         loop {
+            let pause = (silence + self.slack_for(node)) / LOOKS_PER_SILENCE;
             self.rt().sleep(pause).await;
             // Calls wait longest when nodes are busiest, so they don't each bring pings of their own.
             let is_silent = if self.way_to(node) != way {

@@ -30,11 +30,12 @@ const PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(8);
 /// When everybody is late, this is all the probing that a node adds.
 const SEARCHES_AT_ONCE: usize = 16;
+const SEARCHES_WHEN_CONGESTED: usize = 2;
 const RELAYS_PER_SEARCH: usize = 3;
 /// A relay that answered this recently is likely to be alive, and to have a connection open.
 const RECENT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Way {
     /// To the address in the epoch.
     Listed,
@@ -148,7 +149,12 @@ impl Peers {
         let mut pause = PAUSE;
         loop {
             let before = self.way_to(node);
-            let turn = if before == Way::Listed { detours.searches.acquire().await.ok() } else { None };
+            let share = if self.is_congested() { SEARCHES_AT_ONCE / SEARCHES_WHEN_CONGESTED } else { 1 };
+            let turn = if before == Way::Listed {
+                detours.searches.acquire_many(share as u32).await.ok()
+            } else {
+                None
+            };
             if !self.may_be_alive(node) {
                 break;
             }
@@ -160,7 +166,7 @@ impl Peers {
             }
             let in_vain = found.is_none();
             detours.record(node, &before, found);
-            self.rt().sleep(self.rt().jitter(if in_vain { pause } else { PAUSE })).await;
+            self.back_off(if in_vain { pause } else { PAUSE }).await;
             pause = if in_vain { (pause * 2).min(PAUSE_MAX) } else { PAUSE };
             if way == Way::Listed && !detours.watched.borrow()[&node].missed {
                 break;
@@ -175,7 +181,8 @@ impl Peers {
             let (began, limit) = (self.rt().now(), DIRECT_PATIENCE + 3 * DETOUR_PATIENCE);
             let answers = self.ping_by(Way::Listed, node, limit).await;
             // That explains the calls that failed, and an echo would only add to the load.
-            let is_slow = *present == Way::Listed && self.rt().now() - began > PROMPT;
+            let is_slow =
+                *present == Way::Listed && (self.rt().now() - began > PROMPT || self.is_congested());
             match answers && (is_slow || self.echoes(Way::Listed, node, DIRECT_PATIENCE).await) {
                 true => Some(Way::Listed),
                 false => std::future::pending().await,
@@ -183,7 +190,7 @@ impl Peers {
         };
         let detour = async {
             if *present == Way::Listed {
-                self.rt().sleep(DIRECT_PATIENCE).await;
+                self.outwait(node, DIRECT_PATIENCE).await;
             }
             let way = self.find_detour(node, present).await?;
             Some(if self.carries_data(Way::Listed, node, LAST_CHANCE).await { Way::Listed } else { way })
@@ -240,10 +247,12 @@ impl Peers {
 
     /// Whether large messages get to the node and back.
     async fn echoes(&self, way: Way, node: NodeId, limit: Duration) -> bool {
-        self.send_repeatedly(way, node, &Echo(Bytes::from_static(&FULL_PACKET)), limit).await.is_ok()
+        self.send_repeatedly(way, node, &Echo(Bytes::from_static(&FULL_PACKET)), limit + self.slack_for(node))
+            .await
+            .is_ok()
     }
 
     pub(crate) async fn ping_by(&self, way: Way, node: NodeId, patience: Duration) -> bool {
-        self.send_repeatedly(way, node, &Ping, patience).await.is_ok()
+        self.send_repeatedly(way, node, &Ping, patience + self.slack_for(node)).await.is_ok()
     }
 }

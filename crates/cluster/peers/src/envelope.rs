@@ -115,6 +115,11 @@ pub trait Call: Serialize + DeserializeOwned + 'static {
         true
     }
 
+    /// Whether it waits for no drive and no third node, so that its round trip shows how busy the two ends are.
+    fn is_instant(&self) -> bool {
+        matches!(Self::KIND, Kind::Ping | Kind::Confirm | Kind::Compare | Kind::Report)
+    }
+
     /// Whether it may go by way of a third node. A call that is to test the link itself may not.
     fn may_be_relayed(&self) -> bool {
         true

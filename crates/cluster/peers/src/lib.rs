@@ -12,6 +12,8 @@ mod batches;
 mod calls;
 mod detours;
 mod envelope;
+mod inquiries;
+mod liveness;
 mod promptness;
 mod reply_memory;
 mod resending;
@@ -30,9 +32,11 @@ use backlog::Backlogs;
 pub use calls::CallError;
 use detours::Detours;
 pub use envelope::{Call, Handling, Kind};
-use kelpie_env::{Address, Lane, Network, Rt};
+use inquiries::Inquiries;
+use kelpie_env::{Address, Congestion, Lane, Local, Network, Rt};
 use kelpie_epoch::{View, Views};
 use kelpie_types::{EpochId, Map, NodeId};
+use liveness::PingsUnderWay;
 use promptness::Promptness;
 use reply_memory::ReplyMemory;
 use resending::LongCalls;
@@ -44,6 +48,8 @@ use traffic::Traffic;
 
 /// How many searches of the whole cluster a node makes at once.
 const BROADCASTS_MAX: usize = 4;
+/// That of round trips of 50 ms.
+const CONGESTED_SLACK: Duration = Duration::from_millis(240);
 
 /// What calls need of the membership, besides its epochs.
 pub trait Membership {
@@ -56,6 +62,10 @@ pub trait Membership {
     /// Whether this node has met that later epoch, and can't take it on. Those that have it count as silent.
     fn disputes(&self, _epoch: EpochId) -> bool {
         false
+    }
+    /// What it knows of round trips, if it runs on this thread.
+    fn congestion(&self) -> Rc<Congestion<NodeId>> {
+        Rc::default()
     }
     /// Where the node was last met, if that isn't its address in the epoch.
     fn moved_to(&self, node: NodeId) -> Option<Address>;
@@ -80,6 +90,9 @@ struct Inner {
     handlers: Handlers,
     sibling: OnceCell<Sibling>,
     long_calls: Rc<LongCalls>,
+    inquiries: Inquiries,
+    pings: PingsUnderWay,
+    congestion: Rc<Congestion<NodeId>>,
     promptness: Promptness,
     backlogs: Backlogs,
     reply_memory: Rc<ReplyMemory>,
@@ -97,7 +110,10 @@ impl Peers {
         membership: impl Membership + 'static,
     ) -> Self {
         let peers = Self(Rc::new(Inner {
+            congestion: membership.congestion(),
             promptness: Promptness::new(rt.clone()),
+            inquiries: Inquiries::default(),
+            pings: PingsUnderWay::default(),
             backlogs: Backlogs::default(),
             reply_memory: Rc::default(),
             rt,
@@ -169,8 +185,37 @@ impl Peers {
         self.0.promptness.slow_calls().slowest(kind, self.rt().now(), period)
     }
 
-    /// For how long `node` has been called without answering anything.
+    /// For how long `node` has been called without answering anything, beyond its [slack](Self::slack_for).
     pub fn silence(&self, node: NodeId) -> Duration {
-        self.0.promptness.silence(node)
+        match self.0.promptness.silence(node) {
+            Duration::ZERO => Duration::ZERO,
+            silence => silence.saturating_sub(self.slack_for(node)),
+        }
+    }
+
+    /// How much longer than usual to wait for any node, because most are slow. See [`Congestion`].
+    pub fn slack(&self) -> Duration {
+        self.0.congestion.slack(self.rt().now())
+    }
+
+    /// The same, before a node is given up. Heartbeats go on however busy a node is, so one that they have had
+    /// marked down gets no more than the least.
+    pub fn slack_for(&self, node: NodeId) -> Duration {
+        if self.0.views.borrow().is_up(node) { self.timeout_slack() } else { self.slack() }
+    }
+
+    /// See [`Congestion::timeout_slack`].
+    pub fn timeout_slack(&self) -> Duration {
+        self.0.congestion.timeout_slack(self.rt().now())
+    }
+
+    /// Whether most nodes are so slow that work which can wait should.
+    pub fn is_congested(&self) -> bool {
+        self.slack() >= CONGESTED_SLACK
+    }
+
+    /// Waits before another try: for about `pause`, and the slack.
+    pub fn back_off(&self, pause: Duration) -> Local<'static, ()> {
+        self.rt().sleep(self.rt().jitter(pause + self.slack()))
     }
 }

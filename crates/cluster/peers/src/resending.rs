@@ -11,13 +11,14 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kelpie_env::{Lane, NetError, race};
+use kelpie_env::{NetError, race};
 use kelpie_types::{Map, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::calls::Outcome;
 use crate::detours::Way;
-use crate::{Call, CallError, Kind, Peers};
+use crate::inquiries::{IsRunning, Route};
+use crate::{Call, CallError, Peers};
 
 /// How often a quick call is sent, evenly over its time limit.
 const COPIES_MAX: u32 = 4;
@@ -34,35 +35,21 @@ const REPLY_LAG: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct CallId(u64);
 
-/// Asks whether a call is being worked on.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct IsRunning {
-    pub caller: NodeId,
-    pub call: CallId,
-    pub lane: Lane,
-}
-
-impl Call for IsRunning {
-    const KIND: Kind = Kind::IsRunning;
-    type Reply = bool;
-
-    fn lane(&self) -> Lane {
-        self.lane
-    }
-}
+/// A call, and the node that made it.
+pub(crate) type LongCall = (NodeId, CallId);
 
 #[derive(Default)]
 pub(crate) struct LongCalls {
     /// Of those that this node has made.
     last_id: Cell<u64>,
     /// Of those that it serves: how many copies of each are being worked on.
-    running: RefCell<Map<(NodeId, CallId), u32>>,
+    running: RefCell<Map<LongCall, u32>>,
 }
 
 /// Keeps a call listed as running until it is dropped.
 pub(crate) struct Running {
     calls: Rc<LongCalls>,
-    key: (NodeId, CallId),
+    key: LongCall,
 }
 
 impl LongCalls {
@@ -76,8 +63,8 @@ impl LongCalls {
         Running { calls: self.clone(), key: (caller, call) }
     }
 
-    pub async fn is_running(self: Rc<Self>, _: NodeId, question: IsRunning) -> bool {
-        self.running.borrow().contains_key(&(question.caller, question.call))
+    pub async fn is_running(self: Rc<Self>, _: NodeId, question: IsRunning) -> Vec<bool> {
+        question.calls.iter().map(|call| self.running.borrow().contains_key(call)).collect()
     }
 }
 
@@ -105,9 +92,11 @@ impl Peers {
         let (deadline, mut failure) = (rt.now() + limit, CallError::TimedOut);
         for _ in 0..COPIES_MAX {
             copies.push(self.send(way.clone(), to, request, None));
-            match rt.timeout(limit / COPIES_MAX, copies.select_next_some()).await {
+            let next_copy_at = deadline.min(rt.now() + limit / COPIES_MAX + self.slack_for(to) / 2);
+            match rt.deadline(next_copy_at, copies.select_next_some()).await {
                 Ok(Err(error)) => failure = error,
                 Ok(reply) => return reply,
+                Err(_) if next_copy_at == deadline => break,
                 Err(_) => {}
             }
         }
@@ -120,19 +109,19 @@ impl Peers {
     }
 
     /// Ends once the node says that it isn't working on a call that is still unanswered, or its way is broken.
-    pub(crate) async fn until_lost(&self, way: Way, to: NodeId, question: &IsRunning) {
+    pub(crate) async fn until_lost(&self, route: Route, call: LongCall) {
         let mut interval = INQUIRY_INTERVAL_MIN;
-        let mut due = self.rt().now() + interval;
+        self.outwait(route.to, interval).await;
         loop {
-            self.rt().sleep_until(due).await;
             interval = (interval * 2).min(INQUIRY_INTERVAL_MAX);
-            due = self.rt().now() + interval;
-            match self.send_repeatedly(way.clone(), to, question, interval).await {
+            let limit = interval + self.slack_for(route.to);
+            let due = self.rt().now() + limit;
+            match self.is_running(&route, call, limit).await {
                 // The call may have ended just then, with its reply not far behind.
-                Ok(false) => return self.rt().sleep(REPLY_LAG).await,
+                Some(false) => return self.rt().sleep(REPLY_LAG + self.slack()).await,
                 // Pings take the new way, so the node would never seem silent to the caller.
-                Err(_) if self.way_to(to) != way => return,
-                Ok(true) | Err(_) => {}
+                None if self.way_to(route.to) != route.way => return,
+                Some(true) | None => self.rt().sleep_until(due).await,
             }
         }
     }
@@ -141,11 +130,11 @@ impl Peers {
     pub(crate) async fn send_until_answered<C: Call>(&self, to: NodeId, request: &C) -> Outcome<C> {
         let mut way = self.way_for(to, request);
         let call = self.0.long_calls.next_id();
-        let question = IsRunning { caller: self.me(), call, lane: request.lane() };
         let mut resets = 0;
         loop {
             let answered = async { Some(self.send(way.clone(), to, request, Some(call)).await) };
-            let lost = self.until_lost(way.clone(), to, &question).map(|()| None);
+            let route = Route { to, way: way.clone(), lane: request.lane() };
+            let lost = self.until_lost(route, (self.me(), call)).map(|()| None);
             let outcome = race(answered, Box::pin(lost)).await;
             match outcome {
                 Some(Err(CallError::Net(NetError::Unreachable))) if resets < RESETS_MAX => resets += 1,

@@ -34,6 +34,7 @@ impl Peers {
         let (lane, message) = (request.lane(), (Header { call: id, ..self.header(C::KIND, to) }, request));
         // That a relay is gone says nothing about the node.
         let absent = if way == Way::Listed { CallError::NoSuchNode } else { NetError::Unreachable.into() };
+        let timed_from = (request.is_instant() && way == Way::Listed).then(|| self.rt().now());
         let (address, parts) = match way {
             Way::Listed => (self.listed_address(to), codec::encode_in_parts(&message)),
             Way::Moved(address) => (Some(address), codec::encode_in_parts(&message)),
@@ -45,6 +46,9 @@ impl Peers {
         let this = self.clone();
         async move {
             let bytes = call.ok_or(absent)?.await?;
+            if let Some(asked_at) = timed_from {
+                this.0.congestion.note_answer(to, asked_at, this.rt().now());
+            }
             match codec::decode_shared::<Result<(EpochId, C::Reply), Rejection>>(&bytes) {
                 Ok(Ok((epoch, reply))) => {
                     this.notice_epoch(epoch, to);

@@ -14,8 +14,8 @@ use tokio::sync::oneshot;
 use crate::calls::Outcome;
 use crate::detours::Way;
 use crate::envelope::{self, Header, Rejection};
+use crate::inquiries::Route;
 use crate::reply_memory::LONG_REPLY_BYTES;
-use crate::resending::IsRunning;
 use crate::{Call, CallError, Handling, Kind, Peers};
 
 /// How long a relay waits for the node that it passes a call to. The slowest calls are given a minute.
@@ -185,7 +185,7 @@ impl Peers {
             // It holds room in this node's lane, and a full lane can't hear that the caller has given up.
             let lost = async {
                 let Some(call) = header.call else { return std::future::pending().await };
-                this.until_lost(Way::Listed, header.to, &IsRunning { caller: header.from, call, lane }).await;
+                this.until_lost(Route { to: header.to, way: Way::Listed, lane }, (header.from, call)).await;
                 None
             };
             match race(call.map(Result::ok), race(given_up, lost)).await {

@@ -50,7 +50,7 @@ impl Catalog {
             if rt.now() >= deadline {
                 return Err(Unanswered { maybe_done });
             }
-            rt.sleep(RETRY).await;
+            rt.sleep(RETRY + self.peers.slack().min(deadline - rt.now())).await;
         }
     }
 

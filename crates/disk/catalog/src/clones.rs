@@ -61,7 +61,7 @@ impl Catalog {
                 }
             }
             if count < PARENTS_PER_ROUND {
-                self.peers.rt().sleep(ROUND_INTERVAL).await;
+                self.peers.rt().sleep(ROUND_INTERVAL + self.peers.timeout_slack()).await;
             }
             waiting.borrow_mut().retain(|(_, reply)| !reply.is_canceled());
         }

@@ -84,7 +84,12 @@ fn replay(log: LogId, Replay { state, records, .. }: Replay, rt: &Rt) -> Result<
 impl Catalog {
     pub(crate) async fn answer(self: Rc<Self>, _: NodeId, request: Request) -> Option<Answer> {
         let owned = self.own(request.shard, Claim::Takeover).await?;
-        self.peers.rt().timeout(CONFIRM_TIMEOUT, owned.writer.confirm()).await.ok()?.ok()?;
+        self.peers
+            .rt()
+            .timeout(CONFIRM_TIMEOUT + self.peers.timeout_slack(), owned.writer.confirm())
+            .await
+            .ok()?
+            .ok()?;
         self.peers.rt().timeout(PATIENCE, owned.answer(self.peers.rt(), &request.query)).await.ok()?.ok()
     }
 

@@ -57,7 +57,7 @@ impl Gateway {
     /// Any committed checkpoint will do, however old: what it doesn't name of the branches that it knows, no later
     /// one can.
     pub async fn judge(&self, disk: DiskId, objects: &[ObjectId]) -> Option<Judgement> {
-        let deadline = self.rt().now() + PATIENCE;
+        let deadline = self.rt().now() + PATIENCE + self.peers.timeout_slack();
         let by_checkpoint = async {
             let mark = self.logs.read_mark(disk.into()).await.ok()?;
             let mut meta = codec::decode::<Checkpoint>(&mark.state).ok()?.load(self).await.ok()?;
@@ -93,7 +93,7 @@ impl Gateway {
         if let Ok(Some(judged)) = self.rt().deadline(deadline, by_checkpoint).await {
             return Some(judged);
         }
-        let fate = self.catalog.fate(disk, self.rt().now() + PATIENCE).await;
+        let fate = self.catalog.fate(disk, self.rt().now() + PATIENCE + self.peers.timeout_slack()).await;
         (fate == Ok(Fate::Dead)).then(|| Judgement {
             garbage: vec![Garbage::Disk(disk)],
             left_behind: Vec::new(),

@@ -28,13 +28,15 @@ impl Gateway {
         let (request, rt) = (Request { disk, command }, self.rt());
         let mut maybe_done = false;
         while rt.now() < deadline {
-            match self.logs.call_owner(disk.into(), &request, deadline.min(rt.now() + SEARCH)).await {
+            let search_until = deadline.min(rt.now() + SEARCH + self.peers.timeout_slack());
+            match self.logs.call_owner(disk.into(), &request, search_until).await {
                 Ok(Reply::Refused(refusal)) => return Err(refusal.into()),
                 Ok(Reply::Forgotten) => return Err(Error::Unknown),
                 Ok(reply) => return Ok(reply),
                 Err(unanswered) => maybe_done |= unanswered.maybe_done && changes,
             }
-            match self.catalog.fate(disk, deadline.min(rt.now() + CATALOG_TIMEOUT)).await {
+            match self.catalog.fate(disk, deadline.min(rt.now() + CATALOG_TIMEOUT + self.peers.slack())).await
+            {
                 // Its log is gone, so only the catalog can tell whether this very command deleted it.
                 Ok(Fate::Dead) if delete_ticket.is_some() && maybe_done => {
                     return match self.catalog.deleted_by(disk, deadline).await {
@@ -46,7 +48,7 @@ impl Gateway {
                 Ok(Fate::Dead) => return Err(Refusal::NoSuchDisk.into()),
                 // Anybody can ask about such an id, by making up an export's name.
                 Ok(Fate::Unissued) if !changes => return Err(Refusal::NoSuchDisk.into()),
-                _ => rt.sleep(RETRY).await,
+                _ => rt.sleep(RETRY + self.peers.slack().min(deadline - rt.now())).await,
             }
         }
         Err(if maybe_done { Error::Unknown } else { Error::Unavailable })

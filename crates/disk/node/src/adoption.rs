@@ -16,6 +16,8 @@ const TICK: Duration = Duration::from_millis(250);
 const IDLE_TICKS: u32 = 8;
 const IDLE_TICK: Duration = Duration::from_secs(1);
 const ADOPTIONS_AT_ONCE: usize = 32;
+/// No guest waits for an adoption, so it leaves the CPU to the takeovers that guests do wait for.
+const ADOPTIONS_WHEN_CONGESTED: usize = 1;
 const ADOPTION_PAUSE: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(3);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
@@ -35,6 +37,9 @@ impl Node {
         let mut idle = 0;
         while !self.stopping.get() {
             self.rt().sleep(if idle < IDLE_TICKS { TICK } else { IDLE_TICK }).await;
+            if self.peers.is_congested() {
+                self.rt().sleep(self.peers.timeout_slack()).await;
+            }
             let mut orphans = self.keeper.orphans();
             idle = if orphans.is_empty() { (idle + 1).min(IDLE_TICKS) } else { 0 };
             let now = self.rt().now();
@@ -42,9 +47,7 @@ impl Node {
                 .borrow_mut()
                 .retain(|_, attempt| !matches!(*attempt, Attempt::PausedUntil(end) if end <= now));
             orphans.retain(|log| !attempts.borrow().contains_key(log));
-            let under_way =
-                attempts.borrow().values().filter(|&&attempt| attempt == Attempt::UnderWay).count();
-            let workers = ADOPTIONS_AT_ONCE.saturating_sub(under_way).min(orphans.len());
+            let workers = self.spare_adoptions(&attempts).min(orphans.len());
             let queue = Rc::new(RefCell::new(orphans));
             for _ in 0..workers {
                 self.rt().spawn(self.clone().adopt_from(queue.clone(), attempts.clone()));
@@ -52,15 +55,25 @@ impl Node {
         }
     }
 
+    fn spare_adoptions(&self, attempts: &Attempts) -> usize {
+        let under_way = attempts.borrow().values().filter(|&&attempt| attempt == Attempt::UnderWay).count();
+        let budget = if self.peers.is_congested() { ADOPTIONS_WHEN_CONGESTED } else { ADOPTIONS_AT_ONCE };
+        budget.saturating_sub(under_way)
+    }
+
     /// Goes on to further logs after its first, so that a tick doesn't limit how fast they go.
     async fn adopt_from(self: Rc<Self>, queue: Rc<RefCell<Vec<LogId>>>, attempts: Rc<Attempts>) {
-        let next = || queue.borrow_mut().pop().filter(|_| !self.stopping.get());
+        let may_go_on = || !self.stopping.get() && self.spare_adoptions(&attempts) > 0;
+        let next = || may_go_on().then(|| queue.borrow_mut().pop()).flatten();
         while let Some(log) = next() {
             if !attempts.borrow().contains_key(&log) && self.keeper.is_orphan(log) {
                 attempts.borrow_mut().insert(log, Attempt::UnderWay);
                 self.adopt(log).await;
-                let again = self.rt().now() + self.rt().jitter(ADOPTION_PAUSE);
+                let again = self.rt().now() + self.rt().jitter(ADOPTION_PAUSE + self.peers.slack());
                 attempts.borrow_mut().insert(log, Attempt::PausedUntil(again));
+                if self.peers.is_congested() {
+                    return;
+                }
             }
         }
     }
@@ -70,7 +83,7 @@ impl Node {
             return;
         }
         let Some(disk) = log.disk() else { return self.catalog.adopt(log).await };
-        match self.catalog.fate(disk, self.rt().now() + PATIENCE).await {
+        match self.catalog.fate(disk, self.rt().now() + PATIENCE + self.peers.timeout_slack()).await {
             Ok(Fate::Dead) => self.keeper.destroy(log),
             // Its maker is still seating it, or its reservation will be buried.
             Ok(Fate::Creating) => {}
@@ -92,13 +105,14 @@ impl Node {
     pub(crate) async fn review_logs(self: Rc<Self>) {
         let mut previous = LogId(0);
         loop {
-            self.rt().sleep(REVIEW_INTERVAL).await;
+            self.rt().sleep(REVIEW_INTERVAL + self.peers.timeout_slack()).await;
             // Only the living cost a wait, or dead logs could come faster than they go.
             while let Some(log) = self.keeper.disk_log_below(previous)
                 && let Some(disk) = log.disk()
             {
                 previous = log;
-                let fate = self.catalog.fate(disk, self.rt().now() + PATIENCE).await;
+                let fate =
+                    self.catalog.fate(disk, self.rt().now() + PATIENCE + self.peers.timeout_slack()).await;
                 if fate == Ok(Fate::Unissued) && self.keeper.has_seat_in(log) {
                     self.name_forgotten_disk(disk).await;
                 }

@@ -278,8 +278,10 @@ impl Node {
     }
 
     /// The nodes that a guest's next request may need. A disk has objects on all of them.
+    /// None while the cluster is congested, since connecting to them ahead of need can wait.
     pub fn peers_of_guests(&self) -> Vec<Address> {
-        let (view, has_guests) = (self.peers.view(), self.gateway.has_clients());
+        let (view, has_guests) =
+            (self.peers.view(), self.gateway.has_clients() && !self.peers.is_congested());
         let others = view.members.iter().filter(|member| has_guests && member.id != self.peers.me());
         others
             .filter(|member| member.state == kelpie_epoch::State::Up)
@@ -352,6 +354,10 @@ impl kelpie_peers::Membership for Members {
 
     fn disputes(&self, epoch: EpochId) -> bool {
         self.0.disputes(epoch)
+    }
+
+    fn congestion(&self) -> Rc<kelpie_env::Congestion<NodeId>> {
+        self.0.congestion()
     }
 
     fn moved_to(&self, node: NodeId) -> Option<Address> {

@@ -54,6 +54,9 @@ pub(crate) struct NodeReport {
     pub has_unreported_damage: bool,
     /// The nodes that it reaches only by way of a third.
     pub relayed: Vec<NodeId>,
+    /// The nodes whose heartbeats it hears, and the neighbours whose heartbeats it misses.
+    pub heard: Vec<NodeId>,
+    pub suspects: Vec<NodeId>,
     pub writes_lack_space: bool,
     /// Where its data is, and how long a small synced write takes there.
     pub drive: String,
@@ -112,6 +115,8 @@ impl Node {
             problems,
             warnings: self.host_warnings(),
             relayed,
+            heard: self.membership.heard(),
+            suspects: self.membership.suspects(),
             harmed_disks: self.harmed_disks.borrow().clone(),
             // A report that speaks for an earlier epoch mustn't pass with the others' from before they compared.
             has_unreported_damage: self.is_unreported(holder.ruined_copies)

@@ -173,7 +173,7 @@ impl Route {
         if broken(Rule::SharedHeartbeatPath) {
             return Some((0, Lane::Bulk));
         }
-        self.lane.filter(|&lane| lane != Lane::Control).map(|lane| (peer.id, lane))
+        self.lane.filter(|lane| !matches!(lane, Lane::Control | Lane::Synced)).map(|lane| (peer.id, lane))
     }
 
     /// Calls `arrive` for each copy of `message` that gets through.

@@ -29,6 +29,11 @@ const DOUBTS_PER_TURN: usize = 512;
 /// Fetches that this node has asked for and that haven't ended, in all and of any one node.
 const FETCHES_AT_ONCE: usize = 24;
 pub(super) const FETCHES_PER_NODE: usize = 8;
+/// After a start there is a comparison with nearly every node, and each needs a new connection. All at once, they would
+/// hold up the takeovers.
+const COMPARISONS_AT_ONCE: usize = 8;
+/// One that takes longer, beyond the slack, no longer keeps others from beginning.
+const COMPARISON_OVERDUE: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(60);
 const SILENCE: Duration = Duration::from_secs(2);
 /// Lets doubts that are raised together be seen to together, and write-back under way finish.
@@ -60,6 +65,7 @@ pub(super) struct Batch<'a> {
     pub view: &'a View,
     pub auditor: &'a dyn Auditor,
     fetches: Semaphore,
+    comparisons: Semaphore,
     /// The partitions in which some target isn't known to have all that this node has.
     unconfirmed: RefCell<Set<Partition>>,
     /// The nodes that have said, in the batch's epoch, that they have all of a surplus copy undamaged.
@@ -112,6 +118,10 @@ impl Holder {
                 Pass::Fill => rt.sleep(GATHER / 4).await,
                 Pass::StandIn => rt.sleep(STAND_IN_DELAY).await,
             }
+            // A pass calls every node that shares a partition, so with little CPU to spare, each should do more.
+            if self.peers.is_congested() {
+                rt.sleep(self.peers.timeout_slack()).await;
+            }
             let view = views.borrow_and_update().clone();
             // Fetches that are under way when the epoch changes run to their end on their own nodes.
             race(async { drop(views.changed().await) }, self.settle_all_due(pass, &view, &*auditor)).await;
@@ -141,8 +151,19 @@ impl Holder {
             }
             let (unconfirmed, confirmations, deferred, refused) = Default::default();
             let fetches = Semaphore::new(FETCHES_AT_ONCE);
-            let batch =
-                Batch { pass, doubts, view, auditor, fetches, unconfirmed, confirmations, deferred, refused };
+            let comparisons = Semaphore::new(COMPARISONS_AT_ONCE);
+            let batch = Batch {
+                pass,
+                doubts,
+                view,
+                auditor,
+                fetches,
+                comparisons,
+                unconfirmed,
+                confirmations,
+                deferred,
+                refused,
+            };
             match pass {
                 Pass::Repair | Pass::Fill => self.supply_targets(&batch, &jobs).await,
                 Pass::StandIn => self.supply_stand_ins(&batch, &jobs).await,
@@ -259,9 +280,14 @@ impl Holder {
         jobs: &[&'a Job],
     ) -> Option<(Condition, Vec<&'a Job>)> {
         let digests = jobs.iter().map(|job| (job.claim.partition, job.digest)).collect();
-        let Some(reply) =
-            self.ask(target, Compare(digests)).await.filter(|it| it.are_same.len() == jobs.len())
-        else {
+        let permit = batch.comparisons.acquire().await;
+        let overdue = async {
+            self.peers.outwait(target, COMPARISON_OVERDUE).await;
+            drop(permit);
+            std::future::pending().await
+        };
+        let reply = race(self.ask(target, Compare(digests)), overdue).await;
+        let Some(reply) = reply.filter(|it| it.are_same.len() == jobs.len()) else {
             jobs.iter().for_each(|job| batch.fail(job));
             return None;
         };

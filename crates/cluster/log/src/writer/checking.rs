@@ -80,7 +80,7 @@ impl Shared {
                     }
                 });
             }
-            let deadline = self.rt().now() + RETRY;
+            let deadline = self.rt().now() + RETRY + self.logs.peers().timeout_slack() / tries;
             while let Ok(Some(seat)) = self.rt().deadline(deadline, answers.next()).await {
                 answered.push(seat);
                 let state = self.state.borrow();
@@ -106,7 +106,7 @@ impl Shared {
             let replies = join_all(seats.iter().map(|&seat| self.check(seat, false))).await;
             answered.extend(seats.iter().zip(&replies).filter(|&(_, &did)| did).map(|(&seat, _)| seat));
             let news = match replies.contains(&false) {
-                true => self.rt().timeout(RESTART_RETRY, views.changed()).await,
+                true => self.rt().timeout(RESTART_RETRY + self.logs.peers().slack(), views.changed()).await,
                 false => Ok(views.changed().await),
             };
             match news {

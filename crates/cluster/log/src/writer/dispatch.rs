@@ -180,6 +180,7 @@ impl Shared {
                     entry.sent_at,
                     self.ranking(state).hedge_delay()
                         + allowance
+                        + self.logs.peers().slack() / 4
                         + BACKLOG_FACTOR * self.backlog(state, entry.sent),
                 ))
             };

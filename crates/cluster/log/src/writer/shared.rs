@@ -122,7 +122,8 @@ impl Shared {
             }
             // A newcomer is waited for before any roster names it.
             let (seated, invited) = (self.state.borrow().roster.nodes(), self.state.borrow().invited.clone());
-            let allowance = CALLS_PER_STEP * self.logs.allowance(&seated).max(self.logs.allowance(&invited));
+            let for_drives = self.logs.allowance(&seated).max(self.logs.allowance(&invited));
+            let allowance = CALLS_PER_STEP * (for_drives + self.logs.peers().timeout_slack());
             wait = (limit + allowance).saturating_sub(self.rt().now() - began).min(PATIENCE);
         }
         None

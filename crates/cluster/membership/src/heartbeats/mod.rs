@@ -33,6 +33,8 @@ const HINTS_QUEUED: usize = 4;
 pub struct Findings {
     pub epoch: u64,
     pub suspects: Vec<NodeId>,
+    /// The nodes that any datagram has lately come from. A replay could add one, so no verdict goes by this.
+    pub running: Vec<NodeId>,
     /// At least half of the neighbours answer, so this node would not be marked down.
     pub well_heard: bool,
     /// Nobody answers.

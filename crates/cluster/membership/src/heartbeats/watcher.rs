@@ -60,6 +60,8 @@ pub(super) struct Watcher {
     /// For how many beats in a row nobody has answered.
     beats_deaf: u64,
     watches: BTreeMap<NodeId, Watch>,
+    /// The beat in which each recent sender was last heard.
+    senders: BTreeMap<NodeId, u64>,
     rival: Option<Stamp>,
 }
 
@@ -73,6 +75,7 @@ impl Watcher {
             beats_ignored: 0,
             beats_deaf: 0,
             watches: BTreeMap::new(),
+            senders: BTreeMap::new(),
             rival: None,
         };
         watcher.follow(plan);
@@ -103,6 +106,9 @@ impl Watcher {
         if lineage != Lineage::Ancestor {
             // If the queue is full, a fetch is on its way already.
             let _ = self.link.hints.try_send(Hint { epoch, from: address.clone() });
+        }
+        if lineage.is_same_history() {
+            self.senders.insert(from, self.beat);
         }
         match body {
             Body::Ping(challenge) if self.beats_ignored < BEATS_STUCK => {
@@ -135,7 +141,9 @@ impl Watcher {
             // The fault is probably here. When it ends, the others need time to be heard again.
             self.watches.values_mut().for_each(|watch| watch.excused = self.beat);
         }
+        self.senders.retain(|_, beat| self.beat - *beat < MISSES_HEARD);
         let findings = Findings {
+            running: self.senders.keys().copied().collect(),
             epoch: self.plan.stamp.number,
             suspects: if hears_nobody { Vec::new() } else { self.suspects() },
             well_heard: 2 * heard >= neighbours.len(),

@@ -111,7 +111,9 @@ impl Disk {
     /// Returns when the session has nobody to serve and nothing left to do.
     pub(super) async fn until_idle(&self, session: &Session) {
         let rt = self.gateway.rt();
-        let is_unused = || !self.has_client() && rt.now() - session.last_use.get() >= LINGER;
+        // A client that is on its way takes longer in congestion.
+        let linger = || LINGER + self.gateway.peers.timeout_slack();
+        let is_unused = || !self.has_client() && rt.now() - session.last_use.get() >= linger();
         loop {
             self.changed.until(|| (!self.has_client()).then_some(())).await;
             rt.sleep_until((session.last_use.get() + LINGER).max(rt.now() + POLL)).await;

@@ -63,7 +63,7 @@ impl Disk {
         pass: Option<Pass>,
         url: Option<&Url>,
     ) -> Result<Client, Error> {
-        let (rt, mut pause) = (self.gateway.rt(), RETRY / 4);
+        let mut pause = RETRY / 4;
         while !self.gateway.stopping.get() {
             let failure = match self.contend(None).await {
                 Ok(session) => match self.join(&session, name, pass, url).await {
@@ -78,7 +78,7 @@ impl Disk {
                 }
                 Setback::Deleted => return Err(Refusal::NoSuchDisk.into()),
                 Setback::Refused(refusal) => return Err(refusal.into()),
-                Setback::Delay | Setback::Superseded => rt.sleep(rt.jitter(pause)).await,
+                Setback::Delay | Setback::Superseded => self.gateway.peers.back_off(pause).await,
             }
             pause = (pause * 2).min(RETRY_MAX / 2);
         }

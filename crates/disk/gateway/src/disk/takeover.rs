@@ -168,7 +168,7 @@ impl Disk {
                 Err(Setback::Superseded | Setback::Deleted) if is_latest() => {
                     self.fence("the disk was attached elsewhere, detached or deleted")
                 }
-                Err(_) => self.gateway.rt().sleep(self.gateway.rt().jitter(pause)).await,
+                Err(_) => self.gateway.peers.back_off(pause).await,
             }
             pause = (pause * 2).min(RETRY_MAX);
         }
@@ -184,7 +184,8 @@ impl Disk {
                 return Err(self.stopped().map_or(Setback::Delay, |it| Setback::Refused(refusal(&it))));
             }
             Err(TakeoverError::Unavailable) => {
-                let fate = gateway.catalog.fate(self.id, gateway.rt().now() + RETRY_MAX).await;
+                let fate =
+                    gateway.catalog.fate(self.id, gateway.rt().now() + RETRY_MAX + peers.slack()).await;
                 return Err(if fate == Ok(Fate::Dead) { Setback::Deleted } else { Setback::Delay });
             }
         };

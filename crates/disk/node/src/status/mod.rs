@@ -62,6 +62,10 @@ struct RollCall<'a> {
     suspects: Vec<NodeId>,
     /// The members that sent no report, and whose names new folders answer to.
     emptied: Vec<NodeId>,
+    /// The members that sent no report, but are running or may well be. No advice gives those up.
+    running: BTreeSet<NodeId>,
+    /// Most nodes are slow to answer this one, so a missing report says little.
+    is_congested: bool,
 }
 
 impl RollCall<'_> {
@@ -103,6 +107,18 @@ impl RollCall<'_> {
         if is_missing { State::Down } else { member.state }
     }
 
+    /// Goes by everybody's heartbeats, this node's being those that it has `heard`.
+    fn running_unheard(&self, heard: &[NodeId]) -> BTreeSet<NodeId> {
+        let heard: BTreeSet<_> = self.answers().flat_map(|report| &report.heard).chain(heard).collect();
+        let missed: BTreeSet<_> = self.answers().flat_map(|it| &it.suspects).chain(&self.suspects).collect();
+        // Its neighbours' reports may be missing too.
+        let may_be_late = |member: &Member| {
+            let fell_silent = member.state != State::Up && member.sickness.is_none();
+            self.is_congested && !fell_silent && !missed.contains(&member.id)
+        };
+        self.unheard().filter(|it| heard.contains(&it.id) || may_be_late(it)).map(|it| it.id).collect()
+    }
+
     fn sum(&self, figure: impl Fn(&NodeReport) -> u64) -> u64 {
         self.answers().map(figure).fold(0, u64::saturating_add)
     }
@@ -114,11 +130,15 @@ impl Node {
         let reports = self.current_reports(view);
         let ((reports, are_outdated), awaited) = futures::join!(reports, self.membership.awaited_voters());
         let suspects = self.membership.suspects();
-        let mut roll = RollCall { view, reports, awaited, suspects, emptied: Vec::new() };
+        let ((emptied, running), is_congested) = (Default::default(), self.peers.is_congested());
+        let mut roll = RollCall { view, reports, awaited, suspects, emptied, running, is_congested };
+        roll.running = roll.running_unheard(&self.membership.heard());
         let of_those_out =
             self.reports(view, |member| view.losses.accepted && member.state == State::Out, &[]);
         let (stranded, (running, emptied), of_those_out) =
             futures::join!(self.stranded_logs(&roll), self.running_after_all(&roll), of_those_out);
+        roll.running.retain(|node| !emptied.contains(node));
+        roll.running.extend(running);
         roll.emptied = emptied;
         if scope == Scope::WithoutLosses {
             // One that is out has no copies that count, and may be waiting for the losses to be cleared.
@@ -132,8 +152,8 @@ impl Node {
             problems.push(roll.loss());
             problems.extend(roll.drives_that_may_have_lost_data(&of_those_out));
         }
-        problems.extend(roll.advice_to_resume(&stranded, &running));
-        problems.extend(roll.waits(&stranded, &running));
+        problems.extend(roll.advice_to_resume(&stranded));
+        problems.extend(roll.waits(&stranded));
         problems.extend(roll.absences());
         problems.extend(roll.awaited_drives());
         problems.extend(roll.shortcomings());
@@ -201,7 +221,9 @@ impl Node {
     async fn stranded_logs(&self, roll: &RollCall<'_>) -> Stranded {
         let mut stranded = Stranded::default();
         roll.answers().for_each(|report| stranded.add(&report.keeper));
-        let silent: Vec<NodeId> = roll.silent().map(|member| member.id).collect();
+        let is_only_late = |node: &NodeId| roll.is_congested && roll.running.contains(node);
+        let silent: Vec<NodeId> =
+            roll.silent().map(|member| member.id).filter(|it| !is_only_late(it)).collect();
         if !silent.is_empty() {
             let is_heard = |member: &Member| member.state == State::Up && !silent.contains(&member.id);
             let again = self.reports(roll.view, is_heard, &silent).await;

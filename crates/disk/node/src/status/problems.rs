@@ -83,11 +83,18 @@ impl RollCall<'_> {
                 names(&stranded.forks.ahead),
                 names(&stranded.forks.others)
             );
-        } else if stranded.has_lost_too_many {
+        } else if stranded.has_lost_too_many && !self.may_only_be_late(stranded) {
             problem += ". Three or more keepers of some are silent or lost, so giving those up can lose saved \
                         writes, and takes `kelpie cluster accept-loss`";
         }
         Some(problem)
+    }
+
+    /// Whether the logs seem to have lost too many keepers only because some that are running count as silent.
+    fn may_only_be_late(&self, stranded: &Stranded) -> bool {
+        let awaited = self.unheard().filter(|member| stranded.awaited.contains(&member.id));
+        let (running, gone): (Vec<&Member>, Vec<_>) = awaited.partition(|it| self.running.contains(&it.id));
+        (!stranded.awaited.is_empty() && gone.is_empty()) || running.iter().any(|it| it.state == State::Up)
     }
 
     pub fn loss(&self) -> String {
@@ -142,6 +149,9 @@ impl RollCall<'_> {
                      the node. If the old folder is gone for good, `kelpie member remove` lets the empty one join"
                 )
             }),
+            name_some(self.silent().filter(|member| self.is_congested && self.running.contains(&member.id))).map(|names| {
+                format!("most nodes are slow to answer, so these may only be busy: {names}; look at the hosts' CPU")
+            }),
             view.mass_failure.then(|| "so many nodes are down that their data is not being re-copied".into()),
         ];
         problems.into_iter().flatten().chain(self.sicknesses(State::Down, "down")).collect()
@@ -177,8 +187,8 @@ impl RollCall<'_> {
     }
 
     /// Whom agreement waits for, and the one command that would end its wait and the logs' too.
-    /// It names no node that is `running`, and an emptied one only if that can't be admitted otherwise.
-    pub fn waits(&self, stranded: &Stranded, running: &[NodeId]) -> Vec<String> {
+    /// It names no node that is running, and an emptied one only if that can't be admitted otherwise.
+    pub fn waits(&self, stranded: &Stranded) -> Vec<String> {
         if self.unconfirmed().is_some() {
             return Vec::new();
         }
@@ -197,7 +207,7 @@ impl RollCall<'_> {
             voters.is_some() && self.awaited.as_ref().is_some_and(|it| !it.can_be_removed);
         let missing = self.missing_voters().chain(self.missing_keepers(stranded));
         let missing = missing.chain(self.missing_with_sole_voter());
-        let missing = missing.filter(|member| !running.contains(&member.id));
+        let missing = missing.filter(|member| !self.running.contains(&member.id));
         let names = Vec::from_iter(missing.map(|member| member.name.as_str()).collect::<BTreeSet<_>>());
         let remedy = (!names.is_empty()).then(|| {
             let command = match is_beyond_removal {

@@ -1,6 +1,6 @@
 //! When a status advises `kelpie cluster resume`.
 
-use kelpie_types::{COPIES, NodeId};
+use kelpie_types::COPIES;
 
 use super::{RollCall, Stranded};
 
@@ -9,9 +9,9 @@ const NAMES_MAX: usize = 100;
 
 impl RollCall<'_> {
     /// The way on that removes nobody, if something waits for a missing host and the command would attest another.
-    /// The `running` nodes sent no report, but aren't missing.
-    pub fn advice_to_resume(&self, stranded: &Stranded, running: &[NodeId]) -> Option<String> {
-        let missing = self.unheard().filter(|it| !running.contains(&it.id) && !self.emptied.contains(&it.id));
+    pub fn advice_to_resume(&self, stranded: &Stranded) -> Option<String> {
+        let missing =
+            self.unheard().filter(|it| !self.running.contains(&it.id) && !self.emptied.contains(&it.id));
         let missing: Vec<_> = missing.collect();
         let eligible = || self.answered().filter(|(_, report)| report.may_be_attested);
         let voters = || eligible().filter(|(member, _)| self.view.voters.contains(&member.id));

@@ -22,6 +22,8 @@ use crate::workers::{Workers, thread_count};
 use crate::{BindError, Secret};
 
 const BACKLOG: i32 = 4096;
+/// A caller that says nothing has cost nothing yet, and is most likely no node.
+const FIRST_BYTE_TIME_MAX: Duration = Duration::from_secs(5);
 const ACCEPT_BACK_OFF: Duration = Duration::from_millis(20);
 
 pub struct PeerListener {
@@ -151,6 +153,7 @@ impl Acceptor {
 
     async fn handshake(&self, socket: TcpStream) -> io::Result<Accepted> {
         tcp::prepare_for_handshake(&socket)?;
+        timeout(FIRST_BYTE_TIME_MAX, socket.peek(&mut [0])).await??;
         let (socket, tls) = timeout(HANDSHAKE_TIME_MAX, self.tls.accept(socket)).await??.into_inner();
         let channel = Channel::all().find(|channel| tls.alpn_protocol() == Some(channel.protocol_name()));
         let channel = channel.ok_or_else(|| io::Error::other(rustls::Error::NoApplicationProtocol))?;

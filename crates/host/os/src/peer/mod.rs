@@ -32,9 +32,12 @@ pub use listener::{Destination, PeerListener};
 pub use network::PeerNetwork;
 
 const TLS_PURPOSE: &str = "peer";
-const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
-const LANES: [Lane; 8] = [
+/// After a power cut every node connects to every other. If hosts are short of CPU, a handshake that is given up has
+/// cost as much as one that ends, and is then begun again. So the kernel's word says whether a peer is still there.
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(60);
+const LANES: [Lane; 9] = [
     Lane::Control,
+    Lane::Synced,
     Lane::Guest,
     Lane::GuestBulk,
     Lane::Read,
@@ -66,6 +69,7 @@ impl Channel {
         match self {
             Self::Shared => b"kelpie/11/shared",
             Self::Dedicated(Lane::Control) => b"kelpie/11/control",
+            Self::Dedicated(Lane::Synced) => b"kelpie/11/synced",
             Self::Dedicated(Lane::Guest) => b"kelpie/11/guest",
             Self::Dedicated(Lane::GuestBulk) => b"kelpie/11/guest-bulk",
             Self::Dedicated(Lane::Read) => b"kelpie/11/read",

@@ -14,6 +14,9 @@ use tokio::net::TcpStream;
 use super::Channel;
 
 const HANDSHAKE_SILENCE_MAX: Duration = Duration::from_secs(2);
+/// Finds a host that vanishes while its answer is awaited. That of a busy process answers these at once.
+const HANDSHAKE_KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(2)).with_interval(Duration::from_secs(1));
 /// Timeouts in a row that condemn a path. That is 1.4 s on a fast network; on a slow or crowded one
 /// the kernel's timeout grows with the round trip, and so does this.
 const LOSSES_MAX: u8 = 3;
@@ -28,6 +31,7 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 
 pub fn prepare_for_handshake(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    SockRef::from(socket).set_tcp_keepalive(&HANDSHAKE_KEEPALIVE)?;
     SockRef::from(socket).set_tcp_user_timeout(Some(HANDSHAKE_SILENCE_MAX))
 }
 

@@ -19,7 +19,8 @@ pub async fn until_resting(cluster: &Cluster) {
 }
 
 fn control_bytes(cluster: &Cluster, node: usize) -> u64 {
-    cluster.machine(node).sent().lane_bytes(Lane::Control)
+    let sent = cluster.machine(node).sent();
+    sent.lane_bytes(Lane::Control) + sent.lane_bytes(Lane::Synced)
 }
 
 #[test]

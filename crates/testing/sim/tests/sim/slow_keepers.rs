@@ -172,9 +172,7 @@ fn watch_takeovers_beside_a_slow_keeper(bounds: Bounds) {
     });
 }
 
-// Known issue: bug 186.
 #[test]
-#[should_panic(expected = "a slow node seems silent")]
 fn a_slow_keeper_still_reports_with_more_logs_than_its_lane_has_places() {
     watch_takeovers_beside_a_slow_keeper(Bounds { requests_per_peer: 8, long_calls: 1, ..Bounds::STANDARD });
 }

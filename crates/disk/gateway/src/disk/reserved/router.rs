@@ -268,7 +268,7 @@ impl Router {
                 Err(Error::Refused(Refusal::ExportEnded | Refusal::NoSuchDisk)) => {
                     self.end_because(IoError::Fenced, "its export has been ended at this node");
                 }
-                Err(_) => self.disk.gateway.rt().sleep(self.disk.gateway.rt().jitter(RETRY)).await,
+                Err(_) => self.disk.gateway.peers.back_off(RETRY).await,
             }
         }
     }

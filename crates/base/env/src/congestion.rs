@@ -1,0 +1,123 @@
+//! Telling a cluster that is slow from a node that has failed.
+//!
+//! Time limits are chosen for nodes that answer in a millisecond. When hosts are short of CPU all are late, and
+//! whatever is done about a late node (asking again, going round it, taking its logs) makes them later still.
+//! So a node watches how long its peers take over calls that need no work. While most are slow, it adds *slack* to
+//! its time limits and to its pauses between tries. Retries thus fall as queues grow.
+//!
+//! One node that is slow or dead doesn't move the median, and is given up as soon as ever.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Instant;
+
+/// The latest answers of so many peers are kept.
+const PEERS_MAX: usize = 31;
+const PEERS_MIN: usize = 2;
+/// Every time limit has room for round trips this long.
+const ROUND_TRIP_USUAL: Duration = Duration::from_millis(20);
+/// The slowest of a quorum takes several times as long as the median.
+const ROUND_TRIPS_ALLOWED: u32 = 8;
+/// A guest's request may have to outwait a few dead nodes in turn, within its 25 s.
+const SLACK_MAX: Duration = Duration::from_secs(5);
+/// Longer than a pause with all the slack, during which there may be no answer to go by.
+const MEMORY: Duration = SLACK_MAX.saturating_mul(2);
+
+/// Slack that so many peers have borne out fades slowly, or each lull that it brings would set off a new surge.
+/// Fewer may only show that this node was paused while they answered.
+const PEERS_TO_LAST: usize = 8;
+const FADES_IN: Duration = Duration::from_secs(8);
+const HOT_PEER_FACTOR: u32 = 4;
+
+pub struct Congestion<Peer> {
+    /// Oldest first.
+    answers: RefCell<VecDeque<Answer<Peer>>>,
+    /// The slack and when it lapses, unless there has been an answer since it was worked out.
+    known: Cell<Option<(Duration, Instant)>>,
+    /// The slack that is fading, and since when.
+    peak: Cell<(Duration, Instant)>,
+}
+
+struct Answer<Peer> {
+    from: Peer,
+    round_trip: Duration,
+    at: Instant,
+}
+
+impl<Peer> Default for Congestion<Peer> {
+    fn default() -> Self {
+        Self { answers: RefCell::default(), known: Cell::default(), peak: Cell::default() }
+    }
+}
+
+impl<Peer: PartialEq> Congestion<Peer> {
+    /// Only for calls that wait for no drive and no third node.
+    pub fn note_answer(&self, from: Peer, asked_at: Instant, now: Instant) {
+        let mut answers = self.answers.borrow_mut();
+        answers.retain(|answer| answer.from != from);
+        if answers.len() == PEERS_MAX {
+            answers.pop_front();
+        }
+        answers.push_back(Answer { from, round_trip: now - asked_at, at: now });
+        self.known.take();
+    }
+
+    /// How much longer than usual to wait for anything. Zero unless most peers are slow.
+    pub fn slack(&self, now: Instant) -> Duration {
+        self.present_slack(now).max(self.lasting_slack(now))
+    }
+
+    /// The same, before a peer is taken for silent or a call to it for lost. In a large cluster that peer may be one
+    /// that everybody calls, whose queue is many times the median's, and would grow if they all called again.
+    pub fn timeout_slack(&self, now: Instant) -> Duration {
+        self.present_slack(now).max(HOT_PEER_FACTOR * self.lasting_slack(now))
+    }
+
+    fn lasting_slack(&self, now: Instant) -> Duration {
+        let (present, (peak, since)) = (self.present_slack(now), self.peak.get());
+        let faded = peak.mul_f32(FADES_IN.saturating_sub(now - since).div_duration_f32(FADES_IN));
+        if present <= faded || self.answers.borrow().len() < PEERS_TO_LAST {
+            return faded;
+        }
+        self.peak.set((present, now));
+        present
+    }
+
+    fn present_slack(&self, now: Instant) -> Duration {
+        if let Some((slack, _)) = self.known.get().filter(|&(_, until)| now < until) {
+            return slack;
+        }
+        let mut answers = self.answers.borrow_mut();
+        answers.retain(|answer| now - answer.at < MEMORY);
+        let mut round_trips = [Duration::MAX; PEERS_MAX];
+        round_trips.iter_mut().zip(&*answers).for_each(|(place, answer)| *place = answer.round_trip);
+        let median = match answers.len() {
+            ..PEERS_MIN => Duration::ZERO,
+            count => *round_trips.select_nth_unstable((count - 1) / 2).1,
+        };
+        let slack = (median.saturating_sub(ROUND_TRIP_USUAL) * ROUND_TRIPS_ALLOWED).min(SLACK_MAX);
+        self.known.set(Some((slack, answers.front().map_or(now, |oldest| oldest.at) + MEMORY)));
+        slack
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn there_is_slack_only_while_most_peers_are_slow() {
+        let (congestion, start) = (Congestion::default(), Instant::default());
+        let now = start + Duration::from_millis(120);
+        congestion.note_answer(1, start, now);
+        congestion.note_answer(1, start, now);
+        assert_eq!(congestion.slack(now), Duration::ZERO);
+        congestion.note_answer(2, now, now);
+        assert_eq!(congestion.slack(now), Duration::ZERO);
+        congestion.note_answer(3, start, now);
+        assert_eq!(congestion.slack(now), Duration::from_millis(800));
+        assert_eq!(congestion.slack(now + MEMORY), Duration::ZERO);
+    }
+}

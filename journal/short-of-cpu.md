@@ -1,0 +1,46 @@
+# A cluster that is short of CPU
+
+## The problem
+
+With 150 to 180 nodes on 8 cores, fa0616ac had the failure that Kelpie was built to avoid. After a power cut from which every host returned, 2,997 of 3,000 disks were still stopped two minutes later.
+Adding 30 hosts got healthy nodes marked down over 50 times, each for "its drive has stalled" on a tmpfs, and `status` advised removing running hosts. The simulator saw none of it, since work took no time there.
+
+`scripts/starve` has those scenarios. A node there has a twentieth of a core, and a call costs about 250 µs at its two ends together. So a node can make about 150 calls a second, and one try for each of its 17 disks takes that many.
+
+## What was wrong, in the order found
+
+Each row is one run of the power cut, with 180 nodes and 3,000 disks. The machine was compiling for other work throughout, so the cores that the nodes really got are given. Rows can be compared only roughly.
+
+| Rules, each added to those above | Cores | Outcome |
+|---|--:|---|
+| none | 6.9 | none served after 59 s. One epoch, which 154 nodes refused since the voters didn't vouch for it in time |
+| slack of 8 median round trips; queues for takeovers and adoptions; shared inquiries; the synced lane | 4.3 | 3 served after 71 s, and 621 after 127 s |
+| slack that fades slowly; no wider searches or echoes in congestion; 60 s for a handshake | 7.4 | 1,217 served after 64 s |
+| four times the slack for time limits; adoptions pause; 8 comparisons at once | 7.4 | 2,753 after 45 s, and 2,985 after 76 s |
+| callers keep a busy owner; one search for clones for each node, and not each disk | 6.7 | half after 19 s, and all after **29 s**, for 195 CPU-s |
+
+1. **Lateness made work.** That much was known from the counts of calls, and I expected slack alone to end it. It cut a node's calls to a fifth or less, and served nobody.
+2. **Handshakes collapsed too,** below the layer that counts calls, and below what the simulator runs. In 52 s the nodes opened 96,611 connections, where a full mesh is 32,220. A handshake was given up after 5 s, mostly after the other end had paid for its signature.
+   The kernel can tell whether a host is there, so the handshake now has keepalives and a long limit.
+3. **The median says nothing of a hot node.** The scheduler gives each runnable thread an equal share, so a voter or a shard's owner gets no more CPU than any of its 180 callers. Its queue outgrew their limits while the median was under a second, and they all called again.
+   No epoch was agreed for a minute. Hence the larger slack for limits than for pauses.
+4. **Keepers raced the guests.** They adopted 485 logs whose gateways were merely queueing, and 726 logs moved home, and 594 back again.
+5. **The last disks waited for the catalog,** whose owners were flooded by callers with deadlines of 3 s. Each that ran out forgot the owner, polled the keepers, and looked for a detour.
+
+## Options
+
+| For | Option | |
+|---|---|---|
+| knowing of congestion | the median round trip of calls that need no work | **chosen**. It sees every thread and queue on the way, and one bad node can't move it |
+| | the lateness of the node's own event loop, as in Lifeguard | not tried. It misses the holder's thread and the socket workers, through which a call passes too |
+| | a limit for each peer from its last round trip | tried for the voters, in the second and third rows. A peer whose calls all time out gives no sample, and agreement still stopped. Removed |
+| limiting takeovers | 4 at once, always | not tried. Four logs that wait for a dead keeper would hold up all others, on an idle cluster |
+| | 4 in congestion, and otherwise 256 | **chosen** |
+| stalled drives | leave out looks that come late | not tried. A starved node would never notice a real stall |
+| | an operation that the kernel holds across eight turns of both threads | **chosen** ([bug 781](bugs/781-paused-node-blamed-for-its-drive.md)) |
+
+## In the simulator
+
+`Machine::set_cpu_costs` gives a process one core, for which its tasks queue, and charges for each poll and each message sent. Heartbeats are exempt, as they have a thread. It is off by default, so that no other test's timing depends on it.
+With 12 nodes that each have a thirtieth of a core, and 240 disks, the old rules failed a guest's read after the power cut. The new ones serve every disk (`short_of_cpu::`).
+It models no handshakes, so it can't show the second fault.
