@@ -41,6 +41,8 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [silent-keepers](silent-keepers.md) | no timer stands in for a keeper's answer |
 | [where-logs-live](where-logs-live.md) | following the gateway against hashing; shared appends; 67 takeovers at once |
 | [write-back-by-host](write-back-by-host.md) | lightly used disks checkpoint once a minute, together; why there are no cells |
+| [backups](backups.md) | chains of increments, resuming, and pruning without a lock |
+| [mirrors](mirrors.md) | a copy at a second site that is always whole |
 | [snapshot-diff](snapshot-diff.md) | changed ranges from the inodes and the holders' block maps |
 | [snapshots](snapshots.md) | versions of blocks and layers of objects, with no copying |
 | [deleting-snapshots](deleting-snapshots.md) | proofs for a range of the log, and the tree of snapshots |

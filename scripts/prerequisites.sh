@@ -93,6 +93,14 @@ unpack_promtool() {
     (cd "$tools" && apt-get download -qq prometheus && dpkg-deb --extract prometheus_*.deb . && rm prometheus_*.deb)
 }
 
+# The S3 server that backups are tested against. As a dev-dependency it would change the features of tokio and
+# others, so that the tests ran on other builds of them than ship.
+install_s3_server() {
+    local tools=${CARGO_TARGET_DIR:-$PWD/target}/tools
+    [ -x "$tools/bin/s3s-fs" ] ||
+        CARGO_PROFILE_DEV_DEBUG=false cargo install --quiet --locked --debug --features binary --root "$tools" s3s-fs@0.14.1
+}
+
 install_linters() {
     if ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
         rustup component add rustfmt clippy
@@ -123,5 +131,6 @@ prepare_to_test() {
     install_packages "${TEST_PACKAGES[@]}"
     fetch_package_lists
     unpack_promtool
+    install_s3_server
     install_linters
 }

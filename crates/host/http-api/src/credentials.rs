@@ -53,6 +53,11 @@ pub struct Credential {
 pub struct MalformedToken;
 
 impl Credential {
+    /// The same for all the tokens of one cluster, and its secret. It gives no access.
+    pub fn cluster(&self) -> String {
+        hex::encode(self.authority)
+    }
+
     pub fn is_token(text: &str) -> bool {
         text.trim().starts_with(TOKEN_PREFIX)
     }

@@ -16,4 +16,4 @@ pub use client::{Client, ClientError, Session};
 pub use credentials::{Credential, Key, MalformedToken};
 pub use fault::Fault;
 pub use server::{Calls, Certificate, CertificateError, Server, openapi};
-pub use transfer::{CHUNK_SIZE, Reply, Request, Run};
+pub use transfer::{CHUNK_SIZE, Reply, Request, Run, nonzero_ranges};

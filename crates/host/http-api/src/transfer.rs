@@ -6,7 +6,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use kelpie_types::codec;
+use kelpie_types::{BLOCK_SIZE, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
@@ -24,6 +24,19 @@ const FRAME_SIZE_MAX: usize = CHUNK_SIZE + (64 << 10);
 pub struct Run {
     pub offset: u64,
     pub data: Bytes,
+}
+
+/// The longest stretches of blocks that aren't all zeros.
+pub fn nonzero_ranges(bytes: &[u8]) -> Vec<Range<usize>> {
+    let mut ranges: Vec<Range<usize>> = Vec::new();
+    for (start, block) in (0..).step_by(BLOCK_SIZE).zip(bytes.chunks(BLOCK_SIZE)) {
+        match ranges.last_mut() {
+            _ if *block == [0; BLOCK_SIZE][..block.len()] => {}
+            Some(last) if last.end == start => last.end += block.len(),
+            _ => ranges.push(start..start + block.len()),
+        }
+    }
+    ranges
 }
 
 /// Several requests run at once, so one that depends on another must wait for its reply.

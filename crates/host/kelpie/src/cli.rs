@@ -46,6 +46,9 @@ pub enum Command {
     /// Reserve domains' disks for libvirt; the package's hook runs these
     #[command(subcommand)]
     Libvirt(libvirt::Command),
+    /// Back disks up to a directory or S3, and restore them
+    #[command(subcommand)]
+    Backup(manage::backup::Command),
     /// Load NBD disks, on Kelpie or anything else, and report the waits. Overwrites them
     Bench(Box<bench::Bench>),
     /// Print completions for a shell

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
+use kelpie_backup::S3Access;
 use kelpie_env::Bounds;
 use kelpie_event_loop::Polling;
 use kelpie_os::Engine;
@@ -37,6 +38,17 @@ pub fn token() -> Result<Option<String>> {
 pub fn state_dir() -> Option<PathBuf> {
     let state = value("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
     Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("kelpie"))
+}
+
+/// The variables that Amazon's own tools read. Credentials come from nowhere else.
+pub fn s3_access() -> Result<S3Access> {
+    Ok(S3Access {
+        key_id: parsed("AWS_ACCESS_KEY_ID")?,
+        secret_key: parsed("AWS_SECRET_ACCESS_KEY")?,
+        session_token: parsed("AWS_SESSION_TOKEN")?,
+        region: parsed("AWS_REGION")?.or(parsed("AWS_DEFAULT_REGION")?),
+        endpoint: parsed("AWS_ENDPOINT_URL_S3")?.or(parsed("AWS_ENDPOINT_URL")?).or(parsed("AWS_ENDPOINT")?),
+    })
 }
 
 pub fn log_filter() -> Result<Targets> {

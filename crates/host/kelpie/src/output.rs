@@ -1,14 +1,16 @@
 //! Results go to stdout, for people or as JSON. Notes and progress go to stderr.
 
+use std::cell::Cell;
 use std::fmt::Display;
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 use crate::error::{Context, Result};
+use crate::units::Size;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Output {
@@ -63,6 +65,29 @@ pub fn headed<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = 
 
 pub fn bytes_bar(label: &str, total: u64) -> ProgressBar {
     bar(label, total, "{prefix} {wide_bar:.cyan/blue} {bytes}/{total_bytes}, {eta} left")
+}
+
+/// A bar on a terminal. Elsewhere, as in a nightly job's log, it is a line now and then.
+pub struct Progress {
+    bar: ProgressBar,
+    last_line: Cell<Option<Instant>>,
+}
+
+impl Progress {
+    const LINE_INTERVAL: Duration = Duration::from_secs(10);
+
+    pub fn new(label: &str) -> Self {
+        Self { bar: bytes_bar(label, 0), last_line: Cell::new(None) }
+    }
+
+    pub fn report(&self, done: u64, total: u64) {
+        self.bar.set_length(total);
+        self.bar.set_position(done);
+        if self.bar.is_hidden() && self.last_line.get().is_none_or(|it| it.elapsed() >= Self::LINE_INTERVAL) {
+            self.last_line.set(Some(Instant::now()));
+            note(format_args!("{}: {} of {}", self.bar.prefix(), Size(done), Size(total)));
+        }
+    }
 }
 
 pub fn count_bar(label: &str, total: u64) -> ProgressBar {

@@ -10,7 +10,7 @@ use kelpie_types::COPIES;
 use super::removed::Cache;
 use super::snapshot::SnapshotName;
 use super::transfer::{Reading, export, import};
-use super::{limit, reserve, tree};
+use super::{limit, mirror, reserve, tree};
 use crate::error::{Error, Result};
 use crate::output::{Output, bytes_bar, headed, table};
 use crate::units::{Size, date};
@@ -78,6 +78,10 @@ pub enum Command {
     },
     /// Give a clone its own copy of all that it shares
     Flatten { name: String },
+    /// Make a mirror an ordinary disk, as it was at its last whole transfer
+    Promote { name: String },
+    /// Make an unused disk a mirror, which another cluster's `kelpie mirror` may overwrite; a snapshot keeps its data
+    Demote { name: String },
     /// Show which disks were cloned from which snapshots
     Tree {
         /// Only this disk and its descendants
@@ -152,6 +156,8 @@ impl Command {
                 flatten(client, &name).await?;
                 output.done(format!("{name} shares nothing with a parent."))
             }
+            Self::Promote { name } => mirror::promote(client, &name, output).await,
+            Self::Demote { name } => mirror::demote(client, &name, output).await,
             Self::Tree { name } => tree::run(client, name, output).await,
             Self::Import { file, name, format, cache: _ } => {
                 import::run(client, &file, &name, format, output).await
@@ -231,7 +237,8 @@ fn show(disk: &DiskDetails) -> String {
         ("Snapshots", disk.snapshots.to_string()),
         ("Limits", limit::describe(&disk.limits)),
     ];
-    table(rows.into_iter().map(|(label, value)| [label.into(), value]))
+    let mirror = disk.mirror.as_ref().map(|it| ("Mirror", mirror::describe(it)));
+    table(rows.into_iter().chain(mirror).map(|(label, value)| [label.into(), value]))
 }
 
 fn parent(parent: &Option<Parent>) -> String {

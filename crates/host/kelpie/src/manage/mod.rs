@@ -1,12 +1,14 @@
 //! The commands that go through a node's API.
 
 mod background;
+pub mod backup;
 mod check;
 mod cluster;
 mod disk;
 mod drive;
 mod limit;
 mod member;
+mod mirror;
 mod removed;
 mod reserve;
 mod snapshot;
@@ -44,6 +46,10 @@ pub enum Command {
     /// Take, list, delete and roll back to snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    /// Copy a disk, in use or not, to another cluster; after the first time, only its changes are sent
+    ///
+    /// The copy has the same name, and is read-only until `kelpie disk promote` is run there.
+    Mirror(mirror::Mirror),
     /// List nodes, and take them out of service
     #[command(subcommand)]
     Member(member::Command),
@@ -72,6 +78,7 @@ impl Command {
             Self::Check { repair, quick } => check::run(client, repair, quick, output).await,
             Self::Disk(command) => command.run(client, output).await,
             Self::Snapshot(command) => command.run(client, output).await,
+            Self::Mirror(mirror) => Box::pin(mirror.run(client, output)).await,
             Self::Member(command) => command.run(client, output).await,
             Self::Drive(command) => command.run(client, output).await,
             Self::Recovery(command) => command.run(background::Work::Recovery, client, output).await,

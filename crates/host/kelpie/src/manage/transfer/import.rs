@@ -16,7 +16,7 @@ use super::wait_for_file;
 use crate::error::{Context, Error, Result};
 use crate::manage::disk::flatten;
 use crate::output::{Output, bytes_bar, note};
-use crate::signals::stop_request;
+use crate::signals::{stop_request, unless_stopped};
 use crate::units::Size;
 
 /// Leaves room in a name for the rest of a draft's.
@@ -26,7 +26,8 @@ const DRAFT_SNAPSHOT: &str = "image";
 
 pub async fn run(client: &Client, path: &Path, name: &str, reading: Reading, output: Output) -> Result {
     let ticket = client.ticket(name).await?;
-    discard_old_drafts(client, name).await;
+    let prefix = draft_prefix(name, "importing");
+    discard_old_drafts(client, &prefix, None).await;
     if ticket.disk.is_some() {
         return Err(Refusal::NameTaken.into());
     }
@@ -36,7 +37,7 @@ pub async fn run(client: &Client, path: &Path, name: &str, reading: Reading, out
     check_size(size).on("import", path)?;
 
     // Each attempt has a draft of its own, so that two can never write to the same one.
-    let draft = format!("{}{:0DRAFT_ID_DIGITS$x}", draft_prefix(name), ticket.id);
+    let draft = format!("{prefix}{:0DRAFT_ID_DIGITS$x}", ticket.id);
     let mut stop = pin!(stop_request()?);
     client.change(&draft, DiskCommand::Create { size }).await?;
     let published = async {
@@ -57,27 +58,27 @@ pub async fn run(client: &Client, path: &Path, name: &str, reading: Reading, out
         }
     };
 
-    let flattened = tokio::select! {
-        flattened = flatten(client, name) => flattened,
-        () = stop => Err(Error::failed("interrupted")),
-    };
-    if let Err(error) = flattened {
-        note(format_args!("{name} is whole, but `kelpie disk flatten {name}` is still to be done: {error}"));
-    }
+    flatten_or_advise(client, name, stop).await;
     output.done(format!("Imported {} as {name}, {}.", path.display(), Size(size)))
 }
 
-fn draft_prefix(name: &str) -> String {
-    format!("{name:.DRAFT_STEM_MAX$}.importing-")
+pub async fn flatten_or_advise(client: &Client, name: &str, stop: impl Future<Output = ()>) {
+    if let Err(error) = unless_stopped(stop, flatten(client, name)).await {
+        note(format_args!("{name} is whole, but `kelpie disk flatten {name}` is still to be done: {error}"));
+    }
+}
+
+pub fn draft_prefix(name: &str, purpose: &str) -> String {
+    format!("{name:.DRAFT_STEM_MAX$}.{purpose}-")
 }
 
 /// It only frees space, so a failure is left for the next attempt. A draft that is being filled has a
 /// client, and so is spared.
-async fn discard_old_drafts(client: &Client, name: &str) {
-    let prefix = draft_prefix(name);
+pub async fn discard_old_drafts(client: &Client, prefix: &str, spared: Option<&str>) {
     let is_id = |id: &str| id.len() == DRAFT_ID_DIGITS && id.bytes().all(|byte| byte.is_ascii_hexdigit());
     for disk in client.disks().await.unwrap_or_default() {
-        if disk.name.strip_prefix(&prefix).is_some_and(is_id)
+        if disk.name.strip_prefix(prefix).is_some_and(is_id)
+            && spared != Some(&disk.name)
             && let Err(error) = discard(client, &disk.name).await
         {
             note(format_args!(
@@ -88,7 +89,7 @@ async fn discard_old_drafts(client: &Client, name: &str) {
     }
 }
 
-async fn discard(client: &Client, draft: &str) -> Result {
+pub async fn discard(client: &Client, draft: &str) -> Result {
     match client.change(draft, DiskCommand::Delete { with_snapshots: true }).await {
         Err(error) if error.refusal() != Some(&Refusal::NoSuchDisk) => Err(error.into()),
         _ => Ok(()),

@@ -7,17 +7,15 @@ mod format;
 mod image;
 pub mod import;
 
-use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
 pub use image::Reading;
-use kelpie_http_api::{Request, Session};
+use kelpie_http_api::{Request, Session, nonzero_ranges};
 use tokio::task::JoinHandle;
 
 use crate::error::Result;
 
-const BLOCK_SIZE: usize = kelpie_node_api::BLOCK_SIZE as usize;
 /// Data passes between the file's thread and the node's connection in batches of about this much.
 const BATCH_SIZE: usize = 16 << 20;
 /// A node ends a transfer that has been idle for two minutes.
@@ -32,17 +30,4 @@ async fn wait_for_file<T>(session: &mut Session, work: JoinHandle<T>) -> Result<
             Err(_) => drop(session.call(Request::Size).await?),
         }
     }
-}
-
-/// The longest stretches of blocks that aren't all zeros.
-fn nonzero_ranges(bytes: &[u8]) -> Vec<Range<usize>> {
-    let mut ranges: Vec<Range<usize>> = Vec::new();
-    for (start, block) in (0..).step_by(BLOCK_SIZE).zip(bytes.chunks(BLOCK_SIZE)) {
-        match ranges.last_mut() {
-            _ if *block == [0; BLOCK_SIZE][..block.len()] => {}
-            Some(last) if last.end == start => last.end += block.len(),
-            _ => ranges.push(start..start + block.len()),
-        }
-    }
-    ranges
 }

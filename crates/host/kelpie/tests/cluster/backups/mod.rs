@@ -1,3 +1,69 @@
-//! `kelpie snapshot diff`.
+//! `kelpie snapshot diff`, `kelpie backup` and `kelpie mirror`.
 
+mod damage;
 mod diffs;
+mod histories;
+mod interruptions;
+mod mirrors;
+mod s3;
+
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+
+use crate::harness::*;
+
+/// The URL of the cluster's folder `backups`.
+fn repository(cluster: &Cluster) -> String {
+    format!("file://{}", cluster.path("backups").display())
+}
+
+/// In order of path.
+fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let mut files: Vec<_> =
+        entries.flat_map(|it| if it.is_dir() { files_under(&it) } else { vec![it] }).collect();
+    files.sort();
+    files
+}
+
+fn bytes_under(folder: &Path) -> usize {
+    files_under(folder).iter().map(|file| file.metadata().unwrap().len() as usize).sum()
+}
+
+/// A node takes a moment to see that a client has left.
+#[track_caller]
+fn run_when_unused(cluster: &Cluster, disk: &str, line: &str) {
+    until(
+        "the client to leave",
+        || cluster.run(&format!("disk show {disk}")),
+        |it| it["attached_to"].is_null(),
+    );
+    cluster.run(line);
+}
+
+/// Restores it as a disk of the same name.
+#[track_caller]
+fn assert_restores(cluster: &Cluster, url: &str, backup: &str, expected: &[u8]) {
+    cluster.run(&format!("backup restore {backup} {backup} --from {url}"));
+    cluster.assert_holds(0, backup, expected);
+}
+
+/// Never change these files: `tests/backups/README.md` says how they were made.
+#[test]
+fn backups_of_format_1_restore_for_ever() {
+    let (cluster, url) =
+        (Cluster::start(3), concat!("file://", env!("CARGO_MANIFEST_DIR"), "/tests/backups/format-1"));
+    assert_eq!(cluster.names(&format!("backup list --from {url}")), ["tuesday", "wednesday"]);
+    cluster.run(&format!("backup verify --from {url}"));
+    let mut image = vec![0; 16 * MIB];
+    image[..10 * MIB].fill(1);
+    image[MIB..7 * MIB].fill(2);
+    image[9 * MIB..9 * MIB + 2 * BLOCK].fill(0);
+    assert_restores(&cluster, url, "tuesday", &image);
+    image.resize(20 * MIB + SECTOR, 0);
+    image[20 * MIB - BLOCK..].fill(3);
+    assert_restores(&cluster, url, "wednesday", &image);
+    let disk = cluster.run("disk show wednesday");
+    assert_eq!((&disk["limits"]["iops"], &disk["outage"]), (&json!(50000), &json!("wait")));
+}

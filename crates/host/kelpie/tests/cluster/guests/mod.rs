@@ -5,6 +5,7 @@ mod migration;
 mod random_faults;
 mod relays;
 mod reserved;
+mod second_site;
 mod vm;
 mod waiting;
 

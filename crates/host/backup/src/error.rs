@@ -1,0 +1,50 @@
+//! The ways in which a backup or a restore fails.
+
+use kelpie_http_api::ClientError;
+use kelpie_node_api::Refusal;
+
+pub type Result<T = ()> = std::result::Result<T, Error>;
+
+/// A `file` is a whole URL.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{url:?} is no place for backups: {why}; use file:///DIR or s3://BUCKET/PREFIX")]
+    BadUrl { url: String, why: String },
+    #[error("{0} is not valid: {1}")]
+    BadVariable(&'static str, &'static str),
+    #[error("S3 needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")]
+    NoCredentials,
+    #[error("can't use the directory {path}: {source}")]
+    Directory { path: String, source: std::io::Error },
+    #[error("can't {action} {file}: {source}")]
+    Store { action: &'static str, file: String, source: Box<object_store::Error> },
+    #[error("there is no backup {0}; `kelpie backup list` shows them all")]
+    NoSuchBackup(String),
+    #[error("there is a backup {0} already; choose another name")]
+    NameTaken(String),
+    #[error("{file} is missing")]
+    Missing { file: String },
+    #[error("{file} is damaged: {why}")]
+    Damaged { file: String, why: String },
+    #[error("{file} has backup format {version}, which needs a later release of Kelpie")]
+    UnknownFormat { file: String, version: u8 },
+    #[error("a prune or another backup of this disk came in between")]
+    Superseded,
+    #[error("the node's reply does not fit the request; are both the same version?")]
+    UnexpectedReply,
+    #[error(transparent)]
+    Cluster(#[from] ClientError),
+}
+
+impl Error {
+    /// Whether stored files are at fault, so that trying again won't help.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Missing { .. } | Self::Damaged { .. } | Self::UnknownFormat { .. })
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        Self::Cluster(refusal.into())
+    }
+}

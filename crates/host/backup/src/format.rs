@@ -1,0 +1,335 @@
+//! Backup format 1. This is stored data: a change to any layout here needs a new version, and the old must still be read.
+//!
+//! So it stores no type of another crate, which could change unnoticed.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+use kelpie_node_api::{
+    ChangedRange, DISK_SIZE_MAX, DiskDetails, Limits, OutagePolicy, check_name, check_size,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const MAGIC: &[u8; 7] = b"KELPBAK";
+const VERSION: u8 = 1;
+const HEADER_SIZE: usize = MAGIC.len() + 1 + blake3::OUT_LEN;
+const COMPRESSION_LEVEL: i32 = 3;
+pub const BLOCK: u64 = 4096;
+pub const PACK_BLOCKS: u64 = 2048;
+
+/// Ranges of a disk's blocks, in order.
+pub type Runs = Vec<Range<u64>>;
+
+pub fn count_blocks(runs: &[Range<u64>]) -> u64 {
+    runs.iter().map(|run| run.end - run.start).sum()
+}
+
+/// An increment's id. It is random, since a cluster that has been restored repeats every counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Id(u64);
+
+impl Id {
+    pub fn random() -> Self {
+        let bytes = ring::rand::generate(&ring::rand::SystemRandom::new());
+        Self(u64::from_le_bytes(bytes.expect("the kernel has random numbers").expose()))
+    }
+
+    pub fn parse(text: &str) -> Option<Self> {
+        u64::from_str_radix(text, 16).ok().map(Self).filter(|id| id.to_string() == text)
+    }
+}
+
+impl fmt::Display for Id {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{:016x}", self.0)
+    }
+}
+
+impl From<Id> for String {
+    fn from(id: Id) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for Id {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        Self::parse(&text).ok_or("an id has 16 hex digits")
+    }
+}
+
+pub const MANIFESTS: &str = "backups";
+pub const INCREMENTS: &str = "increments";
+pub const DATA: &str = "data";
+pub const TOMBSTONES: &str = "pruned";
+
+/// Each file of a repository. It displays as its path.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum File {
+    Manifest(String),
+    Increment(Id),
+    Index(Id),
+    Pack(Id, usize),
+    /// Empty. The increment is kept only as far as others need it.
+    Tombstone(Id),
+}
+
+impl File {
+    /// `None` for somebody else's file.
+    pub fn parse(path: &str) -> Option<Self> {
+        let file = match Vec::from_iter(path.split('/'))[..] {
+            [MANIFESTS, name] if check_name(name).is_ok() => Self::Manifest(name.into()),
+            [INCREMENTS, id] => Self::Increment(Id::parse(id)?),
+            [DATA, id, "index"] => Self::Index(Id::parse(id)?),
+            [DATA, id, number] => Self::Pack(Id::parse(id)?, number.parse().ok()?),
+            [TOMBSTONES, id] => Self::Tombstone(Id::parse(id)?),
+            _ => return None,
+        };
+        (file.to_string() == path).then_some(file)
+    }
+
+    pub fn id(&self) -> Option<Id> {
+        match *self {
+            Self::Manifest(_) => None,
+            Self::Increment(id) | Self::Index(id) | Self::Pack(id, _) | Self::Tombstone(id) => Some(id),
+        }
+    }
+
+    pub fn seal(&self, contents: &impl Contents) -> Bytes {
+        let body = zstd::bulk::compress(&contents.encode(), COMPRESSION_LEVEL).expect("zstd takes any bytes");
+        [&MAGIC[..], &[VERSION], self.checksum(VERSION, &body).as_bytes(), &body].concat().into()
+    }
+
+    pub fn unseal<T: Contents>(&self, bytes: &[u8]) -> Result<T, Flaw> {
+        let damaged = |why: &str| Flaw::Damaged(why.into());
+        let (header, body) = bytes.split_at_checked(HEADER_SIZE).ok_or_else(|| damaged("it is too short"))?;
+        let Some((&version, checksum)) = header.strip_prefix(MAGIC).and_then(<[u8]>::split_first) else {
+            return Err(damaged("it does not begin as a backup's file does"));
+        };
+        if self.checksum(version, body) != *checksum {
+            return Err(damaged("its checksum is wrong"));
+        }
+        if version != VERSION {
+            return Err(Flaw::Version(version));
+        }
+        let plain = zstd::stream::decode_all(body).map_err(|error| Flaw::Damaged(error.to_string()))?;
+        T::decode(plain.into()).ok_or_else(|| damaged("its contents are impossible"))
+    }
+
+    /// It covers the path, so that no file can pass for another.
+    fn checksum(&self, version: u8, body: &[u8]) -> blake3::Hash {
+        blake3::Hasher::new()
+            .update(self.to_string().as_bytes())
+            .update(&[0, version])
+            .update(body)
+            .finalize()
+    }
+}
+
+impl fmt::Display for File {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Manifest(name) => write!(out, "{MANIFESTS}/{name}"),
+            Self::Increment(id) => write!(out, "{INCREMENTS}/{id}"),
+            Self::Index(id) => write!(out, "{DATA}/{id}/index"),
+            Self::Pack(id, number) => write!(out, "{DATA}/{id}/{number:08}"),
+            Self::Tombstone(id) => write!(out, "{TOMBSTONES}/{id}"),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub enum Flaw {
+    Damaged(String),
+    Version(u8),
+}
+
+/// What a file holds, before it is compressed.
+pub trait Contents: Sized + Send + 'static {
+    fn encode(&self) -> Vec<u8>;
+    fn decode(bytes: Bytes) -> Option<Self>;
+}
+
+/// A finished backup. It is written last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub name: String,
+    pub disk: String,
+    /// Seconds since 1970, at its snapshot.
+    pub created: u64,
+    /// Milliseconds since 1970, by the command's clock. It orders the backups of one second.
+    pub finished_ms: u64,
+    pub size: u64,
+    pub settings: Settings,
+    pub(crate) increment: Id,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    pub iops: Option<u64>,
+    pub bytes_per_second: Option<u64>,
+    pub burst_seconds: u32,
+    pub waits_in_outage: bool,
+}
+
+impl Settings {
+    pub(crate) fn of(disk: &DiskDetails) -> Self {
+        let Limits { iops, bytes_per_second, burst_seconds } = disk.limits;
+        Self { iops, bytes_per_second, burst_seconds, waits_in_outage: disk.outage == OutagePolicy::Wait }
+    }
+
+    pub(crate) fn limits(self) -> Limits {
+        Limits { iops: self.iops, bytes_per_second: self.bytes_per_second, burst_seconds: self.burst_seconds }
+    }
+}
+
+/// An increment's record. It is written first, which keeps a prune from freeing what the increment builds on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Increment {
+    pub parent: Option<Id>,
+    /// One more than its parent's, or one.
+    pub depth: u64,
+    pub size: u64,
+    /// The name that it was to be given.
+    pub backup: String,
+    /// The `content_id` of the snapshot that it is a copy of.
+    pub snapshot_id: String,
+}
+
+/// The blocks in which an increment differs from its parent.
+#[derive(Clone, Debug, Default)]
+pub struct Index {
+    pub written: Runs,
+    pub zeroed: Runs,
+}
+
+impl Index {
+    pub fn of(changes: &[ChangedRange]) -> Self {
+        let mut index = Self::default();
+        for range in changes {
+            let runs = if range.zero { &mut index.zeroed } else { &mut index.written };
+            runs.push(range.offset / BLOCK..range.end().div_ceil(BLOCK));
+        }
+        index
+    }
+
+    /// The blocks of each pack. They follow from the index alone, so whoever resumes an increment makes the same packs.
+    pub fn packs(&self) -> Vec<Runs> {
+        let (mut packs, mut pack, mut room) = (Vec::new(), Runs::new(), PACK_BLOCKS);
+        for mut run in self.written.iter().cloned() {
+            while !run.is_empty() {
+                let taken = room.min(run.end - run.start);
+                pack.push(run.start..run.start + taken);
+                run.start += taken;
+                room -= taken;
+                if room == 0 {
+                    packs.push(std::mem::take(&mut pack));
+                    room = PACK_BLOCKS;
+                }
+            }
+        }
+        packs.extend((!pack.is_empty()).then_some(pack));
+        packs
+    }
+}
+
+/// Some blocks and their bytes. It lists them itself, so that a prune can drop those that nothing needs.
+pub struct Pack {
+    pub runs: Runs,
+    pub data: Bytes,
+}
+
+impl Pack {
+    /// The bytes of each of `wanted`, unless it lacks some.
+    pub fn select(&self, wanted: &[Range<u64>]) -> Option<Vec<Bytes>> {
+        let (mut held, mut blocks_before) = (self.runs.iter().peekable(), 0);
+        let find = |run: &Range<u64>| {
+            while let Some(passed) = held.next_if(|it| it.end <= run.start) {
+                blocks_before += passed.end - passed.start;
+            }
+            let within = held.peek().filter(|it| it.start <= run.start && run.end <= it.end)?;
+            let place = |block: u64| ((blocks_before + block - within.start) * BLOCK) as usize;
+            Some(self.data.slice(place(run.start)..place(run.end)))
+        };
+        wanted.iter().map(find).collect()
+    }
+}
+
+impl Contents for Manifest {
+    fn encode(&self) -> Vec<u8> {
+        to_json(self)
+    }
+
+    fn decode(bytes: Bytes) -> Option<Self> {
+        from_json(&bytes).filter(|it: &Self| check_size(it.size).is_ok())
+    }
+}
+
+impl Contents for Increment {
+    fn encode(&self) -> Vec<u8> {
+        to_json(self)
+    }
+
+    fn decode(bytes: Bytes) -> Option<Self> {
+        from_json(&bytes).filter(|it: &Self| check_size(it.size).is_ok())
+    }
+}
+
+impl Contents for Index {
+    fn encode(&self) -> Vec<u8> {
+        [encode_runs(&self.written), encode_runs(&self.zeroed)].concat()
+    }
+
+    fn decode(mut bytes: Bytes) -> Option<Self> {
+        let index = Self { written: take_runs(&mut bytes)?, zeroed: take_runs(&mut bytes)? };
+        bytes.is_empty().then_some(index)
+    }
+}
+
+impl Contents for Pack {
+    fn encode(&self) -> Vec<u8> {
+        assert_eq!(
+            count_blocks(&self.runs) * BLOCK,
+            self.data.len() as u64,
+            "a pack has the blocks that it lists"
+        );
+        [&encode_runs(&self.runs)[..], &self.data].concat()
+    }
+
+    fn decode(mut data: Bytes) -> Option<Self> {
+        let runs = take_runs(&mut data)?;
+        (count_blocks(&runs) * BLOCK == data.len() as u64).then_some(Self { runs, data })
+    }
+}
+
+fn to_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("it has only string keys")
+}
+
+fn from_json<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    serde_json::from_slice(bytes).ok()
+}
+
+/// Their count, and then for each the gap before it and its length. All are LEB128.
+fn encode_runs(runs: &[Range<u64>]) -> Vec<u8> {
+    let mut end = 0;
+    let pairs =
+        runs.iter().map(|run| (run.start - std::mem::replace(&mut end, run.end), run.end - run.start));
+    postcard::to_stdvec(&Vec::from_iter(pairs)).expect("numbers can be encoded")
+}
+
+fn take_runs(bytes: &mut Bytes) -> Option<Runs> {
+    let (pairs, rest) = postcard::take_from_bytes::<Vec<(u64, u64)>>(bytes).ok()?;
+    *bytes = bytes.slice_ref(rest);
+    let mut end = 0u64;
+    let run = |(gap, length): (u64, u64)| {
+        let start = end.checked_add(gap)?;
+        end = start.checked_add(length)?;
+        (length > 0 && end <= DISK_SIZE_MAX / BLOCK).then_some(start..end)
+    };
+    pairs.into_iter().map(run).collect()
+}

@@ -1,0 +1,152 @@
+//! Writing a backup into a draft disk.
+//!
+//! Packs are written in a fixed order, and now and then a snapshot of the draft records how many are done. So an
+//! interrupted restore resumes from any host, and a loss in the cluster can't take the writes and leave the record.
+
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, stream};
+use kelpie_http_api::{Client, Session};
+use kelpie_node_api::{DiskCommand, Limits, OutagePolicy, Refusal, ReservationCommand, Ticket};
+use tokio::sync::mpsc;
+
+use crate::chain::Plan;
+use crate::disks::writes;
+use crate::error::Result;
+use crate::format::{BLOCK, Manifest, Runs, count_blocks};
+use crate::{PACKS_AT_ONCE, Progress, Repository};
+
+const PROGRESS_PREFIX: &str = "packs-";
+/// Progress is recorded after this many packs, or this much time.
+const PROGRESS_PACKS: usize = 16;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+const OWNER: &str = "kelpie backup restore";
+
+/// A backup whose chain has been read.
+pub struct Restoration<'a> {
+    repository: &'a Repository,
+    client: &'a Client,
+    pub manifest: Manifest,
+    plan: Plan,
+}
+
+/// A disk by its name and id. If the name has come to be another's, nothing is done to that.
+struct Draft<'a> {
+    client: &'a Client,
+    name: &'a str,
+    id: u64,
+}
+
+impl<'a> Restoration<'a> {
+    pub async fn plan(repository: &'a Repository, client: &'a Client, backup: &str) -> Result<Self> {
+        let manifest = repository.manifest(backup).await?;
+        Ok(Self { repository, client, plan: repository.plan(manifest.increment).await?, manifest })
+    }
+
+    /// Sixteen hex digits that no other backup has. A draft's name must have them, or it could be resumed with another.
+    pub fn id(&self) -> String {
+        self.manifest.increment.to_string()
+    }
+
+    /// Creates the draft, or carries on with it. It gives the draft's snapshot that has the whole backup.
+    pub async fn fill(&self, name: &str, progress: Progress<'_>) -> Result<String> {
+        let client = self.client;
+        match client.change(name, DiskCommand::Create { size: self.manifest.size }).await {
+            Err(error) if error.refusal() != Some(&Refusal::NameTaken) => return Err(error.into()),
+            _ => {}
+        }
+        let draft = Draft { client, name, id: client.disk(name).await?.id };
+        let recorded = client.snapshots(name).await?.into_iter();
+        let done = recorded.filter_map(|it| it.name.strip_prefix(PROGRESS_PREFIX)?.parse().ok()).max();
+        if done != Some(self.plan.len()) {
+            let mut session = client.open(name).await?;
+            let outcome = self.write_packs(&draft, &mut session, done, progress).await;
+            session.close().await;
+            outcome?;
+        }
+        Ok(progress_snapshot(self.plan.len()))
+    }
+
+    async fn write_packs(
+        &self,
+        draft: &Draft<'_>,
+        session: &mut Session,
+        mut recorded: Option<usize>,
+        progress: Progress<'_>,
+    ) -> Result {
+        draft.ticket().await?;
+        let weigh = |runs: &Runs| count_blocks(runs) * BLOCK;
+        let (first, total) = (recorded.unwrap_or(0), self.plan.values().map(weigh).sum());
+        let (fetched, mut to_write) = mpsc::channel(1);
+        // It runs beside the writing, since a stream that isn't polled fetches nothing.
+        let fetching = async move {
+            let fetch = async |(&pack, runs)| (runs, self.repository.read_blocks(pack, runs).await);
+            let mut packs = stream::iter(self.plan.iter().skip(first)).map(fetch).buffered(PACKS_AT_ONCE);
+            while let Some(pack) = packs.next().await
+                && fetched.send(pack).await.is_ok()
+            {}
+            Ok(())
+        };
+        let writing = async {
+            let mut bytes_done = self.plan.values().take(first).map(weigh).sum();
+            let (mut packs_done, mut recorded_at) = (first, Instant::now());
+            progress(bytes_done, total);
+            while let Some((runs, parts)) = to_write.recv().await {
+                let unrecorded = packs_done - recorded.unwrap_or(0);
+                let is_due = unrecorded >= PROGRESS_PACKS || recorded_at.elapsed() >= PROGRESS_INTERVAL;
+                if unrecorded > 0 && (is_due || parts.is_err()) {
+                    draft.record(packs_done, recorded.replace(packs_done)).await?;
+                    recorded_at = Instant::now();
+                }
+                let requests = writes(runs, parts?, self.manifest.size, true);
+                session.pipeline(requests.into_iter().map(Ok), |_| Result::Ok(())).await?;
+                packs_done += 1;
+                bytes_done += weigh(runs);
+                progress(bytes_done, total);
+            }
+            draft.record(packs_done, recorded).await
+        };
+        futures::try_join!(fetching, writing).map(drop)
+    }
+
+    pub async fn apply_settings(&self, disk: &str) -> Result {
+        let (client, settings) = (self.client, self.manifest.settings);
+        if settings.limits() != Limits::default() {
+            client.change(disk, DiskCommand::SetLimits { limits: settings.limits() }).await?;
+        }
+        // A disk has the policy of its last reservation, and there is no other way to set it.
+        if settings.waits_in_outage {
+            let node = client.about().await?.name;
+            let attach = ReservationCommand::Attach {
+                node: node.clone(),
+                owner: Some(OWNER.into()),
+                socket: None,
+                outage: Some(OutagePolicy::Wait),
+                force: false,
+            };
+            client.reserve(disk, attach).await?;
+            client.reserve(disk, ReservationCommand::Detach { node, force: false }).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Draft<'_> {
+    async fn ticket(&self) -> Result<Ticket> {
+        let ticket = self.client.ticket(self.name).await?;
+        if ticket.disk == Some(self.id) { Ok(ticket) } else { Err(Refusal::Superseded.into()) }
+    }
+
+    async fn record(&self, packs_done: usize, previous: Option<usize>) -> Result {
+        let create = DiskCommand::CreateSnapshot { snapshot: progress_snapshot(packs_done) };
+        let delete = previous.map(|it| DiskCommand::DeleteSnapshot { snapshot: progress_snapshot(it) });
+        for command in [create].into_iter().chain(delete) {
+            self.client.execute(self.name, command, self.ticket().await?).await?;
+        }
+        Ok(())
+    }
+}
+
+fn progress_snapshot(packs_done: usize) -> String {
+    format!("{PROGRESS_PREFIX}{packs_done}")
+}

@@ -1,0 +1,286 @@
+//! `kelpie backup`.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::pin::pin;
+use std::time::SystemTime;
+
+use kelpie_backup::{Created, Creation, Freed, Listing, Manifest, Repository, Restoration};
+use kelpie_http_api::Client;
+use kelpie_node_api::{DiskCommand, Refusal};
+use serde::Serialize;
+
+use super::transfer::import::{discard, discard_old_drafts, draft_prefix, flatten_or_advise};
+use crate::environment::s3_access;
+use crate::error::{Error, Result};
+use crate::output::{Output, Progress, headed, note};
+use crate::signals::{stop_request, unless_stopped};
+use crate::target::Target;
+use crate::units::{Size, date};
+
+/// Leaves room in a backup's name for the time.
+const NAME_STEM_MAX: usize = 100;
+
+#[derive(clap::Args)]
+pub struct Source {
+    /// Where the backups are: file:///DIR or s3://BUCKET/PREFIX
+    #[arg(long, value_name = "URL")]
+    from: String,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Back a disk up, in use or not; after the first time, only its changes are sent
+    ///
+    /// It leaves one snapshot, NAME@backup-..., for the next backup to compare with.
+    /// S3 takes AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and AWS_REGION or AWS_ENDPOINT_URL.
+    Create {
+        name: String,
+        /// Where to put it: file:///DIR or s3://BUCKET/PREFIX
+        #[arg(long, value_name = "URL")]
+        to: String,
+        /// The backup's name [default: the disk's, and the time]
+        #[arg(long = "as", value_name = "BACKUP")]
+        backup: Option<String>,
+        // Gains a backup that shares no file with earlier ones. Off because it costs a whole copy. Use it after
+        // `verify` has found damage, or to end a chain of thousands. See `journal/backups.md`.
+        /// Send everything, and depend on no earlier backup
+        #[arg(long)]
+        full: bool,
+    },
+    /// List backups, oldest first; it needs no cluster
+    #[command(visible_alias = "ls")]
+    List(Source),
+    /// Make a new disk from a backup, on any cluster
+    Restore {
+        backup: String,
+        new: String,
+        #[command(flatten)]
+        source: Source,
+    },
+    /// Read all that backups need, and name any file that is damaged or missing; it needs no cluster
+    Verify {
+        /// [default: all]
+        #[arg(value_name = "BACKUP")]
+        backups: Vec<String>,
+        #[command(flatten)]
+        source: Source,
+    },
+    /// Delete backups, and free the space that no other needs; it needs no cluster
+    Prune {
+        #[arg(value_name = "BACKUP")]
+        backups: Vec<String>,
+        #[command(flatten)]
+        source: Source,
+        /// Delete all but each disk's newest backups
+        #[arg(long, value_name = "COUNT", conflicts_with = "backups")]
+        keep: Option<NonZeroUsize>,
+        /// Also give up interrupted backups; any that are under way will fail
+        #[arg(long)]
+        unfinished: bool,
+    },
+}
+
+impl Source {
+    fn open(&self) -> Result<Repository> {
+        Ok(Repository::open(&self.from, s3_access()?)?)
+    }
+}
+
+impl From<kelpie_backup::Error> for Error {
+    fn from(error: kelpie_backup::Error) -> Self {
+        match error {
+            kelpie_backup::Error::Cluster(error) => error.into(),
+            kelpie_backup::Error::BadUrl { .. } | kelpie_backup::Error::BadVariable(..) => {
+                Self::Usage(error.to_string())
+            }
+            _ => Self::failed(error),
+        }
+    }
+}
+
+impl Command {
+    pub async fn run(self, target: &Target, output: Output) -> Result {
+        match self {
+            Self::Create { name, to, backup, full } => {
+                let backup = backup.unwrap_or_else(|| name_with_time(&name));
+                let created = create(&target.client().await?, &name, &to, &backup, full).await?;
+                created.notes.iter().for_each(note);
+                output.show_changed(&created, |it| {
+                    format!("Backed {name} up as {backup}; {} sent.", Size(it.bytes_sent))
+                })
+            }
+            Self::List(source) => {
+                let Listing { backups, damage } = source.open()?.backups().await?;
+                output.show(&backups, |all| list(all))?;
+                fail_for(damage.iter().map(ToString::to_string).collect())
+            }
+            Self::Restore { backup, new, source } => {
+                let size = restore(&source.open()?, &target.client().await?, &backup, &new).await?;
+                output.done(format!("Restored {backup} as {new}, {}.", Size(size)))
+            }
+            Self::Verify { backups, source } => verify(&source.open()?, &backups, output).await,
+            Self::Prune { backups, source, keep, unfinished } => output
+                .show_changed(&prune(&source.open()?, backups, keep, unfinished).await?, Pruned::describe),
+        }
+    }
+}
+
+pub fn name_with_time(stem: &str) -> String {
+    let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string().replace(['-', ':'], "");
+    format!("{stem:.NAME_STEM_MAX$}-{time}")
+}
+
+async fn create(client: &Client, disk: &str, url: &str, backup: &str, is_full: bool) -> Result<Created> {
+    let repository = Repository::open_or_create(url, s3_access()?)?;
+    let progress = Progress::new("Backing up");
+    let report = |done, total| progress.report(done, total);
+    let creation = Creation::new(&repository, client, disk, &report);
+    match unless_stopped(stop_request()?, creation.run(backup, is_full)).await {
+        Err(error) if creation.has_begun() => Err(Error::Unfinished(format!(
+            "{error}\nRepeat the command to resume, or add --full to start afresh."
+        ))),
+        outcome => outcome,
+    }
+}
+
+/// As in an import, the name never stands for part of a disk. Gives the disk's size.
+async fn restore(repository: &Repository, client: &Client, backup: &str, name: &str) -> Result<u64> {
+    let restoration = Restoration::plan(repository, client, backup).await?;
+    let prefix = draft_prefix(name, "restoring");
+    let draft = format!("{prefix}{}", restoration.id());
+    let is_taken = client.ticket(name).await?.disk.is_some();
+    discard_old_drafts(client, &prefix, (!is_taken).then_some(&draft)).await;
+    if is_taken {
+        return Err(Refusal::NameTaken.into());
+    }
+
+    let mut stop = pin!(stop_request()?);
+    let mut is_resumable = true;
+    let publish = async {
+        let progress = Progress::new("Restoring");
+        let filled = restoration.fill(&draft, &|done, total| progress.report(done, total)).await;
+        let snapshot = filled.inspect_err(|error| is_resumable = !error.is_damage())?;
+        Result::Ok(client.change(name, DiskCommand::Clone { parent: draft.clone(), snapshot }).await?)
+    };
+    if let Err(error) = unless_stopped(&mut stop, publish).await {
+        if !is_resumable && discard(client, &draft).await.is_ok() {
+            return Err(error);
+        }
+        let advice = format!("Repeat the command to resume, or delete the draft {draft}.");
+        return Err(Error::Unfinished(format!("{error}\n{advice}")));
+    }
+    restoration.apply_settings(name).await.map_err(|error| {
+        Error::Unfinished(format!(
+            "{error}\n{name} has all its data, but may lack its settings. Delete it, and repeat the command."
+        ))
+    })?;
+    if let Err(error) = discard(client, &draft).await {
+        note(format_args!("The draft {draft} is left, and can be deleted: {error}"));
+    }
+    flatten_or_advise(client, name, stop).await;
+    Ok(restoration.manifest.size)
+}
+
+async fn verify(repository: &Repository, names: &[String], output: Output) -> Result {
+    #[derive(Serialize)]
+    struct Verdict<'a> {
+        name: &'a str,
+        damage: Vec<String>,
+    }
+
+    let mut listing = if names.is_empty() { repository.backups().await? } else { Listing::default() };
+    for name in names {
+        listing.backups.push(repository.manifest(name).await?);
+    }
+    let mut problems: Vec<_> = listing.damage.iter().map(ToString::to_string).collect();
+    if listing.backups.is_empty() && problems.is_empty() {
+        return Err(Error::failed("there are no backups there"));
+    }
+    // Only one disk's backups share files, so only their plans need be in memory together.
+    listing.backups.sort_by(|one, other| one.disk.cmp(&other.disk));
+    let mut verdicts = Vec::new();
+    for backups in listing.backups.chunk_by(|one, next| one.disk == next.disk) {
+        let progress = Progress::new(&format!("Verifying {}", backups[0].disk));
+        let findings = repository.verify(backups, &|done, total| progress.report(done, total)).await?;
+        for (Manifest { name, .. }, damage) in backups.iter().zip(findings) {
+            problems.extend(damage.iter().map(|it| format!("{name} can't be restored: {it}")));
+            verdicts.push(Verdict { name, damage });
+        }
+    }
+    let row =
+        |it: &Verdict| [it.name, if it.damage.is_empty() { "whole" } else { "damaged" }].map(String::from);
+    output.show(&verdicts, |all| headed(["BACKUP", "STATE"], all.iter().map(row)))?;
+    fail_for(problems)
+}
+
+#[derive(Serialize)]
+struct Pruned {
+    deleted: Vec<String>,
+    #[serde(flatten)]
+    freed: Freed,
+}
+
+impl Pruned {
+    fn describe(&self) -> String {
+        let mut lines: Vec<_> = self.deleted.iter().map(|name| format!("Deleted {name}.")).collect();
+        lines.push(format!("Freed {}.", Size(self.freed.bytes_freed)));
+        if let count @ 1.. = self.freed.unfinished {
+            lines.push(format!(
+                "Backups that are under way or were interrupted: {count}. --unfinished gives them up."
+            ));
+        }
+        lines.join("\n")
+    }
+}
+
+async fn prune(
+    repository: &Repository,
+    mut names: Vec<String>,
+    keep: Option<NonZeroUsize>,
+    unfinished: bool,
+) -> Result<Pruned> {
+    names.sort();
+    names.dedup();
+    // A misspelt name must stop the command before it has deleted the others.
+    for name in &names {
+        match repository.manifest(name).await {
+            Ok(_) | Err(kelpie_backup::Error::Damaged { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    if let Some(keep) = keep {
+        let mut by_disk = BTreeMap::<String, Vec<String>>::new();
+        for backup in repository.backups().await?.backups {
+            by_disk.entry(backup.disk).or_default().push(backup.name);
+        }
+        names.extend(by_disk.into_values().flat_map(|all| all.into_iter().rev().skip(keep.get())));
+    }
+    let work = async {
+        for name in &names {
+            repository.remove(name).await?;
+        }
+        if unfinished {
+            repository.abandon_unfinished().await?;
+        }
+        repository.collect().await
+    };
+    match work.await {
+        Ok(freed) => Ok(Pruned { deleted: names, freed }),
+        Err(error) => Err(Error::Unfinished(format!(
+            "{error}\nNo other backup was harmed. Prune again to free the space, naming any that `kelpie backup verify` finds damaged."
+        ))),
+    }
+}
+
+fn fail_for(problems: Vec<String>) -> Result {
+    if problems.is_empty() { Ok(()) } else { Err(Error::failed(problems.join("\n"))) }
+}
+
+fn list(backups: &[Manifest]) -> String {
+    if backups.is_empty() {
+        return "No backups there yet. Make one with `kelpie backup create NAME --to URL`.".into();
+    }
+    let row = |it: &Manifest| [it.name.clone(), it.disk.clone(), Size(it.size).to_string(), date(it.created)];
+    headed(["BACKUP", "DISK", "SIZE", "CREATED"], backups.iter().map(row))
+}

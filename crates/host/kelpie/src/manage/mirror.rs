@@ -1,0 +1,150 @@
+//! `kelpie mirror`, `kelpie disk promote` and `kelpie disk demote`.
+
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+
+use kelpie_backup::{Mirrored, Mirroring, change_mirror};
+use kelpie_http_api::{Client, ClientError, Credential, Fault};
+use kelpie_node_api::{DiskCommand, MirrorCommand, MirrorInfo, Refusal};
+use tokio::time::{Instant, sleep};
+
+use super::backup::name_with_time;
+use crate::error::{Context, Error, Result};
+use crate::output::{Output, Progress, note};
+use crate::secret::{api_key, read_secret};
+use crate::signals::{stop_request, unless_stopped};
+use crate::units::{Size, Span, date};
+
+#[derive(clap::Args)]
+pub struct Mirror {
+    name: String,
+    /// The API of any node of the other cluster
+    #[arg(long, value_name = "HOST:PORT")]
+    to: String,
+    /// The file that holds a token of the other cluster that may manage disks, or its secret
+    #[arg(long, value_name = "FILE")]
+    to_token_file: PathBuf,
+    /// Carry on until stopped, with a transfer this often [default: once]
+    #[arg(long, value_name = "DURATION")]
+    every: Option<Span>,
+    /// Keep the copy's time in this file, for the textfile collector of Prometheus's node exporter
+    #[arg(long, value_name = "FILE")]
+    metrics_file: Option<PathBuf>,
+}
+
+impl Mirror {
+    pub async fn run(self, from: &Client, output: Output) -> Result {
+        let (to, destination) = self.other_cluster()?;
+        let (mut stop, mirroring) =
+            (pin!(stop_request()?), || Mirroring::new(from, &to, &destination, &self.name));
+        if let Err(ClientError::Fault(Fault::Unauthorized | Fault::Expired)) = to.about().await {
+            return Err(Error::failed(format!(
+                "{} did not accept the token; check --to-token-file",
+                self.to
+            )));
+        }
+        let Some(interval) = self.every else {
+            let mirroring = mirroring();
+            return match unless_stopped(stop, self.transfer(&mirroring, output)).await {
+                Err(error) if mirroring.has_begun() => Err(Error::Unfinished(format!(
+                    "{error}\nAny copy that the mirror had is whole. It is safe to repeat the command."
+                ))),
+                outcome => outcome,
+            };
+        };
+        let forever = async {
+            loop {
+                let began = Instant::now();
+                match self.transfer(&mirroring(), output).await {
+                    Err(error) if is_final(&error) => return error,
+                    Err(error) => note(format_args!("The transfer failed, and will be tried again: {error}")),
+                    Ok(()) => {}
+                }
+                sleep(interval.saturating_sub(began.elapsed())).await;
+            }
+        };
+        tokio::select! {
+            error = forever => Err(error),
+            () = &mut stop => Ok(()),
+        }
+    }
+
+    /// Its client, and something that tells it from other clusters through whichever node it is reached.
+    fn other_cluster(&self) -> Result<(Client, String)> {
+        let path = &self.to_token_file;
+        let credential = match std::fs::read_to_string(path).on("read the token file", path)? {
+            text if Credential::is_token(&text) => {
+                Credential::from_token(&text).on("use the token file", path)?
+            }
+            _ => api_key(&read_secret(path)?).into(),
+        };
+        Ok((Client::new(&self.to, credential.clone()), credential.cluster()))
+    }
+
+    async fn transfer(&self, mirroring: &Mirroring<'_>, output: Output) -> Result {
+        let progress = Progress::new("Mirroring");
+        let mirrored = Box::pin(mirroring.run(&|done, total| progress.report(done, total))).await?;
+        drop(progress);
+        mirrored.notes.iter().for_each(note);
+        if let Some(path) = &self.metrics_file {
+            write_metrics(path, &self.name, &mirrored).on("write", path)?;
+        }
+        output.show_changed(&mirrored, |it| {
+            format!(
+                "Mirrored {} as it was at {}; {} had changed.",
+                self.name,
+                date(it.created),
+                Size(it.bytes_read)
+            )
+        })
+    }
+}
+
+/// Whether only an operator can make another transfer succeed.
+fn is_final(error: &Error) -> bool {
+    let Error::Client(error) = error else { return false };
+    matches!(
+        error.refusal(),
+        Some(Refusal::NotMirror | Refusal::NoSuchDisk | Refusal::BadName { .. } | Refusal::Reserved { .. })
+    )
+}
+
+/// It has a time and not a lag, so that the lag goes on growing if this process dies.
+fn write_metrics(path: &Path, disk: &str, mirrored: &Mirrored) -> std::io::Result<()> {
+    const METRIC: &str = "kelpie_mirror_snapshot_timestamp_seconds";
+    let readable = std::fs::Permissions::from_mode(0o644);
+    let mut file =
+        tempfile::Builder::new().permissions(readable).tempfile_in(path.parent().unwrap_or(path))?;
+    writeln!(
+        file,
+        "# HELP {METRIC} When the snapshot that the mirror has was taken. Its lag is the time since."
+    )?;
+    writeln!(file, "# TYPE {METRIC} gauge\n{METRIC}{{disk=\"{disk}\"}} {}", mirrored.created)?;
+    Ok(file.persist(path).map(drop)?)
+}
+
+pub fn describe(mirror: &MirrorInfo) -> String {
+    mirror
+        .lag_seconds
+        .map_or("no transfer has ended yet".into(), |lag| format!("{lag} s behind its original"))
+}
+
+pub async fn promote(client: &Client, name: &str, output: Output) -> Result {
+    change_mirror(client, name, MirrorCommand::Promote).await?;
+    output.done(format!("{name} is now an ordinary disk, and takes no more transfers."))
+}
+
+pub async fn demote(client: &Client, name: &str, output: Output) -> Result {
+    let snapshot = name_with_time("demoted");
+    client.change(name, DiskCommand::CreateSnapshot { snapshot: snapshot.clone() }).await?;
+    if let Err(error) = client.change(name, DiskCommand::Mirror(MirrorCommand::Demote)).await {
+        if !error.may_have_happened() {
+            client.change(name, DiskCommand::DeleteSnapshot { snapshot }).await?;
+        }
+        return Err(error.into());
+    }
+    output
+        .done(format!("{name} is now a mirror. {name}@{snapshot} keeps what it had, until you delete that."))
+}
