@@ -125,13 +125,18 @@ impl Nemesis {
     async fn confirm_if_due(&self) {
         let (server, sound) = (self.node_to_ask().await, self.sound());
         let Some(status) = server.status().await else { return };
+        let doubted = status.voters.iter().filter(|&voter| !sound.contains(voter)).count();
+        // Five voters need this word only for a removal that too few remember.
+        let has_one_left =
+            self.cluster.nodes().any(|it| self.orders.is_leaver(it) || self.budget.is_gone(it));
+        let may_lack_vouchers =
+            status.voters.len() - doubted < QUORUM && (status.voters.len() < FULL_SET || has_one_left);
         // These runs have no drill and no restore, so it is the others that were rolled back.
-        if crate::cluster::is_history_disputed(&status) {
+        if may_lack_vouchers && crate::cluster::is_history_disputed(&status) {
             self.orders.stop_formers();
             let outcome = server.administer(ClusterCommand::ConfirmHistory).await;
             return tracing::info!("confirming the history ended with {outcome:?}");
         }
-        let doubted = status.voters.iter().filter(|&voter| !sound.contains(voter)).count();
         let is_due =
             (QUORUM..FULL_SET).contains(&status.voters.len()) && status.voters.len() - doubted < QUORUM;
         let is_listed = |index| status.nodes.iter().any(|node| node.name == self.cluster.member(index).name);
