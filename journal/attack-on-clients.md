@@ -41,6 +41,13 @@ The model of reservations had missed 1140 because it shared the assumption: it w
 - **Only its VM uses an export.** A guest that booted on a relay isn't refused after a tool has written by that same export. This was only read.
 - The API takes a JSON array for an object, by the order of its fields, and `"iops": 0` for no cap.
 
+## Tokens and the libvirt hook
+
+These came later, and had one short probe at about 31b570b5, which found two more bugs. A prefix was checked against a call's path, and [an edited ticket](bugs/1147-edited-ticket.md) got round it; that is fixed. And such a token [can't flatten](bugs/1148-flatten-with-a-prefix.md).
+A `vm-host` token can also migrate any disk that it reaches to its own node and write there, which ends the running VM. The manual had said only that it can read.
+
+A revocation held through a restart and a power cut, and no token or export was in a log or a viewer's answers. The hook was called directly, without libvirt. It refused a second start, on the same host and on another, and after an arrival that was announced and abandoned.
+
 ## A wrong guess
 
 A file that is truncated under an import looked as if it would be read as holes. In the one try, the read failed first. The fix of 1144 covers the other order.

@@ -31,3 +31,20 @@ A seed shifts with any change, so each has a forced schedule now. The seeds stay
 
 bece2d24's own test slowed only the proposer's drive. The other four voters are a quorum, so its round was never held up. Its successor slows all five, and cuts the proposer off for longer than its calls are repeated.
 The first tries at the first two passed without their fixes too: a longer cut alone, and a voter that was paused among seven nodes.
+
+## Tests that changed with the fixes after 24cffff3
+
+The same model, which wrote none of these changes, compared each with its earlier form. The verdicts come from reading alone, and leave out the models' own scenarios.
+
+| Test | Verdict |
+|---|---|
+| The swarm's and the audit's operators | **Looser than need be.** They run `confirm-history` whenever the status asks. Nothing there judges whether it was due, so a needless wait for it would pass. |
+| Three tests in `incarnations.rs`, and bug 960's | Looser by design: they need `confirm-history`, and assert that the node waits until then. |
+| The membership's storms beyond two losses | Looser: they judge the epochs that the nodes settled on, and forget undone ones. |
+| Bug 914's | Looser: its stray is now one that the disk is first shown to do without. In one seed the old choice still made the disk wait. |
+| `fifty_power_cuts_*`, `layers_that_snapshots_keep_*`, `merging_ends_no_migration_*` | Looser by design, since only a write merges a slot. They have a larger cache, an added power cut and writes, and a case that may leave six slots where three were allowed. A new test bounds the small cache. |
+| Two racks | It ignores the new warning that the machine's own drive is nearly full. |
+| Bugs 916 and 917, and the judge of restores | Stricter. Its operator now chooses a history when the status asks. |
+| Bugs 186, 774, 781, 840, 881, 882, 910 to 913, 915 and 918 | As strict or stricter. Bug 860's old schedule is still expected to fail, as bug 1040, and passes for a PC. |
+| The guests' and the relay's, and all that lost the FUA argument | As strict. Some wait for a condition first, and the random migrations have gained a disk, saves and a reboot. |
+| The API's, with TLS in place of signatures | As strict, once a command that never arrives was put back. A replay may now leave its client with a true success. |

@@ -314,3 +314,13 @@ fn the_other_end_of_a_pipe_may_pause_for_longer_than_a_transfer_may_be_idle() {
     assert!(export.wait().unwrap().success() && copy == fs::read(rig.path("raw")).unwrap());
     assert!(import.wait().unwrap().success());
 }
+
+// Known issue: bug 1148.
+#[test]
+#[should_panic(expected = "it wasn't flattened")]
+fn an_import_by_a_token_with_a_prefix_is_flattened() {
+    let rig = Rig::with_image();
+    let issued = rig.json("token create shop --role disk-manager --prefix shop- --json");
+    rig.shell(0, &format!("KELPIE_TOKEN={} kelpie disk import raw shop-a", issued["token"]));
+    assert!(rig.json("disk show shop-a --json")["parent"].is_null(), "it wasn't flattened");
+}
