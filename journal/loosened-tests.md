@@ -38,7 +38,7 @@ The same model, which wrote none of these changes, compared each with its earlie
 
 | Test | Verdict |
 |---|---|
-| The swarm's and the audit's operators | **Looser than need be.** They run `confirm-history` whenever the status asks. Nothing there judges whether it was due, so a needless wait for it would pass. |
+| The audit's operator | **Looser than need be.** It runs `confirm-history` whenever the status asks, so a needless wait for that would pass. The swarm's did too, and now judges whether it may be due. |
 | Three tests in `incarnations.rs`, and bug 960's | Looser by design: they need `confirm-history`, and assert that the node waits until then. |
 | The membership's storms beyond two losses | Looser: they judge the epochs that the nodes settled on, and forget undone ones. |
 | Bug 914's | Looser: its stray is now one that the disk is first shown to do without. In one seed the old choice still made the disk wait. |
