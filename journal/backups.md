@@ -37,10 +37,11 @@ A test runs four operators who back up, prune, pause and die at random, on a sto
 ## What went wrong
 
 - Backups of one second were ordered by the depth of their chains. A full one then sorted before an earlier increment, so `--keep 1` could have deleted the newest. A test failed on a quick run, and manifests now have the time in milliseconds.
+- The first comparison flattered us. At a load of 90 to 166, and with `qemu-img` writing in order, a restore took 7.6 s against 40, and a backup 1.9 against 6.7. With `-W`, at a load of 9, a restore took 3.8 s against 5.6.
 - `object_store` brings about 55 crates, and adds features to tokio, futures, hyper, rustls and crc-fast. `s3s-fs` would have added more, so the tests run it as a program.
 - Given no key, `object_store` asks a cloud's metadata address for one. So it is only ever built with a key.
 
 ## Not done
 
-[The speeds](../docs/backups.md#speed) are from a loaded machine. Most of a restore's time goes on flattening, which a rename of disks would remove. What backing up every disk of a host costs its guests hasn't been measured, and nothing limits a backup's rate.
+[The speeds](../docs/backups.md#speed) are from a shared machine. Most of a restore's time goes on flattening, which a rename of disks would remove. What backing up every disk of a host costs its guests hasn't been measured, and nothing limits a backup's rate.
 S3 has been tested only against `s3s-fs`, over plain HTTP.
