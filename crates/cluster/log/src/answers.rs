@@ -241,8 +241,9 @@ impl Answers {
         // A node that was rolled back has an old epoch too, whose placement may have been left long ago.
         let placement_is_current = self.by_node.values().all(|standing| standing.epoch <= self.view.number);
         let nobody_refused = roster.all_seats().all(|seat| self.trust(seat) != Trust::Unwilling);
-        let is_clear =
-            self.obstacle().is_none_or(|it| broken(Rule::GiveUpOnSilentKeepers) && !it.too_many_lost);
+        let is_clear = self
+            .obstacle_without_word()
+            .is_none_or(|it| broken(Rule::GiveUpOnSilentKeepers) && !it.too_many_lost);
         // Two hosts may both have been rolled back, to an epoch that had no others. Restamped on their word, an
         // old roster would outrank the real one. Nothing could commit without a third anyway.
         let is_corroborated = placement_is_current && self.hosts() >= COPIES;
@@ -374,7 +375,11 @@ impl Answers {
 
     /// Why the answers allow no takeover, unless they do or found no log.
     pub fn obstacle(&self) -> Option<Obstacle> {
-        let roster = self.roster.as_ref().filter(|_| !self.is_strong() && !self.has_attested_quorum())?;
+        self.obstacle_without_word().filter(|_| !self.has_attested_quorum())
+    }
+
+    fn obstacle_without_word(&self) -> Option<Obstacle> {
+        let roster = self.roster.as_ref().filter(|_| !self.is_strong())?;
         let is_silent = |node| !self.by_node.contains_key(&node);
         let mut witnesses = self.witnesses();
         witnesses
