@@ -147,7 +147,7 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [177](177-descriptors-left-unread.md) | A compromised QEMU keeps every other vhost-user guest of its node from starting its disk | fixed |
 | [178](178-slow-hole-freezes-node.md) | A compromised QEMU freezes its node by punching a hole in its guest's memory | fixed |
 | [185](185-takeovers-beside-a-slow-newcomer.md) | After two folders are lost, takeovers beside a slow drive can go on failing | fixed |
-| [186](186-slow-keeper-fills-its-lane.md) | A slow keeper with very many logs being taken over seems silent | **open** |
+| [186](186-slow-keeper-fills-its-lane.md) | A slow keeper with very many logs being taken over seems silent | fixed |
 | [200](200-rejoin-discards-what-another-host-has.md) | A host that rejoins writes off a block that the next one has intact | fixed |
 | [201](201-rejoin-keeps-a-lost-records-block.md) | Which blocks a rejoin brings back depends on the order of the hosts | fixed |
 | [202](202-rejoin-trusts-its-own-bad-read.md) | A host that rejoins drops the last good copy of a block after a few seconds of bad reads | fixed |
@@ -323,30 +323,44 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [771](771-block-map-has-no-bound.md) | An object's block map grows with its snapshots, and is loaded whole | **open** |
 | [772](772-damaged-bytes-are-not-named.md) | `check` doesn't say which bytes are gone if every copy is damaged | fixed |
 | [773](773-damage-cannot-be-dismissed.md) | `dismiss-loss` can't make health `ok` if every copy is damaged | fixed |
-| [774](774-renamed-node-refuses-its-vms.md) | A node that restarts under another name refuses its VMs | **open** |
+| [774](774-renamed-node-refuses-its-vms.md) | A node that restarts under another name refuses its VMs | fixed |
 | [775](775-drive-add-exits-1.md) | `drive add` exits 1, although the drive stays listed and may be served later | fixed |
 | [780](780-ok-just-before-a-stall.md) | Health is `ok` in the moments before a node is marked down for its drive | fixed |
-| [781](781-paused-node-blamed-for-its-drive.md) | A busy node that is paused twice is said to have a stalled drive | **open** |
-| [840](840-saved-guest-fits-a-restored-disk.md) | A VM that was saved after the backups runs on the restored disk | **open** |
-| [860](860-suspended-guest-is-not-checked.md) | A guest that was saved while suspended can be restored over newer data | **open** |
+| [781](781-paused-node-blamed-for-its-drive.md) | A busy node that is paused twice is said to have a stalled drive | fixed |
+| [840](840-saved-guest-fits-a-restored-disk.md) | A VM that was saved after the backups runs on the restored disk | fixed |
+| [860](860-suspended-guest-is-not-checked.md) | A guest that was saved while suspended can be restored over newer data | fixed |
 | [880](880-branch-ends-a-snapshots-url.md) | A branch ends the URL of a snapshot that is only in the log | fixed |
-| [881](881-one-absent-host-stops-all-freeing.md) | After a power cut, no disk frees anything while one shard of the catalog waits | **open** |
-| [882](882-merging-spoils-backups-made-in-turn.md) | Merging spoils backups that are made in turn, even of an idle disk | **open** |
+| [881](881-one-absent-host-stops-all-freeing.md) | After a power cut, no disk frees anything while one shard of the catalog waits | fixed |
+| [882](882-merging-spoils-backups-made-in-turn.md) | Merging spoils backups that are made in turn, even of an idle disk | fixed |
 | [890](890-answered-growth-is-hidden.md) | A write just after a resize can fail as past the disk's end, and so can an import | fixed |
 | [900](900-fences-keep-a-leaver-from-retiring.md) | A keeper that missed its retirement stays while its node keeps taking the log over | fixed |
 | [901](901-voter-from-before-the-era-is-stuck.md) | A voter from before the era can't catch up while it misses one of the others | fixed |
-| [910](910-later-folder-before-the-era.md) | A later folder is taken for news until the era has begun, though disks are served | **open** |
-| [911](911-lost-hosts-of-an-unheard-era.md) | Lost hosts are locked out if the survivors never heard of their era | **partly fixed** |
-| [912](912-one-loss-accepted-twice.md) | `accept-loss` at two nodes at once splits the survivors | **open** |
-| [913](913-drills-on-few-hosts.md) | The folders of a drill on three hosts or fewer draw the real cluster in | **open** |
-| [914](914-a-drills-folder-stops-a-rebooted-cluster.md) | One folder of a drill stops a cluster that is coming back from a power cut | **open** |
-| [915](915-a-late-host-hears-only-a-stray.md) | A late host that hears only a stray becomes one | **open** |
-| [916](916-a-drill-that-made-no-epoch.md) | `status` advises an `accept-loss` that takes up a drill's log | **open** |
-| [917](917-later-folders-complete-a-stranded-log.md) | Later folders bring undone writes back to a disk that a restore left stranded | **open** |
-| [918](918-a-forced-era-serves-later-drives.md) | A restore that needs `accept-loss` lets in later drives of any epoch | **open** |
+| [910](910-later-folder-before-the-era.md) | A later folder is taken for news until the era has begun, though disks are served | fixed |
+| [911](911-lost-hosts-of-an-unheard-era.md) | Lost hosts are locked out if the survivors never heard of their era | fixed |
+| [912](912-one-loss-accepted-twice.md) | `accept-loss` at two nodes at once splits the survivors | fixed |
+| [913](913-drills-on-few-hosts.md) | The folders of a drill on three hosts or fewer draw the real cluster in | fixed |
+| [914](914-a-drills-folder-stops-a-rebooted-cluster.md) | One folder of a drill stops a cluster that is coming back from a power cut | fixed |
+| [915](915-a-late-host-hears-only-a-stray.md) | A late host that hears only a stray becomes one | fixed |
+| [916](916-a-drill-that-made-no-epoch.md) | `status` advises an `accept-loss` that takes up a drill's log | fixed |
+| [917](917-later-folders-complete-a-stranded-log.md) | Later folders bring undone writes back to a disk that a restore left stranded | fixed |
+| [918](918-a-forced-era-serves-later-drives.md) | A restore that needs `accept-loss` lets in later drives of any epoch | fixed |
 | [920](920-uncommitted-last-writer.md) | A destination's relay was fenced by a write that never happened | fixed |
 | [930](930-emptied-voter-cannot-vouch.md) | Members that missed an era of three voters stay behind once one of those is emptied | fixed |
 | [950](950-homes-pass-a-dead-copy-to-and-fro.md) | After a salvage, homes pass a dead copy to and fro | fixed |
 | [960](960-stale-voter-at-a-new-address.md) | A voter that went back to before the era, and then moved, was never found | fixed |
 | [961](961-check-gives-up-on-a-busy-home.md) | `check` reported missing copies that were waiting for a slow drive | fixed |
 | [962](962-futile-fits.md) | The surveyor fitted weights in vain, every second | fixed |
+| [1000](1000-a-removal-that-few-remember-needs-an-operator.md) | A removal that fewer than three hosts remember needs an operator | **open** |
+| [1001](1001-an-undone-proposal-removes-a-running-node.md) | A later folder's unfinished proposal removes a running node | fixed |
+| [1002](1002-a-later-folder-outruns-a-decided-era.md) | A later folder outruns an era that is decided but not yet heard of | fixed |
+| [1040](1040-saved-guests-that-carry-no-stamp.md) | Some saved guests carry nothing by which to check their disk | **open** |
+| [1080](1080-questions-to-a-dead-writer.md) | Questions to a dead writer can fill the control lanes | **open** |
+| [1140](1140-idle-guest-migrates-back.md) | A guest that had migrated without writing went back with its parts reversed | fixed |
+| [1141](1141-vhd-loses-its-end.md) | Import dropped the end of most makers' VHDs | fixed |
+| [1142](1142-qcow2-without-its-tables.md) | A qcow2 image that was cut before a table was imported as zeros | fixed |
+| [1143](1143-archives-taken-for-disks.md) | Import misread three kinds of tar archive, and took lzma and web pages for disks | fixed |
+| [1144](1144-import-of-a-changing-file.md) | Import took a file that was still being written | fixed |
+| [1145](1145-burst-without-a-cap.md) | `disk limit --burst` on a disk with no cap was accepted and forgotten | fixed |
+| [1146](1146-socket-folder-made-again.md) | Removing a VM's folder of sockets let its replaced QEMU into the next VM's disk | fixed |
+| [1147](1147-edited-ticket.md) | A token with a prefix reached any disk by editing its ticket | fixed |
+| [1148](1148-flatten-with-a-prefix.md) | A token with a prefix can't flatten its own disks | **open** |
