@@ -19,7 +19,7 @@ Each row is one run of the power cut, with 180 nodes and 3,000 disks. The machin
 | four times the slack for time limits; adoptions pause; 8 comparisons at once | 7.4 | 2,753 after 45 s, and 2,985 after 76 s |
 | callers keep a busy owner; one search for clones for each node, and not each disk | 6.7 | half after 19 s, and all after **29 s**, for 195 CPU-s |
 
-1. **Lateness made work.** That much was known from the counts of calls, and I expected slack alone to end it. It cut a node's calls to a fifth or less, and served nobody.
+1. **Lateness made work.** That much was known from the counts of calls, and I expected slack alone to end it. A node then made about 7,000 calls in 70 s, where fa0616ac made 90,000 in 145 s, and still hardly a disk was served.
 2. **Handshakes collapsed too,** below the layer that counts calls, and below what the simulator runs. In 52 s the nodes opened 96,611 connections, where a full mesh is 32,220. A handshake was given up after 5 s, mostly after the other end had paid for its signature.
    The kernel can tell whether a host is there, so the handshake now has keepalives and a long limit.
 3. **The median says nothing of a hot node.** The scheduler gives each runnable thread an equal share, so a voter or a shard's owner gets no more CPU than any of its 180 callers. Its queue outgrew their limits while the median was under a second, and they all called again.
@@ -44,3 +44,12 @@ Each row is one run of the power cut, with 180 nodes and 3,000 disks. The machin
 `Machine::set_cpu_costs` gives a process one core, for which its tasks queue, and charges for each poll and each message sent. Heartbeats are exempt, as they have a thread. It is off by default, so that no other test's timing depends on it.
 With 12 nodes that each have a thirtieth of a core, and 240 disks, the old rules failed a guest's read after the power cut. The new ones serve every disk (`short_of_cpu::`).
 It models no handshakes, so it can't show the second fault.
+
+## Adding hosts
+
+In one run with all the rules, on about 6 cores, 30 hosts joined 150 in 12 epochs, where fa0616ac took 40 and 90. None was marked down, and none of 81,637 requests failed. The longest wait was 5.2 s, and health was `ok` 95 s after the last had started.
+
+## Not measured
+
+- What each rule gains by itself. The rows above are cumulative, and most add several rules. The last also starts all hosts at the same moment: started in turn, the last came 10 s after the first, and were rightly marked down.
+- `scripts/starve flood`, which offers 150 nodes twice what they can do.
