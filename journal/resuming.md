@@ -45,11 +45,12 @@ The model of histories runs `log/resume.rs` and `log/ancestry.rs`, and that of e
 
 - **An attested takeover may seat whoever answers, as a weak one does.** The model lost a write with a true word and two losses. The write is on n0, n1 and n2, and n1 is rolled back. A resume without n0 begins its branch on n1, and is cut short. n2 is rolled back. Now n1 speaks for the branch, and n0 is off it.
   That showed only once the model could interrupt a takeover after its first record, which had been added to make another control fail. The first fix stopped such a log at any further loss. Excusing n1 is simpler: whoever is on the branch has then forgotten nothing, and the usual count of losses does the rest.
+- **The simulator's tests cover excusing.** An attested quorum hid the obstacle to a weak takeover, so the takeover passed for one, and excused nobody. Eleven simulations and about 130 seeds showed no wrong answer all the same, and the model calls the rules but not the verdict. Two unit tests of the verdict found it.
 - **Calls to a dead writer cost only time.** `kelpie-sim --resumes` found a seed, with scaled-down limits, in which each log's question to it went by a relay and filled the control lanes of the three hosts that ran: [bug 1080](bugs/1080-questions-to-a-dead-writer.md).
 
 ## Figures
 
-30 processes of a development build, on a 32-core machine that other work had overloaded, with 600 reserved disks. The power is cut, and two hosts stay away. Each row is one run, made before the last rule above was simplified.
+30 processes of a development build, on a 32-core machine that other work had overloaded, with 600 reserved disks. The power is cut, and two hosts stay away. Each row is one run, made before silent seats were excused and uncovered keepers with them, and not repeated since.
 
 | | Of the 560 disks on running hosts | Wrong answers or errors in 3,600 requests |
 |---|---|--:|

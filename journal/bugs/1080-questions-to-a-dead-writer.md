@@ -14,4 +14,4 @@ Only inferred from the logs and the code. Each takeover asks the old writer by w
 
 ## Tests
 
-None forces the schedule. It was seed 7007 when it was found, which `scripts/test` doesn't run.
+None forces the schedule. It was seed 7007 when it was found, which `scripts/test` doesn't run. That seed has since passed, but its schedule had changed. Liveness is now asked once for each node, which may have ended this.
