@@ -14,6 +14,8 @@ A member could take any name that was free (`Draft::admit`). A reservation goes 
 
 A member keeps its name. A node on its own folder runs under the name in its stored epoch, whatever it was started under, and the voters list no member under another. `status` warns, since an emptied folder there would join beside its member and not replace it.
 
+It still announces itself under the name that it was started with. The first fix didn't, so a backup that was started under a later member's name ran on as its old owner. `a_backup_from_before_a_member_joined_does_not_get_its_name` found that.
+
 The others were only thought through. To refuse the start would take a host's copies and votes away whenever its hostname changes. To list former names in the epoch would have every use of a name go through that list, in reservations, sockets' notes and commands.
 
 ## Cost

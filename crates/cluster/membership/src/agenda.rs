@@ -183,7 +183,7 @@ impl Agenda {
             return;
         }
         // Its own epoch may be too old to show it the mistake.
-        if ledger.member(entry.id).is_some_and(|listed| listed.name != entry.name) {
+        if ledger.name_if_usurping(entry.id, &entry.name).is_some() {
             return;
         }
         if draft.must_keep_waiting(entry) {
@@ -196,7 +196,9 @@ impl Agenda {
             (_, wanted) => wanted,
         };
         let sickness = if state == entry.state { entry.sickness } else { ledger.sickness(entry.id) };
-        draft.admit(Member { state, sickness, ..entry.clone() });
+        // A member keeps its name.
+        let name = ledger.member(entry.id).unwrap_or(entry).name.clone();
+        draft.admit(Member { name, state, sickness, ..entry.clone() });
     }
 
     /// Where another folder has asked for this member's name.

@@ -13,7 +13,6 @@ use crate::chair::WISH_HELD;
 use crate::heartbeats::{Findings, Hint};
 use crate::ledger::Ledger;
 use crate::node::{CALL_LIMIT, Node, Rival};
-use crate::start::check_name;
 use crate::wire::{Answer, Ask, Suspects, Wish};
 
 const RETRY: Duration = Duration::from_millis(200);
@@ -94,11 +93,14 @@ impl Node {
         let mut turn = 0;
         loop {
             let ledger = self.ledger();
-            if let Err(error) = check_name(&ledger, self.identity.node, &self.config.name) {
+            if let Err(error) = self.check_names(&ledger) {
                 return self.env.rt.halt(&error.to_string()).await;
             }
             let wish = match self.correction(&ledger) {
-                Some(entry) => Wish::Announce(entry),
+                // The voters may know that name to be a member's that has joined since this node's epoch.
+                Some(entry) => {
+                    Wish::Announce(Member { name: self.unused_name.clone().unwrap_or(entry.name), ..entry })
+                }
                 None if self.must_outrun_rival(&ledger) => Wish::Advance,
                 None => {
                     turn = 0;

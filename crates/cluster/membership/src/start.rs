@@ -239,6 +239,15 @@ impl Node {
         Ok((node, heartbeats))
     }
 
+    /// A newer epoch may show that the name which it was started under is another member's after all.
+    pub fn check_names(&self, ledger: &Ledger) -> Result<(), StartError> {
+        let taken = self
+            .unused_name
+            .as_ref()
+            .filter(|name| ledger.name_if_usurping(self.identity.node, name).is_some());
+        check_name(ledger, self.identity.node, taken.unwrap_or(&self.config.name))
+    }
+
     pub async fn join(self: &Rc<Self>, found: impl AsyncFnOnce()) -> Result<(), StartError> {
         let is_new = self.ledger().number == 0;
         if !is_new {
@@ -401,7 +410,7 @@ impl Node {
                 self.saver.settled().await;
                 return Err(self.until_former().await);
             }
-            if let Err(error) = check_name(&ledger, self.identity.node, &self.config.name) {
+            if let Err(error) = self.check_names(&ledger) {
                 // The next start takes its name from the stored epoch.
                 self.saver.settled().await;
                 return Err(error);
