@@ -49,6 +49,10 @@ It models no handshakes, so it can't show the second fault.
 
 In one run with all the rules, on about 6 cores, 30 hosts joined 150 in 12 epochs, where fa0616ac took 40 and 90. None was marked down, and none of 81,637 requests failed. The longest wait was 5.2 s, and health was `ok` 95 s after the last had started.
 
+## 600 nodes
+
+The rules aren't shown to be enough there: see [bug 1060](bugs/1060-600-starved-nodes-are-slow-to-return.md).
+
 ## Not measured
 
 - What each rule gains by itself. The rows above are cumulative, and most add several rules. The last also starts all hosts at the same moment: started in turn, the last came 10 s after the first, and were rightly marked down.
