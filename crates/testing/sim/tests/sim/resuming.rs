@@ -343,3 +343,23 @@ fn a_false_word_undoes_writes_but_mixes_no_histories() {
         });
     }
 }
+
+// Known issue: bug 1200.
+#[test]
+#[should_panic(expected = "four hosts wait for `confirm-history`")]
+fn four_of_five_hosts_go_on_although_two_missed_the_last_resume() {
+    Cluster::simulate(0, Layout { trust_drives: true, ..Layout::of(5) }, async |cluster| {
+        write_on_three(&cluster).await;
+        cut_power(&cluster);
+        start(&cluster, &[0, 2, 3]).await;
+        expect_service(&cluster, "disk", 3, 2).await;
+        cut_power(&cluster);
+        start(&cluster, &[1, 2, 3, 4]).await;
+        let waits = open_in_time(&cluster, "disk", 3).await.is_none();
+        if waits {
+            assert_eq!(cluster.server(3).administer(ClusterCommand::ConfirmHistory).await, Some(Ok(())));
+        }
+        expect_service(&cluster, "disk", 3, 3).await;
+        assert!(!waits, "four hosts wait for `confirm-history`");
+    });
+}
