@@ -120,15 +120,16 @@ impl Peers {
             return envelope::reject(Rejection::WrongNode);
         }
         self.notice_epoch(header.epoch, header.from);
+        // Held like those of an era that is only new, these would fill the lane that the voters' probes need.
+        if self.0.membership.disputes(header.epoch) {
+            return envelope::reject(Rejection::WrongNode);
+        }
         if !view.lineage(header.epoch).is_same_history() {
             let this = self.clone();
             return Box::pin(async move {
                 let is_adopted = this.is_of_this_history(header.epoch).await;
                 if is_adopted { this.handle(request) } else { envelope::reject(Rejection::WrongNode) }.await
             });
-        }
-        if self.0.membership.disputes(header.epoch) {
-            return envelope::reject(Rejection::WrongNode);
         }
         if self.0.membership.is_contested() {
             return envelope::reject(Rejection::Busy);

@@ -50,7 +50,7 @@ impl RollCall<'_> {
             return Some(format!(
                 "agreement on epochs waits: {names} never had this node's epoch, and too few hosts vouch for it. Start any \
                  that are off. If this node runs on the folder of a drill, or on one from after a backup that was \
-                 restored, stop it and empty it. If instead {names} went back to an old folder by mishap, and \
+                 restored, stop it and empty it. If instead {names} missed it while away, or by a rollback, and \
                  {LIST_IS_CURRENT}, say so here with `kelpie cluster confirm-history`, which gives up what only they have"
             ));
         }

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use kelpie_node_api::NodeState;
+use kelpie_env::Bounds;
+use kelpie_node_api::{DiskCommand, NodeState};
 
 use super::*;
 
@@ -410,4 +411,22 @@ fn a_drive_that_is_served_before_an_accept_loss_is_served_after_it() {
             cluster.start(1);
         }
     });
+}
+
+/// Every log of the other two keeps calling the third, on lanes that have room for eight calls.
+#[test]
+fn a_host_that_disputes_an_era_is_not_silenced_by_the_calls_of_that_era() {
+    let bounds = Bounds { requests_per_peer: 8, long_calls: 1, ..Bounds::STANDARD };
+    for seed in 0..3 {
+        Cluster::simulate(seed, Layout { bounds, ..Layout::of(3) }, async |cluster| {
+            for disk in 0..24 {
+                execute(&cluster, &format!("idle{disk}"), DiskCommand::Create { size: SIZE }).await;
+            }
+            meet_a_small_drill(&cluster, 3).await;
+            for _ in 0..20 {
+                assert!(cluster.server(0).is_history_disputed().await, "seed {seed}: it passes for silent");
+                cluster.sleep(secs(2)).await;
+            }
+        });
+    }
 }
