@@ -72,7 +72,8 @@ fn every_call_refuses_and_names_an_unknown_parameter_or_field_at_any_depth() {
                     let mut spoilt = body.clone();
                     let fields = spoilt.pointer_mut(&pointer).unwrap().as_object_mut().unwrap();
                     // A second key beside a command's name is no field, and is reported by its place.
-                    let is_variant = fields.len() == 1 && fields.values().all(Value::is_object);
+                    let is_variant =
+                        fields.len() == 1 && (pointer == "/command" || fields.values().all(Value::is_object));
                     fields.insert("misspelt".into(), 1.into());
                     expect_refusal(&format!("{path}?{query}"), &spoilt, method == "POST" && !is_variant);
                 }
