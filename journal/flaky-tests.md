@@ -73,3 +73,11 @@ Each flood alone, in one run: the unread reads took 153 MiB, the unfinished writ
 
 The first two are 400 connections to one disk. Shares were by connection, so that one disk took all 64 MiB, with the copies and replies in flight that go with them, and left every other disk its floor of 64 KiB.
 That is a fault in itself. Now one URL's connections have a quarter between them. In ten runs the rise was 125 to 148 MiB. The test is unchanged.
+
+## The audit's hogs can starve its VMs
+
+`drain` in the mode `hogs` failed once for too little work: its VMs made 907 requests, and must make 1,000. No answer was wrong. Several builds were running beside it.
+Those VMs have one request out at a time, on gateways that two other disks saturate, so the count follows the machine's load. Three earlier runs among the other trials gave 1,689 to 5,320.
+By itself, on a busy machine, it gave 3,126 and 3,730 with `cluster resume` and the rules against overload, against 4,374 and 5,679 at 3beaac37. So a real slowing isn't ruled out.
+
+The trial is unchanged. The linters no longer build beside the audit. The cure is for disks to take turns at their gateway, which is [still to be built](data-path-plan.md).

@@ -354,6 +354,7 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [1001](1001-an-undone-proposal-removes-a-running-node.md) | A later folder's unfinished proposal removes a running node | fixed |
 | [1002](1002-a-later-folder-outruns-a-decided-era.md) | A later folder outruns an era that is decided but not yet heard of | fixed |
 | [1040](1040-saved-guests-that-carry-no-stamp.md) | Some saved guests carry nothing by which to check their disk | **open** |
+| [1060](1060-600-starved-nodes-are-slow-to-return.md) | 600 nodes on 32 cores miss the goal after a power cut | **open** |
 | [1080](1080-questions-to-a-dead-writer.md) | Questions to a dead writer can fill the control lanes | **open** |
 | [1140](1140-idle-guest-migrates-back.md) | A guest that had migrated without writing went back with its parts reversed | fixed |
 | [1141](1141-vhd-loses-its-end.md) | Import dropped the end of most makers' VHDs | fixed |
