@@ -6,7 +6,7 @@ Known issue: if a cluster has resumed without some hosts, and after another powe
 
 ## How it showed
 
-A tester ran five hosts with `--trust-drives`. After one power cut n0, n2 and n3 went on. After a second, all but n0 ran, and no disk was served.
+A tester ran five hosts with `--trust-drives`. After one power cut n0, n2 and n3 went on. After a second, all but n0 ran, and no disk was served. It was the same when all five returned, but one of the three had been emptied.
 
 ## Cause
 
