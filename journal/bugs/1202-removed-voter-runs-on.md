@@ -1,0 +1,18 @@
+# Bug 1202: a removed voter that only two hosts contradict doesn't stop
+
+Status: open.
+
+Known issue: a removed host that starts after a power cut, while only two members have kept their folders, serves nothing but doesn't exit by itself. The others wait for `kelpie cluster confirm-history`. Stop it and wipe it, and run that. Nothing is lost.
+
+## How it showed
+
+At a6e7ebfd, `kelpie-audit run --scenario old-voter --seed 120500` broke the rule `Fenced`: n0 was still running a minute after the two newer hosts had started. No read was wrong, and the cluster recovered.
+That scenario passed at 20f80093, with the fix of [bug 930](930-emptied-voter-cannot-vouch.md).
+
+## Cause
+
+n0 logs that too few hosts vouch for the epoch that removed it. It is probably a further price of the rule behind [bug 1000](1000-a-removal-that-few-remember-needs-an-operator.md). It wasn't bisected.
+
+## Tests
+
+That scenario, which is run only by name and isn't in CI. No test is marked as expected to fail.
