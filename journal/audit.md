@@ -174,7 +174,7 @@ The models can't see three of these. The log's has no epochs, and never destroys
 
 ## The round with many drives
 
-The [results](../docs/promises.md#the-latest-round) are of `b74a4c4` and `4a11faa`. Before those, 55 trials of earlier commits passed, with 9,487,398 requests and 294 faults.
+The [results](../docs/promises.md#the-round-with-many-drives) are of `b74a4c4` and `4a11faa`. Before those, 55 trials of earlier commits passed, with 9,487,398 requests and 294 faults.
 The audit's disks are so small that a store would keep its maps in memory. So two of the four clusters whose power was cut, and every trial of those two commits but the pass of every scenario, ran with `KELPIE_STORE_MEMORY=256K KELPIE_BLOCK_CACHE=256K`.
 
 **Four trials failed,** on 32 cores that `scripts/test` was using too. None broke a rule about data, and no rule was changed.

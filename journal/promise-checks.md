@@ -2,6 +2,59 @@
 
 [The promises](../docs/promise-list.md) are checked from outside. Every node is its own process, on one machine, and has its own network namespace unless a check says otherwise.
 
+## Commits a6e7ebfd and 5189e712
+
+The first check of `cluster resume`, `--trust-drives`, `confirm-history`, diffs, backups, mirrors and tokens, by a model that wrote none of them. The second commit has the fix of [bug 1003](bugs/1003-a-disputing-host-is-silenced-by-held-calls.md), and got a sample.
+**No run lost a saved write, or gave a wrong read, snapshot, diff, backup or mirror.** Only the probe of a false word is allowed to undo writes. Other work loaded the machine, so no time here says anything about speed.
+
+| Commit | Checker | Runs | Passed | Requests | Faults | Violations |
+|---|---|--:|--:|--:|--:|---|
+| a6e7ebfd | `kelpie-audit`: 18 scenarios (seed 120500) | 18 | 17 | 2,264,879 | 51 | finding 3 |
+| a6e7ebfd | `scripts/power-cuts`: all five trials (120600) | 5 | 5 | 70,449 saved writes in three trials | 86 | none |
+| a6e7ebfd | Probes (120001 to 120134) | 40 | 35 | 1,057,702 | 547 | findings 1, 2 and 4 |
+| 5189e712 | `kelpie-audit`: `three-hosts`, `casualties`, `reservations`, `blackout`, `rebound` and `gateway` (120700) | 6 | 6 | 795,922 | 20 | none |
+| 5189e712 | Probes (120201 to 120209) | 9 | 8 | 168,699 | 126 | findings 1 and 4 |
+
+Of the audit's requests 321,033 were over vhost-user, and of the probes' 723,954.
+
+The probes aren't in the repository. They have their own NBD and vhost-user clients, on reserved disks of 16 MiB with `--outage wait`, and their nodes share one network namespace.
+Their judge compares each recorded read with the last answered write, and looks for one instant that explains all the blocks of an image. It caught all of five forgeries: a stale, a zeroed and a foreign read, and an old and a mixed image.
+
+| Probe | What it does |
+|---|---|
+| Resuming | Up to three power cuts in a row, with up to two hosts away each time, often after two others had been paused. Then `cluster resume` or `--trust-drives`, and at last the hosts' return. 4 runs were on `kelpie-powerfs`. The other cuts only kill and erase `--run-dir`. |
+| Losses beside a resume | A host is emptied or put back from a copy before it, or one or two of the three that went on are emptied after it. |
+| A false word | One of the three was rolled back in place. Each disk must be as at one instant, and keep its later writes when the other two return. |
+| `confirm-history` | Rollbacks leave an era among three hosts, or a removal among six, on fewer than three. The operator follows `status`. |
+| Short of CPU | Seven nodes share a core with eight busy loops of higher priority, and then lose power. No node was marked down before the cut, and every guest was served within 26 s after it. |
+| Backups | Nodes and the commands are killed under load, and backups are pruned. 321 succeeded, and 172 restores were judged. With damaged files, 16 more were rightly refused and 44 were right. |
+| Mirrors | The same faults, at both sites. 506 images were judged, and 15 promotions raced with a transfer. |
+| Diffs | 41 pairs of the other probes' snapshots. |
+| Tokens | 280 commands, by role and prefix, and with tokens that were mistyped, expired, or revoked while a node was away. |
+| Relays | Guests run on through kills, stops, reboots and pauses, 12 restarts in a row, and a node's absence for 33 s. |
+
+### What this check found
+
+1. **A second resume waits if only two hosts of the first are running** ([1200](bugs/1200-a-second-resume-with-two-of-the-first.md)). After the first such run the probes' operator gave `confirm-history`, and a run counts as passed if that sufficed. 7 runs needed it.
+   The refusal of `cluster resume` says that hosts which were only away "show signs of a restore".
+2. In two runs, two of five hosts stayed away until they were `out`, which left three voters. After another cut those two were back, and one of the three wasn't. `cluster resume` exited 0 and guests were served,
+   but health was `unavailable`, and a new snapshot couldn't be read in 90 s, when the runs ended. The runbook does ask for three voters, so this is put down to [bug 284](bugs/284-power-cut-waits-for-one-host.md).
+3. **`old-voter` fails again,** since the removed voter doesn't stop ([1202](bugs/1202-removed-voter-runs-on.md)). It wasn't repeated at 5189e712.
+4. A backup that the token may not make exits 3 ([1201](bugs/1201-refused-backup-exits-3.md)).
+
+Two alarms were the probes' own mistakes. One run, counted as failed, expected a restore to name the last file that it had damaged, and it named an earlier one.
+And a run that finding 2 ended hadn't recorded its unanswered writes. With those, drawn again from its seed, its snapshots are right.
+
+### The promises' wording
+
+Since 24cffff3 the list has gained D26 to D28, R14 promises more, and X1 and X10 speak of tokens. None of that narrows a promise. But three pages allow less than is promised, and no known issue says so:
+
+| Page | It says | Against |
+|---|---|---|
+| [The runbook](../docs/runbook.md#going-on-without-missing-hosts) | After a resume, the missing hosts count among the two losses. | D20 and S13. Two probes emptied one and two hosts then, and lost nothing. |
+| [Bounds](../docs/bounds.md#short-of-cpu) | In congestion a node counts as silent up to 20 s later. | S3's 5 s. Not tried. |
+| [The fault model](../docs/fault-model.md#two-histories-of-one-log) | A stray stops the logs of which it has another history. | [That a stray stops nobody else](../docs/promises.md#restores). Not tried. |
+
 ## Commits 580ceb4c and 188bf7fd
 
 The first check of eras, branches, URLs, parts' tokens and the relay. It used `kelpie-audit` with new seeds, and new probes with their own NBD and vhost-user clients, which compare every read with a copy of the disk.
@@ -359,6 +412,114 @@ Each was run once, which proves little about a race.
 | Couldn't run, for lack of libvirt | 85 |
 
 ## Verdicts
+
+At a6e7ebfd and 5189e712, 30 held, 18 were checked in part, **28 are broken**, and 23 weren't checked. **"Held" means only that [these runs](#commits-a6e7ebfd-and-5189e712) didn't break it.** No verdict rests on an earlier check.
+
+A promise also counts as broken if an open [bug](bugs/README.md) breaks it. "Open" bugs weren't aimed at, and are taken from their pages and the earlier verdicts. Apart from those, D2, D4, D5 and D11 held in these runs.
+
+| Id | Verdict | Notes |
+|---|---|---|
+| D1 | held | |
+| D2 | **broken** | Open: 2, 127, 130, 136. |
+| D3 | held | With cuts that tear sectors, also around `cluster resume` and `--trust-drives`. |
+| D4 | **broken** | Open: 2, 127, 130, 136. |
+| D5 | **broken** | Open: 127, 130. |
+| D6 | held | |
+| D7 | held | |
+| D8 | held | |
+| D9 | held | |
+| D10 | held | |
+| D11 | **broken** | Open: 2, 127, 130, 136. |
+| D12 | held | |
+| D13 | held | |
+| D14 | in part | `desertion` was left out. |
+| D15 | **broken** | Open: 534. |
+| D16 | held | |
+| D17 | held | |
+| D18 | held | |
+| D19 | held | |
+| D20 | in part | No clock was stopped. |
+| D21 | not checked | |
+| D22 | in part | Only as `check` shows it. |
+| D23 | in part | No relay was killed. |
+| D24 | not checked | |
+| D25 | not checked | |
+| D26 | held | Also across power cuts. |
+| D27 | held | In a directory, not S3. Restored on the same cluster and on a new one. |
+| D28 | held | With faults at both sites. The way back was left out. |
+| S1 | held | |
+| S2 | held | |
+| S3 | in part | Only some takeovers were timed, and none in congestion. |
+| S4 | held | |
+| S5 | **broken** | Open: 77, 142, 245, 246, 306, 591. |
+| S6 | **broken** | Open: 78. |
+| S7 | **broken** | Shown: 284, 1200. Open: 165, 220, 629, 1080. |
+| S8 | held | |
+| S9 | held | |
+| S10 | held | With the audit's and the probes' own drivers, and no QEMU. |
+| S11 | **broken** | Open: 603. |
+| S12 | held | Once every host was back. |
+| S13 | **broken** | Shown: 135, 1000, 1200, 1202. |
+| S14 | in part | With no timing. |
+| S15 | in part | Seven nodes on a share of one core. For 600, see L5. |
+| S16 | not checked | |
+| S17 | **broken** | Open: 52. |
+| S18 | **broken** | Open: 165, 166, 220, 230, 523, 612, 631, 633. |
+| S19 | held | Not its lapse after an hour. |
+| R1 | held | |
+| R2 | **broken** | Open: 523. |
+| R3 | not checked | |
+| R4 | held | |
+| R5 | held | |
+| R6 | **broken** | Open: 85. |
+| R7 | held | |
+| R8 | in part | `stragglers` was left out. |
+| R9 | held | With no QEMU. |
+| R10 | **broken** | Open: 591. |
+| R11 | **broken** | Open: 633. |
+| R12 | in part | Sockets came back after restarts. No path was used twice. |
+| R13 | in part | Clones only. |
+| R14 | **broken** | Open: 1040. |
+| C1 | **broken** | Shown: 1201. |
+| C2 | **broken** | Open: 621. |
+| C3 | not checked | |
+| C4 | held | |
+| C5 | in part | It passed on healthy clusters. |
+| C6 | in part | As far as the checkers rely on it. |
+| C7 | in part | As far as the checkers rely on it. |
+| C8 | **broken** | Open: 130, 204, 382, 624. |
+| C9 | not checked | |
+| C10 | **broken** | Open: 625. |
+| C11 | **broken** | Open: 533. |
+| X1 | **broken** | Open: 41. No token did more than its role and prefix allow. |
+| X2 | not checked | |
+| X3 | not checked | |
+| X4 | in part | Logs, and a viewer's listings. |
+| X5 | in part | Logs, and a viewer's listings. |
+| X6 | not checked | |
+| X7 | not checked | |
+| X8 | not checked | |
+| X9 | not checked | |
+| X10 | not checked | |
+| L1 | **broken** | Open: 632, 771. |
+| L2 | not checked | |
+| L3 | not checked | |
+| L4 | not checked | |
+| L5 | **broken** | Open: 1060. |
+| O1 | **broken** | Open: 703, 723. |
+| O2 | not checked | |
+| O3 | in part | Not maintenance. |
+| O4 | **broken** | Open: 721. |
+| O5 | in part | Older and emptied drives, at a start. |
+| O6 | **broken** | Shown: 135. Open: 136, 692. |
+| O7 | not checked | |
+| O8 | in part | Rot was mended. Not the period. |
+| O9 | not checked | |
+| O10 | not checked | |
+| O11 | not checked | |
+| O12 | not checked | |
+
+## Verdicts at 580ceb4c and 188bf7fd
 
 At 580ceb4c and 188bf7fd, 25 held, 21 were checked in part, **34 are broken**, and 16 weren't checked. **"Held" means only that [these runs](#commits-580ceb4c-and-188bf7fd) didn't break it.** No verdict rests on an earlier check.
 
