@@ -12,7 +12,7 @@ The first check of `cluster resume`, `--trust-drives`, `confirm-history`, diffs,
 | a6e7ebfd | `kelpie-audit`: 18 scenarios (seed 120500) | 18 | 17 | 2,264,879 | 51 | finding 3 |
 | a6e7ebfd | `scripts/power-cuts`: all five trials (120600) | 5 | 5 | 70,449 saved writes in three trials | 86 | none |
 | a6e7ebfd | Probes (120001 to 120134) | 40 | 35 | 1,057,702 | 547 | findings 1, 2 and 4 |
-| 5189e712 | `kelpie-audit`: `three-hosts`, `casualties`, `reservations`, `blackout`, `rebound` and `gateway` (120700) | 6 | 6 | 795,922 | 20 | none |
+| 5189e712 | `kelpie-audit`: `three-hosts`, `casualties`, `reservations`, `blackout`, `rebound` and `gateway` (120700), and `old-voter` (120800) | 7 | 6 | 845,590 | 26 | finding 3 |
 | 5189e712 | Probes (120201 to 120209) | 9 | 8 | 168,699 | 126 | findings 1 and 4 |
 
 Of the audit's requests 321,033 were over vhost-user, and of the probes' 723,954.
@@ -35,11 +35,11 @@ Their judge compares each recorded read with the last answered write, and looks 
 
 ### What this check found
 
-1. **A second resume waits if only two hosts of the first are running** ([1200](bugs/1200-a-second-resume-with-two-of-the-first.md)). After the first such run the probes' operator gave `confirm-history`, and a run counts as passed if that sufficed. 7 runs needed it.
+1. **A second resume waits if only two hosts of the first are running** ([1200](bugs/1200-a-second-resume-with-two-of-the-first.md)). After the first such run the probes' operator gave `confirm-history`, and a run counts as passed if that sufficed. Seven more runs needed it.
    The refusal of `cluster resume` says that hosts which were only away "show signs of a restore".
 2. In two runs, two of five hosts stayed away until they were `out`, which left three voters. After another cut those two were back, and one of the three wasn't. `cluster resume` exited 0 and guests were served,
-   but health was `unavailable`, and a new snapshot couldn't be read in 90 s, when the runs ended. The runbook does ask for three voters, so this is put down to [bug 284](bugs/284-power-cut-waits-for-one-host.md).
-3. **`old-voter` fails again,** since the removed voter doesn't stop ([1202](bugs/1202-removed-voter-runs-on.md)). It wasn't repeated at 5189e712.
+   but a new snapshot couldn't be read in 90 s, when the runs ended. Health, looked at in one, was `unavailable`. The runbook does ask for three voters, so this is put down to [bug 284](bugs/284-power-cut-waits-for-one-host.md).
+3. **`old-voter` fails again,** since the removed voter doesn't stop ([1202](bugs/1202-removed-voter-runs-on.md)). It failed at both commits.
 4. A backup that the token may not make exits 3 ([1201](bugs/1201-refused-backup-exits-3.md)).
 
 Two alarms were the probes' own mistakes. One run, counted as failed, expected a restore to name the last file that it had damaged, and it named an earlier one.

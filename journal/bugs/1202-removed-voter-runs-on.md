@@ -7,7 +7,7 @@ Known issue: a removed host that starts after a power cut, while only two member
 ## How it showed
 
 At a6e7ebfd, `kelpie-audit run --scenario old-voter --seed 120500` broke the rule `Fenced`: n0 was still running a minute after the two newer hosts had started. No read was wrong, and the cluster recovered.
-That scenario passed at 20f80093, with the fix of [bug 930](930-emptied-voter-cannot-vouch.md).
+Seed 120800 failed alike at 5189e712. That scenario passed at 20f80093, with the fix of [bug 930](930-emptied-voter-cannot-vouch.md).
 
 ## Cause
 
