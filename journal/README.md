@@ -29,6 +29,7 @@ One file for each decision: the problem, what was tried, what was chosen, and wh
 | [relay](relay.md) | vhost-user from a process that never hangs up |
 | [attack-on-branches](attack-on-branches.md) | what a fresh reading of branches found |
 | [attack-on-clients](attack-on-clients.md) | what the clients' rules assume, and where that failed |
+| [attack-on-resuming](attack-on-resuming.md) | five attempts to make a resume lose a write, and what was only read |
 | [loosened-tests](loosened-tests.md) | fault tests' excuses, and fixes that only a seed had guarded |
 | [changed-tests-clients](changed-tests-clients.md) | whether the clients' fault tests are as strict as they were |
 | [images](images.md) | converting on import, and never harming an export's target |
