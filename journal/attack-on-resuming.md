@@ -5,7 +5,7 @@ It took about ten minutes, so that is weak evidence.
 
 ## Run
 
-Each ran once in the simulator, on five hosts and one seed. In each, n0 is the only running keeper of the last saved write, and has lost it.
+Each ran once in the simulator, on five hosts and one seed, and isn't among the committed tests. In each, n0 is the only running keeper of the last saved write, and has lost it.
 
 | Suspicion | Outcome |
 |---|---|

@@ -10,6 +10,8 @@ Its profile is flat. Over 16 seeds, the allocator had 11%, placement and fitting
 
 A second profile, of 30 seeds with call graphs, gave 26% to the replays that check copies at an earlier `ok`, and 16% to the balancer's counting of shares. Forking at each `ok` would save the first, but the replay is also what shows every seed to be deterministic. Neither was changed: by arithmetic, both together would still leave over 8 minutes of seeds.
 
+Grouping the crates changed nothing: seeds 0 to 1999 printed the same summaries, traces included, at 24cffff3 and 3beaac37.
+
 ## What was changed
 
 | Change | Why |

@@ -353,6 +353,7 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [1000](1000-a-removal-that-few-remember-needs-an-operator.md) | A removal that fewer than three hosts remember needs an operator | **open** |
 | [1001](1001-an-undone-proposal-removes-a-running-node.md) | A later folder's unfinished proposal removes a running node | fixed |
 | [1002](1002-a-later-folder-outruns-a-decided-era.md) | A later folder outruns an era that is decided but not yet heard of | fixed |
+| [1003](1003-a-disputing-host-is-silenced-by-held-calls.md) | A host that disputes an era is silenced by the calls that it holds | fixed |
 | [1040](1040-saved-guests-that-carry-no-stamp.md) | Some saved guests carry nothing by which to check their disk | **open** |
 | [1060](1060-600-starved-nodes-are-slow-to-return.md) | 600 nodes on 32 cores miss the goal after a power cut | **open** |
 | [1080](1080-questions-to-a-dead-writer.md) | Questions to a dead writer can fill the control lanes | **open** |
@@ -365,3 +366,7 @@ Each bug that isn't fixed is among the [known issues](../../docs/known-issues.md
 | [1146](1146-socket-folder-made-again.md) | Removing a VM's folder of sockets let its replaced QEMU into the next VM's disk | fixed |
 | [1147](1147-edited-ticket.md) | A token with a prefix reached any disk by editing its ticket | fixed |
 | [1148](1148-flatten-with-a-prefix.md) | A token with a prefix can't flatten its own disks | **open** |
+| [1180](1180-resume-covers-rot-in-a-last-frame.md) | `cluster resume` covers a keeper whose last frame has rotted | **open** |
+| [1200](1200-a-second-resume-with-two-of-the-first.md) | A second resume waits if only two hosts of the first are running | **open** |
+| [1201](1201-refused-backup-exits-3.md) | A backup that the token may not make exits 3 | **open** |
+| [1202](1202-removed-voter-runs-on.md) | A removed voter that only two hosts contradict doesn't stop | **open** |
