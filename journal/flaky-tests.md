@@ -81,3 +81,8 @@ Those VMs have one request out at a time, on gateways that two other disks satur
 By itself, on a busy machine, it gave 3,126 and 3,730 with `cluster resume` and the rules against overload, against 4,374 and 5,679 at 3beaac37. So a real slowing isn't ruled out.
 
 The trial is unchanged. The linters no longer build beside the audit. The cure is for disks to take turns at their gateway, which is [still to be built](data-path-plan.md).
+
+## A flush isn't counted as in flight
+
+The three tests of a replaced QEMU waited for the guest's `inflight` to show its stuck request, and one hung there. Linux leaves flushes out of that count: with a flush forced to be the stuck request, it read 0 over each front end.
+They now wait for the guest's `dd` to block. All of 160 runs passed, and in three of them the count was 0, so the old wait would have hung. A reader who didn't write the change found it as strict.

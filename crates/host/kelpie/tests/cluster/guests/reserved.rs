@@ -100,8 +100,9 @@ fn a_replaced_vm_never_writes_again(front_end: FrontEnd, new_node: usize) {
     scribble(&old, 'o');
     cluster.kill(&[GATEWAY]);
     cluster.run("disk detach vm --node n0 --force");
-    // Only then has it surely counted the last write that was answered.
-    old.run("until grep -q '[1-9]' /sys/block/vda/inflight; do usleep 20000; done");
+    // Only then has it surely counted the last write that was answered. It may be stuck in a flush, which the
+    // device's count of requests in flight leaves out.
+    old.run("until grep -qs '(dd) D' /proc/[0-9]*/stat; do usleep 20000; done");
     let written_before = written(&old);
     cluster.revive(&[GATEWAY]);
 
