@@ -25,7 +25,7 @@ and `backing` set to null. The test turns each named file into a FIFO.
 
 A stream isn't spooled unless it holds a container. The draft disk grows by a resize for each batch of 16 MiB, so a compressed backup needs no local room.
 
-What is inside a container is never looked at again, since a guest chose it. The same holds for an exported raw disk, but nothing marks one, and so that takes `--format raw`. Guessing wrongly there can't open another file.
+What is inside a container is never looked at again, since a guest chose it. The same holds for an exported raw disk, which is [told by what follows the container that it seems to be](bugs/1782-export-imported-as-another-disk.md).
 
 ## Durations
 

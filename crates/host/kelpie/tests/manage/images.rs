@@ -12,7 +12,7 @@ use crate::Rig;
 
 impl Rig {
     /// With the file `raw`: a sparse image of 40 MiB and a bit, with more data than one batch takes.
-    fn with_image() -> Self {
+    pub fn with_image() -> Self {
         let rig = Self::new();
         let (file, mut data) = (fs::File::create(rig.path("raw")).unwrap(), vec![0; 1 << 16]);
         for mib in (0..10).chain(30..40) {
@@ -40,7 +40,7 @@ impl Rig {
 
     /// Runs commands with mounts of their own, checks the exit status, and returns stderr.
     #[track_caller]
-    fn shell(&self, code: i32, script: &str) -> String {
+    pub fn shell(&self, code: i32, script: &str) -> String {
         let output = self.script(script).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr).into_owned();
         assert_eq!(output.status.code(), Some(code), "{script}: {said}");
@@ -157,16 +157,12 @@ fn an_image_that_cannot_be_read_whole_is_refused_by_name_and_leaves_no_disk() {
         (r"printf '\4\42\115\30' | cat - raw | gzip >image", "lz4"),
         ("xz -0 --format=lzma <raw >image", "lzma"),
         ("echo '<!DOCTYPE html><title>404</title>' >image", "web page"),
-        ("tar --format=pax --sparse-version=0.0 -cf image raw", "pax"),
-        ("tar --format=pax --sparse-version=0.1 -cf image raw", "pax"),
-        ("tar --format=pax --sparse-version=1.0 -cf image raw", "pax"),
         // These lack the first table, and all but one entry of the second.
         ("qemu-img convert -O qcow2 raw image; truncate -s 192K image", "end is missing"),
         (
             "(head -c 1M /dev/zero; cat raw) >other; qemu-img convert -O qcow2 other image; truncate -s 262152 image",
             "end is missing",
         ),
-        ("tar --label nightly -cf image raw", "nightly"),
         ("cp raw other; tar -cf image raw other", "several disks"),
         ("ln -sf secret link; tar -cf image link", "no disk"),
         ("tar -cf image raw; truncate -s 35M image", "end of file"),

@@ -1,6 +1,7 @@
 //! The management commands of the real binary, against a node that exists only in memory.
 
 mod images;
+mod whole_images;
 
 use std::fs;
 use std::io::Read;

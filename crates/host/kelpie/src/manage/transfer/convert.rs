@@ -1,7 +1,7 @@
 //! Unpacking an image until its raw bytes can be read.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -11,17 +11,17 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::format::{Compression, Container, Format, HEAD_SIZE};
-use super::nonzero_ranges;
+use super::archive::only_disk_in;
+use super::compressed::Decompressor;
+use super::format::{Container, Format, HEAD_SIZE};
+use super::image::Reading;
+use super::padding::pass_padding;
+use super::{extent, nonzero_ranges};
 
 /// As in a compressed archive of a compressed container.
 const LAYERS_MAX: usize = 4;
-/// The files of an OVA that aren't disks.
-const OVA_EXTRAS: [&str; 4] = [".ovf", ".mf", ".cert", ".nvram"];
 /// The exit statuses of `qemu-img check` for a clean image, one that only leaks room, and a format that has no check.
 const CHECK_FINDS_NO_DAMAGE: [i32; 3] = [0, 3, 63];
-/// The most that `zstd --long` uses.
-const ZSTD_WINDOW_LOG_MAX: u32 = 31;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ImageError {
@@ -33,10 +33,32 @@ pub enum ImageError {
         "it is a {0} image that needs other files, which are never opened. If you trust it, make one file of it with `qemu-img convert`"
     )]
     NeedsOtherFiles(Container),
-    #[error("it is a tar or ova archive with {0}. Unpack it, and import one disk")]
+    #[error(
+        "it is a tar or ova archive with {0}. Unpack it, and import one disk. If it is a raw disk, give `--format raw`"
+    )]
     NotOneDisk(&'static str),
     #[error("it is a {0} image whose end is missing")]
     Truncated(Container),
+    #[error(
+        "it begins as {0}, but doesn't end where that does, so it may be a raw disk whose guest wrote those bytes. Say which: `--format raw` takes the file's bytes as they are, and `--format packed` unpacks it and leaves out the rest"
+    )]
+    Ambiguous(&'static str),
+    #[error(
+        "it looks like another format, but `disk export` wrote this file, and that writes raw disks. Give `--format raw`, or `--format packed` if it has been overwritten since"
+    )]
+    Exported,
+    #[error(
+        "it is an ova archive whose manifest {0}. Fetch it again, or unpack it and import the disk by itself"
+    )]
+    Manifest(String),
+    #[error(
+        "it ends with the footer of a vhd image of another kind or size, so it is damaged. If it is a raw disk, give `--format raw`"
+    )]
+    WrongFooter,
+    #[error(
+        "it has {length} bytes, and its partition table says {stated}, so its end is missing. If it is meant to be so, import it from a plain file with `--format raw`"
+    )]
+    ShorterThanPartitions { length: u64, stated: u64 },
     #[error("it is packed more than {LAYERS_MAX} times over")]
     TooDeep,
     #[error("it is a {0} image, and converting that takes qemu-img, which can't be run: {1}")]
@@ -59,17 +81,17 @@ pub fn scratch_folder() -> PathBuf {
 }
 
 /// It has no name, so nothing is left however the command ends.
-fn scratch_file() -> Result<File, ImageError> {
+pub fn scratch_file() -> Result<File, ImageError> {
     tempfile::tempfile_in(scratch_folder()).map_err(ImageError::Scratch)
 }
 
-fn read_up_to(reader: &mut impl Read, length: usize) -> io::Result<Vec<u8>> {
+pub fn read_up_to(reader: &mut impl Read, length: usize) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::with_capacity(length);
     reader.take(length as u64).read_to_end(&mut bytes).map(|_| bytes)
 }
 
 /// Copies a stream to a sparse scratch file.
-fn spool(mut stream: impl Read) -> Result<File, ImageError> {
+pub fn spool(mut stream: impl Read) -> Result<File, ImageError> {
     let (file, mut offset) = (scratch_file()?, 0);
     loop {
         let chunk = read_up_to(&mut stream, kelpie_http_api::CHUNK_SIZE)?;
@@ -86,27 +108,32 @@ fn spool(mut stream: impl Read) -> Result<File, ImageError> {
 
 impl Source {
     /// Gives the raw bytes, and whether they came out of a container. Those are the guest's, whatever they look like.
-    pub fn unpack(mut self) -> Result<(Self, bool), ImageError> {
+    pub fn unpack(mut self, reading: Reading) -> Result<(Self, bool), ImageError> {
         for _ in 0..=LAYERS_MAX {
             let head;
             (head, self) = self.peek()?;
             self = match Format::of(&head) {
                 Format::Raw => return Ok((self, false)),
+                Format::Text => {
+                    return Err(ImageError::Unsupported("text or a web page, such as a download's error"));
+                }
                 Format::Unsupported(what) => return Err(ImageError::Unsupported(what)),
-                Format::Compressed(compression) => Self::Stream(decompress(compression, self.into_stream())?),
-                Format::Tar => Self::File(only_disk_in(self.into_stream())?),
+                Format::Compressed(compression) => {
+                    Self::Stream(Box::new(Decompressor::new(compression, self.into_stream(), reading)?))
+                }
+                Format::Tar => Self::File(only_disk_in(&head, self.into_stream(), reading)?),
                 Format::Container(container) if container.needs_other_files(&head) => {
                     return Err(ImageError::NeedsOtherFiles(container));
                 }
                 Format::Container(container) => {
-                    return Ok((Self::File(convert(container, &self.into_file()?)?), true));
+                    return Ok((Self::File(convert(container, &self.into_file()?, reading)?), true));
                 }
             };
         }
         Err(ImageError::TooDeep)
     }
 
-    fn peek(self) -> io::Result<(Vec<u8>, Self)> {
+    pub fn peek(self) -> io::Result<(Vec<u8>, Self)> {
         match self {
             Self::File(mut file) => {
                 let head = read_up_to(&mut file, HEAD_SIZE)?;
@@ -134,47 +161,6 @@ impl Source {
     }
 }
 
-/// Each reads every member of a file that has several, as parallel compressors write.
-fn decompress(compression: Compression, stream: Box<dyn Read + Send>) -> io::Result<Box<dyn Read + Send>> {
-    let stream = BufReader::with_capacity(kelpie_http_api::CHUNK_SIZE, stream);
-    Ok(match compression {
-        Compression::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(stream)),
-        Compression::Xz => Box::new(liblzma::bufread::XzDecoder::new_multi_decoder(stream)),
-        Compression::Bzip2 => Box::new(bzip2::bufread::MultiBzDecoder::new(stream)),
-        Compression::Zstd => {
-            let mut decoder = zstd::Decoder::with_buffer(stream)?;
-            decoder.window_log_max(ZSTD_WINDOW_LOG_MAX)?;
-            Box::new(decoder)
-        }
-    })
-}
-
-/// No name in the archive is ever used as a path, and its links are passed over.
-fn only_disk_in(stream: impl Read) -> Result<File, ImageError> {
-    let (mut archive, mut disk) = (tar::Archive::new(stream), None);
-    for entry in archive.entries()? {
-        let mut entry = entry?;
-        let (kind, size) = (entry.header().entry_type(), entry.size());
-        let name = String::from_utf8_lossy(&entry.path_bytes()).to_lowercase();
-        if !(kind.is_file() || kind.is_gnu_sparse()) || OVA_EXTRAS.iter().any(|extra| name.ends_with(extra)) {
-            continue;
-        }
-        let is_sparse = |extension: tar::PaxExtension| extension.key_bytes().starts_with(b"GNU.sparse.");
-        if entry.pax_extensions()?.into_iter().flatten().flatten().any(is_sparse) {
-            return Err(ImageError::Unsupported("a tar archive with sparse files in the pax format"));
-        }
-        if disk.is_some() {
-            return Err(ImageError::NotOneDisk("several disks or other files"));
-        }
-        if disk.insert(spool(entry)?).metadata()?.len() != size {
-            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
-        }
-    }
-    // A compressed archive's checksum comes after its last entry.
-    io::copy(&mut archive.into_inner(), &mut io::sink())?;
-    disk.ok_or(ImageError::NotOneDisk("no disk"))
-}
-
 /// A stretch of the disk, as `qemu-img map` gives it.
 #[derive(Deserialize)]
 struct Mapping {
@@ -184,25 +170,7 @@ struct Mapping {
     offset: Option<u64>,
 }
 
-/// Whether the tables that map the disk are all within the file's `length`. Any that is cut off reads as one that maps
-/// nothing, and `qemu-img check` then finds only leaks. That has accepted the header, and so bounded its sizes.
-fn has_qcow2_tables(image: &File, length: u64) -> io::Result<bool> {
-    use bytes::Buf;
-    const OFFSET_MASK: u64 = 0x00ff_ffff_ffff_fe00;
-    let mut header = [0; 48];
-    image.read_exact_at(&mut header, 0)?;
-    let cluster_size = 2u64.saturating_pow((&header[20..]).get_u32());
-    let (l1_entries, l1_offset) = (u64::from((&header[36..]).get_u32()), (&header[40..]).get_u64());
-    if l1_offset.saturating_add(l1_entries * 8) > length {
-        return Ok(false);
-    }
-    let mut l1_table = vec![[0; 8]; l1_entries as usize];
-    image.read_exact_at(l1_table.as_flattened_mut(), l1_offset)?;
-    let mut l2_offsets = l1_table.into_iter().map(|entry| u64::from_be_bytes(entry) & OFFSET_MASK);
-    Ok(l2_offsets.all(|offset| offset == 0 || offset.saturating_add(cluster_size) <= length))
-}
-
-fn convert(container: Container, mut image: &File) -> Result<File, ImageError> {
+fn convert(container: Container, mut image: &File, reading: Reading) -> Result<File, ImageError> {
     let length = image.seek(io::SeekFrom::End(0))?;
     let qemu_img = |arguments: &[&str], output: Option<&File>, good_statuses: &[i32]| {
         let mut command = Command::new("qemu-img");
@@ -238,14 +206,32 @@ fn convert(container: Container, mut image: &File) -> Result<File, ImageError> {
         return Err(ImageError::NeedsOtherFiles(container));
     }
     // QEMU reads zeros beyond a file's end, so a download that was cut short would convert without an error.
-    qemu_img(&["check", source], None, &CHECK_FINDS_NO_DAMAGE)?;
+    let checked = qemu_img(&["check", "--output=json", source], None, &CHECK_FINDS_NO_DAMAGE)?;
     let map = qemu_img(&["map", "--output=json", source], None, &[0])?;
     let map: Vec<Mapping> = serde_json::from_slice(&map).map_err(io::Error::from)?;
-    let needed =
-        map.iter().filter(|it| it.data).filter_map(|it| Some(it.offset?.saturating_add(it.length))).max();
-    if needed > Some(length) || (container == Container::Qcow2 && !has_qcow2_tables(image, length)?) {
+    let ends = map.iter().filter(|it| it.data).filter_map(|it| Some(it.offset?.saturating_add(it.length)));
+    let data_end = ends.max().unwrap_or(0);
+    if data_end > length {
         return Err(ImageError::Truncated(container));
     }
+    let stated = |report: &Value, field: &str| {
+        report[field].as_u64().ok_or_else(|| io::Error::other(format!("qemu-img gives no {field} for it")))
+    };
+    let end = match container {
+        Container::Qcow2 => extent::check_qcow2(image, length)
+            .and_then(|()| stated(&serde_json::from_slice(&checked)?, "image-end-offset")),
+        Container::Vmdk => extent::of_vmdk(image, length, data_end),
+        Container::Vhdx => extent::of_vhdx(image, stated(&info, "cluster-size")?),
+        Container::Vdi => extent::of_vdi(image),
+        Container::Vhd => extent::of_vhd(image, length, data_end),
+    };
+    let end = end.map_err(|error| match error.kind() {
+        io::ErrorKind::UnexpectedEof => ImageError::Truncated(container),
+        _ => error.into(),
+    })?;
+    let mut rest = image;
+    rest.seek(io::SeekFrom::Start(end.min(length)))?;
+    pass_padding(rest, container.name(), reading)?;
     let raw = scratch_file()?;
     qemu_img(&["convert", "-O", "raw", source, "/dev/stdout"], Some(&raw), &[0])?;
     Ok(raw)

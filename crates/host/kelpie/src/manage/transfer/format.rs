@@ -6,7 +6,6 @@ use std::fmt;
 pub const HEAD_SIZE: usize = 64 << 10;
 /// What a VHD begins or ends with.
 pub const VHD_SIGNATURE: &[u8] = b"conectix";
-const WEB_PAGE: &str = "a web page, such as a download's error";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -15,6 +14,8 @@ pub enum Format {
     /// An OVA is one too.
     Tar,
     Container(Container),
+    /// No disk, but what a server or a packer says about one.
+    Text,
     Unsupported(&'static str),
 }
 
@@ -55,9 +56,7 @@ const SIGNATURES: &[(usize, &[u8], Format)] = &[
     (0, b"\xbe\xba\xfe\xca\0\0\0\0", Format::Unsupported("a VMDK delta of another file")),
     (0, b"<?xml", Format::Unsupported("an XML file, such as an OVF descriptor")),
     (0, b"\xef\xbb\xbf<", Format::Unsupported("an XML file, such as an OVF descriptor")),
-    (0, b"<!DOCTYPE", Format::Unsupported(WEB_PAGE)),
-    (0, b"<!doctype", Format::Unsupported(WEB_PAGE)),
-    (0, b"<html", Format::Unsupported(WEB_PAGE)),
+    (0, b"\xff\xfe<\0", Format::Text),
     (0, b"\x3a\xff\x26\xed", Format::Unsupported("an Android sparse image")),
     (0, b"QED\0", Format::Unsupported("a QED image")),
     (0, b"WithoutFreeSpace", Format::Unsupported("a Parallels image")),
@@ -84,9 +83,18 @@ impl Format {
         match SIGNATURES.iter().find(matches) {
             Some(&(.., format)) => format,
             None if has_tar_checksum(head) => Self::Tar,
+            None if is_text(head) => Self::Text,
             None => Self::Raw,
         }
     }
+}
+
+/// Markup, or words that are too short and too ragged for a disk. One byte over and over is a fill, and not words.
+fn is_text(head: &[u8]) -> bool {
+    let is_ragged = !head.len().is_multiple_of(kelpie_node_api::SECTOR_SIZE as usize);
+    let is_words = is_ragged && head.iter().any(|&byte| byte != head[0]);
+    (is_words || head.trim_ascii_start().starts_with(b"<") && head.contains(&b'>'))
+        && head.iter().all(|byte| !byte.is_ascii_control() || byte.is_ascii_whitespace())
 }
 
 /// An archive of the oldest format has no signature, and nor has one that begins with a label.
@@ -99,7 +107,22 @@ fn has_tar_checksum(head: &[u8]) -> bool {
     found.cksum().is_ok_and(|stated| summed.cksum().ok() == Some(stated))
 }
 
+impl Compression {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Gzip => "gzip",
+            Self::Xz => "xz",
+            Self::Zstd => "zstd",
+            Self::Bzip2 => "bzip2",
+        }
+    }
+}
+
 impl Container {
+    pub fn name(self) -> &'static str {
+        if self == Self::Vhd { "vhd" } else { self.qemu_driver() }
+    }
+
     pub fn qemu_driver(self) -> &'static str {
         match self {
             Self::Qcow2 => "qcow2",
@@ -135,6 +158,6 @@ impl Container {
 
 impl fmt::Display for Container {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if *self == Self::Vhd { "vhd" } else { self.qemu_driver() })
+        f.write_str(self.name())
     }
 }

@@ -69,7 +69,12 @@ async fn flatten_or_advise(client: &Client, name: &str, stop: impl Future<Output
 }
 
 pub fn draft_prefix(name: &str, purpose: &str) -> String {
-    format!("{name:.DRAFT_STEM_MAX$}.{purpose}-")
+    if name.len() <= DRAFT_STEM_MAX {
+        return format!("{name}.{purpose}-");
+    }
+    // Long names that begin alike must not take each other's drafts for their own. Five digits are all that fit.
+    let hash = xxhash_rust::xxh3::xxh3_64(name.as_bytes()) >> 44;
+    format!("{name:.DRAFT_STEM_MAX$}{hash:05x}.{purpose}-")
 }
 
 /// It only frees space, so a failure is left for the next attempt. A draft that is being filled has a

@@ -1,11 +1,16 @@
 //! Moving a disk's contents to and from files.
 
+mod archive;
+mod compressed;
 mod convert;
 mod destination;
 pub mod export;
+mod extent;
 mod format;
 mod image;
 pub mod import;
+mod padding;
+mod raw;
 
 use std::pin::pin;
 use std::time::Duration;
@@ -18,6 +23,8 @@ use crate::error::Result;
 
 /// Data passes between the file's thread and the node's connection in batches of about this much.
 const BATCH_SIZE: usize = 16 << 20;
+/// The extended attribute by which an import knows that a file is a raw disk, whatever its guest wrote.
+const EXPORT_MARK: &str = "user.kelpie.export";
 /// A node ends a transfer that has been idle for two minutes.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 

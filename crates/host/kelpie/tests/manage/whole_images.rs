@@ -1,0 +1,235 @@
+//! An import is the whole image and no other, or it is refused with the cause.
+
+use std::fs;
+
+use crate::Rig;
+
+const FROM_FILE_AND_PIPE: [&str; 2] = ["kelpie disk import image a", "kelpie disk import <(cat image) a"];
+
+impl Rig {
+    #[track_caller]
+    fn refuses(&self, recipe: &str, words: &str) {
+        self.shell(0, &format!("rm -f image; {recipe}"));
+        for import in FROM_FILE_AND_PIPE {
+            let said = self.shell(1, &format!("# {recipe:?}\n{import}"));
+            assert!(said.contains(words), "{recipe}: {said}");
+            assert!(self.node.state().disks.is_empty(), "{recipe}");
+        }
+    }
+
+    #[track_caller]
+    fn imports_as(&self, flags: &str, expected: &str) {
+        for import in FROM_FILE_AND_PIPE {
+            let compare = format!("kelpie disk export a - | cmp - {expected}; kelpie disk delete a");
+            self.shell(0, &format!("{import} {flags}; {compare}"));
+        }
+    }
+
+    /// With the file `raw`, of 1 MiB, which compresses a little.
+    fn with_small_image() -> Self {
+        let (rig, mut random) = (Self::new(), fastrand::Rng::with_seed(1));
+        fs::write(rig.path("raw"), Vec::from_iter((0..1 << 20).map(|_| random.u8(..64)))).unwrap();
+        rig
+    }
+}
+
+/// Bug 1782.
+#[test]
+fn a_disk_that_only_begins_with_an_archive_or_a_container_is_ambiguous() {
+    let rig = Rig::with_small_image();
+    let convert = |format| format!("qemu-img convert -f raw -O {format} raw image");
+    for recipe in [
+        "tar -cf image raw".into(),
+        "gzip <raw >image".into(),
+        "xz -0 <raw >image".into(),
+        "zstd <raw >image".into(),
+        "bzip2 -1 <raw >image".into(),
+        convert("qcow2"),
+        convert("qcow2 -c"),
+        convert("vmdk"),
+        convert("vmdk -o subformat=streamOptimized"),
+        convert("vhdx -o block_size=1M"),
+        convert("vdi"),
+        convert("vpc -o force_size=on"),
+    ] {
+        rig.refuses(&format!("{recipe}; truncate -s 15M image; cat raw >>image"), "--format raw");
+        rig.refuses(&format!("{recipe}; truncate -s 16M image"), "--format packed");
+        rig.imports_as("--format raw", "image");
+        rig.imports_as("--format packed", "raw");
+    }
+}
+
+/// Bug 1782.
+#[test]
+fn an_exported_file_is_never_unpacked_unasked() {
+    let rig = Rig::with_small_image();
+    for format in ["qcow2", "vpc -o subformat=fixed,force_size=on"] {
+        rig.shell(
+            0,
+            &format!(
+                "qemu-img convert -O {format} raw inner; kelpie disk import inner a --format raw
+                 kelpie disk export a image; kelpie disk delete a"
+            ),
+        );
+        assert!(rig.run(1, "disk import image a").contains("`disk export` wrote"), "{format}");
+        rig.imports_as("--format raw", "inner");
+        rig.imports_as("--format packed", "raw");
+    }
+}
+
+// Known issue: bug 1782.
+#[test]
+#[should_panic(expected = "it came back as another disk")]
+fn a_disk_that_is_exactly_a_container_survives_a_pipe() {
+    Rig::with_small_image().shell(
+        0,
+        "qemu-img convert -O qcow2 raw inner; kelpie disk import inner a --format raw
+         kelpie disk export a - | kelpie disk import - b || exit 0
+         kelpie disk export b back; cmp -s back inner || { echo it came back as 'another disk' >&2; false; }",
+    );
+}
+
+/// Bug 1748.
+#[test]
+fn a_compressed_qcow2_needs_all_of_its_last_cluster() {
+    let rig = Rig::with_small_image();
+    for options in ["compression_type=zlib", "compression_type=zstd", "extended_l2=on", "compat=0.10"] {
+        rig.shell(0, &format!("qemu-img convert -c -O qcow2 -o {options} raw whole"));
+        // Not every writer pads the last cluster to a sector.
+        let mut whole = fs::read(rig.path("whole")).unwrap();
+        whole.truncate(whole.iter().rposition(|&byte| byte != 0).unwrap() + 3);
+        fs::write(rig.path("whole"), whole).unwrap();
+        for cut in [20, 1000, 10_000, 30_000] {
+            rig.refuses(&format!("head -c -{cut} whole >image # {options}"), "end is missing");
+        }
+        rig.shell(0, "cp whole image");
+        rig.imports_as("", "raw");
+    }
+}
+
+/// Bug 1749.
+#[test]
+fn a_vhd_must_be_what_its_footer_says() {
+    let rig = Rig::with_small_image();
+    let vhd = |kind| format!("qemu-img convert -O vpc -o force_size=on,subformat={kind} raw whole");
+    rig.refuses(&(vhd("dynamic") + "; (head -c 512 /dev/zero; tail -c +513 whole) >image"), "footer");
+    rig.refuses(&(vhd("fixed") + "; tail -c +4097 whole >image"), "footer");
+    rig.imports_as("--format raw", "image");
+    rig.refuses(&(vhd("fixed") + "; tail -c +101 whole >image"), "footer");
+}
+
+/// Bug 1783.
+#[test]
+fn an_ova_must_match_its_manifest() {
+    let rig = Rig::with_small_image();
+    for (digest, order) in [("sha1", "d.mf d.vmdk"), ("sha256", "./d.vmdk ./d.mf"), ("sha512", "d.mf d.vmdk")]
+    {
+        let whole = format!("qemu-img convert -O vmdk raw d.vmdk; {digest}sum --tag d.vmdk >d.mf");
+        let pack = format!("tar -cf image {order}");
+        let damage = "dd if=/dev/zero of=d.vmdk bs=4K seek=100 count=1 conv=notrunc";
+        rig.refuses(&format!("{whole}; {damage}; {pack}"), "manifest");
+        rig.refuses(&format!("{whole}; {digest}sum --tag raw >>d.mf; {pack}"), "manifest");
+        rig.shell(0, &format!(r"{whole}; sed -i 's/ (/(/; s/ =/=/; s/$/\r/' d.mf; {pack}"));
+        rig.imports_as("", "raw");
+    }
+}
+
+/// Bug 1770.
+#[test]
+fn text_is_not_taken_for_a_disk() {
+    let rig = Rig::new();
+    for page in [
+        r"<HTML><HEAD>\n<TITLE>Access Denied</TITLE>",
+        r"\n\n\n<!DOCTYPE html>%100000s",
+        r"<!-- error -->%498s",
+        r"\377\376<\0h\0",
+        r#"{"message": "Accès refusé"}"#,
+        "Not Found",
+    ] {
+        rig.refuses(&format!("printf '{page}' >image"), "web page");
+    }
+    rig.shell(0, "cp image padded; truncate -s 512 padded");
+    rig.imports_as("--format raw", "padded");
+}
+
+/// Bug 2050.
+#[test]
+fn a_raw_image_must_be_as_long_as_its_partition_table_says() {
+    let rig = Rig::with_small_image();
+    let mut mbr = fs::read(rig.path("raw")).unwrap();
+    mbr[..8192].fill(0);
+    mbr[510..512].copy_from_slice(&[0x55, 0xaa]);
+    let gpt = |sector: usize| {
+        let mut gpt = mbr.clone();
+        gpt[450..462].copy_from_slice(&[0xee, 0, 0, 0, 1, 0, 0, 0, 255, 255, 255, 255]);
+        gpt[sector..][..8].copy_from_slice(b"EFI PART");
+        gpt[sector + 32..][..8].copy_from_slice(&((1 << 20) / sector as u64 - 1).to_le_bytes());
+        gpt
+    };
+    let (small, large) = (gpt(512), gpt(4096));
+    // 1,792 sectors from sector 256.
+    mbr[450..462].copy_from_slice(&[0x83, 0, 0, 0, 0, 1, 0, 0, 0, 7, 0, 0]);
+    for whole in [mbr, small, large] {
+        fs::write(rig.path("whole"), whole).unwrap();
+        rig.refuses("head -c -512 whole | gzip >image", "partition table");
+        rig.refuses("head -c -512 whole >image", "partition table");
+        assert!(rig.shell(1, "kelpie disk import <(cat image) a --format raw").contains("partition table"));
+        rig.shell(0, "kelpie disk import image a --format raw; kelpie disk export a - | cmp - image");
+        rig.shell(0, "kelpie disk delete a; cp whole image");
+        rig.imports_as("", "whole");
+    }
+}
+
+// Known issue: bug 2050.
+#[test]
+#[should_panic(expected = "half of the image became a disk")]
+fn a_raw_stream_with_no_partition_table_is_refused_if_its_writer_fails() {
+    let rig = Rig::with_small_image();
+    rig.shell(1, "(head -c 512K raw; false) | kelpie disk import - a");
+    let is_refused = rig.node.state().disks.is_empty();
+    assert!(is_refused, "half of the image became a disk");
+}
+
+/// Bug 1752. Like a write through a mapping, the change leaves the file's length and time as they were.
+#[test]
+fn a_change_that_leaves_no_trace_in_the_metadata_is_noticed() {
+    let rig = Rig::with_small_image();
+    let said = rig.shell(
+        1,
+        r#"qemu-img convert -O qcow2 raw image; touch -d 2020-01-01 image; mkdir bin
+           change='printf x | dd of=image bs=1 seek=400000 conv=notrunc; touch -d 2020-01-01 image'
+           printf '#!/bin/sh\n%s\nexec %s "$@"\n' "$change" $(command -v qemu-img) >bin/qemu-img
+           chmod +x bin/qemu-img; PATH=$PWD/bin:$PATH kelpie disk import image a"#,
+    );
+    assert!(said.contains("changed while it was read"), "{said}");
+    assert!(rig.node.state().disks.is_empty());
+}
+
+/// Bug 2051.
+#[test]
+fn ordinary_archives_of_one_image_are_imported() {
+    let rig = Rig::with_image();
+    for recipe in [
+        "tar --format=pax --sparse-version=0.0 -cf image raw",
+        "tar --format=pax --sparse-version=0.1 -cf image raw",
+        "tar --format=pax --sparse-version=1.0 -cf image raw",
+        "tar --label nightly -Scf image raw",
+        "tar -Sczf image raw; truncate -s %10240 image",
+        r"printf '\0\5\26\7\0\2\0\0' >._raw; tar -Scf image ._raw raw",
+        "sha256sum raw >SUMS; echo 'Read me' >README; touch empty; tar -Scf image README raw SUMS empty",
+    ] {
+        rig.shell(0, &format!("rm -f image; {recipe}"));
+        rig.imports_as("", "raw");
+    }
+    rig.refuses("tar --format=pax -Scf image raw; truncate -s 1M image", "end of file");
+}
+
+/// Bug 2052.
+#[test]
+fn an_import_leaves_the_draft_of_another_name_that_begins_alike() {
+    let (rig, stem) = (Rig::with_small_image(), "n".repeat(96));
+    let draft = format!("{stem}.importing-0123456789abcdef");
+    rig.run(0, &format!("disk create {draft} --size 1M"));
+    rig.run(0, &format!("disk import raw {stem}{}", "x".repeat(32)));
+    rig.run(0, &format!("disk show {draft}"));
+}
