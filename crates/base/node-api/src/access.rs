@@ -42,6 +42,27 @@ pub struct KnownToken {
     pub info: TokenInfo,
 }
 
+impl KnownToken {
+    /// Whoever could delete every disk is trusted not to take all that a node has.
+    pub fn tenant(&self) -> Option<crate::Tenant> {
+        let is_operators = matches!(self.info.role, Role::Administrator | Role::DiskManager);
+        (!is_operators || self.info.prefix.is_some()).then_some(self.digest)
+    }
+}
+
+/// The token that a URL or a transfer was given to. Those end with it, or when the disk leaves its prefix.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grantee {
+    pub name: String,
+    pub digest: [u8; 32],
+    /// An epoch that has the token. An earlier one says nothing by lacking it.
+    pub epoch: u64,
+    pub prefix: Option<String>,
+    /// In Unix seconds.
+    pub expires: Option<u64>,
+    pub tenant: Option<crate::Tenant>,
+}
+
 /// The tokens of one epoch, by name.
 #[derive(Clone, Debug, Default)]
 pub struct TokenList {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    CheckReport, DiskDetails, DiskSummary, DriveCommand, Grant, Location, NodeDrives, NodeMetrics,
+    CheckReport, DiskDetails, DiskSummary, DriveCommand, Grant, Grantee, Location, NodeDrives, NodeMetrics,
     ReservationCommand, SnapshotInfo, Stakes, Status,
 };
 
@@ -145,6 +145,11 @@ impl Ticket {
         kelpie_types::crc32c(name.as_bytes())
     }
 
+    /// With an id that stands for this one command. So another that is sent with the same ticket is no repeat of it.
+    pub fn bound_to(self, command: &impl Serialize) -> Self {
+        Self { id: kelpie_types::Recent::id_of(&(self, command)), ..self }
+    }
+
     /// A command goes to the ticket's disk, so with another name's ticket it would change a disk that it doesn't name.
     pub fn check_is_for(&self, name: &str) -> Result<(), Refusal> {
         if self.name_checksum == Self::checksum_of(name) { Ok(()) } else { Err(Refusal::WrongTicket) }
@@ -237,7 +242,7 @@ pub enum Refusal {
     WrongTicket,
     #[error(
         "that URL has ended, or is another node's: somebody else has had the disk, it was rolled back or deleted, the \
-         node has restarted, or the URL was idle for an hour; `kelpie disk url` gives a new one"
+         node has restarted, the token that asked for it has lost the disk, or it was idle for an hour; `kelpie disk url` gives a new one"
     )]
     UrlEnded,
     #[error(
@@ -293,6 +298,10 @@ pub enum Refusal {
     NoRoom { bytes: u64, room: u64 },
     #[error("the cluster isn't ready for that: {why}")]
     NotReady { why: String },
+    #[error(
+        "node {node} has as many connections by URLs as it allows, in all or to this token; close some, or choose another node"
+    )]
+    TooManyConnections { node: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
@@ -348,6 +357,10 @@ pub trait Control: 'static {
     async fn url(&self, name: &str, node: Option<&str>) -> Result<crate::DiskUrl, Error>;
     /// Opens `NAME` or `NAME@SNAP` as a new URL would, for a client that never reconnects.
     async fn open_by_name(&self, name: &str) -> Result<Self::Transfer, Error>;
+    /// Like [`url`](Self::url), for a token.
+    async fn url_for(&self, name: &str, node: Option<&str>, to: Grantee) -> Result<crate::DiskUrl, Error>;
+    /// Like [`open_by_name`](Self::open_by_name), for a token.
+    async fn open_for(&self, name: &str, to: Grantee) -> Result<Self::Transfer, Error>;
     /// Whether some guest has only just written to a log that this node keeps. Transfers then give way.
     fn has_writing_guests(&self) -> bool;
 

@@ -15,12 +15,13 @@ mod mirror;
 mod names;
 mod reports;
 mod reservation;
+mod shares;
 mod space;
 mod stakes;
 mod url;
 mod volume;
 
-pub use access::{KnownToken, Role, TokenInfo, TokenList};
+pub use access::{Grantee, KnownToken, Role, TokenInfo, TokenList};
 pub use control::{CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
 pub use diff::{ChangedRange, DiffPage};
 pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};
@@ -34,9 +35,11 @@ pub use reservation::{
     Grant, GuestSocket, Listeners, Listening, OutagePolicy, Protocol, RelayFault, ReservationCommand,
     ReservationInfo, ReservedExport, ReservedNode, Token, is_reserved, loggable,
 };
+pub use shares::{Share, Shares, Tenant};
 pub use space::Space;
 pub use stakes::{DiskRef, Stakes};
 pub use url::{DiskUrl, UrlTemplate, is_url, parse_url_export};
 pub use volume::{
     BLOCK_SIZE, Exports, Extent, IoError, PATIENCE, REQUEST_SIZE_MAX, Relay, SECTOR_SIZE, Volume, VolumeInfo,
+    Withdrawal,
 };

@@ -57,6 +57,9 @@ pub struct Extent {
     pub hole: bool,
 }
 
+/// Comes when a client has lost its right to a volume.
+pub type Withdrawal = std::pin::Pin<Box<dyn Future<Output = ()>>>;
+
 /// One client's handle on a disk or snapshot. Dropping it is the client leaving.
 ///
 /// Any number of requests may be under way. Each may be dropped early, and ends within about 25 s unless
@@ -100,6 +103,10 @@ pub trait Volume: 'static {
         F: Future<Output: Send> + 'static,
     {
         job(self).await
+    }
+    /// The front end must then hang up. It is to be asked for before [`on_own_thread`](Self::on_own_thread).
+    fn withdrawal(&self) -> Withdrawal {
+        Box::pin(std::future::pending())
     }
     /// Returns when an operator next asks that the disk's clients learn its size.
     async fn until_asked_to_reconnect(&self) {

@@ -37,6 +37,11 @@ impl Recent {
         Self { count, last: VecDeque::new() }
     }
 
+    /// An id that only copies of this command have.
+    pub fn id_of(command: &impl Serialize) -> u64 {
+        xxh3_64(&crate::codec::encode(command))
+    }
+
     pub fn count(&self) -> u64 {
         self.count
     }

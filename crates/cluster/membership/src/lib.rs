@@ -310,9 +310,9 @@ impl Membership {
         self.0.findings.borrow().running.clone()
     }
 
-    /// For [`change_secret`](Self::change_secret), at whichever node takes that.
-    pub fn set_secrets(&self, secrets: HeldSecrets) {
-        self.0.secrets.replace(Some(secrets));
+    /// For [`change_secret`](Self::change_secret), at whichever node takes that. `None` has it ask again.
+    pub fn answer_for_secrets(&self, look: impl Fn() -> Local<'static, Option<HeldSecrets>> + 'static) {
+        self.0.secrets.replace(Some(Box::new(look)));
     }
 
     /// Unlike a view, this has the stored epoch's before the node has joined.

@@ -23,7 +23,7 @@ use crate::probes::Links;
 use crate::relay::{Relaying, Unanswered};
 use crate::releases::Refusals;
 use crate::wire::{Answer, Ask, Envelope, Sender};
-use crate::{Config, FileLabel, HeldSecrets, SERVICE};
+use crate::{Config, FileLabel, SERVICE};
 
 /// Long enough to open a connection to a busy peer.
 pub const CALL_LIMIT: Duration = Duration::from_millis(1500);
@@ -59,7 +59,7 @@ pub struct Node {
     /// The bytes of objects that its drives can hold.
     pub capacity: Cell<u64>,
     pub fit: Cell<bool>,
-    pub secrets: RefCell<Option<HeldSecrets>>,
+    pub secrets: RefCell<Option<crate::secrets::LookAtSecrets>>,
     /// Notified when the epoch, the findings or `fit` change.
     pub changed: Signal,
 
@@ -341,7 +341,7 @@ impl Node {
             Ask::Force(delta) => self.choose_forced_epoch(&from, delta).await,
             Ask::Witness(era) => self.witness(era).await,
             Ask::Attest(life) => self.take_attestation(life),
-            Ask::Secrets => Answer::Secrets(self.secrets.borrow().clone()),
+            Ask::Secrets => Answer::Secrets(self.held_secrets().await),
             Ask::IsSaving => Answer::Saving(self.saver.is_busy()),
             Ask::Relay { to, request } => self.relay(&to, request).await,
             Ask::Vote { epoch, voter, step, is_repeat } => {

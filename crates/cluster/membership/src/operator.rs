@@ -254,11 +254,15 @@ impl Node {
 
     async fn order(self: &Rc<Self>, id: u64, seen: u64, request: &Request) -> Result<(), RequestError> {
         let asking = async {
-            let mut turn = 0;
+            // It has yet to be sent, so it has done nothing, however many orders have come since `seen`.
+            self.ledger().check_order_is_fresh(request, seen).map_err(|_| RequestError::Superseded)?;
+            let (mut turn, mut seen) = (0, seen);
             while !self.ledger().has_receipt(id) {
                 // Voters ignore a wish that was made before the last order, so this check can't be outrun.
                 self.ledger().check_order_is_fresh(request, seen)?;
                 let number = self.ledger().number;
+                // Nothing up to here stands in its way, so those receipts may be forgotten.
+                seen = number;
                 let refusal = self.wish(Wish::Order { id, request: request.clone() }, turn).await;
                 if let Some(reason) = refusal.filter(|_| !self.ledger().has_receipt(id)) {
                     return Err(RequestError::Refused(reason));

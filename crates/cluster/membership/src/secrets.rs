@@ -23,7 +23,14 @@ pub struct HeldSecrets {
     pub older: Vec<OldSecret>,
 }
 
+pub type LookAtSecrets = Box<dyn Fn() -> kelpie_env::Local<'static, Option<HeldSecrets>>>;
+
 impl Node {
+    pub async fn held_secrets(&self) -> Option<HeldSecrets> {
+        let looking = self.secrets.borrow().as_ref()?();
+        looking.await
+    }
+
     pub async fn draft_change_of_secret(self: &Rc<Self>) -> Result<Request, RequestError> {
         let deadline = self.now() + NOTICE_TIMEOUT;
         loop {

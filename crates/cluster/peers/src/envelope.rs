@@ -67,6 +67,7 @@ pub enum Kind {
     IsThrottled = 59,
     ReadSnapshot = 65,
     MakeUrl = 99,
+    MakeUrlForToken = 202,
     ChangeSnapshotSockets = 110,
 
     Report = 60,

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use kelpie_env::{Instant, Pacer, Rt};
@@ -25,6 +25,10 @@ pub(crate) struct Demand {
     pub is_write: bool,
 }
 
+/// The blocks of a write that is being held back, and until when.
+type Delay = (Range<u64>, Instant);
+pub(crate) type DelayedWrite = Rc<Delay>;
+
 pub(crate) struct Meter {
     rt: Rt,
     ledger: RefCell<Rc<Ledger>>,
@@ -35,8 +39,7 @@ pub(crate) struct Ledger {
     limits: Limits,
     requests: Pacer,
     bytes: Pacer,
-    /// The blocks of writes that are being held back, and until when.
-    delayed: RefCell<Vec<(Range<u64>, Instant)>>,
+    delayed: RefCell<Vec<Weak<Delay>>>,
     /// When the last request that they have held back goes ahead.
     last_release: Cell<Option<Instant>>,
     /// When all that was charged will have been paid for, and the whole burst saved up again.
@@ -105,14 +108,18 @@ impl Ledger {
         by_count.max(by_size).inspect(|&due| self.refilled_at.set(due + burst()))
     }
 
-    pub fn delay_write(&self, blocks: Range<u64>, until: Instant) {
-        self.delayed.borrow_mut().push((blocks, until));
+    /// It is noted only while it waits, or clients that leave could make the list, which each request reads, any length.
+    pub fn delay_write(&self, blocks: Range<u64>, until: Instant) -> DelayedWrite {
+        let write = Rc::new((blocks, until));
+        self.delayed.borrow_mut().push(Rc::downgrade(&write));
+        write
     }
 
     /// When the last write to any of `blocks` that is being held back may go ahead.
     pub fn delayed_until(&self, blocks: &Range<u64>, now: Instant) -> Option<Instant> {
         let mut delayed = self.delayed.borrow_mut();
-        delayed.retain(|&(_, until)| until > now);
-        delayed.iter().filter(|(other, _)| overlap(other, blocks)).map(|&(_, until)| until).max()
+        delayed.retain(|write| write.upgrade().is_some_and(|write| write.1 > now));
+        let waiting = delayed.iter().filter_map(Weak::upgrade);
+        waiting.filter(|write| overlap(&write.0, blocks)).map(|write| write.1).max()
     }
 }

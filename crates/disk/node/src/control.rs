@@ -5,10 +5,10 @@ use kelpie_gateway::Settle;
 use kelpie_inode::{Action, Inode, MirrorChange, Sampling};
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskFilter, DiskSummary,
-    DiskUrl, DriveCommand, Error, Event, Exports, Grant, KnownToken, Limits, LoadFilter, Loads, Location,
-    MirrorInfo, NodeDrives, NodeMetrics, Refusal, Relay, RelayFault, ReservationCommand, ReservedExport,
-    SnapshotInfo, Stakes, Status, Ticket, TokenList, TrafficSample, VolumeInfo, check_name, check_size,
-    is_reserved, is_url,
+    DiskUrl, DriveCommand, Error, Event, Exports, Grant, Grantee, KnownToken, Limits, LoadFilter, Loads,
+    Location, MirrorInfo, NodeDrives, NodeMetrics, Refusal, Relay, RelayFault, ReservationCommand,
+    ReservedExport, SnapshotInfo, Stakes, Status, Ticket, TokenList, TrafficSample, VolumeInfo, check_name,
+    check_size, is_reserved, is_url,
 };
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Slot};
 
@@ -40,7 +40,15 @@ impl Control for Node {
     type Transfer = Handle;
 
     async fn url(&self, name: &str, node: Option<&str>) -> Result<DiskUrl, Error> {
-        self.ask_for_url(name, node).await
+        self.ask_for_url(name, node, None).await
+    }
+
+    async fn url_for(&self, name: &str, node: Option<&str>, to: Grantee) -> Result<DiskUrl, Error> {
+        self.ask_for_url(name, node, Some(to)).await
+    }
+
+    async fn open_for(&self, name: &str, to: Grantee) -> Result<Handle, Error> {
+        self.open_once(name, Some(to.into())).await
     }
 
     fn has_writing_guests(&self) -> bool {
@@ -50,7 +58,7 @@ impl Control for Node {
     }
 
     async fn open_by_name(&self, name: &str) -> Result<Handle, Error> {
-        self.open_once(name).await
+        self.open_once(name, None).await
     }
 
     async fn ticket(&self, disk: &str) -> Result<Ticket, Error> {
@@ -60,6 +68,7 @@ impl Control for Node {
     async fn execute(&self, name: &str, command: DiskCommand, ticket: Ticket) -> Result<(), Error> {
         check_name(name)?;
         ticket.check_is_for(name)?;
+        let ticket = ticket.bound_to(&command);
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk), self.deadline());
         let named = |snapshot: String| check_name(&snapshot).map(|()| snapshot);
         let action = match command {
@@ -108,6 +117,7 @@ impl Control for Node {
         command: ReservationCommand,
         ticket: Ticket,
     ) -> Result<Option<Grant>, Error> {
+        let ticket = ticket.bound_to(&(name, &command));
         self.change_reservation(name, command, ticket).await
     }
 

@@ -10,11 +10,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Local, Remote, Rt};
-use kelpie_node_api::{DiffPage, Error, Extent, IoError, OutagePolicy, Volume, VolumeInfo};
+use kelpie_node_api::{
+    DiffPage, Error, Extent, IoError, OutagePolicy, Share, Volume, VolumeInfo, Withdrawal,
+};
+use tokio::sync::watch;
 
 type Served = Rc<kelpie_gateway::Handle>;
 
-pub struct Handle(Place);
+pub struct Handle(Place, Terms);
+
+/// What a tool's connection counts against, and what ends it.
+#[derive(Default)]
+struct Terms {
+    share: Option<Share>,
+    withdrawal: Option<watch::Receiver<()>>,
+}
 
 enum Place {
     Here(Served),
@@ -60,13 +70,13 @@ const MOVED: &str = "moving a proxy consumes it";
 
 impl From<kelpie_gateway::Handle> for Handle {
     fn from(handle: kelpie_gateway::Handle) -> Self {
-        Self(Place::Here(Rc::new(handle)))
+        Self(Place::Here(Rc::new(handle)), Terms::default())
     }
 }
 
 impl From<Proxy> for Handle {
     fn from(proxy: Proxy) -> Self {
-        Self(Place::Elsewhere(proxy))
+        Self(Place::Elsewhere(proxy), Terms::default())
     }
 }
 
@@ -93,6 +103,17 @@ macro_rules! request {
 }
 
 impl Handle {
+    pub(crate) fn holding(mut self, share: Share) -> Self {
+        self.1.share = Some(share);
+        self
+    }
+
+    /// It is withdrawn when the sender is dropped.
+    pub(crate) fn withdrawn_by(mut self, withdrawal: watch::Receiver<()>) -> Self {
+        self.1.withdrawal = Some(withdrawal);
+        self
+    }
+
     fn here(&self) -> Option<&Served> {
         if let Place::Here(served) = &self.0 { Some(served) } else { None }
     }
@@ -143,6 +164,13 @@ impl Volume for Handle {
         self.here().inspect(|served| served.note_queued(time));
     }
 
+    fn withdrawal(&self) -> Withdrawal {
+        match self.1.withdrawal.clone() {
+            Some(mut right) => Box::pin(async move { while right.changed().await.is_ok() {} }),
+            None => Box::pin(std::future::pending()),
+        }
+    }
+
     async fn until_asked_to_reconnect(&self) {
         request!(self, until_asked_to_reconnect()).await;
     }
@@ -154,7 +182,10 @@ impl Volume for Handle {
         match &self.0 {
             Place::Here(_) => job(self).await,
             Place::Elsewhere(proxy) => {
-                proxy.served.ask(|served| job(Self(Place::Here(served.take().expect(MOVED))))).await
+                proxy
+                    .served
+                    .ask(|served| job(Self(Place::Here(served.take().expect(MOVED)), Terms::default())))
+                    .await
             }
         }
     }

@@ -15,6 +15,7 @@ mod drives;
 mod event_loop;
 mod events;
 mod gateway_state;
+mod grants;
 mod handle;
 mod holder_thread;
 mod inventory;
@@ -109,6 +110,7 @@ pub struct Node {
     shards: shards::Shards,
     sockets: sockets::Sockets,
     urls: urls::Urls,
+    grants: grants::Grants,
     usage: Rc<usage::UsageCache>,
     reclaimer: reclaim::Reclaimer,
     sightings: RefCell<events::Sightings>,
@@ -223,6 +225,7 @@ impl Node {
             logs,
             catalog,
             sockets: sockets::Sockets::new(env.folder.clone()),
+            grants: Default::default(),
             urls: urls::Urls::new(config.url_template),
             scrub_period: config.scrub_period,
             usage: Rc::default(),
@@ -253,6 +256,7 @@ impl Node {
         peers.serve(&node, Self::update_socket);
         peers.serve(&node, Self::change_own_snapshot_sockets);
         peers.serve(&node, Self::issue_url_for_peer);
+        peers.serve(&node, Self::issue_url_for_peers_token);
         peers.serve(&node, Self::list_own_drives);
         peers.serve(&node, Self::change_own_drive);
         peers.serve(&node, Self::measure_disks);

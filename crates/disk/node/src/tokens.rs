@@ -1,6 +1,6 @@
 //! Keeping the API's tokens in the epoch.
 
-use kelpie_epoch::{TokenRecord, TokenRole};
+use kelpie_epoch::{TokenRecord, TokenRole, View};
 use kelpie_membership::Request;
 use kelpie_node_api::{Error, KnownToken, Refusal, Role, TokenInfo, TokenList};
 
@@ -9,16 +9,32 @@ use crate::Node;
 /// Every node writes them all with each epoch. This allows one for each of 1,000 hosts, and as many again.
 const TOKENS_MAX: usize = 2048;
 
+fn check_room(view: &View, name: &str) -> Result<(), Refusal> {
+    if view.tokens.contains_key(name) {
+        return Err(Refusal::NameTaken);
+    }
+    if view.tokens.len() < TOKENS_MAX {
+        Ok(())
+    } else {
+        Err(Refusal::TooManyTokens { limit: TOKENS_MAX as u64 })
+    }
+}
+
 impl Node {
+    /// Returns once the view has every epoch that was decided before this was called. Only a decision shows that, so it
+    /// revokes a name that no token can have.
+    async fn catch_up_with_voters(&self) -> Result<(), Error> {
+        let nothing = Request::SetToken { name: format!("({})", self.rt().random()), record: None };
+        self.request(nothing, self.peers.view().number).await
+    }
+
     pub(crate) async fn order_token(&self, token: KnownToken, epoch_seen: u64) -> Result<(), Error> {
         let KnownToken { digest, info: TokenInfo { name, role, node, prefix, expires } } = token;
+        if check_room(&self.peers.view(), &name).is_err() {
+            self.catch_up_with_voters().await?;
+        }
         let view = self.peers.view();
-        if view.tokens.contains_key(&name) {
-            return Err(Refusal::NameTaken.into());
-        }
-        if view.tokens.len() >= TOKENS_MAX {
-            return Err(Refusal::TooManyTokens { limit: TOKENS_MAX as u64 }.into());
-        }
+        check_room(&view, &name)?;
         let role = match role {
             Role::Viewer => TokenRole::Viewer,
             Role::VmHost => TokenRole::VmHost,
@@ -30,11 +46,13 @@ impl Node {
         self.request(Request::SetToken { name, record }, epoch_seen.min(view.number)).await
     }
 
+    /// It goes to the voters even if this node knows no such token, since its view may be old. If they carry it out,
+    /// nothing has been done to that name since the view.
     pub(crate) async fn order_revocation(&self, name: &str, epoch_seen: u64) -> Result<(), Error> {
-        if !self.peers.view().tokens.contains_key(name) {
-            return Err(Refusal::NoSuchToken.into());
-        }
-        self.request(Request::SetToken { name: name.into(), record: None }, epoch_seen).await
+        let view = self.peers.view();
+        self.request(Request::SetToken { name: name.into(), record: None }, epoch_seen.min(view.number))
+            .await?;
+        if view.tokens.contains_key(name) { Ok(()) } else { Err(Refusal::NoSuchToken.into()) }
     }
 
     pub(crate) async fn next_tokens(&self, epoch: Option<u64>) -> TokenList {

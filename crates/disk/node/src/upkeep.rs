@@ -34,7 +34,7 @@ impl Node {
         self.rt().spawn(self.clone().watch_fullness());
         self.rt().spawn(self.clone().keep_balance());
         self.rt().spawn(self.clone().scrub_folder());
-        self.rt().spawn(self.clone().forget_idle_urls());
+        self.rt().spawn(self.clone().end_urls());
         self.rt().spawn(self.clone().reclaim());
         self.rt().spawn(self.clone().record_events());
         self.rt().spawn(self.clone().sample_traffic());

@@ -9,7 +9,8 @@ use std::time::Duration;
 use kelpie_env::Instant;
 use kelpie_gateway::{Settle, Url};
 use kelpie_node_api::{
-    DiskUrl, Error, PATIENCE, Refusal, Token, UrlTemplate, VolumeInfo, check_export_name, parse_url_export,
+    DiskUrl, Error, Grantee, PATIENCE, Refusal, Share, Shares, Token, UrlTemplate, VolumeInfo,
+    check_export_name, parse_url_export,
 };
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId};
@@ -18,8 +19,10 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::id_of;
 use crate::{Handle, Node};
 
-/// Each takes about 300 bytes.
+/// Each takes about 500 bytes.
 pub const URLS_MAX: usize = 1 << 16;
+/// The first format in which nodes tell each other which token a URL is for.
+const GRANTEE_FORMAT: u32 = 11;
 const IDLE_TIME_MIN: Duration = Duration::from_secs(3600);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 /// A node that doesn't answer a ping in this long is reported as unavailable.
@@ -31,6 +34,8 @@ pub(crate) struct Urls {
     entries: RefCell<BTreeMap<u128, Entry>>,
     /// The last that has had each disk at this node. Any that had it before is dead, and needs no room.
     last_used: RefCell<BTreeMap<DiskId, u128>>,
+    places: Shares,
+    connections: RefCell<Shares>,
 }
 
 struct Entry {
@@ -38,6 +43,15 @@ struct Entry {
     url: Arc<Url>,
     /// It has had no connection since the first sweep after this.
     seen_in_use: Instant,
+    /// Unset if it was asked for with the cluster's secret.
+    grantee: Option<Rc<Grantee>>,
+    _place: Share,
+}
+
+struct Found {
+    token: u128,
+    url: Arc<Url>,
+    grantee: Option<Rc<Grantee>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,17 +63,31 @@ impl Call for MakeUrl {
     type Reply = Result<DiskUrl, Error>;
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct MakeUrlForToken(String, Grantee);
+
+impl Call for MakeUrlForToken {
+    const KIND: Kind = Kind::MakeUrlForToken;
+    const HANDLING: Handling = Handling::Cancellable;
+    type Reply = Result<DiskUrl, Error>;
+}
+
 impl Urls {
     pub fn new(template: Option<UrlTemplate>) -> Self {
-        Self { template, entries: RefCell::default(), last_used: RefCell::default() }
+        let (places, connections) = (Shares::new(URLS_MAX), Shares::new(usize::MAX).into());
+        Self { template, entries: RefCell::default(), last_used: RefCell::default(), places, connections }
     }
 
-    fn find(&self, export: &str, now: Instant) -> Result<(u128, Arc<Url>), Refusal> {
+    pub fn retain_for(&self, is_in_force: impl Fn(&Grantee) -> bool) {
+        self.entries.borrow_mut().retain(|_, entry| entry.grantee.as_deref().is_none_or(&is_in_force));
+    }
+
+    fn find(&self, export: &str, now: Instant) -> Result<Found, Refusal> {
         let Token(token) = parse_url_export(export).ok_or(Refusal::UrlEnded)?;
         let mut entries = self.entries.borrow_mut();
         let entry = entries.get_mut(&token).ok_or(Refusal::UrlEnded)?;
         entry.seen_in_use = now;
-        Ok((token, entry.url.clone()))
+        Ok(Found { token, url: entry.url.clone(), grantee: entry.grantee.clone() })
     }
 
     /// So that a dead client that keeps reconnecting costs the cluster nothing.
@@ -91,15 +119,36 @@ impl Urls {
 }
 
 impl Node {
-    pub(crate) async fn ask_for_url(&self, name: &str, node: Option<&str>) -> Result<DiskUrl, Error> {
+    /// To be called before any URL is opened.
+    pub fn limit_url_connections(&self, limit: usize) {
+        self.urls.connections.replace(Shares::new(limit));
+    }
+
+    pub(crate) async fn ask_for_url(
+        &self,
+        name: &str,
+        node: Option<&str>,
+        grantee: Option<Grantee>,
+    ) -> Result<DiskUrl, Error> {
         check_export_name(name)?;
-        match node.map(|node| id_of(&self.peers.view(), node)).transpose()? {
-            Some(node) if node != self.peers.me() => {
-                let call = self.peers.call_by_any_way(node, MakeUrl(name.into()), PATIENCE, SILENCE);
-                call.await.map_err(|_| Error::Unavailable)?
+        let view = self.peers.view();
+        let node = node.map(|node| id_of(&view, node)).transpose()?;
+        let Some(node) = node.filter(|&node| node != self.peers.me()) else {
+            return self.issue_url(name, grantee).await;
+        };
+        let reply = match grantee {
+            Some(grantee) if view.format >= GRANTEE_FORMAT => {
+                self.peers
+                    .call_by_any_way(node, MakeUrlForToken(name.into(), grantee), PATIENCE, SILENCE)
+                    .await
             }
-            _ => self.issue_url(name).await,
-        }
+            Some(Grantee { prefix: Some(_), .. }) => {
+                let why = "until `kelpie cluster upgrade`, a token with a prefix must ask that node itself for a URL";
+                return Err(Refusal::NotReady { why: why.into() }.into());
+            }
+            _ => self.peers.call_by_any_way(node, MakeUrl(name.into()), PATIENCE, SILENCE).await,
+        };
+        reply.map_err(|_| Error::Unavailable)?
     }
 
     pub(crate) async fn issue_url_for_peer(
@@ -107,19 +156,30 @@ impl Node {
         _: NodeId,
         request: MakeUrl,
     ) -> Result<DiskUrl, Error> {
-        self.issue_url(&request.0).await
+        self.issue_url(&request.0, None).await
     }
 
-    async fn issue_url(&self, name: &str) -> Result<DiskUrl, Error> {
+    pub(crate) async fn issue_url_for_peers_token(
+        self: Rc<Self>,
+        _: NodeId,
+        MakeUrlForToken(name, grantee): MakeUrlForToken,
+    ) -> Result<DiskUrl, Error> {
+        self.issue_url(&name, Some(grantee)).await
+    }
+
+    async fn issue_url(&self, name: &str, grantee: Option<Grantee>) -> Result<DiskUrl, Error> {
         let node = || self.peers.view().name_of(self.peers.me());
         let template = self.urls.template.as_ref().ok_or_else(|| Refusal::NoNbdAddress { node: node() })?;
         let url = self.resolve(name, self.deadline()).await?;
-        let mut entries = self.urls.entries.borrow_mut();
-        if entries.len() >= URLS_MAX {
-            return Err(Refusal::TooManyUrls { node: node(), limit: URLS_MAX as u64 }.into());
-        }
+        let (places, tenant) = (&self.urls.places, grantee.as_ref().and_then(|it| it.tenant));
+        let Some(place) = places.take(tenant) else {
+            let limit = tenant.map_or(URLS_MAX, |tenant| places.held_by(tenant)) as u64;
+            return Err(Refusal::TooManyUrls { node: node(), limit }.into());
+        };
         let token = u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random());
-        entries.insert(token, Entry { url, seen_in_use: self.rt().now() });
+        let entry = Entry { url, seen_in_use: self.rt().now(), grantee: grantee.map(Rc::new), _place: place };
+        entry.grantee.iter().for_each(|_| self.grants.given.notify());
+        self.urls.entries.borrow_mut().insert(token, entry);
         Ok(template.fill(Token(token)))
     }
 
@@ -143,33 +203,53 @@ impl Node {
         self.shards.open(url.disk, async move |shard| shard.open_url(url, deadline).await).await
     }
 
+    /// The grant is checked first, so that one which has ended moves nothing, and again afterwards, since the disk may
+    /// have been given to another customer in between.
+    async fn open_granted(
+        &self,
+        url: Arc<Url>,
+        grantee: Option<Rc<Grantee>>,
+        deadline: Instant,
+    ) -> Result<Handle, Error> {
+        let disk = url.disk;
+        self.check_grant(grantee.as_deref(), disk, deadline).await?;
+        let handle = self.open_resolved(url, deadline).await?;
+        let Some(grantee) = grantee else { return Ok(handle) };
+        let handle = handle.withdrawn_by(self.grants.watch(grantee.clone(), disk));
+        self.check_grant(Some(&grantee), disk, deadline).await.map(|()| handle)
+    }
+
     /// By a URL that nobody is told, so that it is used once.
-    pub(crate) async fn open_once(&self, name: &str) -> Result<Handle, Error> {
+    pub(crate) async fn open_once(&self, name: &str, grantee: Option<Rc<Grantee>>) -> Result<Handle, Error> {
         let deadline = self.deadline();
         loop {
-            match self.open_resolved(self.resolve_for_transfer(name, deadline).await?, deadline).await {
-                // It was rolled back or deleted in between, so this comes after that command.
-                Err(Error::Refused(Refusal::UrlEnded)) => {}
+            let url = self.resolve_for_transfer(name, deadline).await?;
+            match self.open_granted(url, grantee.clone(), deadline).await {
+                // It was rolled back, renamed or deleted in between, so this comes after that command.
+                Err(Error::Refused(Refusal::UrlEnded)) if grantee.iter().all(|it| self.is_in_force(it)) => {}
                 outcome => return outcome,
             }
         }
     }
 
     pub(crate) async fn describe_url(&self, export: &str) -> Result<VolumeInfo, Error> {
-        let (token, url) = self.urls.find(export, self.rt().now())?;
+        let Found { token, url, grantee } = self.urls.find(export, self.rt().now())?;
         let deadline = self.deadline();
-        let described =
-            self.shards.on(url.disk, async move |shard| shard.describe_url(&url, deadline).await).await;
-        described.inspect_err(|error| self.urls.forget_if_ended(token, error))
+        let described = async {
+            self.check_grant(grantee.as_deref(), url.disk, deadline).await?;
+            self.shards.on(url.disk, async move |shard| shard.describe_url(&url, deadline).await).await
+        };
+        described.await.inspect_err(|error| self.urls.forget_if_ended(token, error))
     }
 
     /// If the URL is a snapshot's, the names of all the snapshots of that disk.
     pub(crate) async fn snapshots_beside_url(&self, export: &str) -> Result<Vec<String>, Error> {
-        let (_, url) = self.urls.find(export, self.rt().now())?;
+        let Found { url, grantee, .. } = self.urls.find(export, self.rt().now())?;
         if !url.is_for_snapshot() {
             return Ok(Vec::new());
         }
         let meta = self.gateway.describe(url.disk, Settle::No, self.deadline()).await?.meta;
+        self.check_grant(grantee.as_deref(), url.disk, self.deadline()).await?;
         if !meta.visible_snapshots().any(|it| Some(it.id()) == url.snapshot_id()) {
             return Err(Refusal::UrlEnded.into());
         }
@@ -177,15 +257,23 @@ impl Node {
     }
 
     pub(crate) async fn open_url(&self, export: &str) -> Result<Handle, Error> {
-        let (token, url) = self.urls.find(export, self.rt().now())?;
-        let opened = self.open_resolved(url.clone(), self.deadline()).await;
+        let Found { token, url, grantee } = self.urls.find(export, self.rt().now())?;
+        let share = self.urls.connections.borrow().take(grantee.as_ref().and_then(|it| it.tenant));
+        let share = share.ok_or_else(|| Refusal::TooManyConnections {
+            node: self.peers.view().name_of(self.peers.me()),
+        })?;
+        let opened = self.open_granted(url.clone(), grantee, self.deadline()).await;
         let handle = opened.inspect_err(|error| self.urls.forget_if_ended(token, error))?;
         self.urls.note_use(token, &url);
-        Ok(handle)
+        Ok(handle.holding(share))
+    }
+
+    pub(crate) async fn end_urls(self: Rc<Self>) {
+        futures::join!(self.forget_idle_urls(), self.withdraw_grants());
     }
 
     /// A timer will do, since forgetting a URL can only refuse a client.
-    pub(crate) async fn forget_idle_urls(self: Rc<Self>) {
+    async fn forget_idle_urls(&self) {
         loop {
             self.rt().sleep(SWEEP_INTERVAL).await;
             self.urls.sweep(self.rt().now());

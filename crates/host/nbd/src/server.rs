@@ -303,8 +303,13 @@ impl<E: Exports> Server<E> {
             let _evidence = evidence;
             handoff.serve(volume).await
         };
-        // Boxed, or this thread would keep the room for a transmission that runs on another.
-        volume.on_own_thread(|volume| Box::pin(serve(volume))).await
+        let withdrawal = volume.withdrawal();
+        tokio::select! {
+            biased;
+            () = withdrawal => Err(Hangup::Refused(kelpie_node_api::Refusal::UrlEnded.into())),
+            // Boxed, or this thread would keep the room for a transmission that runs on another.
+            outcome = volume.on_own_thread(|volume| Box::pin(serve(volume))) => outcome,
+        }
     }
 }
 

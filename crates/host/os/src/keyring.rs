@@ -13,10 +13,6 @@ use crate::{DatagramKey, Secret};
 /// Each adds a MAC to every heartbeat.
 pub(crate) const SECRETS_MAX: usize = 4;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a node holds {SECRETS_MAX} secrets at most; finish the change with one of those, or restart it")]
-pub struct KeyringFull;
-
 /// Its clones share their secrets, between threads too. It is never empty.
 #[derive(Clone)]
 pub struct Keyring(Arc<Mutex<Vec<Entry>>>);
@@ -65,24 +61,15 @@ impl Keyring {
         self.entries().iter().map(|entry| entry.secret.clone()).collect()
     }
 
-    /// Does nothing if it has the secret already.
-    pub fn add(&self, secret: &Secret) -> Result<(), KeyringFull> {
+    /// Has just these from now on, in this order. Connections that rest on any other end.
+    pub fn replace(&self, secrets: &[Secret]) {
+        assert!((1..=SECRETS_MAX).contains(&secrets.len()), "a keyring has one secret, or a few");
         let mut entries = self.entries();
-        if entries.iter().all(|entry| entry.tls.id != secret.id()) {
-            if entries.len() == SECRETS_MAX {
-                return Err(KeyringFull);
-            }
-            entries.push(Entry::new(secret));
-        }
-        Ok(())
-    }
-
-    /// Drops those secrets and the connections that rest on them, unless it has no other.
-    pub fn retire(&self, is_retired: impl Fn(&Secret) -> bool) {
-        let mut entries = self.entries();
-        if !entries.iter().all(|entry| is_retired(&entry.secret)) {
-            entries.retain(|entry| !is_retired(&entry.secret));
-        }
+        let keep = |secret: &Secret| match entries.iter().position(|entry| entry.tls.id == secret.id()) {
+            Some(index) => entries.swap_remove(index),
+            None => Entry::new(secret),
+        };
+        *entries = secrets.iter().map(keep).collect();
     }
 
     /// For one handshake. It admits only clients that have one of the present secrets.

@@ -25,7 +25,7 @@ pub use bind::BindError;
 pub use exit::prepare_to_exit;
 pub use folder::{DataFolder, Engine, FolderError, UnknownEngine};
 pub use heartbeat::{DatagramKey, HeartbeatSocket};
-pub use keyring::{Keyring, KeyringFull};
+pub use keyring::Keyring;
 pub use peer::{Destination, PeerListener, PeerNetwork, frame};
 pub use polling::set_polling;
 pub use resolver::{RESOLVER, Resolver};

@@ -336,16 +336,16 @@ fn any_common_secret_will_do_and_a_retired_one_ends_its_connections() {
         let pair = Pair::new(&rt);
         let (old, new) = (pair.secret.secrets().remove(0), Secret::generate());
         let both = Keyring::new(&old);
-        both.add(&new).unwrap();
+        both.replace(&[old.clone(), new.clone()]);
         let [early, late] =
             [Keyring::new(&new), Keyring::new(&old)].map(|it| PeerNetwork::new(rt.clone(), &it));
         let call = async |network: &PeerNetwork| network.call(&pair.to(), Lane::Control, "hi".into()).await;
         call(&PeerNetwork::new(rt.clone(), &both)).await.unwrap();
-        pair.secret.add(&new).unwrap();
+        pair.secret.replace(&both.secrets());
         call(&early).await.unwrap();
         call(&late).await.unwrap();
 
-        pair.secret.retire(|secret| secret.id() == old.id());
+        pair.secret.replace(std::slice::from_ref(&new));
         call(&late).await.unwrap_err();
         call(&early).await.unwrap();
         call(&PeerNetwork::new(rt.clone(), &both)).await.unwrap();

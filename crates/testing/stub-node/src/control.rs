@@ -2,9 +2,9 @@
 
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskFilter, DiskSummary,
-    DiskUrl, DiskUsage, DriveCommand, Error, Event, Exports, Grant, KnownToken, LoadFilter, Loads, Location,
-    NodeDrives, NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE, SnapshotInfo, Stakes, Status, Ticket,
-    TokenList, TrafficSample,
+    DiskUrl, DiskUsage, DriveCommand, Error, Event, Exports, Grant, Grantee, KnownToken, LoadFilter, Loads,
+    Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE, SnapshotInfo, Stakes,
+    Status, Ticket, TokenList, TrafficSample,
 };
 
 use crate::Pretend;
@@ -15,6 +15,14 @@ impl Control for Pretend {
     /// It serves no NBD. URLs are tested on real nodes.
     async fn url(&self, _: &str, node: Option<&str>) -> Result<DiskUrl, Error> {
         Err(Refusal::NoNbdAddress { node: node.unwrap_or("n0").into() }.into())
+    }
+
+    async fn url_for(&self, name: &str, node: Option<&str>, _: Grantee) -> Result<DiskUrl, Error> {
+        self.url(name, node).await
+    }
+
+    async fn open_for(&self, name: &str, _: Grantee) -> Result<Self::Transfer, Error> {
+        self.open(name).await
     }
 
     fn has_writing_guests(&self) -> bool {

@@ -258,9 +258,7 @@ impl Client {
         let due = ledger.charge(bytes).max(ledger.delayed_until(&blocks, now));
         if let Some(due) = due.filter(|&due| due > rt.now()) {
             ledger.note_delay(due);
-            if is_write {
-                ledger.delay_write(blocks, due);
-            }
+            let _delayed = is_write.then(|| ledger.delay_write(blocks, due));
             self.serve_time(&ledger, due).await;
         }
     }

@@ -1,6 +1,5 @@
 //! Finds out who is calling, lets through what their role allows, and logs how it ended.
 
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -12,11 +11,12 @@ use axum::http::request::Parts;
 use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use kelpie_node_api::{KnownToken, Role, TokenInfo, TokenList};
+use kelpie_node_api::{KnownToken, TokenList};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::{Connection, READ_LIMIT, ServerKeys, policy, tokens};
+use super::caller::Caller;
+use super::{Connection, READ_LIMIT, ServerKeys, policy};
 use crate::Fault;
 use crate::credentials::{Token, digest_of};
 
@@ -25,7 +25,8 @@ const BODY_SIZE_MAX: usize = 256 << 10;
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
 /// A request is refused if it may have been held up for this long, on its way or in a paused node.
 const DELAY_MAX: Duration = Duration::from_secs(30);
-const LOGGED_BODY_SIZE_MAX: usize = 2 << 10;
+/// No command on a disk that can be carried out is longer, in its shortest spelling.
+const LOGGED_BODY_SIZE_MAX: usize = 8 << 10;
 /// Anybody can be refused, so they mustn't be able to fill the log.
 const STRANGERS_LOGGED_PER_SECOND: u32 = 10;
 const LOG: &str = "kelpie_access";
@@ -43,23 +44,26 @@ impl Guard {
         Self { keys, tokens, strangers: Mutex::new((Instant::now(), 0)) }
     }
 
-    async fn identify(&self, head: &Parts) -> Result<TokenInfo, Fault> {
+    async fn identify(self: &Arc<Self>, head: &Parts) -> Result<Caller, Fault> {
         let header = head.headers.get(AUTHORIZATION).and_then(|header| header.to_str().ok()?.split_once(' '));
         let bearer = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
         let bearer = bearer.ok_or(Fault::Unauthorized)?.1.trim();
         let find = |known: &[KnownToken], secret| {
             let digest = digest_of(secret);
-            known.iter().find(|it| it.digest == digest).map(|it| it.info.clone()).ok_or(Fault::Unauthorized)
+            known.iter().find(|it| it.digest == digest).cloned().ok_or(Fault::Unauthorized)
         };
         let Some(token) = Token::parse(bearer) else {
-            return find(&self.keys.current().built_in, bearer.as_bytes());
+            let token = find(&self.keys.current().built_in, bearer.as_bytes())?;
+            return Ok(Caller { guard: self.clone(), token, epoch: None });
         };
         let mut tokens = self.tokens.clone();
         // The epochs of a restored cluster may be lower than the token's, and have it all the same.
         let is_behind =
             |list: &TokenList| list.epoch < token.epoch && find(&list.tokens, &token.secret).is_err();
         drop(timeout(SPREAD_TIMEOUT, tokens.wait_for(|list| !list.as_ref().is_some_and(is_behind))).await);
-        find(&tokens.borrow().as_ref().ok_or(Fault::Joining)?.tokens, &token.secret)
+        let list = tokens.borrow();
+        let list = list.as_ref().ok_or(Fault::Joining)?;
+        Ok(Caller { guard: self.clone(), token: find(&list.tokens, &token.secret)?, epoch: Some(list.epoch) })
     }
 
     fn may_log_stranger(&self) -> bool {
@@ -89,6 +93,9 @@ impl Drop for Entry {
     fn drop(&mut self) {
         let Self { is_due, who, from, call, body, outcome } = &*self;
         if *is_due {
+            // As it was understood, or padding could push the command out of the line.
+            let body = serde_json::from_slice::<serde_json::Value>(body)
+                .map_or_else(|_| body.clone(), |value| value.to_string().into());
             let body = String::from_utf8_lossy(&body[..body.len().min(LOGGED_BODY_SIZE_MAX)]);
             tracing::info!(target: LOG, who, %from, call, body = &*body, outcome);
         }
@@ -106,7 +113,7 @@ pub(super) async fn check(State(guard): State<Arc<Guard>>, request: Request, nex
         outcome: "unknown, since the caller left".into(),
     };
     let mut response = match admit(&guard, &connection, request, &mut entry).await {
-        Ok(request) => next.run(request).await,
+        Ok((caller, request)) => caller.run(next.run(request)).await,
         Err(fault) => fault.into_response(),
     };
     let fault = response.extensions().get::<Fault>();
@@ -120,33 +127,32 @@ pub(super) async fn check(State(guard): State<Arc<Guard>>, request: Request, nex
 }
 
 async fn admit(
-    guard: &Guard,
+    guard: &Arc<Guard>,
     connection: &Connection,
     request: Request,
     entry: &mut Entry,
-) -> Result<Request, Fault> {
+) -> Result<(Caller, Request), Fault> {
     let (mut head, body) = request.into_parts();
     let caller = guard.identify(&head).await?;
-    entry.who.clone_from(&caller.name);
-    if caller.expires.is_some_and(|expires| expires <= tokens::unix_time()) {
-        return Err(Fault::Expired);
-    }
-    connection.is_known.store(true, Ordering::Relaxed);
-    connection.is_trusted.fetch_or(caller.role == Role::Administrator, Ordering::Relaxed);
+    entry.who.clone_from(&caller.token.info.name);
+    caller.check()?;
+    connection.note_token(&caller.token);
     let Ok(Ok(body)) = timeout(READ_LIMIT, to_bytes(body, BODY_SIZE_MAX)).await else {
         return Err(Fault::Malformed { why: "the body is too long or too slow".into() });
     };
     entry.body = body.clone();
+    caller.check()?;
 
     let parameters = head.extract::<RawPathParams>().await;
     let parameters = parameters.map_err(|rejection| Fault::Malformed { why: rejection.body_text() })?;
     let parameter = parameters.iter().next().map_or("", |(_, value)| value);
     let route = head.extensions.get::<MatchedPath>().expect("this layer is on routes").as_str();
-    policy::check_call(&caller, &head.method, route, parameter)?;
+    policy::check_call(&caller.token.info, &head.method, route, parameter)?;
     if connection.silent_for() > DELAY_MAX {
         return Err(Fault::Busy);
     }
     entry.is_due = head.method == Method::POST && !route.ends_with("/ticket");
-    head.extensions.insert(caller);
-    Ok(Request::from_parts(head, Body::from(body)))
+    head.extensions.insert(caller.token.info.clone());
+    head.extensions.insert(caller.clone());
+    Ok((caller, Request::from_parts(head, Body::from(body))))
 }

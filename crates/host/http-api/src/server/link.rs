@@ -7,13 +7,16 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use futures::{FutureExt, StreamExt};
-use kelpie_node_api::{Control, Error, TokenList};
+use kelpie_node_api::{Control, Error, Refusal, Shares, TokenList};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
+use super::caller::Caller;
 use crate::{About, Fault, LossPreview};
 
 const QUEUED_MAX: usize = 256;
 const RUNNING_MAX: usize = 256;
+/// Of those, how many no number of tenants can take.
+const OPERATORS_CALLS: usize = 32;
 /// A little longer than the node takes to give up by itself.
 const CALL_LIMIT: Duration = Duration::from_secs(28);
 
@@ -26,7 +29,9 @@ pub(super) struct Link<N> {
     joined: Arc<AtomicBool>,
     /// Scrapes need no secret, so they reach the node one at a time.
     pub scrapes: Semaphore,
-    pub sessions: Arc<Semaphore>,
+    pub sessions: Shares,
+    /// Tenants' calls, queued or running.
+    calls: Shares,
     pub pace: Arc<super::pace::Pace>,
     pub loss_preview: Mutex<Option<LossPreview>>,
     /// A copy of the node's, so that checking a token takes nothing from the thread that serves guests.
@@ -48,7 +53,8 @@ pub(super) fn new<N>(name: &str) -> (Arc<Link<N>>, Calls<N>) {
         jobs: sender,
         joined: joined.clone(),
         scrapes: Semaphore::new(1),
-        sessions: Arc::new(Semaphore::new(super::session::SESSIONS_MAX)),
+        sessions: Shares::new(super::session::SESSIONS_MAX),
+        calls: Shares::new(RUNNING_MAX - OPERATORS_CALLS),
         pace: Arc::default(),
         loss_preview: Mutex::default(),
         tokens: watch::Sender::default(),
@@ -81,15 +87,23 @@ impl<N: Control> Link<N> {
     pub async fn change_tokens(
         &self,
         epoch_seen: Option<u64>,
-        change: impl AsyncFnOnce(&N, u64) -> Result<(), Error> + Send + 'static,
+        change: impl AsyncFn(&N, u64) -> Result<(), Error> + Send + 'static,
     ) -> Result<u64, Fault> {
         let tokens = self.tokens.clone();
         let job = move |node: Rc<N>| async move {
-            change(&node, epoch_seen.unwrap_or(node.tokens_after(None).await.epoch)).await?;
+            let outcome = loop {
+                let epoch = node.tokens_after(None).await.epoch;
+                match change(&node, epoch_seen.unwrap_or(epoch)).await {
+                    // It was this node that was behind, and not the caller.
+                    Err(Error::Refused(Refusal::Superseded))
+                        if epoch_seen.is_none() && node.tokens_after(None).await.epoch != epoch => {}
+                    outcome => break outcome,
+                }
+            };
             let list = node.tokens_after(None).await;
             let epoch = list.epoch;
             tokens.send_replace(Some(list));
-            Ok(epoch)
+            Ok(outcome.map(|()| epoch)?)
         };
         self.tell(job).await?
     }
@@ -118,9 +132,15 @@ impl<N: 'static> Link<N> {
             return Err(Fault::Joining);
         }
         let (answer, answered) = oneshot::channel();
-        let job: Job<N> = Box::new(move |node| match answer.is_closed() {
-            true => std::future::ready(()).boxed_local(),
-            false => job(node, answer).boxed_local(),
+        let caller = Caller::current();
+        let tenant = caller.as_ref().and_then(|caller| caller.token.tenant());
+        // The job keeps it, since a command runs on when its caller hangs up.
+        let share = tenant.map(|_| self.calls.take(tenant).ok_or(Fault::Busy)).transpose()?;
+        let job: Job<N> = Box::new(move |node| {
+            if answer.is_closed() || caller.is_some_and(|caller| caller.check().is_err()) {
+                return std::future::ready(()).boxed_local();
+            }
+            job(node, answer).map(|()| drop(share)).boxed_local()
         });
         self.jobs.try_send(job).map_err(|_| Fault::Busy)?;
         Ok(answered)

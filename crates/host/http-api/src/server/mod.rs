@@ -1,5 +1,6 @@
 //! The server's thread, and its bounded set of connections.
 
+mod caller;
 mod dashboard;
 mod diff;
 mod guard;
@@ -9,16 +10,16 @@ mod link;
 mod metrics;
 mod pace;
 mod policy;
+mod redact;
 mod routes;
 mod session;
 mod strict;
 mod tls;
 mod tokens;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -29,7 +30,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use kelpie_event_loop::share_of_descriptors;
-use kelpie_node_api::Control;
+use kelpie_node_api::{Control, KnownToken, Role, Tenant};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
@@ -63,19 +64,39 @@ struct Site {
     acceptor: Acceptor,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    Stranger,
+    Tenant(Tenant),
+    Manager,
+    Administrator,
+}
+
 struct Connection {
     peer: SocketAddr,
-    /// Whether it has shown any token, and whether an administrator's.
-    is_known: AtomicBool,
-    is_trusted: AtomicBool,
+    /// By the best token that it has shown.
+    standing: Mutex<Standing>,
     /// When it began, or had its last reply.
     last_word: Mutex<Instant>,
 }
 
 impl Connection {
     fn new(peer: SocketAddr) -> Arc<Self> {
-        let (is_known, is_trusted) = Default::default();
-        Arc::new(Self { peer, is_known, is_trusted, last_word: Mutex::new(Instant::now()) })
+        Arc::new(Self { peer, standing: Standing::Stranger.into(), last_word: Mutex::new(Instant::now()) })
+    }
+
+    fn standing(&self) -> Standing {
+        *self.standing.lock().expect("nothing panics under this lock")
+    }
+
+    fn note_token(&self, token: &KnownToken) {
+        let shown = match token.tenant() {
+            Some(tenant) => Standing::Tenant(tenant),
+            None if token.info.role == Role::Administrator => Standing::Administrator,
+            None => Standing::Manager,
+        };
+        let best = shown.max(self.standing());
+        *self.standing.lock().expect("nothing panics under this lock") = best;
     }
 
     fn note_reply(&self) {
@@ -120,6 +141,14 @@ impl Server {
     }
 }
 
+/// Whose oldest connection makes room: that of the tenant with the most, strangers counting as one, or else a manager's.
+/// So idle connections can lock out neither the operator nor another customer.
+fn first_to_go(standings: impl Iterator<Item = Standing>) -> Option<Standing> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    standings.filter(|&it| it != Standing::Administrator).for_each(|it| *counts.entry(it).or_default() += 1);
+    counts.into_iter().max_by_key(|&(standing, count)| (standing != Standing::Manager, count)).map(|it| it.0)
+}
+
 async fn accept(listener: TcpListener, site: Arc<Site>) {
     let mut open: VecDeque<(JoinHandle<()>, Arc<Connection>)> = VecDeque::new();
     loop {
@@ -133,12 +162,9 @@ async fn accept(listener: TcpListener, site: Arc<Site>) {
         };
         open.retain(|(task, _)| !task.is_finished());
         if open.len() >= share_of_descriptors(8, CONNECTIONS_MAX) {
-            // The oldest stranger makes room, or else a lesser role, so that idle connections can't lock the operator out.
-            let stranger = open.iter().position(|(_, it)| !it.is_known.load(Ordering::Relaxed));
-            let lesser = || open.iter().position(|(_, it)| !it.is_trusted.load(Ordering::Relaxed));
-            let Some((task, _)) = stranger.or_else(lesser).and_then(|index| open.remove(index)) else {
-                continue;
-            };
+            let loser = first_to_go(open.iter().map(|(_, it)| it.standing()));
+            let oldest = open.iter().position(|(_, it)| Some(it.standing()) == loser);
+            let Some((task, _)) = oldest.and_then(|index| open.remove(index)) else { continue };
             task.abort();
         }
         let connection = Connection::new(peer);

@@ -21,7 +21,7 @@ use utoipa::{IntoParams, OpenApi};
 use super::guard::{self, Guard};
 use super::link::Link;
 use super::strict::{self, Body, Operations, Query};
-use super::{dashboard, diff, insight, metrics, policy, session, tokens};
+use super::{dashboard, diff, insight, metrics, policy, redact, session, tokens};
 use crate::bodies::{Execute, Reserve};
 use crate::fault::Failure;
 use crate::{About, Fault, LossPreview};
@@ -101,6 +101,7 @@ pub(super) fn routers<N: Control>(link: Arc<Link<N>>, keys: super::ServerKeys) -
         .route("/v1/disks/{name}/check", post(check_disk::<N>))
         .route("/v1/exports/{export}/transfer", post(session::open::<N>))
         .route_layer(strict)
+        .route_layer(middleware::from_fn(redact::refusals))
         .route_layer(middleware::from_fn(crate::fault::name_subject))
         .route_layer(middleware::from_fn_with_state(guard.clone(), guard::check))
         .merge(open)
@@ -272,15 +273,23 @@ async fn disks<N: Control>(
     } else if !caller.reaches(wanted) {
         return Ok(Json(Vec::new()));
     }
-    Ok(Json(link.ask(|node| async move { node.find_disks(&filter).await }).await??))
+    let mut disks = link.ask(|node| async move { node.find_disks(&filter).await }).await??;
+    disks.iter_mut().for_each(|disk| redact::parent(&caller, &mut disk.parent));
+    Ok(Json(disks))
 }
 
 /// One disk.
 #[utoipa::path(get, path = "/v1/disks/{name}", params(("name" = String, Path)),
     responses((status = 200, body = DiskDetails), (status = "default", body = Failure)))]
-async fn disk<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> Answer<DiskDetails> {
+async fn disk<N: Control>(
+    State(link): Node<N>,
+    Path(name): Path<String>,
+    Extension(caller): Caller,
+) -> Answer<DiskDetails> {
     check_name(&name)?;
-    Ok(Json(link.ask(|node| async move { node.disk(&name).await }).await??))
+    let mut disk = link.ask(|node| async move { node.disk(&name).await }).await??;
+    redact::parent(&caller, &mut disk.parent);
+    Ok(Json(disk))
 }
 
 /// A disk's snapshots, oldest first.
@@ -309,10 +318,17 @@ async fn locate<N: Control>(
 async fn url<N: Control>(
     State(link): Node<N>,
     Path(name): Path<String>,
+    Extension(caller): Extension<super::caller::Caller>,
     Query(at): Query<AtNode>,
 ) -> Answer<DiskUrl> {
     check_export_name(&name)?;
-    Ok(Json(link.ask(|node| async move { node.url(&name, at.node.as_deref()).await }).await??))
+    let url = link.ask(|node| async move {
+        match caller.grantee() {
+            Some(grantee) => node.url_for(&name, at.node.as_deref(), grantee).await,
+            None => node.url(&name, at.node.as_deref()).await,
+        }
+    });
+    Ok(Json(url.await??))
 }
 
 /// The first step of any change to a disk, including its creation. It changes nothing.
@@ -336,7 +352,12 @@ async fn check_tickets_disk<N: Control>(
     }
     let name = export.split_once('@').map_or(export, |(disk, _snapshot)| disk).to_owned();
     let present = link.ask(|node| async move { node.ticket(&name).await }).await??;
-    if present.disk == ticket.disk { Ok(()) } else { Err(Error::from(Refusal::NoSuchDisk).into()) }
+    if present.disk != ticket.disk {
+        return Err(Error::from(Refusal::NoSuchDisk).into());
+    }
+    // Counts from the future would let the command outlast a rename.
+    let was_given = ticket.disk_seen <= present.disk_seen && ticket.catalog_seen <= present.catalog_seen;
+    if was_given { Ok(()) } else { Err(Refusal::Superseded.into()) }
 }
 
 /// A flatten frees nothing until its end, so one that can't end would leave the drives full for every guest. Each step

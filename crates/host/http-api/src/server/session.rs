@@ -6,18 +6,19 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::header::{CONNECTION, UPGRADE};
 use axum::response::IntoResponse;
-use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
 use hyper_util::rt::TokioIo;
-use kelpie_node_api::{Control, IoError, Volume};
+use kelpie_node_api::{Control, IoError, SECTOR_SIZE, Volume};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use super::caller::Caller;
 use super::link::in_time;
 use super::pace::Pace;
 use super::routes::Node;
@@ -35,8 +36,13 @@ const IDLE_LIMIT: Duration = Duration::from_secs(120);
 /// How often a waiting client is told that the disk's limits are at work.
 const LIMITS_LOOK_EVERY: Duration = Duration::from_secs(2);
 const EXTENTS_MAX: usize = 16 << 10;
+/// An empty run takes two bytes of a frame, and kilobytes while it is being written. So runs are counted too.
+const RUNS_MAX: usize = CHUNK_SIZE / SECTOR_SIZE as usize;
+const RUNS_AT_ONCE: usize = 64;
 
-type Job = (Request, oneshot::Sender<Outcome>);
+/// A request, unless it was too large to keep.
+type Admitted = Result<Request, IoError>;
+type Job = (Admitted, oneshot::Sender<Outcome>);
 
 /// Opens `NAME` or `NAME@SNAP` as a new URL would, and upgrades the connection to carry its contents.
 #[utoipa::path(post, path = "/v1/exports/{export}/transfer", params(("export" = String, Path)),
@@ -44,23 +50,31 @@ type Job = (Request, oneshot::Sender<Outcome>);
 pub(super) async fn open<N: Control>(
     State(link): Node<N>,
     Path(export): Path<String>,
+    Extension(caller): Extension<Caller>,
     request: axum::extract::Request,
 ) -> Result<impl IntoResponse, Fault> {
     if request.headers().get(UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
         return Err(Fault::Malformed { why: format!("it must upgrade to {PROTOCOL}") });
     }
-    let permit = link.sessions.clone().try_acquire_owned().map_err(|_| Fault::Busy)?;
+    let permit = link.sessions.take(caller.token.tenant()).ok_or(Fault::Busy)?;
+    let grantee = caller.grantee();
     let (requests, incoming) = mpsc::channel(1);
     let (throttling, throttled) = watch::channel(());
-    let (open, closed) = oneshot::channel::<()>();
+    let (open, mut closed) = oneshot::channel::<()>();
     let (pace, shared_pace) = (link.pace.clone(), link.pace.clone());
     let opened = link.start(|node, opened: oneshot::Sender<_>| async move {
         let _open = open;
-        match node.open_by_name(&export).await {
+        let volume = match grantee {
+            Some(grantee) => node.open_for(&export, grantee).await,
+            None => node.open_by_name(&export).await,
+        };
+        match volume {
             Ok(volume) => {
                 let _ = opened.send(Ok(()));
+                let withdrawal = volume.withdrawal();
                 tokio::select! {
                     biased;
+                    () = withdrawal => {}
                     never = pace.follow(|| node.has_writing_guests()) => match never {},
                     () = volume.on_own_thread(|volume| run(volume, incoming, throttling, shared_pace)) => {}
                 }
@@ -74,7 +88,12 @@ pub(super) async fn open<N: Control>(
         let _permit = permit;
         let Ok(Ok(stream)) = timeout(IDLE_LIMIT, hyper::upgrade::on(request)).await else { return };
         let mut connection = transfer::split(TokioIo::new(stream));
-        relay(&mut connection, requests, throttled).await;
+        tokio::select! {
+            biased;
+            _ = &mut closed => return,
+            () = caller.until_ended() => {}
+            () = relay(&mut connection, requests, throttled) => {}
+        }
         // The connection outlasts the volume, so its end tells the client that the disk is free.
         in_time(closed).await;
     });
@@ -96,10 +115,13 @@ async fn relay<S: AsyncRead + AsyncWrite>(
     );
 }
 
-async fn read_ahead(from: &mut Receiver<impl AsyncRead>, ahead: mpsc::Sender<Request>) -> io::Result<()> {
+async fn read_ahead(from: &mut Receiver<impl AsyncRead>, ahead: mpsc::Sender<Admitted>) -> io::Result<()> {
     loop {
-        let request = from.receive().await?;
-        let holds_chunk = matches!(request, Request::Write { .. });
+        let request = match from.receive().await? {
+            Request::Write { runs } if runs.len() > RUNS_MAX => Err(IoError::OutOfRange),
+            request => Ok(request),
+        };
+        let holds_chunk = matches!(request, Ok(Request::Write { .. }));
         ahead.send(request).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
         if holds_chunk {
             // Until it has been taken, so that only one is in memory.
@@ -109,7 +131,7 @@ async fn read_ahead(from: &mut Receiver<impl AsyncRead>, ahead: mpsc::Sender<Req
 }
 
 async fn take_requests(
-    mut from: mpsc::Receiver<Request>,
+    mut from: mpsc::Receiver<Admitted>,
     node: mpsc::Sender<Job>,
     awaited: mpsc::Sender<oneshot::Receiver<Outcome>>,
     mut throttled: watch::Receiver<()>,
@@ -161,9 +183,9 @@ async fn run(
     let (volume, throttled, pace, failure) = (&volume, &throttled, &*pace, &Cell::new(None));
     futures::stream::poll_fn(|context| requests.poll_recv(context))
         .for_each_concurrent(None, |(request, mut answer)| async move {
-            let outcome = match failure.get() {
-                Some(error) => Err(error),
-                None => tokio::select! {
+            let outcome = match failure.get().map_or(request, Err) {
+                Err(error) => Err(error),
+                Ok(request) => tokio::select! {
                     biased;
                     () = answer.closed() => return,
                     outcome = perform(volume, request, pace) => outcome,
@@ -210,7 +232,8 @@ async fn perform(volume: &impl Volume, request: Request, pace: &Pace) -> Result<
             return Ok(Reply::Extents { data, end });
         }
         Request::Write { runs } => {
-            try_join_all(runs.into_iter().map(|run| volume.write(run.offset, run.data))).await?;
+            let writes = futures::stream::iter(runs).map(|run| volume.write(run.offset, run.data));
+            writes.buffer_unordered(RUNS_AT_ONCE).try_collect::<()>().await?;
         }
         Request::Zero { offset, length } => volume.zero(offset, length).await?,
         Request::Flush => volume.flush().await?,

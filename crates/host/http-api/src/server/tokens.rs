@@ -9,6 +9,7 @@ use kelpie_node_api::{Control, KnownToken, Refusal, Role, TokenInfo, check_name}
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::caller::Caller;
 use super::guard::Guard;
 use super::routes::Node;
 use super::strict::{Body, Query};
@@ -58,14 +59,17 @@ pub(super) async fn list(Extension(guard): Extension<Arc<Guard>>) -> Result<Json
     responses((status = 200, body = IssuedToken), (status = "default", body = Failure)))]
 pub(super) async fn create<N: Control>(
     State(link): Node<N>,
-    Extension(guard): Extension<Arc<Guard>>,
+    Extension(caller): Extension<Caller>,
     Query(seen): Query<EpochSeen>,
     Body(wanted): Body<NewToken>,
 ) -> Result<Json<IssuedToken>, Fault> {
-    let (info, token) = (settle(wanted)?, Token::generate(guard.keys.current().authority));
+    let (info, token) = (settle(wanted)?, Token::generate(caller.guard.keys.current().authority));
     let known = KnownToken { digest: digest_of(&token.secret), info: info.clone() };
-    let epoch =
-        link.change_tokens(seen.epoch, async |node, epoch| node.create_token(known, epoch).await).await?;
+    let epoch = link
+        .change_tokens(seen.epoch, async move |node, epoch| node.create_token(known.clone(), epoch).await)
+        .await?;
+    // If the voters revoked the caller first, this node knows by now. Nobody then learns the secret, so it opens nothing.
+    caller.check().map_err(|_| Fault::Unknown)?;
     Ok(Json(IssuedToken { token: Token { epoch, ..token }.to_string(), info }))
 }
 

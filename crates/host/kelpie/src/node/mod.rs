@@ -100,10 +100,13 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
         _ = &mut ending => return Ok(()),
     };
     settings.name = opening.name().into();
+    let secrets =
+        secrets::Secrets::new(&settings.secret_file, keyring.clone(), api.keys(), opening.membership())?;
+    let (following, without_secret) = secrets.follow().remote_handle();
+    rt.spawn(following);
+    let mut without_secret = pin!(without_secret);
     let beat = move || kelpie_os::run(|rt| heartbeats.run(rt.clone(), socket.start(rt)));
     std::thread::Builder::new().name("heartbeats".into()).spawn(beat).doing("start a thread")?;
-    let secrets = secrets::Secrets::new(keyring.clone(), api.keys(), opening.membership());
-    rt.spawn(secrets.follow(settings.secret_file.clone()));
     peers.serve(&keyring, Destination::new(&rt, opening.service()), threads.destinations());
 
     // Guests are let in only now, or the time limits of their requests would run during a slow start.
@@ -114,12 +117,15 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
         tracing::warn!(%error, "cannot tell systemd that the node has started");
     }
 
+    // The rest are kept for VMs.
+    let url_connections_max = front_ends.nbd_options.connections_max / 4 * 3;
     let joining = async {
         let node = match opening.join().await {
             // It is already running under its old identity.
             Err(error) if error.calls_for_restart(settings.rejoin) => return start_again(),
             outcome => outcome.doing("join the cluster")?,
         };
+        node.limit_url_connections(url_connections_max);
         exports.finish(node.clone());
         node.serve_sockets(sockets.clone()).await;
         rt.spawn(node.clone().watch_event_loop());
@@ -147,6 +153,7 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
     let ending = async {
         tokio::select! {
             outcome = joining => outcome,
+            Err(error) = &mut without_secret => Err(error),
             ending = ending => Ok(ending),
         }
     };

@@ -2,11 +2,11 @@
 
 use crate::harness::*;
 
-fn issue(cluster: &Cluster, flags: &str) -> String {
+pub fn issue(cluster: &Cluster, flags: &str) -> String {
     cluster.via(0, &format!("token create {flags}"))["token"].as_str().unwrap().into()
 }
 
-fn with_token(cluster: &Cluster, node: usize, token: &str, line: &str) -> Outcome {
+pub fn with_token(cluster: &Cluster, node: usize, token: &str, line: &str) -> Outcome {
     cluster
         .try_shell(&format!("KELPIE_TOKEN={token} $KELPIE --api {} --json {line}", cluster.flag(node, "api")))
 }

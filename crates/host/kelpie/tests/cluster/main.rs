@@ -43,5 +43,6 @@ mod slips;
 mod slow_requests;
 mod snapshots;
 mod sockets;
+mod tenants;
 mod urls;
 mod voters;

@@ -92,3 +92,32 @@ fn tokens_and_saved_certificates_outlive_two_changes_and_the_old_files() {
     until("a warning", || cluster.log(1), |log| log.contains("has been retired"));
     status_with(&cluster, 1, "KELPIE_SECRET_FILE=old").exits(1);
 }
+
+#[test]
+fn a_node_that_has_only_a_retired_secret_does_not_start() {
+    let mut cluster = start(3);
+    let image = cluster.fill("a", MIB);
+    cluster.shell("cp secret old; $KELPIE secret >secret.new");
+    give_new_secret(&cluster, &[0, 1, 2]);
+    change_secret(&cluster);
+    cluster.all().into_iter().for_each(|node| cluster.stop(node));
+    cluster.shell("rm secret-?.new; mv secret.new secret");
+    assert!(cluster.refused_start(0).contains("has been retired"));
+
+    cluster.shell("for file in secret-?; do cp secret $file; done");
+    cluster.revive(&[0, 1, 2]);
+    cluster.assert_heals(&[("a", &image)]);
+}
+
+#[test]
+fn a_new_secret_ends_with_its_files_and_the_cluster_does_not_go_over_to_it() {
+    let cluster = start(3);
+    cluster.shell("$KELPIE secret >offered; for file in secret-?; do cp offered $file.new; done");
+    let codes = || [0, 1, 2].map(|node| status_with(&cluster, node, "KELPIE_SECRET_FILE=offered").code);
+    until("all to take it", codes, |codes| *codes == [Some(0); 3]);
+    cluster.shell("rm secret-?.new");
+    cluster.try_run("cluster change-secret").exits(1);
+    until("all to refuse it", codes, |codes| *codes == [Some(1); 3]);
+    cluster.try_run("cluster change-secret").exits(1).says("no node has a new secret");
+    cluster.await_ok();
+}

@@ -75,6 +75,8 @@ mod staging;
 mod stakes;
 mod stolen_cpu;
 mod storm;
+mod tickets;
+mod tokens;
 mod torn_write_back;
 mod unmounted;
 mod unread_copies;

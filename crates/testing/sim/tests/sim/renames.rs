@@ -16,15 +16,15 @@ use crate::salvage::lost_shards::lose_shard;
 const CREATE: DiskCommand = DiskCommand::Create { size: SIZE };
 const DELETE: DiskCommand = DiskCommand::Delete { with_snapshots: true };
 
-fn rename(to: &str) -> DiskCommand {
+pub fn rename(to: &str) -> DiskCommand {
     DiskCommand::Rename { to: to.into() }
 }
 
-async fn ticket(cluster: &Cluster, name: &'static str) -> Ticket {
+pub async fn ticket(cluster: &Cluster, name: &'static str) -> Ticket {
     cluster.any_server().await.call(async |node| node.ticket(name).await).await.unwrap().unwrap()
 }
 
-async fn send(
+pub async fn send(
     cluster: &Cluster,
     name: &'static str,
     command: DiskCommand,
@@ -39,7 +39,7 @@ async fn send(
 }
 
 /// Each disk's id, by name. It checks that each name leads to its disk.
-async fn listed(cluster: &Cluster) -> BTreeMap<String, u64> {
+pub async fn listed(cluster: &Cluster) -> BTreeMap<String, u64> {
     let look = async |node: Rc<Node>| {
         let mut ids = BTreeMap::new();
         for disk in node.disks().await.unwrap() {

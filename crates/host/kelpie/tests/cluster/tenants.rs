@@ -1,0 +1,191 @@
+//! What a token was given ends with it, and one customer can neither stop nor see another.
+
+use std::io::{Read, Write};
+
+use kelpie_http_api::{Credential, Request, Run, Session};
+use kelpie_stub_node::Caller;
+use serde_json::Value;
+use tokio::runtime::Runtime;
+
+use crate::access::{issue, with_token};
+use crate::harness::nbd::Client;
+use crate::harness::*;
+
+/// A cluster, and a customer that has the disk `shop-a` and its snapshot `s`. It talks to n0.
+struct Shop {
+    cluster: Cluster,
+    token: String,
+    runtime: Runtime,
+}
+
+impl Shop {
+    fn start() -> Self {
+        let cluster = Cluster::start(3);
+        let token = issue(&cluster, "shop --role disk-manager --prefix shop-");
+        cluster.run("disk create shop-a --size 4M");
+        cluster.run("snapshot create shop-a@s");
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        Self { cluster, token, runtime }
+    }
+
+    fn run(&self, line: &str) -> Outcome {
+        with_token(&self.cluster, 0, &self.token, line)
+    }
+
+    fn export(&self, name: &str, node: usize) -> String {
+        self.run(&format!("disk url {name} --node n{node}")).exits(0).json()["export"]
+            .as_str()
+            .unwrap()
+            .into()
+    }
+
+    fn open(&self, export: &str, node: usize) -> Result<Client, String> {
+        Client::connect(self.cluster.flag(node, "nbd"), export)
+    }
+
+    fn caller(&self, token: &str) -> Caller {
+        let secret = std::fs::read(self.cluster.path("secret")).unwrap();
+        Caller::new(self.cluster.flag(0, "api"), &secret).with_token(token)
+    }
+
+    fn transfer(&self, name: &str) -> Option<Session> {
+        let credential = Credential::from_token(&self.token).unwrap();
+        let client = kelpie_http_api::Client::new(self.cluster.flag(0, "api"), credential);
+        self.runtime.block_on(client.open(name)).ok()
+    }
+
+    fn is_served(&self, session: &mut Session, request: Request) -> bool {
+        self.runtime.block_on(session.call(request)).is_ok()
+    }
+}
+
+fn all_that_a_token_was_given_ends_after(line: &str) {
+    let shop = Shop::start();
+    let unused =
+        [("shop-a", 0), ("shop-a", 1), ("shop-a@s", 2)].map(|(name, node)| (shop.export(name, node), node));
+    let operators = shop.cluster.export(0, "shop-a@s");
+    let mut connections = [0, 1].map(|node| shop.open(&shop.export("shop-a@s", node), node).unwrap());
+    let mut transfer = shop.transfer("shop-a@s").unwrap();
+    shop.run("disk rename shop-a shop-b").exits(0);
+    shop.open(&unused[2].0, 2).expect("the disk is still within the prefix");
+
+    shop.cluster.via(0, line);
+    for node in shop.cluster.all() {
+        let look = || with_token(&shop.cluster, node, &shop.token, "disk show shop-b");
+        until("the node to know", look, |it| it.code == Some(1));
+    }
+    for (export, node) in unused {
+        assert!(shop.open(&export, node).is_err(), "a URL at n{node} outlived its token's right");
+    }
+    for connection in &mut connections {
+        until("the connection to end", || connection.read(0, 512).is_ok(), |is_served| !is_served);
+    }
+    until("the transfer to end", || shop.is_served(&mut transfer, Request::Size), |is_served| !is_served);
+    shop.open(&operators, 0).unwrap();
+}
+
+#[test]
+fn urls_and_transfers_end_with_their_token() {
+    all_that_a_token_was_given_ends_after("token revoke shop");
+}
+
+#[test]
+fn urls_and_transfers_end_when_the_disk_leaves_the_prefix() {
+    all_that_a_token_was_given_ends_after("disk rename shop-b bank-a");
+}
+
+#[test]
+fn a_request_whose_body_comes_after_the_revocation_does_nothing() {
+    let shop = Shop::start();
+    let token = issue(&shop.cluster, "leaked --role administrator");
+    let (mut stream, body) = (shop.caller(&token).connect(), r#"{"name":"heir","role":"administrator"}"#);
+    let headers = format!("Authorization: Bearer {token}\r\nContent-Length: {}", body.len());
+    write!(stream, "POST /v1/tokens HTTP/1.1\r\n{headers}\r\nExpect: 100-continue\r\n\r\n").unwrap();
+    let mut reply = [0; 25];
+    stream.read_exact(&mut reply).unwrap();
+    assert_eq!(&reply, b"HTTP/1.1 100 Continue\r\n\r\n");
+    shop.cluster.via(0, "token revoke leaked");
+    stream.write_all(body.as_bytes()).unwrap();
+    stream.read_exact(&mut reply).unwrap();
+    assert!(reply.starts_with(b"HTTP/1.1 4"), "{}", String::from_utf8_lossy(&reply));
+    assert!(!shop.cluster.via(0, "token list").to_string().contains("heir"));
+}
+
+#[test]
+fn a_node_that_cannot_ask_the_voters_says_of_no_token_that_it_is_absent_or_there() {
+    let Shop { mut cluster, .. } = Shop::start();
+    cluster.try_via(0, "token revoke other").exits(1).says("no such token");
+    cluster.kill(&[1, 2]);
+    cluster.try_via(0, "token revoke other").exits(3);
+    cluster.try_via(0, "token create shop --role viewer").exits(3);
+}
+
+#[test]
+fn a_write_of_too_many_runs_is_refused_and_one_of_single_sectors_works() {
+    let shop = Shop::start();
+    let (mut transfer, data) = (shop.transfer("shop-a").unwrap(), pattern(MIB));
+    let sectors = (0..).step_by(512).zip(data.chunks(512));
+    let runs = sectors.map(|(offset, data)| Run { offset, data: data.to_vec().into() }).collect();
+    assert!(shop.is_served(&mut transfer, Request::Write { runs }));
+    let runs = vec![Run { offset: 0, data: vec![0].into() }; 2049];
+    assert!(!shop.is_served(&mut transfer, Request::Write { runs }));
+    shop.runtime.block_on(transfer.close());
+    assert_same(&shop.cluster.connect(0, "shop-a").read(0, MIB).unwrap(), &data, "the disk");
+}
+
+#[test]
+fn a_tenant_gets_only_a_share_of_the_transfers_and_connections() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let shop = Shop::start();
+    let image = shop.cluster.fill("bank", MIB);
+    let transfers = Vec::from_iter(std::iter::from_fn(|| shop.transfer("shop-a@s")));
+    assert_eq!(transfers.len(), 16);
+    let export = shop.export("shop-a@s", 0);
+    let mut connections = Vec::from_iter(std::iter::from_fn(|| shop.open(&export, 0).ok()));
+    assert!(connections.len() <= 1536, "it has {}", connections.len());
+
+    shop.cluster.via(0, "disk export bank copy");
+    shop.cluster.assert_holds(0, "bank", &image.0);
+    connections.clear();
+    eventually("its share to be free again", || shop.open(&export, 0));
+}
+
+#[test]
+fn padding_keeps_no_command_out_of_the_log() {
+    let shop = Shop::start();
+    let caller = shop.caller(&shop.token);
+    let (ticket, padding) = (caller.call("POST", "/v1/disks/shop-a/ticket", "").1, " ".repeat(64 << 10));
+    let body =
+        format!(r#"{padding}{{"ticket":{ticket},{padding}"command":{{"resize":{{"size":7340032}}}}}}"#);
+    assert_eq!(caller.call("POST", "/v1/disks/shop-a/commands", &body).0, 200);
+    until("the command to be logged", || shop.cluster.log(0).contains("7340032"), |&is_logged| is_logged);
+}
+
+#[test]
+fn a_tenant_is_told_no_other_disks_name_and_nothing_of_the_hosts_files() {
+    let mut cluster = Cluster::plan(3, &[]);
+    let sockets = cluster.path("s").display().to_string();
+    cluster.set_flag(0, "socket-dir", &sockets);
+    let cluster = cluster.launch();
+    let token = &issue(&cluster, "shop --role disk-manager --prefix shop-");
+    for line in ["disk create bank --size 1M", "snapshot create bank@s", "disk clone bank@s shop-a"] {
+        cluster.run(line);
+    }
+    cluster.attach("bank", 0, &format!("--socket {sockets}/vm"));
+    let refusal = |path: &str| {
+        let line = format!("disk attach shop-a --node n0 --socket {path}");
+        let stderr = with_token(&cluster, 0, token, &line).exits(1).stderr;
+        serde_json::from_str::<Value>(stderr.lines().last().unwrap()).unwrap()["error"].to_string()
+    };
+    let taken = refusal(&format!("{sockets}/vm"));
+    assert!(!taken.contains("bank"), "{taken}");
+    for outside in ["vm", "secret/vm", "nothing/vm"] {
+        assert_eq!(refusal(&cluster.path(outside).display().to_string()), taken);
+    }
+    for line in ["disk list", "disk show shop-a"] {
+        let shown = with_token(&cluster, 0, token, line).exits(0).stdout;
+        assert!(!shown.contains("bank"), "{shown}");
+    }
+}

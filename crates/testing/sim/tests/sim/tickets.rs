@@ -1,0 +1,52 @@
+//! A ticket stands for one command, and every command honours its own.
+
+use kelpie_node_api::{DiskCommand, Error, Refusal, Ticket};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::renames::{listed, rename, send, ticket};
+use crate::rig::*;
+
+const SUPERSEDED: Error = Error::Refused(Refusal::Superseded);
+
+fn with_disk(script: impl AsyncFnOnce(&Cluster)) {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        execute(&cluster, "a", DiskCommand::Create { size: SIZE }).await;
+        script(&cluster).await;
+    });
+}
+
+#[test]
+fn another_command_with_the_same_ticket_is_not_taken_for_a_repeat() {
+    with_disk(async |cluster| {
+        snapshot(cluster, "a", "x").await;
+        snapshot(cluster, "a", "y").await;
+        let label = |value: &str| DiskCommand::Label { labels: [("key".into(), Some(value.into()))].into() };
+        for [first, second] in [
+            ["x", "y"].map(|name| DiskCommand::Rollback { snapshot: name.into() }),
+            [2, 3].map(|times| DiskCommand::Resize { size: times * SIZE }),
+            ["one", "two"].map(label),
+            [
+                DiskCommand::CreateSnapshot { snapshot: "z".into() },
+                DiskCommand::DeleteSnapshot { snapshot: "z".into() },
+            ],
+        ] {
+            let ticket = ticket(cluster, "a").await;
+            assert_eq!(send(cluster, "a", first.clone(), ticket).await, Ok(()));
+            assert_eq!(send(cluster, "a", second, ticket).await, Err(SUPERSEDED), "after {first:?}");
+            assert_eq!(send(cluster, "a", first, ticket).await, Ok(()));
+        }
+    });
+}
+
+#[test]
+fn renames_whose_tickets_have_one_id_leave_the_disk_its_name() {
+    with_disk(async |cluster| {
+        let id = listed(cluster).await["a"];
+        for (from, to) in [("a", "b"), ("b", "c"), ("c", "b")] {
+            let ticket = Ticket { id: 7, ..ticket(cluster, from).await };
+            assert_eq!(send(cluster, from, rename(to), ticket).await, Ok(()));
+        }
+        cluster.sleep(secs(120)).await;
+        assert_eq!(listed(cluster).await, [("b".into(), id)].into());
+    });
+}

@@ -1,0 +1,58 @@
+//! Commands on tokens, and a token's share of a node's URLs.
+
+use futures::future::join_all;
+use kelpie_node::URLS_MAX;
+use kelpie_node_api::{Control, DiskCommand, Grantee, KnownToken, Role, TokenInfo};
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+fn token(number: u8) -> KnownToken {
+    let info = TokenInfo {
+        name: format!("t{number}"),
+        role: Role::DiskManager,
+        node: None,
+        prefix: Some("a".into()),
+        expires: None,
+    };
+    KnownToken { digest: [number; 32], info }
+}
+
+#[test]
+fn many_tokens_can_be_made_at_once() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let outcomes = join_all((0..40).map(async |number| {
+            let server = cluster.server(usize::from(number) % 5);
+            server
+                .call(async move |node| {
+                    node.create_token(token(number), node.tokens_after(None).await.epoch).await
+                })
+                .await
+        }));
+        assert_eq!(outcomes.await, vec![Some(Ok(())); 40]);
+    });
+}
+
+#[test]
+fn a_tenant_gets_half_of_the_urls_and_its_revocation_frees_them() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        execute(&cluster, "a", DiskCommand::Create { size: SIZE }).await;
+        let server = cluster.server(0);
+        let script = server.call(async |node| {
+            for number in 0..2 {
+                let KnownToken { digest, info } = token(number);
+                node.create_token(token(number), u64::MAX).await.unwrap();
+                let (epoch, tenant) = (node.tokens_after(None).await.epoch, Some(digest));
+                let grantee =
+                    Grantee { name: info.name, digest, epoch, prefix: info.prefix, expires: None, tenant };
+                let mut count = 0;
+                while node.url_for("a", None, grantee.clone()).await.is_ok() {
+                    count += 1;
+                }
+                assert_eq!(count, URLS_MAX / 2);
+                node.revoke_token(&grantee.name, epoch).await.unwrap();
+            }
+        });
+        script.await.unwrap();
+    });
+}
