@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-/// Clients follow a chain of six certificates at most, and a change that is under way needs one.
-const ENDORSEMENTS_KEPT: usize = 5;
+/// OpenSSL follows a chain of 100 certificates at most, and a change that is under way needs some.
+const ENDORSEMENTS_KEPT: usize = 90;
 
 /// A hash of a secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +32,22 @@ impl RetiredSecrets {
         if self.ids.insert(secret.id) {
             self.endorsements.push(secret.endorsement.clone());
             self.endorsements.drain(..self.endorsements.len().saturating_sub(ENDORSEMENTS_KEPT));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // Known issue: bug 1847.
+    #[test]
+    #[should_panic(expected = "the first tokens end at change 91")]
+    fn the_first_endorsement_is_kept_for_ever() {
+        let mut retired = RetiredSecrets::default();
+        for change in 1..=u8::MAX {
+            retired.add(&OldSecret { id: SecretId([change; 16]), endorsement: vec![change] });
+            assert_eq!(retired.endorsements[0], [1], "the first tokens end at change {change}");
         }
     }
 }

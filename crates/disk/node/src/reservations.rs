@@ -6,9 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_gateway::ReservationOutcome;
 use kelpie_inode::{Application, Reservation, ReservationChange};
-use kelpie_node_api::{
-    Error, Grant, GuestSocket, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name,
-};
+use kelpie_node_api::{Error, Grant, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name};
 use kelpie_types::{DiskId, NodeId};
 
 use crate::Node;
@@ -27,6 +25,7 @@ impl Node {
         command: ReservationCommand,
         ticket: Ticket,
     ) -> Result<Option<Grant>, Error> {
+        check_form(&command)?;
         if kelpie_node_api::is_snapshot(name) {
             return self.change_snapshot_sockets(name, command).await;
         }
@@ -86,7 +85,6 @@ impl Node {
         match command {
             ReservationCommand::Attach { node, owner, socket, outage, force } => {
                 owner.as_deref().map_or(Ok(()), check_owner)?;
-                check_form(&node, socket.as_ref())?;
                 let (ticket, disk_name) = (ticket.id, name.into());
                 let (socket, outage) = (socket.map(Into::into), outage.map(Into::into));
                 let application =
@@ -94,7 +92,6 @@ impl Node {
                 Ok(ReservationChange::Attach(application))
             }
             ReservationCommand::Migrate { to, socket } => {
-                check_form(&to, socket.as_ref())?;
                 Ok(ReservationChange::Migrate { to, token, socket: socket.map(Into::into) })
             }
             ReservationCommand::Detach { node, force } => Ok(ReservationChange::Detach { node, force }),
@@ -161,12 +158,22 @@ impl Node {
     }
 }
 
-fn check_form(node: &str, socket: Option<&GuestSocket>) -> Result<(), Refusal> {
+/// Before anything is sent, since a disk's writer doesn't answer a malformed command.
+fn check_form(command: &ReservationCommand) -> Result<(), Refusal> {
+    let (node, socket) = match command {
+        ReservationCommand::Attach { node, socket, .. }
+        | ReservationCommand::Migrate { to: node, socket, .. } => (node, socket.as_ref()),
+        ReservationCommand::Detach { node, .. } | ReservationCommand::DetachIfDown { node } => (node, None),
+    };
     check_name(node).map_err(|_| Refusal::NoSuchNode)?;
-    if socket.is_some_and(|socket| socket.path.len() > PATH_LENGTH_MAX) {
-        return Err(Refusal::BadSocket { why: format!("its path is longer than {PATH_LENGTH_MAX} bytes") });
-    }
-    Ok(())
+    let why = match socket.map(|socket| &socket.path) {
+        Some(path) if path.len() > PATH_LENGTH_MAX => {
+            format!("its path is longer than {PATH_LENGTH_MAX} bytes")
+        }
+        Some(path) if path.contains(char::is_control) => "its path has a control character".into(),
+        _ => return Ok(()),
+    };
+    Err(Refusal::BadSocket { why })
 }
 
 fn check_owner(owner: &str) -> Result<(), Refusal> {

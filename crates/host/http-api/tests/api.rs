@@ -215,3 +215,31 @@ async fn a_session_moves_data_and_has_left_the_disk_when_it_closes() {
     session.close().await;
     assert_eq!(node.state().disks["a"].clients, 0);
 }
+
+#[tokio::test]
+async fn a_long_chain_of_endorsements_is_followed_only_if_it_is_whole() {
+    let (_node, server, address) = start();
+    let caller = Caller::new(&address, SECRET);
+    let issued = caller.call("POST", "/v1/tokens", r#"{"name": "old", "role": "viewer"}"#).1;
+    let token = serde_json::from_str::<kelpie_http_api::IssuedToken>(&issued).unwrap().token;
+    let ask = async || {
+        Client::new(&address, kelpie_http_api::Credential::from_token(&token).unwrap()).about().await
+    };
+
+    let keys =
+        Vec::from_iter([Key::new(SECRET)].into_iter().chain((0..92).map(|it| Key::new(&[b'k', it, b'k']))));
+    let chain = Vec::from_iter(keys.windows(2).map(|pair| pair[0].endorse(&pair[1])));
+    server.keys().replace(&keys[92], &[], chain.clone());
+    ask().await.unwrap();
+    assert_eq!(caller.with_token(&token).call("GET", "/v1/node", "").0, 200);
+
+    for index in [0, 40, 91] {
+        let (mut short, mut altered) = (chain.clone(), chain.clone());
+        short.remove(index);
+        *altered[index].last_mut().unwrap() ^= 1;
+        for broken in [short, altered] {
+            server.keys().replace(&keys[92], &[], broken);
+            assert_eq!(ask().await.unwrap_err(), ClientError::Stranger { address: address.clone() });
+        }
+    }
+}

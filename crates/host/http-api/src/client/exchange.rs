@@ -10,13 +10,14 @@ use hyper::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE, HOST, UPGRADE};
 use hyper::http::response::Parts;
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
-use rustls::{ClientConfig, RootCertStore};
+use rustls::ClientConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
+use super::trust::ClusterTrust;
 use super::{Client, ClientError};
 use crate::authority::{CLUSTER_NAME, trust_anchor};
 use crate::fault::Failure;
@@ -178,13 +179,15 @@ impl Client {
 
 impl Login {
     pub fn new(credential: &Credential) -> Self {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(trust_anchor(&credential.authority));
+        let trust = ClusterTrust::new(trust_anchor(&credential.authority).expect("a credential has a key"));
         let config =
             ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
                 .with_protocol_versions(&[&rustls::version::TLS13])
                 .expect("the provider has TLS 1.3 suites");
-        let tls = Arc::new(config.with_root_certificates(roots).with_no_client_auth()).into();
+        let tls = Arc::new(
+            config.dangerous().with_custom_certificate_verifier(Arc::new(trust)).with_no_client_auth(),
+        )
+        .into();
         Self { tls, authorization: format!("Bearer {}", credential.bearer) }
     }
 

@@ -5,6 +5,7 @@ mod exchange;
 mod insight;
 mod session;
 mod tokens;
+mod trust;
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Mutex;
@@ -38,7 +39,7 @@ pub enum ClientError {
     #[error("no answer from {address}: {why}; is a node running with that --api address?")]
     Unreachable { address: String, why: String },
     #[error(
-        "{address} is no node of the cluster that this secret or token is for; check --secret-file or KELPIE_TOKEN"
+        "{address} is no node of the cluster that this secret or token is for, or its secret has changed over 90 times since; check --secret-file or KELPIE_TOKEN"
     )]
     Stranger { address: String },
     /// A change was sent, and no trustworthy reply came.

@@ -192,3 +192,31 @@ impl<N: 'static> Link<N> {
 pub(super) async fn in_time<T>(answered: oneshot::Receiver<T>) -> Option<T> {
     tokio::time::timeout(CALL_LIMIT, answered).await.ok()?.ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use kelpie_node_api::{KnownToken, Role, TokenInfo};
+
+    use super::super::guard::Guard;
+    use super::*;
+
+    #[tokio::test]
+    async fn a_tenant_gets_a_share_of_the_calls_even_if_it_hangs_up_on_them() {
+        let (link, _calls) = new::<()>("n0");
+        link.joined.store(true, Ordering::Relaxed);
+        let keys = crate::ServerKeys::new(&crate::Key::new(b"secret"));
+        let guard = Arc::new(Guard::new(keys, link.tokens.subscribe()));
+        let mut counts = Vec::new();
+        for (number, role) in [(1, Role::Viewer), (2, Role::VmHost), (3, Role::Administrator)] {
+            let info = TokenInfo { name: "t".into(), role, node: None, prefix: None, expires: None };
+            let caller = Caller {
+                guard: guard.clone(),
+                token: KnownToken { digest: [number; 32], info },
+                epoch: Some(1),
+            };
+            let calls = std::iter::from_fn(|| link.run(|_| async {}).ok());
+            counts.push(caller.run(async { calls.count() }).await);
+        }
+        assert_eq!(counts, [112, 56, QUEUED_MAX - 112 - 56]);
+    }
+}

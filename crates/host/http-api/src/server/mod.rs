@@ -205,3 +205,18 @@ async fn serve(
         .serve_connection(TokioIo::new(stream), service);
     serving.with_upgrades().await.map_err(io::Error::other)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::Standing::*;
+    use super::first_to_go;
+
+    #[test]
+    fn the_tenant_with_the_most_connections_makes_room() {
+        let loser = |all: &[super::Standing]| first_to_go(all.iter().copied());
+        let (modest, greedy) = (Tenant([1; 32]), Tenant([0; 32]));
+        assert!(loser(&[Stranger, modest, greedy, greedy, Manager, Manager, Manager]) == Some(greedy));
+        assert!(loser(&[modest, Stranger, Stranger]) == Some(Stranger));
+        assert!(loser(&[Administrator, Manager]) == Some(Manager) && loser(&[Administrator]).is_none());
+    }
+}

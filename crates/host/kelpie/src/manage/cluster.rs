@@ -63,11 +63,14 @@ impl Command {
             Self::AcceptLoss { nodes, yes, .. } => accept_loss(client, nodes, yes, output).await,
             Self::ConfirmVoter => {
                 client.administer(ClusterCommand::ConfirmVoter).await?;
-                output.done("The voters can agree on epochs.")
+                output.done(format!("The voters can agree on epochs.{}", valid_tokens(client).await))
             }
             Self::ConfirmHistory => {
                 client.administer(ClusterCommand::ConfirmHistory).await?;
-                output.done("The nodes that answered have this node's history.")
+                output.done(format!(
+                    "The nodes that answered have this node's history.{}",
+                    valid_tokens(client).await
+                ))
             }
             Self::Resume => {
                 client.administer(ClusterCommand::Resume).await?;
@@ -79,6 +82,16 @@ impl Command {
             }
         }
     }
+}
+
+/// A sentence to end a command after which the cluster may have an older epoch, and so lack a revocation.
+async fn valid_tokens(client: &Client) -> String {
+    let names = match client.tokens().await {
+        Ok(tokens) if tokens.is_empty() => return String::new(),
+        Ok(tokens) => Vec::from_iter(tokens.into_iter().map(|token| token.name)).join(", "),
+        Err(_) => "see `kelpie token list`".into(),
+    };
+    format!(" A revocation may have been lost, so check the tokens that are valid now: {names}.")
 }
 
 async fn change_secret(client: &Client, output: Output) -> Result {
@@ -161,6 +174,6 @@ async fn accept_loss(client: &Client, named: Vec<String>, yes: bool, output: Out
         return Err(Error::failed(format!("nothing was done{why}. {advice}")));
     }
     client.administer(ClusterCommand::AcceptLoss { lost }).await?;
-    lines.push(SALVAGED.into());
+    lines.push(format!("{SALVAGED}{}", valid_tokens(client).await));
     output.show_changed(&report, |_| lines.join("\n"))
 }

@@ -136,7 +136,10 @@ fn describe_part(part: &ReservedNode) -> String {
         RelayFault::Died => "its relay has died, so the VM hangs: destroy it and boot it",
         RelayFault::Stale => "the VM was restored over newer data, and gets only errors: boot it again",
     });
-    let path = part.socket.as_ref().map(|socket| socket.path.as_str());
+    // Release 0.2.0 stored paths with control characters.
+    let quote = |path: &str| if path.contains(char::is_control) { format!("{path:?}") } else { path.into() };
+    let path = part.socket.as_ref().map(|socket| quote(&socket.path));
+    let path = path.as_deref();
     let notes: Vec<_> =
         [path, part.is_ended.then_some("its export has ended"), fault].into_iter().flatten().collect();
     if notes.is_empty() { part.node.clone() } else { format!("{} ({})", part.node, notes.join("; ")) }

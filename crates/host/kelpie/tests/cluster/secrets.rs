@@ -121,3 +121,16 @@ fn a_new_secret_ends_with_its_files_and_the_cluster_does_not_go_over_to_it() {
     cluster.try_run("cluster change-secret").exits(1).says("no node has a new secret");
     cluster.await_ok();
 }
+
+// Known issue: bug 2021.
+#[test]
+#[should_panic(expected = "a URL outlived the secret that asked for it")]
+fn an_unused_url_ends_with_the_secret_that_asked_for_it() {
+    let cluster = start(3);
+    cluster.run("disk create a --size 1M");
+    let export = cluster.export(0, "a");
+    cluster.shell("cp secret old; $KELPIE secret >secret.new");
+    give_new_secret(&cluster, &[0, 1, 2]);
+    change_secret(&cluster);
+    assert!(cluster.try_connect(0, &export).is_err(), "a URL outlived the secret that asked for it");
+}

@@ -189,3 +189,39 @@ fn a_tenant_is_told_no_other_disks_name_and_nothing_of_the_hosts_files() {
         assert!(!shown.contains("bank"), "{shown}");
     }
 }
+
+#[test]
+fn a_misspelt_node_or_a_control_character_in_a_path_is_refused_at_once() {
+    let shop = Shop::start();
+    let _client = shop.cluster.connect(1, "shop-a");
+    shop.run("disk detach shop-a --node n1:341").exits(1).says("no such node");
+    for name in ["shop-a", "shop-a@s"] {
+        let line =
+            format!("disk attach {name} --node n0 --socket '{}'", shop.cluster.path("\x1b[2J").display());
+        shop.cluster.try_via(0, &line).exits(1).says("control character");
+    }
+}
+
+// Known issue: bug 2020.
+#[test]
+#[should_panic(expected = "a restore brought a revoked token back")]
+fn a_revoked_token_stays_out_after_a_restore() {
+    let Shop { mut cluster, token, .. } = Shop::start();
+    let all = cluster.all();
+    all.iter().for_each(|&node| cluster.stop(node));
+    let folders = Vec::from_iter(all.iter().map(|&node| cluster.data(node).display().to_string())).join(" ");
+    cluster.shell(&format!("for folder in {folders}; do cp -a $folder $folder.backup; done"));
+    cluster.revive(&all);
+    cluster.await_ok();
+    cluster.via(0, "token revoke shop");
+    cluster.cut_power(&all);
+    cluster.shell(&format!("for folder in {folders}; do rm -r $folder; mv $folder.backup $folder; done"));
+    cluster.revive(&all);
+    let node = cluster.await_unconfirmed();
+    let line =
+        format!("$KELPIE --secret-file secret --api {} cluster confirm-voter", cluster.flag(node, "api"));
+    let shown = until("the confirmation", || cluster.try_shell(&line), |it| it.code == Some(0)).stdout;
+    assert!(shown.contains("valid now: shop"), "the operator wasn't told: {shown}");
+    let outcome = with_token(&cluster, 0, &token, "token list");
+    assert!(outcome.stderr.contains("knows no such token"), "a restore brought a revoked token back");
+}

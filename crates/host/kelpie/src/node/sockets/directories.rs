@@ -46,7 +46,12 @@ impl Directories {
         let (true, Some(parent), Some(name)) = (is_plain, path.parent(), path.file_name()) else {
             return Err(SocketError::NotPlain);
         };
-        let parent = parent.canonicalize()?;
+        // Why a path leads nowhere would tell a caller which files the host has.
+        let is_within = |top: &PathBuf| parent.parent() == Some(top);
+        let parent = parent.canonicalize().map_err(|cause| match self.dedicated.iter().any(is_within) {
+            true => cause.into(),
+            false => SocketError::Outside,
+        })?;
         let is_dedicated = |top: &PathBuf| parent == *top || parent.parent() == Some(top);
         // Notes, and relays' sockets, have such names.
         let is_hidden = name.as_encoded_bytes().starts_with(b".");
