@@ -20,4 +20,4 @@ Nor is it known why the first voter is sometimes marked down among 180 nodes, fo
 
 ## Tests
 
-None is small enough for the test suite. The command for 600 nodes exits 1.
+`short_of_cpu::a_node_that_is_far_busier_than_the_others_is_not_blamed_for_its_network` is expected to fail. It shows only the node that is marked down. The command for 600 nodes exits 1.

@@ -37,4 +37,4 @@ So a shortage of CPU and one frozen host are enough, once the mean wait is about
 
 ## Tests
 
-`stolen_cpu::an_overwhelmed_cluster_fails_no_request_before_its_time` is the last row, and requires each error to be a timeout after 25 s. None is expected to fail, since no fault is known.
+`stolen_cpu::an_overwhelmed_cluster_fails_no_request_before_its_time` is the last row, and requires each error to be a timeout after 25 s. `an_overwhelmed_cluster_answers_every_request_in_thirty_seconds` is the same run, and is expected to fail.

@@ -1,8 +1,10 @@
 # Bug 1582: a congested fleet fails requests, and marks running nodes down
 
-Status: open.
+Status: partly fixed.
 
-Known issue: among 600 nodes whose machines and network were so congested that pings took seconds, guests of up to 11 nodes got I/O errors, and up to 18 running nodes were marked down. No read was wrong. `--outage wait` should avoid the errors.
+Harm: error.
+
+Known issue: In an overloaded cluster, some gateways' guests wait several times as long as the rest, and can get I/O errors. `--outage wait` avoids the errors.
 
 ## How it showed
 
@@ -14,6 +16,20 @@ Three times in [the large runs](../../docs/scale.md#on-separate-machines), at 50
 
 Four nodes of one machine were also marked down for 7 to 11 s between two loads.
 
+## Causes
+
+- **A late answer to a heartbeat counted as none.** Silence was counted from when the last answered ping was *sent*. So a node whose pings took over 2.5 s was always suspected, although an answer came twice a second.
+  In the simulator, two of twelve hosts whose round trips grew to 3.6 s were marked down. That fits the fleet's pings of 3.6 and 4.6 s, but the fleet wasn't run again.
+- **Waiting writes woke each other,** which is [bug 1873](1873-deep-queues-collapse-a-gateway.md).
+- **Open: waits are uneven.** With full links or busy drives, the simulator's median wait is 4 to 8 s, and the longest 15 to 25. In the one run that was traced, one gateway's checkpoints took up to 11 s just after the load rose, and its neighbour's under 5.
+  Its guests waited for dirty memory meanwhile. Why its write-back gets less wasn't found.
+
+## Fix
+
+Silence counts from when a new answer *came*, if that took under 10 s. Only the first answer to a later ping is new, so a replay still proves nothing. A dead node is found later by the round trip that it had.
+A round trip that jumps by over 2.5 s at once is still silence, as is a link that drops five pings in a row.
+
 ## Tests
 
-None.
+`overload::hosts_whose_answers_keep_coming_late_are_not_marked_down` failed before the fix. `heartbeats::tests::answers_that_queue_count_until_they_are_too_old` has the limit.
+`overload::no_write_fails_while_the_cluster_could_serve_every_queue_in_time` is expected to fail.

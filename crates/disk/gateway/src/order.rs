@@ -78,8 +78,13 @@ impl Order {
         ClientId(self.clients.replace(self.clients.get() + 1))
     }
 
+    /// Takes a number in the order of arrival.
+    pub fn arrive(&self) -> u64 {
+        self.arrivals.replace(self.arrivals.get() + 1)
+    }
+
     pub fn join(&self, client: Option<ClientId>, blocks: Range<u64>) -> Turn<'_> {
-        let number = self.arrivals.replace(self.arrivals.get() + 1);
+        let number = self.arrive();
         self.queue.borrow_mut().push_back(Queued {
             number,
             client,
@@ -170,6 +175,10 @@ impl Drop for Barrier<'_> {
 }
 
 impl Turn<'_> {
+    pub fn arrival(&self) -> u64 {
+        self.number
+    }
+
     pub async fn reached(&self) {
         self.order.until_clear(self.number, &self.blocks, None).await;
     }

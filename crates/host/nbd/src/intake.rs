@@ -220,7 +220,12 @@ impl Current {
             _ => 0,
         };
         let running_max = if self.must_run_alone(agreement, length) { 1 } else { RUNNING_MAX };
-        let cost = length + OVERHEAD;
+        let changed = match request.command {
+            Command::Write => length as u64,
+            Command::Trim | Command::WriteZeroes if self.refusal.is_none() => request.length.into(),
+            _ => 0,
+        };
+        let cost = length + completed_bytes(offset, changed) + OVERHEAD;
         let is_paid_for = match load {
             Load { is_wanted: true, .. } => account.try_overdraw(cost),
             // The requests that a drain leaves running may have the whole allowance.
@@ -239,4 +244,11 @@ impl Current {
             first_in_line_since: None,
         })
     }
+}
+
+/// What the gateway holds for the blocks that a change covers only in part. It completes them before it waits for room.
+fn completed_bytes(offset: u64, length: u64) -> usize {
+    let edges =
+        [offset, offset + length].into_iter().filter(|at| length > 0 && !at.is_multiple_of(BLOCK_SIZE));
+    edges.count() * BLOCK_SIZE as usize
 }

@@ -1,6 +1,6 @@
 //! Watching neighbours over datagrams, apart from everything else that the node does.
 //!
-//! Only an answer to one of this life's recent pings counts as a sign of life. So a replayed datagram
+//! Only the first answer to one of this life's recent pings counts as a sign of life. So a replayed datagram
 //! proves nothing, and a node that can send but not hear is as silent as a dead one. Silence is counted
 //! in pings, not in seconds, so a watcher that was paused has nothing to hold against anybody.
 

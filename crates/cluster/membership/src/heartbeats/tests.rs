@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use super::watcher::{BEATS_STUCK, MISSES_SUSPECT};
+use super::watcher::{ANSWER_AGE_MAX, BEATS_STUCK, MISSES_SUSPECT};
 use super::*;
 use crate::ledger::Ledger;
 
@@ -94,4 +94,22 @@ fn a_node_whose_main_thread_is_stuck_stops_answering() {
     stuck.beat(false);
     watcher.beat(false);
     assert!(!watcher.exchange(&mut [&mut stuck]).is_empty());
+}
+
+/// Bug 1582.
+#[test]
+fn answers_that_queue_count_until_they_are_too_old() {
+    let (mut watcher, mut one, mut slow) = (Rig::new(0, 1), Rig::new(1, 2), Rig::new(2, 3));
+    let mut queue = std::collections::VecDeque::new();
+    // The link carries half of what is sent, so each answer is a beat older than the last.
+    let first_suspected = (0..100).find(|beat| {
+        queue.push_back(watcher.tap.0.borrow().clone());
+        watcher.exchange(&mut [&mut one]);
+        if beat % 2 == 0 {
+            watcher.tap.0.replace(queue.pop_front().unwrap());
+            watcher.exchange(&mut [&mut slow]);
+        }
+        watcher.beat(false) == [NodeId(2)]
+    });
+    assert_eq!(first_suspected, Some(2 * ANSWER_AGE_MAX + MISSES_SUSPECT));
 }

@@ -11,12 +11,14 @@ use super::plan::{Peer, Plan};
 use super::{Findings, Heartbeats, Hint};
 use crate::ledger::Stamp;
 
-/// A neighbour that missed this many pings in a row is suspected.
+/// A neighbour is suspected after this many beats in a row with no new answer.
 pub(super) const MISSES_SUSPECT: u64 = 5;
 /// A peer that missed fewer than this many is being heard.
 const MISSES_HEARD: u64 = 2;
 /// The node stops answering pings when its main thread has ignored this many beats.
 pub(super) const BEATS_STUCK: u64 = 20;
+/// An answer that took more beats than this is no sign of life, since no call would wait for so slow a node.
+pub(super) const ANSWER_AGE_MAX: u64 = 20;
 
 #[derive(Serialize, Deserialize)]
 struct Datagram {
@@ -48,6 +50,8 @@ struct Watch {
     excused: u64,
     /// The latest beat that it answered.
     answered: Option<u64>,
+    /// The beat in which that answer came. Silence counts from here, since a queue delays answers and doesn't end them.
+    heard: Option<u64>,
 }
 
 pub(super) struct Watcher {
@@ -87,7 +91,7 @@ impl Watcher {
         // A witness wasn't being pinged, so its silence means nothing if it becomes a neighbour.
         before.retain(|&id, _| self.plan.neighbours.iter().any(|peer| peer.id == id));
         for peer in plan.neighbours.iter().chain(&plan.witnesses) {
-            let fresh = Watch { excused: self.beat, answered: None };
+            let fresh = Watch { excused: self.beat, answered: None, heard: None };
             self.watches.entry(peer.id).or_insert_with(|| before.remove(&peer.id).unwrap_or(fresh));
         }
         self.plan = plan;
@@ -117,8 +121,11 @@ impl Watcher {
             // A node whose calls are refused must be marked down.
             Body::Answer(_) if !lineage.is_same_history() => {}
             Body::Answer(Challenge { life, beat }) if life == self.link.life && beat <= self.beat => {
-                if let Some(watch) = self.watches.get_mut(&from) {
-                    watch.answered = watch.answered.max(Some(beat));
+                if let Some(watch) = self.watches.get_mut(&from)
+                    && Some(beat) > watch.answered
+                    && self.beat - beat <= ANSWER_AGE_MAX
+                {
+                    (watch.answered, watch.heard) = (Some(beat), Some(self.beat));
                 }
                 if stamp.number == self.plan.stamp.number && stamp != self.plan.stamp {
                     self.rival = Some(stamp);
@@ -163,11 +170,11 @@ impl Watcher {
 
     fn count_heard(&self, peers: &[Peer]) -> usize {
         let recent = |beat| self.beat - beat < MISSES_HEARD;
-        peers.iter().filter(|peer| self.watches[&peer.id].answered.is_some_and(recent)).count()
+        peers.iter().filter(|peer| self.watches[&peer.id].heard.is_some_and(recent)).count()
     }
 
     fn suspects(&self) -> Vec<NodeId> {
-        let misses = |watch: &Watch| self.beat - watch.excused.max(watch.answered.unwrap_or(0));
+        let misses = |watch: &Watch| self.beat - watch.excused.max(watch.heard.unwrap_or(0));
         let neighbours = self.plan.neighbours.iter().map(|peer| peer.id);
         neighbours.filter(|id| misses(&self.watches[id]) >= MISSES_SUSPECT).collect()
     }

@@ -55,7 +55,7 @@ impl Disk {
                 Err(unreadable) => return Ok(Err(unreadable)),
             };
             for blocks in page.layers().filter(|layer| layer.object.disk != self.id).flat_map(pieces) {
-                session.admit(&self.gateway, PIECE_BLOCKS * BLOCK).await?;
+                session.admit(&self.gateway, self.order.arrive(), PIECE_BLOCKS * BLOCK).await?;
                 // In the guest's order, so that a newer write is read and not overwritten.
                 let turn = self.order.join(None, blocks.clone());
                 turn.reached().await;

@@ -28,6 +28,7 @@ mod flatten;
 mod format9;
 mod handover;
 mod inherit;
+mod line;
 mod merge;
 mod patches;
 mod prefetch;

@@ -9,6 +9,7 @@ use kelpie_log::Deposed;
 use kelpie_types::Position;
 
 use super::checkpoint::Base;
+use super::line::Line;
 use super::session::Session;
 use super::surcharge::Surcharges;
 use crate::Gateway;
@@ -31,6 +32,9 @@ pub(super) struct Throttle {
     progress: Cell<f64>,
     /// What the trims cost that were let past the bound since the last checkpoint.
     overdraft: Cell<u64>,
+    writes: Line,
+    /// On full drives these pass the writes.
+    trims: Line,
 }
 
 pub(super) fn weight(step: &Step) -> u64 {
@@ -39,8 +43,16 @@ pub(super) fn weight(step: &Step) -> u64 {
 
 impl Throttle {
     pub fn new(gateway: &Gateway) -> Self {
-        let (surcharges, progress, overdraft) = Default::default();
-        Self { share: gateway.budget.share(), surcharges, cache: gateway.cache.clone(), progress, overdraft }
+        let (surcharges, progress, overdraft, writes, trims) = Default::default();
+        Self {
+            share: gateway.budget.share(),
+            surcharges,
+            cache: gateway.cache.clone(),
+            progress,
+            overdraft,
+            writes,
+            trims,
+        }
     }
 
     /// Whether the disk may take another write now.
@@ -80,9 +92,10 @@ impl Session {
         }
     }
 
-    /// Waits until the disk may hold `bytes` more.
-    pub async fn admit(&self, gateway: &Gateway, bytes: u64) -> Result<(), Deposed> {
-        if self.throttle.has_room() {
+    /// Waits until the disk may hold `bytes` more. `arrival` is the write's number in the disk's order.
+    pub async fn admit(&self, gateway: &Gateway, arrival: u64, bytes: u64) -> Result<(), Deposed> {
+        let line = if bytes == 0 { &self.throttle.trims } else { &self.throttle.writes };
+        if self.throttle.has_room() && line.has_none_before(arrival) {
             return Ok(());
         }
         self.checkpointer.prompt();
@@ -91,8 +104,18 @@ impl Session {
         let may_overdraw = || {
             bytes == 0 && self.checkpointer.is_out_of_space() && self.throttle.overdraft.get() < OVERDRAFT_MAX
         };
-        let room = gateway.budget.freed.until(|| (self.throttle.has_room() || may_overdraw()).then_some(()));
-        Box::pin(self.while_writer(room)).await
+        let wait = async {
+            let place = line.join(arrival);
+            let is_over = || !place.is_first() || self.throttle.has_room() || may_overdraw();
+            loop {
+                place.until_first().await;
+                self.while_writer(gateway.budget.freed.until(|| is_over().then_some(()))).await?;
+                if place.is_first() {
+                    return Ok(());
+                }
+            }
+        };
+        Box::pin(wait).await
     }
 
     /// Waits until the tail may take another command. They are too small for the memory bound to stop

@@ -284,7 +284,7 @@ impl Client {
         }
         turn.reached().await;
         let session = loop {
-            let session = self.session_with_room(data.size(), blocks.size() as u64).await?;
+            let session = self.session_with_room(turn.arrival(), data.size(), blocks.size() as u64).await?;
             if blocks.head.holds(self, &session) && blocks.tail.holds(self, &session) {
                 break session;
             }
@@ -306,11 +306,11 @@ impl Client {
     }
 
     /// A session that may take `bytes` more, and whose keepers may take the `logged` bytes.
-    async fn session_with_room(&self, bytes: u64, logged: u64) -> Result<Rc<Session>, IoError> {
+    async fn session_with_room(&self, arrival: u64, bytes: u64, logged: u64) -> Result<Rc<Session>, IoError> {
         loop {
             let session = self.session().await?;
             if Wait::Commit.during(session.until_room_in_log(logged)).await.is_ok()
-                && Wait::DirtyMemory.during(session.admit(&self.disk.gateway, bytes)).await.is_ok()
+                && Wait::DirtyMemory.during(session.admit(&self.disk.gateway, arrival, bytes)).await.is_ok()
                 && !session.writer.is_deposed()
                 && !self.attachment.fenced.get()
                 && session.claim_room(logged)

@@ -59,7 +59,8 @@ impl Manifest {
             let mut file = std::fs::File::create(&draft)?;
             file.write_all(&serde_json::to_vec_pretty(self)?)?;
             file.sync_all()?;
-            std::fs::rename(&draft, &path)
+            std::fs::rename(&draft, &path)?;
+            std::fs::File::open(dir)?.sync_all()
         };
         write().on("write", &path)
     }

@@ -352,3 +352,19 @@ fn a_deep_queue_waits_for_as_long_as_the_operator_has_asked() {
         });
     }
 }
+
+/// Bug 1874.
+#[test]
+fn a_misaligned_change_is_charged_for_the_blocks_that_must_be_completed() {
+    for (command, payload) in [(WRITE, 1024), (TRIM, 0)] {
+        run(Options { memory: MIB as usize, ..Options::default() }, async move |rig| {
+            let mut client = rig.open("disk", false).await;
+            rig.disk.hold(0..SIZE);
+            let change = |nth: u64| [request(command, 0, nth * 8192 + 3584, 1024), vec![1; payload]].concat();
+            client.send(&(0..50).flat_map(change).collect::<Vec<_>>()).await;
+            sleep(Duration::from_secs(1)).await;
+            let held = rig.disk.calls().len() as u64 * 8192;
+            assert!((1..=MIB / 8).contains(&held), "the gateway would hold {held} bytes");
+        });
+    }
+}

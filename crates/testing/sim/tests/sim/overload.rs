@@ -9,6 +9,7 @@ use futures::future::join_all;
 use kelpie_env::race;
 use kelpie_node_api::Control;
 use kelpie_sim::{Cluster, Guest, Layout};
+use kelpie_sim_env::CpuCosts;
 
 use crate::rig::*;
 
@@ -51,11 +52,16 @@ async fn complaints_during<T>(cluster: &Cluster, work: impl Future<Output = T>) 
     (race(work, watch).await, complaints)
 }
 
-async fn expect_no_collapse(cluster: Rc<Cluster>, restrict: impl Fn(usize)) {
+async fn create_guests(cluster: &Cluster) -> Vec<Guest> {
     let mut guests = Vec::new();
     for disk in 0..NODES * DISKS_PER_NODE {
-        guests.push(create(&cluster, &format!("disk{disk}"), disk % NODES).await);
+        guests.push(create(cluster, &format!("disk{disk}"), disk % NODES).await);
     }
+    guests
+}
+
+async fn expect_no_collapse(cluster: Rc<Cluster>, restrict: impl Fn(usize)) {
+    let guests = create_guests(&cluster).await;
     let epoch = cluster.until_healthy(RECOVERY).await.epoch;
     cluster.nodes().for_each(restrict);
     let best = goodput(&cluster, &guests, SHALLOW, secs(15)).await;
@@ -78,6 +84,51 @@ fn busy_drives_cost_only_time() {
     Cluster::simulate(0, Layout { cache_size: 32 << 20, ..Layout::of(NODES) }, async |cluster| {
         expect_no_collapse(cluster.clone(), |node| cluster.machine(node).drive().set_bandwidth(12 << 20))
             .await;
+    });
+}
+
+// Known issue: bug 1582.
+#[test]
+#[should_panic(expected = "a write failed")]
+fn no_write_fails_while_the_cluster_could_serve_every_queue_in_time() {
+    const DEPTH: u64 = 400;
+    Cluster::simulate(0, Layout { cache_size: 32 << 20, ..Layout::of(NODES) }, async |cluster| {
+        let guests = create_guests(&cluster).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).drive().set_bandwidth(12 << 20));
+        let best = goodput(&cluster, &guests, SHALLOW, secs(5)).await;
+        let queued = guests.len() * DEPTH as usize * SIZES.iter().sum::<usize>() * BLOCK / SIZES.len();
+        assert!(queued as f64 / best < 23.0, "the queues are too long to show anything");
+        goodput(&cluster, &guests, DEPTH, secs(25)).await;
+    });
+}
+
+/// Bug 1873.
+#[test]
+fn writes_that_wait_for_a_gateways_memory_cost_it_no_cpu() {
+    Cluster::simulate(0, Layout { cache_size: 8 << 20, ..Layout::of(NODES) }, async |cluster| {
+        let mut guests = Vec::new();
+        for disk in 0..32 {
+            guests.push(create(&cluster, &format!("disk{disk}"), 0).await);
+        }
+        let costs = CpuCosts { poll: Duration::from_micros(20), message: Duration::from_micros(40) };
+        cluster.machine(0).set_cpu_costs(costs);
+        let best = goodput(&cluster, &guests, SHALLOW, secs(5)).await;
+        let overloaded = goodput(&cluster, &guests, DEEP, secs(10)).await;
+        assert!(overloaded >= 0.8 * best, "{overloaded:.0} bytes a second, after {best:.0}");
+    });
+}
+
+/// Bug 1582. The queues on two hosts' links grow until a ping takes 3.6 s.
+#[test]
+fn hosts_whose_answers_keep_coming_late_are_not_marked_down() {
+    Cluster::simulate(0, Layout::of(12), async |cluster| {
+        let epoch = cluster.until_healthy(RECOVERY).await.epoch;
+        for step in (0..=36).chain([36; 30]).chain((0..36).rev()) {
+            (10..12)
+                .for_each(|node| cluster.machine(node).set_extra_latency(step * Duration::from_millis(50)));
+            cluster.sleep(secs(1) / 2).await;
+        }
+        assert_eq!(cluster.until_healthy(RECOVERY).await.epoch, epoch, "a running host was marked down");
     });
 }
 

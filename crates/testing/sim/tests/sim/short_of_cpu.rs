@@ -135,3 +135,13 @@ fn a_starved_node_is_not_blamed_for_its_drive() {
         });
     }
 }
+
+// Known issue: bug 1060.
+#[test]
+#[should_panic(expected = "a healthy node is marked down")]
+fn a_node_that_is_far_busier_than_the_others_is_not_blamed_for_its_network() {
+    Cluster::simulate(0, Layout::of(12), async |cluster| {
+        hog(&cluster, 4, secs(5));
+        without_blame(&cluster, cluster.sleep(secs(60))).await;
+    });
+}

@@ -25,8 +25,8 @@ struct Hardship {
     depth: usize,
 }
 
-/// One host freezes under guests that never rest. Gives how many requests failed, each after all its time.
-fn freeze_a_host(seed: u64, hardship: Hardship) -> u64 {
+/// One host freezes under guests that never rest. Gives the longest that a request took to fail, which each does only after all its time.
+fn freeze_a_host(seed: u64, hardship: Hardship) -> Duration {
     let Hardship { shares, theft_max, link_mbit, disks_per_host, depth } = hardship;
     let layout = Layout { repair_after: secs(10), cache_size: 32 << 20, ..Layout::of(HOSTS) };
     Cluster::simulate(seed, layout, async |cluster| {
@@ -51,7 +51,7 @@ fn freeze_a_host(seed: u64, hardship: Hardship) -> u64 {
                 spell().await;
             }
         };
-        let errors = Cell::new(0);
+        let longest = Cell::new(Duration::ZERO);
         let load = async |guest: &Guest| {
             while rt.now() < end {
                 let length = BLOCK * *random.pick(&[1, 1, 1, 1, 1, 1, 2, 4, 16, 64]);
@@ -63,20 +63,34 @@ fn freeze_a_host(seed: u64, hardship: Hardship) -> u64 {
                 if let Err(error) = outcome {
                     let waited = rt.now() - began;
                     assert!(error == IoError::TimedOut && waited >= PATIENCE, "{error:?} after {waited:?}");
-                    errors.update(|count| count + 1);
+                    longest.update(|longest| longest.max(waited));
                 }
             }
         };
         let loads = join_all(guests.iter().cycle().take(guests.len() * depth).map(load));
         race(loads, join_all(cluster.nodes().map(steal))).await;
-        errors.get()
+        longest.get()
     })
 }
+
+const OVERWHELMING: Hardship = Hardship {
+    shares: 300,
+    theft_max: Duration::from_nanos(333_333_333),
+    link_mbit: 3000,
+    disks_per_host: 4,
+    depth: 32,
+};
 
 /// Bug 1384.
 #[test]
 fn an_overwhelmed_cluster_fails_no_request_before_its_time() {
-    let hardship =
-        Hardship { shares: 300, theft_max: secs(1) / 3, link_mbit: 3000, disks_per_host: 4, depth: 32 };
-    assert!(freeze_a_host(0, hardship) > 0, "the load was too light to show anything");
+    assert!(!freeze_a_host(0, OVERWHELMING).is_zero(), "the load was too light to show anything");
+}
+
+// Known issue: bug 1384.
+#[test]
+#[should_panic(expected = "an answer took")]
+fn an_overwhelmed_cluster_answers_every_request_in_thirty_seconds() {
+    let longest = freeze_a_host(0, OVERWHELMING);
+    assert!(longest <= secs(30), "an answer took {longest:?}");
 }
