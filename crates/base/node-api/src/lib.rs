@@ -5,6 +5,7 @@
 #![allow(async_fn_in_trait, reason = "the futures never leave their thread")]
 
 mod access;
+mod arrival;
 mod control;
 mod diff;
 mod drives;
@@ -22,6 +23,7 @@ mod url;
 mod volume;
 
 pub use access::{Grantee, KnownToken, Role, TokenInfo, TokenList};
+pub use arrival::{Arrival, ArrivingDisk, LeavingDisk};
 pub use control::{CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
 pub use diff::{ChangedRange, DiffPage};
 pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};
@@ -32,8 +34,9 @@ pub use mirror::{MirrorCommand, MirrorInfo};
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;
 pub use reservation::{
-    Grant, GuestSocket, Listeners, Listening, OutagePolicy, Protocol, RelayFault, ReservationCommand,
-    ReservationInfo, ReservedExport, ReservedNode, Token, is_reserved, loggable,
+    Grant, GuestSocket, Leaving, Listeners, Listening, OutagePolicy, Protocol, RelayFault,
+    ReservationCommand, ReservationInfo, ReservedExport, ReservedNode, SocketExport, Token, is_reserved,
+    loggable,
 };
 pub use shares::{Share, Shares, Tenant};
 pub use space::Space;

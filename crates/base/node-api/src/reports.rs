@@ -52,6 +52,8 @@ pub struct DiskDetails {
     pub limits: Limits,
     /// What its next reservation gets, unless that says otherwise.
     pub outage: crate::OutagePolicy,
+    /// It changes whenever the disk's contents may have. It means nothing for another disk.
+    pub version: Option<String>,
     /// Set if it is another cluster's mirror.
     pub mirror: Option<crate::MirrorInfo>,
 }

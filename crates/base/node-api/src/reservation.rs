@@ -1,6 +1,7 @@
 //! Reserving a disk for one VM: the commands, the export's name, and the sockets that serve it.
 
 use std::fmt;
+use std::pin::Pin;
 
 use kelpie_types::{DiskId, LogId};
 use serde::{Deserialize, Serialize};
@@ -135,6 +136,23 @@ impl ReservedExport {
     }
 }
 
+/// What a VM's socket serves: a reserved export, or that, `@` and a snapshot's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SocketExport {
+    pub reserved: ReservedExport,
+    pub snapshot: Option<u64>,
+}
+
+impl SocketExport {
+    pub fn parse(name: &str) -> Option<Self> {
+        let (reserved, snapshot) = match name.split_once('@') {
+            Some((reserved, id)) => (reserved, Some(id.parse().ok()?)),
+            None => (name, None),
+        };
+        Some(Self { reserved: ReservedExport::parse(reserved)?, snapshot })
+    }
+}
+
 /// Whether an export's name is meant as a reserved export's, rightly spelt or not.
 pub fn is_reserved(export: &str) -> bool {
     export.starts_with(RESERVED_PREFIX)
@@ -153,6 +171,8 @@ pub struct Listening {
     pub export: String,
     pub has_client: bool,
 }
+
+pub type Leaving<'a> = Pin<Box<dyn Future<Output = Result<Vec<crate::LeavingDisk>, String>> + 'a>>;
 
 /// The part of a node's process that listens on reservations' sockets. The node decides which, and
 /// remembers them across restarts. Errors are sentences for the operator.
@@ -190,6 +210,10 @@ pub trait Listeners: 'static {
     fn renew(&self, socket: &GuestSocket) -> Result<(), String>;
     /// Whether a QEMU is connected to the export's vhost-user socket. One whose guest is paused may not have it open.
     fn has_qemu(&self, export: &str) -> bool;
+    /// What a domain has, if this host's libvirt is now migrating it away, and its run has no other id than `run`.
+    fn leaving(&self, _domain: String, _run: Option<String>) -> Leaving<'_> {
+        Box::pin(std::future::ready(Err("it has no libvirt".into())))
+    }
     /// Stops accepting there, if that is for `export`. Connections that are open stay so, and their volumes give
     /// only errors.
     fn close(&self, socket: &GuestSocket, export: &str);

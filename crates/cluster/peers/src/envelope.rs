@@ -69,6 +69,7 @@ pub enum Kind {
     MakeUrl = 99,
     MakeUrlForToken = 202,
     ChangeSnapshotSockets = 110,
+    IsLeaving = 199,
 
     Report = 60,
     FindLeaks = 61,

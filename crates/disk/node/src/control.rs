@@ -121,6 +121,10 @@ impl Control for Node {
         self.change_reservation(name, command, ticket).await
     }
 
+    async fn receive(&self, arrival: kelpie_node_api::Arrival, prefix: Option<&str>) -> Result<(), Error> {
+        self.receive_domain(arrival, prefix).await
+    }
+
     async fn administer(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error> {
         self.change_cluster(command, epoch_seen).await
     }
@@ -184,6 +188,7 @@ impl Control for Node {
                 reservation: meta.reservation_info(),
                 snapshots: meta.visible_snapshots().count() as u64,
                 limits: meta.limits,
+                version: Some(meta.version()),
                 mirror: meta.mirror.as_ref().map(|_| MirrorInfo {
                     snapshot: meta.newest_snapshot().map(|it| it.name.to_string()),
                     lag_seconds: meta

@@ -4,6 +4,7 @@
 //! The binary and the simulator both start exactly this, each with its own [`Env`].
 
 mod adoption;
+mod arrivals;
 mod balancing;
 mod check;
 mod cluster;
@@ -255,6 +256,7 @@ impl Node {
         peers.serve(&node, Self::check_socket);
         peers.serve(&node, Self::update_socket);
         peers.serve(&node, Self::change_own_snapshot_sockets);
+        peers.serve(&node, Self::is_leaving);
         peers.serve(&node, Self::issue_url_for_peer);
         peers.serve(&node, Self::issue_url_for_peers_token);
         peers.serve(&node, Self::list_own_drives);

@@ -10,12 +10,16 @@ use kelpie_types::DiskId;
 use crate::Node;
 
 impl Node {
+    pub(crate) fn blank_ticket(&self, name: &str) -> Ticket {
+        let id = self.rt().random() >> (u64::BITS - f64::MANTISSA_DIGITS);
+        Ticket { id, name_checksum: Ticket::checksum_of(name), ..Ticket::default() }
+    }
+
     /// The catalog is asked both before and after the disk's log. So a rename that the second answer doesn't show has
     /// yet to reach that log, and will supersede the ticket there.
     pub(crate) async fn issue_ticket(&self, name: &str) -> Result<Ticket, Error> {
         check_name(name)?;
-        let (deadline, id) = (self.deadline(), self.rt().random() >> (u64::BITS - f64::MANTISSA_DIGITS));
-        let mut ticket = Ticket { id, name_checksum: Ticket::checksum_of(name), ..Ticket::default() };
+        let (deadline, mut ticket) = (self.deadline(), self.blank_ticket(name));
         loop {
             let (found, catalog_seen) = self.catalog.look_up_for_ticket(name, deadline).await?;
             let Some(disk) = found.map(|found| DiskId(found.id)) else {

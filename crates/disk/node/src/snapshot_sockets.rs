@@ -11,7 +11,7 @@ use std::time::Duration;
 use kelpie_gateway::{Settle, Url};
 use kelpie_node_api::{
     Error, Grant, GuestSocket, Listening, OutagePolicy, PATIENCE, Refusal, ReservationCommand,
-    ReservationInfo, ReservedExport, ReservedNode, Token, check_export_name,
+    ReservationInfo, ReservedExport, ReservedNode, SocketExport, Token, check_export_name,
 };
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId};
@@ -42,10 +42,13 @@ impl Call for ChangeSnapshotSockets {
     type Reply = Result<Option<String>, Error>;
 }
 
-/// A reserved export's name, `@`, and the snapshot's id.
 fn parse(export: &str) -> Option<(DiskId, u64)> {
-    let (reserved, id) = export.split_once('@')?;
-    Some((ReservedExport::parse(reserved)?.disk, id.parse().ok()?))
+    let export = SocketExport::parse(export)?;
+    Some((export.reserved.disk, export.snapshot?))
+}
+
+fn bad_socket(why: String) -> Error {
+    Refusal::BadSocket { why }.into()
 }
 
 impl Node {
@@ -89,7 +92,6 @@ impl Node {
         _: NodeId,
         change: ChangeSnapshotSockets,
     ) -> Result<Option<String>, Error> {
-        let bad_socket = |why| Error::from(Refusal::BadSocket { why });
         let listeners = self.sockets.listeners().map_err(bad_socket)?;
         let (name, socket, outage) = match change {
             ChangeSnapshotSockets::Open { name, socket, outage } => (name, socket, outage),
@@ -107,18 +109,34 @@ impl Node {
         };
         let url = self.resolve(&name, self.deadline()).await?;
         let id = url.snapshot_id().expect("its name has an @");
-        let is_repeat = |it: &Listening| {
-            let is_same_socket =
-                it.socket.protocol == socket.protocol && listeners.is_same_path(&it.socket, &socket);
-            is_same_socket && parse(&it.export) == Some((url.disk, id))
-        };
-        if let Some(open) = listeners.listening().into_iter().find(is_repeat) {
-            return listeners.renew(&open.socket).map(|()| Some(open.export)).map_err(bad_socket);
+        self.open_snapshot_socket(&name, (url.disk, id), &socket, outage).await.map(Some)
+    }
+
+    pub(crate) async fn open_snapshot_socket(
+        &self,
+        name: &str,
+        ids @ (disk, id): (DiskId, u64),
+        socket: &GuestSocket,
+        outage: OutagePolicy,
+    ) -> Result<String, Error> {
+        let listeners = self.sockets.listeners().map_err(bad_socket)?;
+        if let Some(open) =
+            listeners.listening().into_iter().find(|it| listeners.is_same_path(&it.socket, socket))
+        {
+            let is_same = parse(&open.export) == Some(ids);
+            if is_same && open.socket.protocol == socket.protocol {
+                return listeners.renew(&open.socket).map(|()| open.export).map_err(bad_socket);
+            }
+            // Whoever may attach this name may also detach it, which would close such a socket.
+            if (is_same || open.disk == name) && !open.has_client {
+                listeners.close(&open.socket, &open.export);
+                listeners.release(&open.socket, &open.export);
+            }
         }
         let token = Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
-        let export = format!("{}@{id}", ReservedExport { disk: url.disk, token }.name());
-        self.clone().check_unlogged_socket(&socket).await.map_err(bad_socket)?;
-        listeners.open(&socket, &name, &export, outage).map(|()| Some(export)).map_err(bad_socket)
+        let export = format!("{}@{id}", ReservedExport { disk, token }.name());
+        self.check_unlogged_socket(socket).await.map_err(bad_socket)?;
+        listeners.open(socket, name, &export, outage).map(|()| export).map_err(bad_socket)
     }
 
     /// A socket keeps the name that it was given under, although its disk may be renamed, and another may take that name.

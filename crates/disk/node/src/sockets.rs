@@ -366,7 +366,10 @@ impl Node {
     }
 
     pub(crate) async fn check_socket(self: Rc<Self>, _: NodeId, request: CheckSocket) -> Result<(), String> {
-        let CheckSocket { disk, socket } = request;
+        self.claim_path(request.disk, request.socket).await
+    }
+
+    async fn claim_path(&self, disk: DiskId, socket: GuestSocket) -> Result<(), String> {
         // The other disk may have been detached while this node was out of reach.
         if let Some((other, _)) = self.sockets.disk_at(&socket).filter(|&(other, _)| other != disk) {
             self.follow_reservation(other).await;
@@ -390,10 +393,9 @@ impl Node {
     }
 
     /// For a socket that no log will name, and that is opened at once. So it needs no claim.
-    pub(crate) async fn check_unlogged_socket(self: Rc<Self>, socket: &GuestSocket) -> Result<(), String> {
+    pub(crate) async fn check_unlogged_socket(&self, socket: &GuestSocket) -> Result<(), String> {
         const NO_DISK: DiskId = DiskId(0);
-        let request = CheckSocket { disk: NO_DISK, socket: socket.clone() };
-        let verdict = self.clone().check_socket(self.peers.me(), request).await;
+        let verdict = self.claim_path(NO_DISK, socket.clone()).await;
         self.sockets.claims.borrow_mut().retain(|&(_, claimant, _)| claimant != NO_DISK);
         verdict
     }

@@ -101,13 +101,13 @@ fn a_prefix_holds_against_a_ticket_that_is_edited_to_name_another_disk() {
 fn a_vm_host_reserves_and_releases_only_at_its_own_node() {
     let (_node, _server, operator) = start();
     let host = issue(&operator, json!({"name": "n1", "role": "vm-host"}));
+    assert_eq!(command(&operator, &operator, "vm", "commands", json!({"create": {"size": 512}})), 200);
     let is_allowed = |asked| command(&operator, &host, "vm", "reservation", asked) != 403;
     for node in ["n1", "n2"] {
-        for (verb, field) in
-            [("attach", "node"), ("migrate", "to"), ("detach", "node"), ("detach_if_down", "node")]
-        {
+        for (verb, field) in [("attach", "node"), ("detach", "node"), ("detach_if_down", "node")] {
             assert_eq!(is_allowed(json!({verb: {field: node}})), node == "n1", "{verb} at {node}");
         }
+        assert!(!is_allowed(json!({"migrate": {"to": node}})), "nobody has agreed to a migration to {node}");
     }
     assert!(!is_allowed(json!({"attach": {"node": "n1", "force": true}})));
 }

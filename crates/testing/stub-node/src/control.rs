@@ -52,6 +52,10 @@ impl Control for Pretend {
         Err(Refusal::NoSuchNode.into())
     }
 
+    async fn receive(&self, _: kelpie_node_api::Arrival, _: Option<&str>) -> Result<(), Error> {
+        Err(Refusal::NoSuchNode.into())
+    }
+
     async fn create_token(&self, token: KnownToken, _: u64) -> Result<(), Error> {
         self.state().tokens.insert(token.info.name.clone(), token);
         Ok(())
@@ -136,6 +140,7 @@ impl Control for Pretend {
                 reservation: None,
                 snapshots: disk.snapshots.len() as u64,
                 limits: disk.limits,
+                version: None,
                 mirror: None,
                 outage: Default::default(),
             }

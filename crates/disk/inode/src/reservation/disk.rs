@@ -32,6 +32,18 @@ impl Meta {
         self.guests.last_writer.unwrap_or_else(|| mix(self.disk.0))
     }
 
+    /// See [`kelpie_node_api::DiskDetails::version`].
+    pub fn version(&self) -> String {
+        format!("{:016x}-{}", self.last_writer(), self.guests.relay_writes)
+    }
+
+    /// Whether the VM that was given this token is still the disk's, and so may take it to another host. An owner alone
+    /// doesn't show that, since a VM's replacement has the same.
+    pub fn is_held_by(&self, owner: &str, token: Token) -> bool {
+        let is_owner = self.reservation.as_ref().is_some_and(|held| held.owner.as_deref() == Some(owner));
+        is_owner && self.part_for(token).is_some()
+    }
+
     /// Whether the attachment's next write is the first at a migration's destination, and so ends the source.
     pub fn next_write_ends_source(&self) -> bool {
         let part = self.attached.and_then(|attached| attached.part);

@@ -3,6 +3,7 @@
 mod diff;
 mod exchange;
 mod insight;
+mod reservations;
 mod session;
 mod tokens;
 mod trust;
@@ -15,8 +16,8 @@ use bytes::Bytes;
 use hyper::Method;
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, DiskCommand, DiskDetails, DiskSummary, DiskUrl, DriveAction,
-    DriveCommand, Grant, Limits, Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand,
-    SnapshotInfo, Stakes, Status, Ticket, check_export_name, check_name,
+    DriveCommand, Limits, Location, NodeDrives, NodeMetrics, Refusal, SnapshotInfo, Stakes, Status, Ticket,
+    check_export_name, check_name,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -26,7 +27,7 @@ pub use session::Session;
 pub(crate) use session::receive;
 
 use self::exchange::{Call, Connection, Login, Patience, Purpose};
-use crate::bodies::{Execute, Reserve};
+use crate::bodies::Execute;
 use crate::{About, Credential, Fault, LossPreview};
 
 /// How often [`Client::change`] starts again when other commands keep getting in first.
@@ -195,24 +196,6 @@ impl Client {
             self.execute(disk, DiskCommand::SetLimits { limits }, ticket).await.map(|()| limits)
         };
         self.with_ticket(disk, send).await
-    }
-
-    /// Takes a ticket and changes the disk's reservation. Only a detach grants nothing.
-    /// For `NAME@SNAP` it only opens or closes sockets.
-    pub async fn reserve(
-        &self,
-        name: &str,
-        command: ReservationCommand,
-    ) -> Result<Option<Grant>, ClientError> {
-        check_export_name(name)?;
-        let (target, command) = (&format!("/v1/disks/{name}/reservation"), &command);
-        let disk = name.split_once('@').map_or(name, |(disk, _snapshot)| disk);
-        let send = |ticket| async move {
-            self.command(target.clone(), &Reserve { command: command.clone(), ticket }, Patience::Limited)
-                .await
-        };
-        let reply = self.with_ticket(disk, send).await?;
-        serde_json::from_slice(&reply).map_err(|error| ClientError::Lost { why: error.to_string() })
     }
 
     async fn with_ticket<T, F: Future<Output = Result<T, ClientError>>>(

@@ -1,5 +1,6 @@
 //! The server's thread, and its bounded set of connections.
 
+mod arrivals;
 mod caller;
 mod dashboard;
 mod diff;

@@ -29,6 +29,7 @@ fn rule(method: &Method, route: &str) -> (&'static [Role], Subject) {
         ) => (EVERYBODY, Subject::Cluster),
         (true, Ok("" | "/snapshots" | "/location" | "/diff" | "/load")) => (EVERYBODY, Subject::Disk),
         (false, Ok("/ticket" | "/reservation")) => (&[Role::VmHost, Role::DiskManager], Subject::Disk),
+        (false, Err("/v1/node/arrivals")) => (&[Role::VmHost, Role::DiskManager], Subject::Harmless),
         (false, Ok("/commands" | "/url" | "/check") | Err("/v1/exports/{export}/transfer")) => {
             (&[Role::DiskManager], Subject::Disk)
         }

@@ -21,7 +21,7 @@ use utoipa::{IntoParams, OpenApi};
 use super::guard::{self, Guard};
 use super::link::Link;
 use super::strict::{self, Body, Operations, Query};
-use super::{dashboard, diff, insight, metrics, policy, redact, session, tokens};
+use super::{arrivals, dashboard, diff, insight, metrics, policy, redact, session, tokens};
 use crate::bodies::{Execute, Reserve};
 use crate::fault::Failure;
 use crate::{About, Fault, LossPreview};
@@ -35,7 +35,7 @@ pub(super) type Answer<T> = Result<Json<T>, Fault>;
     info(title = "Kelpie"),
     security(("token" = [])),
     paths(
-        ping, about, counters, status, administer, stakes, loss_preview, note_loss_preview,
+        ping, about, arrivals::receive, counters, status, administer, stakes, loss_preview, note_loss_preview,
         drives, change_drive, check_leaks, disks, disk, snapshots, diff::diff, locate,
         url, ticket, execute, reserve, check_disk, session::open, metrics::scrape,
         tokens::list, tokens::create, tokens::revoke, insight::space, insight::loads, insight::disk_load,
@@ -76,6 +76,7 @@ pub(super) fn routers<N: Control>(link: Arc<Link<N>>, keys: super::ServerKeys) -
         .route("/v1/tokens", get(tokens::list).post(tokens::create::<N>))
         .route("/v1/tokens/{name}/revocation", post(tokens::revoke::<N>))
         .route("/v1/node", get(about::<N>))
+        .route("/v1/node/arrivals", post(arrivals::receive::<N>))
         .route("/v1/node/counters", get(counters::<N>))
         .route("/v1/status", get(status::<N>))
         .route("/v1/space", get(insight::space::<N>))
@@ -399,6 +400,7 @@ async fn reserve<N: Control>(
 ) -> Answer<Option<Grant>> {
     check_export_name(&name)?;
     policy::check_reservation(&caller, &command)?;
+    arrivals::check_is_agreed(&link, &caller, &name, &command, ticket).await?;
     check_tickets_disk(&link, &caller, &name, ticket).await?;
     Ok(Json(link.tell(move |node| async move { node.reserve(&name, command, ticket).await }).await??))
 }

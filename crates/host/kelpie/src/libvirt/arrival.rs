@@ -1,44 +1,55 @@
-//! Telling a migration's arrival from a second start of a domain that runs elsewhere.
-//!
-//! libvirt calls the hook alike for both, except that `migrate` comes first for an arrival. It may then give up and say
-//! nothing, so a mere note of that call could let a later start take a running VM's disks. Each `migrate` therefore
-//! puts a new id both in a note and in the XML that is about to be started, and the pair is good once.
+//! Getting a migrating domain's disks at its destination. The node asks the source what they are.
 
-use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use kelpie_http_api::{Client, ClientError, Fault};
+use kelpie_node_api::{Arrival, ArrivingDisk, DiskDetails, Refusal, ReservationCommand, is_snapshot};
 
-use super::domain::Domain;
-use crate::error::{Context, Result};
+use super::domain::{Disk, Domain, name_at};
+use super::virsh::Status;
+use super::{parts_owned_by, reserve};
+use crate::error::{Context, Error, Result};
 
-const NOTES: &str = "/run/kelpie-libvirt";
-/// Where libvirt keeps the definitions of persistent domains.
-const DEFINITIONS: &str = "/etc/libvirt/qemu";
-
-fn note_of(domain: &Domain) -> PathBuf {
-    Path::new(NOTES).join(&domain.uuid)
-}
-
-fn read_if_there(path: &Path) -> Result<Option<String>> {
-    match std::fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        outcome => outcome.map(Some).on("read", path),
+pub async fn receive(client: &Client, domain: &Domain<'_>, run: Option<String>, node: &str) -> Result {
+    let arriving = |Disk { place, name, socket, .. }| ArrivingDisk { place, name, socket };
+    let disks = domain.disks.iter().cloned().map(arriving).collect();
+    match client.receive(&Arrival { domain: domain.uuid.clone(), run, disks }).await {
+        // This node or the source's still runs 0.2.0, and VMs are moved off a host in order to upgrade it.
+        Err(ClientError::Fault(Fault::NoSuchCall | Fault::Refused(Refusal::NotReady { .. }))) => {
+            for disk in &domain.disks {
+                let outcome = receive_by_name(client, domain, disk, node).await;
+                outcome.doing(format_args!("reserve {} at {node}", disk.name))?;
+            }
+            Ok(())
+        }
+        outcome => outcome.doing(format_args!("move the disks of {} to {node}", domain.name)),
     }
 }
 
-/// Gives the XML that libvirt is to go on with.
-pub fn announce(domain: &Domain) -> Result<String> {
-    let (id, note) = (format!("{:016x}", fastrand::u64(..)), note_of(domain));
-    std::fs::create_dir_all(NOTES).and_then(|()| std::fs::write(&note, &id)).on("write", &note)?;
-    Ok(domain.with_arrival(&id))
+async fn receive_by_name(client: &Client, domain: &Domain<'_>, disk: &Disk, node: &str) -> Result {
+    if is_snapshot(&disk.name) {
+        return reserve(client, domain, disk, node).await;
+    }
+    let is_same = |details: &DiskDetails| {
+        let mut sockets = parts_owned_by(domain, details).filter_map(|part| part.socket.as_ref());
+        sockets.any(|socket| name_at(&socket.path) == Some(&disk.name))
+    };
+    let migrate = ReservationCommand::Migrate { to: node.into(), socket: Some(disk.socket.clone()) };
+    let sent =
+        client.if_meant(&disk.name, is_same, |ticket| client.reserve_by(&disk.name, migrate.clone(), ticket));
+    sent.await?.map(drop).ok_or_else(|| {
+        Error::failed(format!(
+            "it isn't reserved by that name for this domain, whose UUID is {}",
+            domain.uuid
+        ))
+    })
 }
 
-/// Whether this start is the arrival that was announced.
-pub fn take(domain: &Domain) -> Result<bool> {
-    let note = note_of(domain);
-    let Some(id) = read_if_there(&note)? else { return Ok(false) };
-    std::fs::remove_file(&note).on("remove", &note)?;
-    // `virsh migrate --offline` starts nothing, and keeps that XML as the definition.
-    let definition = read_if_there(&Path::new(DEFINITIONS).join(format!("{}.xml", domain.name)))?;
-    let was_offline = definition.is_some_and(|definition| definition.contains(&id));
-    Ok(domain.arrival() == Some(&id) && !was_offline)
+/// For the disks whose aliases had to stay. libvirt doesn't say which it is to copy.
+pub fn check_no_copy(domain: &Domain, status: &Status) -> Result {
+    match domain.disks.iter().find(|disk| disk.is_open_to_copies()) {
+        Some(Disk { place, .. }) if status.may_copy_storage() => Err(Error::failed(format!(
+            "a migration that copies storage could copy {place} onto itself, and undo its writes. Migrate without \
+             copying, or first start the domain with no alias on that disk, and with a <serial> if it is SCSI"
+        ))),
+        _ => Ok(()),
+    }
 }

@@ -1,27 +1,52 @@
 //! What the hook needs of a domain's XML.
 
-use kelpie_node_api::{GuestSocket, Protocol};
+use std::ops::Range;
+
+use kelpie_node_api::{GuestSocket, Protocol, is_snapshot};
 use roxmltree::{Document, Node};
 
 use crate::error::{Context, Error, Result};
 
 /// A socket named `NAME.kelpie` asks for that disk or snapshot. The hook leaves any other alone.
-const SUFFIX: &str = ".kelpie";
-const NAMESPACE: &str = "urn:kelpie:libvirt";
+pub const SUFFIX: &str = ".kelpie";
+/// libvirt keeps one element of metadata for each namespace, and 0.2.0's hook needs its own to itself.
+pub const RUN_NAMESPACE: &str = "urn:kelpie:run";
+/// libvirt takes an alias from the XML only if it begins so.
+const CHOSEN_ALIAS: &str = "ua-";
+const OWN_ALIAS: &str = "ua-kelpie-";
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Disk {
     /// `NAME` or `NAME@SNAP`.
     pub name: String,
     pub socket: GuestSocket,
+    /// Its device, such as `vda`, and then the way from there, as in `vda/backingStore`.
+    pub place: String,
+    /// While the domain runs, the number in the names of an NBD disk's nodes in QEMU.
+    pub index: Option<String>,
+    /// Unless no copy of storage would write to it.
+    alias: Option<Alias>,
+}
+
+/// The name by which a migration's source asks its destination for the disk that it is to copy onto.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Alias {
+    /// Another can take the place of these bytes of the XML.
+    Free(Range<usize>),
+    /// The operator chose it, or the guest can see it.
+    Fixed,
 }
 
 pub struct Domain<'a> {
-    document: Document<'a>,
+    xml: &'a str,
+    /// Where its `<metadata>` is, or would go.
+    metadata: Range<usize>,
     pub name: String,
     pub uuid: String,
-    /// QEMU's group as libvirt writes it: a name, or `+` and a number.
-    pub group: Option<String>,
+    pub is_running: bool,
+    pub is_pc: bool,
+    /// QEMU's user and group as libvirt writes them: each a name, or `+` and a number.
+    pub user: Option<(String, String)>,
     pub disks: Vec<Disk>,
 }
 
@@ -29,70 +54,123 @@ fn child<'a, 'xml>(parent: Node<'a, 'xml>, name: &str) -> Option<Node<'a, 'xml>>
     parent.children().find(|node| node.has_tag_name(name))
 }
 
-fn disk_of(element: Node) -> Option<Disk> {
-    let source = child(element, "source")?;
-    let (protocol, path) = match (element.attribute("type")?, source.attribute("protocol")) {
+/// The name that a socket's path asks for.
+pub fn name_at(path: &str) -> Option<&str> {
+    path.rsplit('/').next()?.strip_suffix(SUFFIX)
+}
+
+fn disk_of(source: Node) -> Option<Disk> {
+    let holder = source.parent()?;
+    let device = holder.ancestors().find(|it| it.has_tag_name("disk") || it.has_tag_name("nvram"))?;
+    let (protocol, path) = match (holder.attribute("type")?, source.attribute("protocol")) {
         ("vhostuser", _) => (Protocol::Vhost, source.attribute("path")?),
         ("network", Some("nbd")) => (Protocol::Nbd, child(source, "host")?.attribute("socket")?),
         _ => return None,
     };
-    let name = path.rsplit('/').next()?.strip_suffix(SUFFIX)?;
-    Some(Disk { name: name.into(), socket: GuestSocket { protocol, path: path.into() } })
+    let name = name_at(path)?;
+    let mut place =
+        Vec::from_iter(holder.ancestors().take_while(|it| *it != device).map(|it| it.tag_name().name()));
+    place
+        .push(child(device, "target").and_then(|it| it.attribute("dev")).unwrap_or(device.tag_name().name()));
+    place.reverse();
+    let can_be_copied = protocol == Protocol::Nbd && holder.has_tag_name("disk") && !is_snapshot(name);
+    Some(Disk {
+        name: name.into(),
+        socket: GuestSocket { protocol, path: path.into() },
+        place: place.join("/"),
+        index: source.attribute("index").map(String::from),
+        alias: can_be_copied.then(|| alias_of(device, source)),
+    })
+}
+
+fn alias_of(device: Node, source: Node) -> Alias {
+    let alias = child(device, "alias");
+    let name = alias.and_then(|it| it.attribute("name")).unwrap_or_default();
+    let is_scsi = child(device, "target").is_some_and(|it| it.attribute("bus") == Some("scsi"));
+    // libvirt makes it the id of a SCSI disk that has no serial number.
+    let is_seen = is_scsi && child(device, "serial").is_none();
+    if is_seen || (name.starts_with(CHOSEN_ALIAS) && !name.starts_with(OWN_ALIAS)) {
+        return Alias::Fixed;
+    }
+    Alias::Free(alias.map_or(source.range().end..source.range().end, |it| it.range()))
+}
+
+/// It goes by the text, since libvirt passes on metadata that isn't well formed, such as a prefix with no namespace.
+fn find_metadata(xml: &str) -> Option<Range<usize>> {
+    let is_whole_name = |&(at, tag): &(usize, &str)| xml[at + tag.len()..].starts_with([' ', '>', '/']);
+    let (start, _) = xml.match_indices("<metadata").find(is_whole_name)?;
+    let last_tag = xml.rfind("</metadata>").unwrap_or(start).max(start);
+    Some(start..last_tag + xml[last_tag..].find('>')? + 1)
+}
+
+impl Disk {
+    /// Whether the guest's writes go to it, and not to an overlay.
+    pub fn is_written_directly(&self) -> bool {
+        !is_snapshot(&self.name) && !self.place.contains('/')
+    }
+
+    /// Whether `virsh migrate --copy-storage-all` would find it at the destination, and copy it onto itself.
+    pub fn is_open_to_copies(&self) -> bool {
+        self.alias == Some(Alias::Fixed)
+    }
 }
 
 impl<'a> Domain<'a> {
     pub fn parse(xml: &'a str) -> Result<Self> {
-        let document = Document::parse(xml).doing("parse the domain's XML")?;
+        let (metadata, mut rest) = (find_metadata(xml), xml.to_owned());
+        if let Some(metadata) = metadata.clone() {
+            rest.replace_range(metadata.clone(), &" ".repeat(metadata.len()));
+        }
+        let document = Document::parse(&rest).doing("parse the domain's XML")?;
         let root = document.root_element();
-        let text = |name| {
-            let text = child(root, name).and_then(|element| element.text());
-            text.map(String::from).ok_or_else(|| Error::failed(format!("the domain's XML has no <{name}>")))
+        let element = |name| {
+            child(root, name).ok_or_else(|| Error::failed(format!("the domain's XML has no <{name}>")))
         };
-        let (name, uuid) = (text("name")?, text("uuid")?);
+        let (name, uuid) = (element("name")?, element("uuid")?);
         let is_user = |node: &Node| node.has_tag_name("seclabel") && node.attribute("model") == Some("dac");
         let label = root.children().find(is_user).and_then(|element| child(element, "label")?.text());
-        let group = label.and_then(|label| label.split_once(':')).map(|(_user, group)| group.into());
-        let devices = child(root, "devices").into_iter().flat_map(|devices| devices.children());
-        let disks = devices.filter(|device| device.has_tag_name("disk")).filter_map(disk_of).collect();
-        Ok(Self { name, uuid, group, disks, document })
+        let arch = child(root, "os").and_then(|os| child(os, "type")?.attribute("arch"));
+        Ok(Self {
+            xml,
+            metadata: metadata.unwrap_or(uuid.range().end..uuid.range().end),
+            name: name.text().unwrap_or_default().into(),
+            uuid: uuid.text().unwrap_or_default().into(),
+            is_running: root.has_attribute("id"),
+            is_pc: matches!(arch, Some("x86_64" | "i686")),
+            user: label
+                .and_then(|label| label.split_once(':'))
+                .map(|(user, group)| (user.into(), group.into())),
+            disks: root.descendants().filter(|it| it.has_tag_name("source")).filter_map(disk_of).collect(),
+        })
     }
 
-    /// The disk that the guest has as this device. While it runs, also the number in the names of its nodes in QEMU.
-    pub fn disk_at(&self, device: &str) -> Option<(Disk, Option<&str>)> {
-        let is_it =
-            |element: &Node| child(*element, "target").is_some_and(|it| it.attribute("dev") == Some(device));
-        let element = child(self.document.root_element(), "devices")?.children().find(is_it)?;
-        Some((disk_of(element)?, child(element, "source")?.attribute("index")))
+    fn run_element(&self) -> Option<Range<usize>> {
+        let within = self.metadata.start + self.xml[self.metadata.clone()].find(RUN_NAMESPACE)?;
+        let end = within + self.xml[within..self.metadata.end].find("/>")? + "/>".len();
+        Some(self.xml[..within].rfind('<')?..end)
     }
 
-    fn arrival_element(&self) -> Option<Node<'_, 'a>> {
-        let metadata = child(self.document.root_element(), "metadata")?;
-        metadata.children().find(|node| node.has_tag_name((NAMESPACE, "arrival")))
+    /// The id of the run that this XML was taken from.
+    pub fn run(&self) -> Option<String> {
+        Document::parse(&self.xml[self.run_element()?]).ok()?.root_element().attribute("id").map(String::from)
     }
 
-    /// The id of the last migration that it began.
-    pub fn arrival(&self) -> Option<&str> {
-        self.arrival_element()?.attribute("id")
-    }
-
-    /// The same XML in all else.
-    pub fn with_arrival(&self, id: &str) -> String {
-        let (root, xml) = (self.document.root_element(), self.document.input_text());
-        let metadata = child(root, "metadata");
-        let entries = metadata.iter().flat_map(Node::children).filter(Node::is_element);
-        let others: String = entries
-            .filter(|entry| Some(*entry) != self.arrival_element())
-            .map(|it| &xml[it.range()])
-            .collect();
-        // The opening tag may declare the others' namespaces.
-        let opening = metadata.and_then(|it| Some(&xml[it.range().start..it.first_child()?.range().start]));
-        let opening = opening.unwrap_or("<metadata>");
-        let after_uuid = child(root, "uuid").expect("it was parsed").range().end;
-        let mut changed = xml.to_owned();
-        changed.replace_range(
-            metadata.map_or(after_uuid..after_uuid, |metadata| metadata.range()),
-            &format!("{opening}{others}<kelpie:arrival xmlns:kelpie='{NAMESPACE}' id='{id}'/></metadata>"),
-        );
+    /// The same XML with this run's id, and with `has_new_aliases` no disk under a name that it has had in QEMU.
+    pub fn for_run(&self, id: &str, has_new_aliases: bool) -> String {
+        let run = format!("<kelpie:run xmlns:kelpie='{RUN_NAMESPACE}' id='{id}'/>");
+        let closing = self.xml[self.metadata.clone()].rfind("</").map(|at| self.metadata.start + at);
+        let mut edits = vec![match self.run_element().or(closing.map(|at| at..at)) {
+            Some(bytes) => (bytes, run),
+            None => (self.metadata.clone(), format!("<metadata>{run}</metadata>")),
+        }];
+        for disk in self.disks.iter().filter(|_| has_new_aliases) {
+            if let Some(Alias::Free(bytes)) = &disk.alias {
+                edits.push((bytes.clone(), format!("<alias name='{OWN_ALIAS}{:016x}'/>", fastrand::u64(..))));
+            }
+        }
+        edits.sort_by_key(|(bytes, _)| bytes.start);
+        let mut changed = self.xml.to_owned();
+        edits.into_iter().rev().for_each(|(bytes, text)| changed.replace_range(bytes, &text));
         changed
     }
 }
@@ -103,6 +181,10 @@ mod tests {
 
     fn xml(rest: &str) -> String {
         format!("<domain><name>é &amp; co</name><uuid>1-2</uuid>{rest}</domain>")
+    }
+
+    fn nbd(name: &str) -> String {
+        format!("<source protocol='nbd'><host socket='/s/{name}.kelpie'/></source>")
     }
 
     #[test]
@@ -120,17 +202,52 @@ mod tests {
         let domain = Domain::parse(&xml).unwrap();
         let disks = Vec::from_iter(domain.disks.iter().map(|it| (it.name.as_str(), it.socket.protocol)));
         assert_eq!(disks, [("a.b", Protocol::Vhost), ("image@v1", Protocol::Nbd)]);
-        assert_eq!((domain.name.as_str(), domain.group.as_deref()), ("é & co", Some("+8")));
+        assert_eq!((domain.name.as_str(), domain.user), ("é & co", Some(("+7".into(), "+8".into()))));
+    }
+
+    /// Bug 1820.
+    #[test]
+    fn disks_under_an_overlay_and_being_copied_to_are_found() {
+        let xml = xml(&format!(
+            "<devices><disk type='file'><driver><metadata_cache/></driver><source file='/top'/><target dev='vda'/>
+             <backingStore type='network'>{}</backingStore><mirror type='network'>{}</mirror></disk></devices>",
+            nbd("under"),
+            nbd("copy")
+        ));
+        let disks = Domain::parse(&xml).unwrap().disks;
+        let places = Vec::from_iter(disks.iter().map(|it| [&it.name, &it.place]));
+        assert_eq!(places, [["under", "vda/backingStore"], ["copy", "vda/mirror"]]);
     }
 
     #[test]
-    fn an_arrival_replaces_the_last_and_keeps_other_metadata() {
-        let panel = "<p:customer>ü &lt; 1</p:customer>";
+    fn a_run_replaces_the_last_and_keeps_other_metadata_even_if_that_is_malformed() {
+        let panel = "<p:customer xsi:a='b'>ü &lt; 1</p:customer>";
         for metadata in ["", "<metadata/>", &format!("<metadata xmlns:p='urn:p'>\n {panel}</metadata>")] {
-            let once = Domain::parse(&xml(metadata)).unwrap().with_arrival("first");
-            let twice = Domain::parse(&once).unwrap().with_arrival("second");
-            assert_eq!(Domain::parse(&twice).unwrap().arrival(), Some("second"));
+            let once = Domain::parse(&xml(metadata)).unwrap().for_run("first", false);
+            let twice = Domain::parse(&once).unwrap().for_run("second", false);
+            assert_eq!(Domain::parse(&twice).unwrap().run().as_deref(), Some("second"));
             assert!(!twice.contains("first") && twice.contains(panel) == metadata.contains(panel), "{twice}");
+        }
+    }
+
+    #[test]
+    fn an_alias_is_changed_unless_the_operator_or_the_guest_knows_it() {
+        for (rest, is_fixed) in [
+            ("", false),
+            ("<alias name='ua-kelpie-old'/>", false),
+            ("<alias name='ua-mine'/>", true),
+            ("<target bus='scsi'/>", true),
+            ("<target bus='scsi'/><serial>1</serial>", false),
+        ] {
+            let xml = xml(&format!("<devices><disk type='network'>{}{rest}</disk></devices>", nbd("a")));
+            let domain = Domain::parse(&xml).unwrap();
+            let changed = domain.for_run("1", true);
+            assert_eq!(
+                [domain.disks[0].is_open_to_copies(), !changed.contains(OWN_ALIAS)],
+                [is_fixed; 2],
+                "{rest}"
+            );
+            assert!(!changed.contains("ua-kelpie-old"));
         }
     }
 }

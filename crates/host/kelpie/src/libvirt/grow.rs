@@ -4,16 +4,20 @@
 //! at its next request, which it fails unless it has a `reconnect-delay`. libvirt before 9.2 can't set one. So the guest
 //! is paused for a moment, and that request is one of our own, through the monitor.
 
-use std::process::Command;
+use std::path::Path;
 use std::time::Duration;
 
 use kelpie_http_api::Client;
-use kelpie_node_api::{DiskCommand, Protocol};
+use kelpie_node_api::{DiskCommand, DiskDetails, Protocol};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
 use super::domain::Domain;
-use super::is_owned_by;
+use super::parts_owned_by;
+use super::release::present_name;
+use super::virsh::Virsh;
 use crate::error::{Context, Error, Result};
+use crate::node::noted;
 use crate::output::Output;
 use crate::signals::{stop_request, unless_stopped};
 use crate::units::Size;
@@ -34,69 +38,68 @@ pub struct Grow {
 impl Grow {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         let Self { domain: name, device, size } = &self;
-        let xml = self.virsh("dumpxml", &[])?;
+        let xml = self.virsh("dumpxml", &[]).await?;
         let domain = Domain::parse(&xml)?;
-        let Some((disk, index)) = domain.disk_at(device) else {
+        let Some(disk) = domain.disks.iter().find(|disk| disk.place == *device) else {
             return Err(Error::failed(format!(
                 "{name} has no Kelpie disk at {device}; `virsh domblklist {name}` shows its disks"
             )));
         };
-        let is_owned = is_owned_by(&domain, client.disk(&disk.name).await?.reservation.as_ref());
-        let Some(index) = index.filter(|_| is_owned) else {
-            return Err(Error::failed(format!(
-                "{name} isn't running on {}; use `kelpie disk resize`",
-                disk.name
-            )));
+        let not_running =
+            || Error::failed(format!("{name} isn't running on {}; use `kelpie disk resize`", disk.name));
+        let path = Path::new(&disk.socket.path);
+        let export =
+            noted(path).on("look at", path)?.export.filter(|it| domain.is_running && it.snapshot.is_none());
+        let id = export.ok_or_else(not_running)?.reserved.disk.0;
+        let present = present_name(client, &client.about().await?.name, id).await?.ok_or_else(not_running)?;
+        let is_meant = |details: &DiskDetails| details.id == id && parts_owned_by(&domain, details).len() > 0;
+        let change = async |command: DiskCommand| {
+            let sent = client
+                .if_meant(&present, is_meant, |ticket| client.execute(&present, command.clone(), ticket));
+            sent.await?.ok_or_else(not_running)
         };
-        client.change(&disk.name, DiskCommand::Resize { size: size.0 }).await?;
-        if disk.socket.protocol == Protocol::Nbd {
-            self.tell_qemu(client, &disk.name, index).await.map_err(|error| {
-                Error::Unfinished(format!(
-                    "{} has grown, but {name} may not know; it is safe to repeat: {error}",
-                    disk.name
-                ))
-            })?;
-        }
-        output.done(format!("{} is now {size}, as {device} of {name}.", disk.name))
+        change(DiskCommand::Resize { size: size.0 }).await?;
+        let told = match disk.index.as_ref().filter(|_| disk.socket.protocol == Protocol::Nbd) {
+            Some(index) => self.tell_qemu(change(DiskCommand::Reconnect), index).await,
+            None => change(DiskCommand::Reconnect).await,
+        };
+        told.map_err(|error| {
+            Error::Unfinished(format!(
+                "{present} has grown, but {name} may not know; it is safe to repeat: {error}"
+            ))
+        })?;
+        output.done(format!("{present} is now {size}, as {device} of {name}."))
     }
 
-    async fn tell_qemu(&self, client: &Client, disk: &str, index: &str) -> Result {
-        let (stop, is_running) = (stop_request()?, self.virsh("domstate", &[])?.trim() == "running");
+    async fn tell_qemu(&self, hang_up: impl Future<Output = Result>, index: &str) -> Result {
+        let (stop, is_running) = (stop_request()?, self.virsh("domstate", &[]).await?.trim() == "running");
+        // Or a login that is dropped would leave the guest paused.
+        let _hangups = signal(SignalKind::hangup()).doing("catch SIGHUP")?;
         if is_running {
-            self.virsh("suspend", &[])?;
+            self.virsh("suspend", &[]).await?;
         }
-        let outcome = unless_stopped(stop, self.reconnect(client, disk, index)).await;
+        let outcome = unless_stopped(stop, self.reconnect(hang_up, index)).await;
         if is_running {
-            self.virsh("resume", &[])?;
+            self.virsh("resume", &[]).await?;
         }
         outcome
     }
 
-    async fn reconnect(&self, client: &Client, disk: &str, index: &str) -> Result {
-        client.change(disk, DiskCommand::Reconnect).await?;
+    async fn reconnect(&self, hang_up: impl Future<Output = Result>, index: &str) -> Result {
+        hang_up.await?;
         let (read, size) =
             (format!("qemu-io libvirt-{index}-storage \"read 0 512\""), format!("{}B", self.size.0));
         let deadline = Instant::now() + RECONNECT_TIMEOUT;
         loop {
-            self.virsh("qemu-monitor-command", &["--hmp", &read])?;
-            match self.virsh("blockresize", &["--path", &self.device, "--size", &size]) {
+            self.virsh("qemu-monitor-command", &["--hmp", &read]).await?;
+            match self.virsh("blockresize", &["--path", &self.device, "--size", &size]).await {
                 Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
                 outcome => return outcome.map(drop),
             }
         }
     }
 
-    fn virsh(&self, verb: &str, rest: &[&str]) -> Result<String> {
-        let mut virsh = Command::new("virsh");
-        virsh
-            .env("LC_ALL", "C")
-            .args(["--connect", "qemu:///system", verb, "--domain", &self.domain])
-            .args(rest);
-        let output = virsh.output().doing("run virsh")?;
-        if !output.status.success() {
-            return Err(String::from_utf8_lossy(&output.stderr).trim())
-                .doing(format_args!("run `virsh {verb}`"));
-        }
-        Ok(String::from_utf8_lossy(&output.stdout).into())
+    async fn virsh(&self, verb: &str, rest: &[&str]) -> Result<String> {
+        Virsh::Change.run(verb, &self.domain, rest).await
     }
 }

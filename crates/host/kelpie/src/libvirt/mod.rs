@@ -4,19 +4,31 @@ mod arrival;
 mod domain;
 mod folder;
 mod grow;
+mod notes;
+mod own_node;
+mod release;
+mod run;
+mod save;
+mod virsh;
 
+use std::io::Read;
+use std::path::Path;
 use std::time::Duration;
 
 use kelpie_http_api::{Client, ClientError, Fault};
-use kelpie_node_api::{DiskFilter, Refusal, ReservationCommand, ReservationInfo, UsageMode, is_snapshot};
+use kelpie_node_api::{DiskDetails, Refusal, ReservationCommand, ReservedNode};
 use tokio::time::{Instant, sleep};
 
-use self::domain::{Disk, Domain};
+use self::domain::{Disk, Domain, SUFFIX};
+use self::notes::Note;
+use self::run::{Origin, Running};
+use self::virsh::Status;
+pub use self::virsh::leaving;
 use crate::error::{Context, Error, Result};
 use crate::output;
 use crate::target::Target;
 
-/// libvirt asks for a release only once. This outlasts a restart of the node, and its noticing that QEMU has gone.
+/// This outlasts a restart of the node, and its noticing that QEMU has gone.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -36,41 +48,79 @@ pub enum Command {
 
 impl Command {
     pub async fn run(self, target: &Target, output: output::Output) -> Result {
-        if let Self::Grow(grow) = self {
-            return grow.run(&target.client().await?, output).await;
-        }
-        let xml = std::io::read_to_string(std::io::stdin()).doing("read the domain's XML")?;
-        let domain = Domain::parse(&xml)?;
         match self {
-            // Other domains must run whatever becomes of the cluster.
-            Self::Hook { .. } if domain.disks.is_empty() => Ok(()),
-            Self::Wait if domain.disks.is_empty() => Err(Error::failed("the domain has no Kelpie disk")),
-            Self::Grow(_) => unreachable!("it has been run"),
-            Self::Wait => wait(&target.client().await?, &domain).await,
-            Self::Hook { operation } => match operation.as_str() {
-                "migrate" => output::write(arrival::announce(&domain)?),
-                // At `prepare`, the XML doesn't yet say which user QEMU will be.
-                "start" => start(&target.client().await?, &domain, arrival::take(&domain)?).await,
-                "release" => release(&target.client().await?, &domain).await,
-                _ => Ok(()),
+            Self::Grow(grow) => grow.run(&own_node::client(target).await?, output).await,
+            Self::Hook { operation } => hook(target, &operation, &read_xml()?).await,
+            Self::Wait => match Domain::parse(&read_xml()?)? {
+                domain if domain.disks.is_empty() => Err(Error::failed("the domain has no Kelpie disk")),
+                domain => wait(&own_node::client(target).await?, &domain).await,
             },
         }
     }
 }
 
-/// libvirt follows a failure with a `release`, which undoes whatever this had done.
-async fn start(client: &Client, domain: &Domain<'_>, is_arriving: bool) -> Result {
-    let node = client.about().await?.name;
-    for disk in &domain.disks {
-        folder::make_for(&disk.socket, domain.group.as_deref())?;
-        let outcome = if is_arriving && !is_snapshot(&disk.name) {
-            receive(client, domain, disk, &node).await
-        } else {
-            reserve(client, domain, disk, &node).await
-        };
-        outcome.doing(format_args!("reserve {} at {node}", disk.name))?;
+fn read_xml() -> Result<String> {
+    let mut bytes = Vec::new();
+    std::io::stdin().read_to_end(&mut bytes).doing("read the domain's XML")?;
+    Ok(String::from_utf8_lossy(&bytes).into())
+}
+
+/// libvirt kills a domain, or doesn't start it, if this fails. So for one with no Kelpie disk, only `release` can.
+async fn hook(target: &Target, operation: &str, xml: &str) -> Result {
+    if operation == "release" {
+        let domain = Domain::parse(xml)?;
+        let sockets = Running::take(&domain)?.map(|running| running.sockets).unwrap_or_default();
+        if sockets.is_empty() && domain.disks.is_empty() {
+            return Ok(());
+        }
+        return release::release(&own_node::client(target).await?, &domain, sockets).await;
     }
-    Ok(())
+    if !(["migrate", "restore", "start", "started", "stopped"].contains(&operation) && xml.contains(SUFFIX)) {
+        return Ok(());
+    }
+    let domain = Domain::parse(xml)?;
+    match operation {
+        _ if domain.disks.is_empty() => Ok(()),
+        "migrate" => output::write(run::announce(&domain, Origin::Migration)?),
+        "restore" => output::write(run::announce(&domain, Origin::Save)?),
+        // At `prepare`, the XML doesn't yet say which user QEMU will be.
+        "start" => start(&own_node::client(target).await?, &domain).await,
+        "started" => started(&domain),
+        "stopped" if Status::of(&domain)?.is_some_and(|status| status.is_saving()) => {
+            save::record(&own_node::client(target).await?, &domain).await
+        }
+        _ => Ok(()),
+    }
+}
+
+/// libvirt follows a failure with a `release`, which undoes whatever this had done.
+async fn start(client: &Client, domain: &Domain<'_>) -> Result {
+    let (origin, earlier_run) =
+        run::take_announcement(domain)?.map_or((Origin::Boot, None), |it| (it.origin, it.earlier_run));
+    Running { origin, sockets: domain.disks.iter().map(|disk| disk.socket.path.clone()).collect() }
+        .store(domain)?;
+    let node = client.about().await?.name;
+    domain.disks.iter().try_for_each(|disk| folder::prepare_for(Path::new(&disk.socket.path), domain))?;
+    if origin == Origin::Migration {
+        return arrival::receive(client, domain, earlier_run, &node).await;
+    }
+    for disk in &domain.disks {
+        reserve(client, domain, disk, &node).await.doing(format_args!("reserve {} at {node}", disk.name))?;
+    }
+    if origin == Origin::Save { save::check(client, domain, earlier_run).await } else { Ok(()) }
+}
+
+/// QEMU is there by now. If it is to be given a guest's memory, that guest has yet to run.
+fn started(domain: &Domain) -> Result {
+    let status = || Status::of(domain)?.ok_or_else(|| Error::failed("libvirt keeps no status of the domain"));
+    match Running::load(domain)?.map(|running| running.origin) {
+        Some(Origin::Migration) => arrival::check_no_copy(domain, &status()?),
+        Some(Origin::Boot) => {
+            save::check_unannounced(domain, &status()?.pid)?;
+            virsh::name_run_soon(domain, &run::new_id()?)
+        }
+        Some(Origin::Save) | None => Ok(()),
+    }
 }
 
 async fn reserve(client: &Client, domain: &Domain<'_>, disk: &Disk, node: &str) -> Result {
@@ -91,67 +141,20 @@ async fn reserve(client: &Client, domain: &Domain<'_>, disk: &Disk, node: &str) 
     )))
 }
 
-async fn receive(client: &Client, domain: &Domain<'_>, disk: &Disk, node: &str) -> Result {
-    if !is_owned_by(domain, client.disk(&disk.name).await?.reservation.as_ref()) {
-        return Err(Error::failed(format!(
-            "it isn't reserved for this domain, whose UUID is {}",
-            domain.uuid
-        )));
-    }
-    let migrate = ReservationCommand::Migrate { to: node.into(), socket: Some(disk.socket.clone()) };
-    client.reserve(&disk.name, migrate).await?;
-    Ok(())
+fn parts_owned_by<'a>(domain: &Domain, disk: &'a DiskDetails) -> std::slice::Iter<'a, ReservedNode> {
+    let own = disk.reservation.as_ref().filter(|held| held.owner.as_ref() == Some(&domain.uuid));
+    own.map(|held| held.nodes.iter()).unwrap_or_default()
 }
 
-fn is_owned_by(domain: &Domain, reservation: Option<&ReservationInfo>) -> bool {
-    reservation.is_some_and(|reservation| reservation.owner.as_ref() == Some(&domain.uuid))
-}
-
-/// Snapshots' sockets stay, since closing one would close those of other domains that are just starting.
-async fn release(client: &Client, domain: &Domain<'_>) -> Result {
+/// For what libvirt asks only once.
+async fn insist<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
     let deadline = Instant::now() + RELEASE_TIMEOUT;
-    let detach = async |disk: &str| {
-        // A start that was refused is released too, and another domain of this host may have the disk.
-        if is_owned_by(domain, client.disk(disk).await?.reservation.as_ref()) {
-            let node = client.about().await?.name;
-            client.reserve(disk, ReservationCommand::Detach { node, force: false }).await?;
-            return Ok(true);
-        }
-        Ok::<_, ClientError>(false)
-    };
-    let detach_by_any_name = async |disk: &Disk| match detach(&disk.name).await {
-        Ok(false) | Err(ClientError::Fault(Fault::Refused(Refusal::NoSuchDisk))) => {
-            let Some(name) = present_name(client, disk).await? else { return Ok(()) };
-            detach(&name).await.map(drop)
-        }
-        outcome => outcome.map(drop),
-    };
-    let insist = async |disk: &Disk| loop {
-        match detach_by_any_name(disk).await {
-            Err(error) if matches!(error.refusal(), Some(Refusal::NoSuchDisk | Refusal::BadName { .. })) => {
-                return Ok(());
-            }
+    loop {
+        match attempt().await {
             Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
-            outcome => return outcome.doing(format_args!("release {}", disk.name)),
-        }
-    };
-    let disks = domain.disks.iter().filter(|disk| !is_snapshot(&disk.name));
-    futures::future::join_all(disks.map(insist)).await.into_iter().collect()
-}
-
-/// The disk that this node serves at the socket, which may have been renamed since the domain started.
-async fn present_name(client: &Client, disk: &Disk) -> std::result::Result<Option<String>, ClientError> {
-    let node = Some(client.about().await?.name);
-    for listed in
-        client.find_disks(&DiskFilter { node, usage: UsageMode::Skip, ..DiskFilter::default() }).await?
-    {
-        let parts =
-            client.disk(&listed.name).await.into_iter().flat_map(|it| it.reservation).flat_map(|it| it.nodes);
-        if parts.filter_map(|part| part.socket).any(|socket| socket == disk.socket) {
-            return Ok(Some(listed.name));
+            outcome => return outcome,
         }
     }
-    Ok(None)
 }
 
 async fn wait(client: &Client, domain: &Domain<'_>) -> Result {

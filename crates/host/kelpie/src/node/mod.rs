@@ -26,6 +26,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 pub use settings::{Flags, VHOST_DIR_HAS_GONE, cores, drive_name};
 
+pub use sockets::noted;
+
 use self::claims::{Claims, FrontEnds};
 use self::joining::Joining;
 use self::settings::Settings;

@@ -284,6 +284,11 @@ impl Flags {
         Ok(settings)
     }
 
+    /// The `api` and the `secret-file` that a configuration file sets.
+    pub fn access_in(path: &Path) -> Result<(Option<String>, Option<PathBuf>)> {
+        Self::load(path).map(|file| (file.api, file.secret_file))
+    }
+
     fn load(path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(path).on("read", path)?;
         // The library's own wording quotes the line, and this may be the secret file, named by mistake.

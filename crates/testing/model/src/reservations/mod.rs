@@ -20,6 +20,8 @@ pub enum Rule {
     OneWay,
     /// A migration may go back to a source that hasn't ended, and keeps that part.
     DetachBeforeReturn,
+    /// A QEMU that migrates gets a part for having the right owner, whatever its own token.
+    HeldAtSource,
     /// Any relay that has the token is let in.
     LatestRelay,
     /// A relay that has been served asks to be named again.
@@ -69,6 +71,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::OwnToken, TOKENS),
     (Rule::OneWay, TOKENS),
     (Rule::DetachBeforeReturn, TOKENS),
+    (Rule::HeldAtSource, TOKENS),
     (Rule::LatestRelay, RELAYS),
     (Rule::NamedOnce, RELAYS),
     (Rule::NamedInOrder, RELAYS),

@@ -65,14 +65,36 @@ pub(super) struct Request {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Action {
-    Attach { node: usize, force: bool },
-    Migrate { node: usize },
-    Detach { node: usize },
-    StartQemu { grant: usize },
-    AskToBeNamed { client: usize },
+    Attach {
+        node: usize,
+        force: bool,
+    },
+    Migrate {
+        node: usize,
+    },
+    Detach {
+        node: usize,
+    },
+    StartQemu {
+        grant: usize,
+    },
+    /// libvirt migrates a QEMU, and the hook there asks for its part.
+    Move {
+        client: usize,
+        node: usize,
+    },
+    AskToBeNamed {
+        client: usize,
+    },
     Arrive(Request),
-    Read { client: usize, node: usize },
-    Write { client: usize, node: usize },
+    Read {
+        client: usize,
+        node: usize,
+    },
+    Write {
+        client: usize,
+        node: usize,
+    },
 }
 
 impl State {
@@ -209,6 +231,8 @@ impl Model for Parts {
             if state.commands <= self.commands {
                 actions.extend([false, true].map(|force| Action::Attach { node, force }));
                 actions.extend([Action::Migrate { node }, Action::Detach { node }]);
+                let movable = (0..state.clients.len()).filter(|_| !self.has_relays);
+                actions.extend(movable.map(|client| Action::Move { client, node }));
             }
             for client in 0..state.clients.len() {
                 actions.extend([Action::Read { client, node }, Action::Write { client, node }]);
@@ -231,6 +255,13 @@ impl Model for Parts {
         match action {
             Action::Attach { node, .. } | Action::Migrate { node } | Action::Detach { node } => {
                 self.operate(&mut state, node, action)?;
+            }
+            Action::Move { client, node } => {
+                let is_held = state.meta().is_held_by("vm", state.token_of(client));
+                (is_held || !self.keeps(Rule::HeldAtSource)).then_some(())?;
+                state.clients[client].is_replaced |= state.grants[state.clients[client].grant].is_over;
+                self.operate(&mut state, node, Action::Migrate { node })?;
+                state.clients[client].grant = state.grants.iter().rposition(|it| it.node == node)?;
             }
             Action::StartQemu { grant } => {
                 state.clients.push(Client { grant, has_been_served: false, is_replaced: false });

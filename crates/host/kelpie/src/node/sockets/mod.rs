@@ -19,12 +19,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
-use kelpie_node_api::{GuestSocket, Listeners, Listening, OutagePolicy, is_snapshot};
+use kelpie_node_api::{GuestSocket, Leaving, LeavingDisk, Listeners, Listening, OutagePolicy, is_snapshot};
 use kelpie_vhost::Launcher;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tracing::{info, warn};
 
 pub use self::directories::Directories;
+pub use self::note::noted;
 use self::note::{Note, Service};
 use self::socket::{Servers, Socket};
 use super::joining::Joining;
@@ -32,6 +33,8 @@ use super::settings::Settings;
 
 /// It is still this release after an upgrade has replaced the file.
 const OWN_PROGRAM: &str = "/proc/self/exe";
+/// Each is a process.
+const LIBVIRT_QUESTIONS_MAX: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 enum SocketError {
@@ -58,6 +61,7 @@ pub struct Sockets {
     servers: Rc<Servers>,
     /// By real path. One that has been closed stays for as long as it has connections.
     by_path: RefCell<BTreeMap<PathBuf, Rc<Socket>>>,
+    libvirt_questions: Semaphore,
 }
 
 impl Sockets {
@@ -83,6 +87,7 @@ impl Sockets {
             run_dir: settings.run_dir.clone(),
             servers,
             by_path: RefCell::default(),
+            libvirt_questions: Semaphore::new(LIBVIRT_QUESTIONS_MAX),
         };
         let sockets = Rc::new(sockets);
         for path in sockets.directories.noted_sockets() {
@@ -234,6 +239,21 @@ impl Listeners for Sockets {
 
     fn has_qemu(&self, export: &str) -> bool {
         self.by_path.borrow().values().any(|socket| socket.has_qemu(export))
+    }
+
+    fn leaving(&self, domain: String, run: Option<String>) -> Leaving<'_> {
+        Box::pin(async move {
+            let _turn = self.libvirt_questions.acquire().await;
+            let disks =
+                crate::libvirt::leaving(&domain, run.as_deref()).await.map_err(|it| it.to_string())?;
+            let served = disks.into_iter().filter_map(|disk| {
+                let path = self.directories.resolve(Path::new(&disk.socket.path)).ok()?;
+                let Service { disk: name, export, outage, .. } =
+                    self.by_path.borrow().get(&path)?.service_in_use()?;
+                Some(LeavingDisk { place: disk.place, name, export, outage })
+            });
+            Ok(served.collect())
+        })
     }
 
     fn close(&self, socket: &GuestSocket, export: &str) {

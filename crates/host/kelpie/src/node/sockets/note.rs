@@ -18,7 +18,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use kelpie_nbd::Departure;
-use kelpie_node_api::{GuestSocket, OutagePolicy};
+use kelpie_node_api::{GuestSocket, OutagePolicy, SocketExport};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -71,6 +71,21 @@ pub struct NotedRelay {
     pub service: Service,
 }
 
+/// What libvirt's hook can learn of a socket while the node is away, and whatever has become of names.
+pub struct Noted {
+    pub export: Option<SocketExport>,
+    pub is_in_use: bool,
+}
+
+/// For root, which isn't the note's owner.
+pub fn noted(socket: &Path) -> io::Result<Noted> {
+    let note = Note::read(open_unfollowed(&note_path(socket), File::options().read(true)))?;
+    Ok(Noted {
+        is_in_use: note.iter().flat_map(|note| &note.clients).any(|client| !client.has_finished),
+        export: note.and_then(|note| SocketExport::parse(&note.service?.export)),
+    })
+}
+
 pub fn note_path(socket: &Path) -> PathBuf {
     socket.with_file_name(format!(".{}{SUFFIX}", socket.file_name().unwrap_or_default().display()))
 }
@@ -96,7 +111,11 @@ impl Note {
 
     /// `None` if there is none that makes sense, as after a power cut. Processes that have ended are left out.
     pub fn load(socket: &Path) -> io::Result<Option<Self>> {
-        let file = match open(&note_path(socket), File::options().read(true)) {
+        Self::read(open(&note_path(socket), File::options().read(true)))
+    }
+
+    fn read(file: io::Result<File>) -> io::Result<Option<Self>> {
+        let file = match file {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             file => file?,
         };
@@ -199,10 +218,14 @@ fn overwrite(file: &impl FileExt, old_length: usize, text: &[u8]) -> io::Result<
     file.write_all_at(start, 0)
 }
 
+fn open_unfollowed(path: &Path, options: &mut fs::OpenOptions) -> io::Result<File> {
+    let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
+    options.mode(0o600).custom_flags(flags.bits().cast_signed()).open(path)
+}
+
 /// Refuses whatever another user may have put there.
 fn open(path: &Path, options: &mut fs::OpenOptions) -> io::Result<File> {
-    let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
-    let file = options.mode(0o600).custom_flags(flags.bits().cast_signed()).open(path)?;
+    let file = open_unfollowed(path, options)?;
     let found = file.metadata()?;
     let is_ours = found.is_file() && found.nlink() == 1 && found.uid() == rustix::process::geteuid().as_raw();
     if is_ours { Ok(file) } else { Err(io::Error::other("the note beside it is not the node's own file")) }

@@ -105,6 +105,14 @@ impl Socket {
         self.note.borrow().service.clone()
     }
 
+    /// What it serves, unless a process that still uses the path was given something else.
+    pub fn service_in_use(&self) -> Option<Service> {
+        let note = self.note.borrow();
+        let mut users =
+            note.clients.iter().filter(|it| !it.has_finished && !it.process.is_some_and(Process::has_exited));
+        note.service.clone().filter(|service| users.all(|client| client.export == service.export))
+    }
+
     pub fn is_confirmed(&self) -> bool {
         *self.is_confirmed.borrow()
     }

@@ -1,5 +1,9 @@
 //! Two hosts, each with a real libvirtd and the package's hook, run a real guest. It needs root.
 
+mod arrivals;
+mod hook;
+mod saves;
+
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
@@ -12,7 +16,7 @@ use tempfile::TempDir;
 use crate::harness::*;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
-const GUIDE: &str = include_str!("../../../../../docs/libvirt.md");
+const GUIDE: &str = include_str!("../../../../../../docs/libvirt.md");
 const PATH: &str = "/usr/local/bin:/usr/sbin:/usr/bin";
 const DISKS: [&str; 2] = ["web1", "data"];
 
@@ -86,6 +90,21 @@ impl Hosts {
         format!("nsenter --mount --target {}", self.daemons[host].id())
     }
 
+    #[track_caller]
+    fn shell(&self, host: usize, script: &str) -> String {
+        let path = self.cluster.path("script");
+        std::fs::write(&path, script).unwrap();
+        self.cluster.shell(&format!("{} env PATH={PATH} sh -e {}", self.enter(host), path.display())).stdout
+    }
+
+    /// libvirt's calls of this kind no longer reach the hook.
+    fn skip_hook(&self, host: usize, operation: &str) {
+        self.shell(
+            host,
+            &format!("sed -i '2i [ $2 != {operation} ] || exit 0' /etc/libvirt/hooks/qemu.d/kelpie"),
+        );
+    }
+
     fn try_virsh(&self, host: usize, line: &str) -> Outcome {
         self.cluster.try_shell(&format!("{} virsh --connect qemu:///system {line}", self.enter(host)))
     }
@@ -97,6 +116,10 @@ impl Hosts {
 
     /// The guide's domain, made small and emulated, with one more disk and a snapshot over NBD.
     fn define(&self, host: usize, name: &str, uuid: u8) {
+        self.define_as(host, name, uuid, |xml| xml);
+    }
+
+    fn define_as(&self, host: usize, name: &str, uuid: u8, edit: impl Fn(String) -> String) {
         let top = self.folder.path().display();
         let nbd = |name: &str, device: &str, rest: &str| {
             format!(
@@ -125,7 +148,7 @@ impl Hosts {
             .replace("</os>", &kernel)
             .replace("</devices>", &devices)
             .replace("/var/lib/kelpie-sockets", &format!("{top}/sockets"));
-        std::fs::write(self.folder.path().join("domain.xml"), xml).unwrap();
+        std::fs::write(self.folder.path().join("domain.xml"), edit(xml)).unwrap();
         self.virsh(host, &format!("define --validate {top}/domain.xml"));
     }
 
@@ -199,10 +222,15 @@ impl Console {
     }
 
     #[track_caller]
+    fn read(&mut self) -> Option<String> {
+        self.try_run(
+            "for d in a b c; do dd if=/dev/vd$d bs=4k count=1 iflag=direct status=none; done | strings",
+        )
+    }
+
+    #[track_caller]
     fn expect(&mut self, word: &str) -> &mut Self {
-        let read =
-            "for d in a b c; do dd if=/dev/vd$d bs=4k count=1 iflag=direct status=none; done | strings";
-        assert_eq!(self.try_run(read), Some(format!("{word}\n{word}\ntemplate\n")));
+        assert_eq!(self.read(), Some(format!("{word}\n{word}\ntemplate\n")));
         self
     }
 }
@@ -307,9 +335,7 @@ fn a_running_guests_qcow2_image_is_moved_in_and_its_disk_grows() {
     let recipe = GUIDE.split("\n\n").find(|block| block.contains("virsh blockcopy")).unwrap();
     let recipe = (recipe.replace("store1", "n0").replace("100G", "64M").replace("web1 vda", "web1 vdd"))
         .replace("/var/lib/kelpie-sockets", &format!("{}/sockets", hosts.folder.path().display()));
-    std::fs::write(hosts.cluster.path("recipe"), format!("cd /run\n{recipe}")).unwrap();
-    let path = hosts.cluster.path("recipe");
-    hosts.cluster.shell(&format!("{} env PATH={PATH} sh -e {}", hosts.enter(0), path.display()));
+    hosts.shell(0, &format!("cd /run\n{recipe}"));
     assert!(guest.try_run("printf after | dd of=/dev/vdd bs=4k seek=1 conv=sync oflag=direct").is_some());
 
     hosts.cluster.run("disk resize web1 --size 128M");

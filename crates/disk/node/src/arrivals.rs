@@ -1,0 +1,147 @@
+//! Giving a migrating libvirt domain, at its destination, exactly what it has at its source.
+//!
+//! The destination knows only names and a UUID. Names change hands, and a VM's replacement has its UUID. So it looks for
+//! the node whose own libvirt is sending that domain away at this moment. That node's answer is its agreement, and says
+//! by ids and tokens what its QEMU has.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use kelpie_gateway::Settle;
+use kelpie_node_api::{
+    Arrival, ArrivingDisk, Error, LeavingDisk, Refusal, ReservationCommand, ReservedExport, SocketExport,
+    Ticket, is_snapshot,
+};
+use kelpie_peers::{Call, Handling, Kind};
+use kelpie_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+
+/// A release that has this format answers [`IsLeaving`]. That stores nothing, so the cluster needn't be using it yet.
+const FORMAT_MIN: u32 = 11;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+const SILENCE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct IsLeaving {
+    domain: String,
+    run: Option<String>,
+}
+
+impl Call for IsLeaving {
+    const KIND: Kind = Kind::IsLeaving;
+    const HANDLING: Handling = Handling::Cancellable;
+    type Reply = Result<Vec<LeavingDisk>, String>;
+}
+
+fn unproven(why: String) -> Error {
+    Refusal::Unsafe { why }.into()
+}
+
+impl Node {
+    pub(crate) async fn is_leaving(
+        self: Rc<Self>,
+        _: NodeId,
+        IsLeaving { domain, run }: IsLeaving,
+    ) -> Result<Vec<LeavingDisk>, String> {
+        self.sockets.listeners()?.leaving(domain, run).await
+    }
+
+    /// After a failure, the hook's release undoes whatever was done.
+    pub(crate) async fn receive_domain(&self, arrival: Arrival, prefix: Option<&str>) -> Result<(), Error> {
+        arrival.check()?;
+        let leaving = self.find_source(&arrival).await?;
+        let receive = async |disk: &ArrivingDisk| {
+            let from = leaving.iter().find(|it| it.place == disk.place).ok_or_else(|| replaced(disk))?;
+            let SocketExport { reserved, snapshot } =
+                SocketExport::parse(&from.export).ok_or_else(|| replaced(disk))?;
+            if let Some(prefix) = prefix {
+                let names = self.catalog.names(vec![reserved.disk], self.deadline()).await;
+                if !names.get(&reserved.disk).ok_or(Error::Unavailable)?.starts_with(prefix) {
+                    return Err(Refusal::NoSuchDisk.into());
+                }
+            }
+            let Some(id) = snapshot else {
+                return self.continue_part(&arrival.domain, &from.name, reserved, disk).await;
+            };
+            self.open_snapshot_socket(&from.name, (reserved.disk, id), &disk.socket, from.outage)
+                .await
+                .map(drop)
+        };
+        join_all(arrival.disks.iter().map(receive)).await.into_iter().collect()
+    }
+
+    async fn continue_part(
+        &self,
+        owner: &str,
+        name: &str,
+        ReservedExport { disk, token }: ReservedExport,
+        arriving: &ArrivingDisk,
+    ) -> Result<(), Error> {
+        let deadline = self.deadline();
+        loop {
+            // First, so that any later change to the reservation supersedes the command.
+            let disk_seen = self.gateway.commands_seen(disk, deadline).await?;
+            if !self.gateway.describe(disk, Settle::No, deadline).await?.meta.is_held_by(owner, token) {
+                return Err(replaced(arriving));
+            }
+            let ticket = Ticket { disk: Some(disk.0), disk_seen, ..self.blank_ticket(name) };
+            let to = self.peers.view().name_of(self.peers.me());
+            let command = ReservationCommand::Migrate { to, socket: Some(arriving.socket.clone()) };
+            match self.change_reservation(name, command, ticket).await {
+                Err(Error::Refused(Refusal::Superseded)) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    /// No log says where a snapshot is served, and a name may be another disk's by now. So it may have to ask everybody.
+    async fn find_source(&self, arrival: &Arrival) -> Result<Vec<LeavingDisk>, Error> {
+        let disks = arrival.disks.iter().filter(|disk| !is_snapshot(&disk.name));
+        let found = join_all(disks.map(|disk| self.find(&disk.name, self.rt().now() + SILENCE))).await;
+        let named = BTreeSet::from_iter(found.into_iter().flatten().flat_map(|disk| disk.reserved_at));
+        let view = self.peers.view();
+        let (likely, rest): (Vec<_>, Vec<_>) = (view.members.iter())
+            .filter(|it| it.id != self.peers.me() && (view.is_up(it.id) || named.contains(&it.name)))
+            .partition(|it| named.contains(&it.name));
+        let is_old = |node| view.releases.get(&node).is_some_and(|it| it.newest_format < FORMAT_MIN);
+
+        let question = IsLeaving { domain: arrival.domain.clone(), run: arrival.run.clone() };
+        let mut denials = String::new();
+        for members in [&likely, &rest] {
+            let calls = members.iter().filter(|it| !is_old(it.id)).map(async |member| {
+                let call = self.peers.call_by_any_way(member.id, question.clone(), ANSWER_TIMEOUT, SILENCE);
+                (&member.name, call.await.unwrap_or_else(|error| Err(format!("it can't be asked: {error}"))))
+            });
+            let mut answers = FuturesUnordered::from_iter(calls);
+            while let Some((name, answer)) = answers.next().await {
+                match answer {
+                    Ok(leaving) => return Ok(leaving),
+                    Err(why) if named.contains(name) => {
+                        denials += &format!("; it is reserved at {name}, and {why}")
+                    }
+                    Err(_) => {}
+                }
+            }
+        }
+        let suspects = if likely.is_empty() { rest } else { likely };
+        if let Some(old) = suspects.iter().find(|it| is_old(it.id)) {
+            let why =
+                format!("{} runs a release that can't say whether it is sending a domain away", old.name);
+            return Err(Refusal::NotReady { why }.into());
+        }
+        Err(unproven(format!("no host's node says that it is sending this domain away{denials}")))
+    }
+}
+
+fn replaced(disk: &ArrivingDisk) -> Error {
+    unproven(format!(
+        "the migrating VM no longer has its disk at {:?}, as when it has been detached or replaced; destroy that VM",
+        disk.place
+    ))
+}

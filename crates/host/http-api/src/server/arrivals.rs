@@ -1,0 +1,62 @@
+//! How a VM's host gets a disk that is in use elsewhere: only if the source or a manager has agreed.
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use kelpie_node_api::{Arrival, Control, ReservationCommand, Role, Ticket, TokenInfo};
+
+use super::link::Link;
+use super::policy;
+use super::routes::{Answer, Node};
+use super::strict::Body;
+use crate::Fault;
+use crate::fault::Failure;
+
+/// Gives the node that is asked what a libvirt domain has at the host that is migrating it away. libvirt's hook calls it.
+#[utoipa::path(post, path = "/v1/node/arrivals", request_body = Arrival,
+    responses((status = 200, description = "Done"), (status = "default", body = Failure)))]
+pub(super) async fn receive<N: Control>(
+    State(link): Node<N>,
+    Extension(caller): Extension<TokenInfo>,
+    Body(mut arrival): Body<Arrival>,
+) -> Answer<()> {
+    policy::check_reservation(&caller, &ReservationCommand::Migrate { to: link.about().name, socket: None })?;
+    if caller.role == Role::VmHost {
+        // Only the host that the domain is being sent to has been told its run's id.
+        arrival.run.get_or_insert_default();
+    }
+    Ok(Json(
+        link.tell(move |node| async move { node.receive(arrival, caller.prefix.as_deref()).await }).await??,
+    ))
+}
+
+/// A VM host may repeat a migration that has given it a part, and have the snapshots of a disk that no other host has.
+pub(super) async fn check_is_agreed<N: Control>(
+    link: &Link<N>,
+    caller: &TokenInfo,
+    name: &str,
+    command: &ReservationCommand,
+    ticket: Ticket,
+) -> Result<(), Fault> {
+    let (disk, may_be_free) = match (caller.role, command, name.split_once('@')) {
+        (Role::VmHost, ReservationCommand::Migrate { .. }, None) => (name.to_owned(), false),
+        (
+            Role::VmHost,
+            ReservationCommand::Migrate { .. } | ReservationCommand::Attach { .. },
+            Some((disk, _)),
+        ) => (disk.to_owned(), true),
+        _ => return Ok(()),
+    };
+    let details = link.ask(|node| async move { node.disk(&disk).await }).await??;
+    let is_agreed = details.reservation.map_or(may_be_free, |held| {
+        held.nodes.iter().any(|part| Some(&part.node) == caller.node.as_ref() && !part.is_ended)
+    });
+    if is_agreed && ticket.disk == Some(details.id) {
+        return Ok(());
+    }
+    let why = format!(
+        "the token {} can't take a disk that another host has, or its snapshots; a disk manager can, and after its \
+         `kelpie disk migrate` this token may repeat that",
+        caller.name
+    );
+    Err(Fault::Forbidden { why })
+}

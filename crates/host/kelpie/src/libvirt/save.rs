@@ -1,0 +1,108 @@
+//! Restoring a saved domain only on the data that it was saved with.
+//!
+//! A saved image has its run's id. When a run ends in a save, the hook records that id and each disk's version, while
+//! the disks are still reserved. A restore reserves them, and then compares.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use kelpie_http_api::Client;
+use kelpie_node_api::Protocol;
+use serde::{Deserialize, Serialize};
+
+use super::domain::{Disk, Domain};
+use super::notes::Note;
+use super::{insist, parts_owned_by, release};
+use crate::error::{Context, Error, Result};
+use crate::node::noted;
+
+const WAY_OUT: &str = "discard the saved state and boot the domain, as `virsh start --force-boot` does";
+
+/// A domain's last save on this host.
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    run: Option<String>,
+    /// By place. One that the domain had lost is left out.
+    disks: BTreeMap<String, Contents>,
+}
+
+impl Note for Saved {
+    const FOLDER: &str = "/var/lib/libvirt/kelpie-saves";
+}
+
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+enum Contents {
+    Disk { id: u64, version: String },
+    Snapshot { disk: u64, id: u64 },
+}
+
+/// What the domain has at the socket now, if anything.
+async fn contents_of(client: &Client, domain: &Domain<'_>, disk: &Disk) -> Result<Option<Contents>> {
+    let path = Path::new(&disk.socket.path);
+    let Some(export) = noted(path).on("look at", path)?.export else { return Ok(None) };
+    let id = export.reserved.disk.0;
+    if let Some(snapshot) = export.snapshot {
+        return Ok(Some(Contents::Snapshot { disk: id, id: snapshot }));
+    }
+    let node = client.about().await?.name;
+    let Some(name) = release::present_name(client, &node, id).await? else { return Ok(None) };
+    let details = client.disk(&name).await?;
+    if details.id != id {
+        return Err(Error::failed(format!("{name} was renamed meanwhile")));
+    }
+    let is_held = parts_owned_by(domain, &details).any(|part| part.node == node && !part.is_ended);
+    Ok(details.version.filter(|_| is_held).map(|version| Contents::Disk { id, version }))
+}
+
+pub async fn record(client: &Client, domain: &Domain<'_>) -> Result {
+    let look = async || {
+        let mut disks = BTreeMap::new();
+        for disk in &domain.disks {
+            disks.extend(contents_of(client, domain, disk).await?.map(|it| (disk.place.clone(), it)));
+        }
+        Ok(disks)
+    };
+    Saved { run: domain.run(), disks: insist(look).await? }.store(domain)
+}
+
+/// The disks must have been reserved, so that nobody can write them after this.
+pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<String>) -> Result {
+    let saved =
+        Saved::load(domain)?.filter(|saved| saved.run == run).map(|saved| saved.disks).unwrap_or_default();
+    for disk @ Disk { name, place, .. } in &domain.disks {
+        match saved.get(place) {
+            Some(then) if contents_of(client, domain, disk).await?.as_ref() != Some(then) => {
+                return Err(Error::failed(format!(
+                    "{name} has been changed or replaced since the domain was saved, and its guest would corrupt it; {WAY_OUT}"
+                )));
+            }
+            None if !is_stamped(domain, disk) => {
+                return Err(Error::failed(format!(
+                    "nothing shows that {name} is as it was at this save. If another host made the save, copy {} from \
+                     there. Otherwise {WAY_OUT}",
+                    Saved::path(domain).display()
+                )));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// For a QEMU that loads a guest's memory although the hook was told of no restore, as at a `snapshot-revert`.
+pub fn check_unannounced(domain: &Domain, pid: &str) -> Result {
+    let path = Path::new("/proc").join(pid).join("cmdline");
+    let line = std::fs::read(&path).on("read", &path)?;
+    let loads_memory = line.split(|&byte| byte == 0).any(|word| word == b"-incoming");
+    match domain.disks.iter().find(|disk| disk.is_written_directly() && !is_stamped(domain, disk)) {
+        Some(Disk { name, .. }) if loads_memory => Err(Error::failed(format!(
+            "nothing shows that {name} is as it was when this guest's memory was saved; boot the domain instead"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Whether its relay will check the guest against it anyway.
+fn is_stamped(domain: &Domain, disk: &Disk) -> bool {
+    disk.socket.protocol == Protocol::Vhost && domain.is_pc
+}

@@ -1,0 +1,128 @@
+//! A migration's destination gets what its source has, and nothing else does.
+
+use super::*;
+
+/// Bug 1801.
+#[test]
+fn a_copy_of_storage_never_writes_to_a_kelpie_disk() {
+    let Some(hosts) = Hosts::start() else { return };
+    let file = "<disk type='file'><driver type='raw'/><source file='/var/lib/scratch'/><target dev='vdd' bus='virtio'/></disk>";
+    for host in [0, 1] {
+        hosts.shell(host, "truncate -s 1M /var/lib/scratch");
+    }
+    hosts.define_as(0, "web1", 1, |xml| xml.replace("</devices>", &format!("{file}</devices>")));
+    let mut guest = hosts.boot(0);
+    guest.write("before");
+    assert!(guest.try_write("vdd", "local"));
+    let copy = |devices: &str| {
+        let (migration, socket) = (hosts.migration_to(1), hosts.path(1, "incoming/disks"));
+        let flags = format!(
+            "--live --copy-storage-all --migrate-disks {devices} --disks-uri unix://{}",
+            socket.display()
+        );
+        hosts.try_virsh(0, &format!("{migration} {flags}"))
+    };
+    copy("vdb,vdd").exits(1).says("export not available");
+    guest.expect("before").write("after");
+    copy("vdd").exits(0);
+    assert_eq!(hosts.console(1).expect("after").try_run("strings /dev/vdd").unwrap(), "local\n");
+
+    hosts.virsh(1, "destroy web1");
+    hosts.define_as(0, "web1", 1, |xml| {
+        xml.replace("<target dev='vdb'", "<alias name='ua-mine'/><target dev='vdb'")
+    });
+    let mut guest = hosts.boot(0);
+    copy("vdb").exits(1).says("could copy vdb onto itself");
+    guest.write("last");
+    hosts.virsh(0, &hosts.migration_to(1));
+    hosts.console(1).expect("last");
+}
+
+/// Bug 1802.
+#[test]
+fn a_replaced_vm_cannot_migrate_to_its_disk() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    hosts.virsh(0, "start web1 --paused");
+    let owner = hosts.virsh(0, "domuuid web1");
+    for disk in DISKS {
+        hosts.cluster.run(&format!("disk attach {disk} --node n2 --owner {owner} --force"));
+    }
+    hosts.try_virsh(0, &hosts.migration_to(1)).exits(1).says("no longer has its disk");
+    hosts.assert_reserved_at(&[2]);
+}
+
+/// Bug 1803. The first run has no id, like one that began under 0.2.0.
+#[test]
+fn a_vm_keeps_its_disks_and_its_snapshot_whatever_becomes_of_their_names() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.skip_hook(0, "started");
+    hosts.define(0, "web1", 1);
+    let mut guest = hosts.boot(0);
+    assert!(guest.try_write("vda", "root") && guest.try_write("vdb", "data"));
+    for names in ["web1 spare", "data web1", "spare data", "image old"] {
+        hosts.cluster.run(&format!("disk rename {names}"));
+    }
+    hosts.cluster.run("disk create image --size 1M");
+    hosts.cluster.run("snapshot create image@v1");
+    for (from, to) in [(0, 1), (1, 0)] {
+        hosts.virsh(from, &hosts.migration_to(to));
+        assert_eq!(hosts.console(to).read().unwrap(), "root\ndata\ntemplate\n");
+        hosts.assert_reserved_at(&[to]);
+    }
+}
+
+/// Bug 1804.
+#[test]
+fn a_start_from_the_xml_of_an_offline_migration_is_no_arrival() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    let mut guest = hosts.boot(0);
+    hosts.virsh(0, &format!("{} --offline --persistent", hosts.migration_to(1)));
+    hosts.shell(1, "virsh dumpxml web1 >/run/web1.xml; virsh undefine web1");
+    hosts.try_virsh(1, "create /run/web1.xml").exits(1).says("it is reserved at n0");
+    hosts.assert_reserved_at(&[0]);
+    guest.write("still");
+    hosts.virsh(0, "destroy web1");
+    hosts.virsh(1, "create /run/web1.xml");
+    hosts.assert_reserved_at(&[1]);
+}
+
+/// Bug 1990.
+#[test]
+fn a_hosts_token_gets_a_disk_only_if_its_source_or_a_manager_agrees() {
+    let Some(hosts) = Hosts::start() else { return };
+    let token = hosts.cluster.run("token create n1 --role vm-host")["token"].as_str().unwrap().to_owned();
+    hosts.shell(
+        1,
+        &format!(
+            "sed -i 's/^exec/KELPIE_TOKEN={token} exec/; s/--secret-file [^ ]*//' /usr/local/bin/kelpie"
+        ),
+    );
+    let as_host =
+        |line: &str| hosts.cluster.try_shell(&format!("{} env PATH={PATH} kelpie {line}", hosts.enter(1)));
+    hosts.define(0, "web1", 1);
+    hosts.boot(0).write("private");
+    hosts.cluster.run("snapshot create data@daily");
+    let socket = hosts.folder.path().join("sockets/look");
+    for line in
+        ["migrate data --to n1", &format!("attach data@daily --node n1 --socket {}", socket.display())]
+    {
+        as_host(&format!("disk {line}")).exits(1).says("not allowed");
+    }
+    hosts.assert_reserved_at(&[0]);
+
+    // As for a host that asks while the domain is being sent to another.
+    hosts.shell(0, "virsh dumpxml --migratable web1 | grep -v kelpie:run >/run/web1.xml");
+    hosts
+        .try_virsh(0, &format!("{} --xml /run/web1.xml", hosts.migration_to(1)))
+        .exits(1)
+        .says("--xml must keep");
+    hosts.virsh(0, &hosts.migration_to(1));
+    hosts.console(1).expect("private").write("moved");
+
+    for line in ["create other --size 1M", "attach other --node n0", "migrate other --to n1"] {
+        hosts.cluster.run(&format!("disk {line}"));
+    }
+    as_host("disk migrate other --to n1").exits(0);
+}

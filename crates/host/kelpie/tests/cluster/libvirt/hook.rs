@@ -1,0 +1,77 @@
+//! What the hook finds in a domain and on its host.
+
+use super::*;
+
+/// Bug 1806.
+#[test]
+fn metadata_that_is_not_well_formed_fails_no_call() {
+    let cluster = Cluster::plan(1, &[]);
+    let xml = "<domain><name>a</name><uuid>1</uuid><metadata><a xsi:b='c'/></metadata></domain>";
+    for operation in ["prepare", "start", "started", "reconnect", "migrate", "restore", "stopped", "release"]
+    {
+        let line = format!("echo \"{xml}\" | {} libvirt hook {operation}", env!("CARGO_BIN_EXE_kelpie"));
+        assert_eq!(cluster.shell(&line).stdout, "");
+    }
+}
+
+/// Bugs 1810 and 1816.
+#[test]
+fn a_domain_starts_again_with_another_user_and_a_remade_snapshot() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define_as(0, "web1", 1, |xml| xml.replace("vm-web1", "libvirt-qemu"));
+    hosts.virsh(0, "start web1 --paused");
+    hosts.define(0, "other", 2);
+    hosts.try_virsh(0, "start other").exits(1).says("give it a folder of its own");
+    hosts.virsh(0, "destroy web1");
+
+    hosts.define(0, "web1", 1);
+    hosts.virsh(0, "start web1 --paused");
+    hosts.virsh(0, "destroy web1");
+    hosts.cluster.run("snapshot delete image@v1");
+    hosts.cluster.run("snapshot create image@v1");
+    assert_eq!(hosts.boot(0).read().unwrap(), "template\n");
+}
+
+/// Bugs 1818 and 1819.
+#[test]
+fn the_hook_goes_by_the_packages_settings_and_not_by_a_trial_cluster() {
+    let Some(hosts) = Hosts::start() else { return };
+    let (api, secret) =
+        (hosts.cluster.flag(0, "api").replace("127.0.0.1", "0.0.0.0"), hosts.cluster.path("secret"));
+    hosts.shell(
+        0,
+        &format!(
+            r#"mkdir -p /etc/kelpie /run/trial/kelpie
+            printf '%s\n' 'api = "{api}"' 'secret-file = "{}"' >/etc/kelpie/kelpie.toml
+            echo '{{"secret_file": "/gone", "nodes": []}}' >/run/trial/kelpie/cluster.json
+            sed -i 's|^exec|XDG_STATE_HOME=/run/trial exec|; s/--api.* "/"/' /usr/local/bin/kelpie"#,
+            secret.display()
+        ),
+    );
+    hosts.define(0, "web1", 1);
+    hosts.virsh(0, "start web1 --paused");
+    hosts.assert_reserved_at(&[0]);
+    hosts.virsh(0, "destroy web1");
+    hosts.assert_reserved_at(&[]);
+}
+
+/// Bugs 1820 and 1821.
+#[test]
+fn a_disk_is_released_although_it_has_left_the_domain_or_is_under_an_overlay() {
+    let Some(hosts) = Hosts::start() else { return };
+    let run_with = |change: &str| {
+        hosts.virsh(0, "start web1 --paused");
+        hosts.assert_reserved_at(&[0]);
+        hosts.virsh(0, change);
+        hosts.virsh(0, "destroy web1");
+        hosts.assert_reserved_at(&[]);
+    };
+    for change in [
+        "blockcopy web1 vdb /var/lib/copy --format raw --transient-job --wait --pivot",
+        "snapshot-create-as web1 --disk-only --no-metadata --diskspec vda,snapshot=no --diskspec vdb,file=/var/lib/top",
+    ] {
+        hosts.define(0, "web1", 1);
+        run_with(change);
+    }
+    run_with("domblkinfo web1 /var/lib/top");
+}
