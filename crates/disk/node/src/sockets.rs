@@ -23,7 +23,7 @@ use kelpie_node_api::{
     DiskSummary, Error, GuestSocket, Listeners, OutagePolicy, PATIENCE, Refusal, ReservedExport, Token,
 };
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{DiskId, NodeId, codec};
+use kelpie_types::{ClusterId, DiskId, NodeId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -260,6 +260,11 @@ impl Sockets {
 }
 
 impl Node {
+    /// As it was founded, which never changes.
+    pub fn cluster(&self) -> ClusterId {
+        self.peers.view().cluster.as_founded()
+    }
+
     /// Has `listeners` serve this node's reservations at their sockets from now on. Those that it
     /// served when it last ran are back when this returns.
     pub async fn serve_sockets(self: &Rc<Self>, listeners: Rc<dyn Listeners>) {

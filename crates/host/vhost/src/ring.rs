@@ -62,7 +62,7 @@ impl Ring {
         self.queue.next_used() != 0 || self.used_entry(memory, 0) != [0; 2]
     }
 
-    /// Half of it goes in the field that asks for the next kick, which is set again once the ring is served.
+    /// A third of it goes in a field that asks for kicks, which is set again once the ring is served.
     /// The rest goes where the next answer will, unless the guest may have yet to read what is there.
     pub fn stamp(&self, memory: &Memory, stamp: Stamp) {
         let (next, size) = (self.queue.next_used(), self.queue.size());
@@ -72,8 +72,11 @@ impl Ring {
             let mut heads = BTreeSet::new();
             !(0..size).all(|index| heads.insert(self.used_entry(memory, index)[0]))
         };
+        // Without EVENT_IDX a driver leaves that field blank. But SeaBIOS's largest ring lacks it, and has other data there.
+        let has_field = self.queue.event_idx_enabled() || self.half_word(memory, self.event_address()) == 0;
+        let address = if has_field { self.event_address() } else { self.flags_address() };
         // These fail only for a ring outside the guest's memory, which has no answers.
-        let _ = memory.guest.write_obj(stamp.short.to_le(), self.event_address());
+        let _ = memory.guest.write_obj(stamp.short.to_le(), address);
         if let Some(long) = stamp.long
             && (length == 0 || head >= size.into() || is_any_head_reused())
         {
@@ -83,11 +86,28 @@ impl Ring {
     }
 
     /// For a ring that has just started. One that is in use and was never stamped gives what fits no disk.
-    pub fn found_stamp(&self, memory: &Memory) -> Option<Stamp> {
+    pub fn take_stamp(&self, memory: &Memory) -> Option<Stamp> {
         let [head, long] = self.used_entry(memory, self.queue.next_used());
-        let short = memory.guest.read_obj::<u16>(self.event_address()).map_or(0, u16::from_le);
         let long = (head == STAMP_HEAD).then_some(long);
-        (long.is_some() || self.queue.next_used() != 0).then_some(Stamp { short, long })
+        if long.is_none() && self.queue.next_used() == 0 {
+            return None;
+        }
+        let has_events = self.queue.event_idx_enabled();
+        let is_in_flags = !has_events && self.half_word(memory, self.flags_address()) != 0;
+        let address = if is_in_flags { self.flags_address() } else { self.event_address() };
+        let short = self.half_word(memory, address);
+        if !has_events {
+            let _ = memory.guest.write_obj(0_u16, address);
+        }
+        Some(Stamp { short, long })
+    }
+
+    fn half_word(&self, memory: &Memory, address: GuestAddress) -> u16 {
+        memory.guest.read_obj::<u16>(address).map_or(0, u16::from_le)
+    }
+
+    fn flags_address(&self) -> GuestAddress {
+        GuestAddress(self.queue.used_ring())
     }
 
     /// Of `avail_event`, which follows the entries.

@@ -9,7 +9,8 @@
 //! If the cluster goes back to a backup that was made under 7, the count is too low.
 //!
 //! The count comes with each write's answer. So stopping needs no word with the node, and a VM can be paused, saved or
-//! shut down in any outage.
+//! shut down in any outage. If all of a writer's writes had failed by then, they may have landed or not. So that writer goes
+//! with the stamp, as *in doubt*, and a disk that it wrote last fits too.
 
 use crate::wire::Version;
 
@@ -62,8 +63,12 @@ pub struct Lineage {
     stamp: Option<Stamp>,
     /// The stamp isn't this relay's, and has yet to be compared with the disk.
     is_unchecked: bool,
-    /// The guest brought caches with it. One that booted here takes the disk as it finds it.
+    /// The guest brought caches with it.
     has_arrived: bool,
+    /// It has been served here, and so may have caches too. Until then, one that boots takes the disk as it finds it.
+    has_been_served: bool,
+    /// It has sent writes since the disk was as `known`, and none is known to have landed.
+    writer_in_doubt: Option<u64>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -81,6 +86,8 @@ impl Lineage {
             stamp: None,
             is_unchecked: false,
             has_arrived: false,
+            has_been_served: false,
+            writer_in_doubt: None,
         }
     }
 
@@ -89,7 +96,7 @@ impl Lineage {
     }
 
     /// A ring starts with this stamp, unless it is blank. Says whether it must wait for a new link.
-    pub fn note_start(&mut self, found: Option<Stamp>) -> Result<bool, Stale> {
+    pub fn note_start(&mut self, found: Option<Stamp>, writer_in_doubt: Option<u64>) -> Result<bool, Stale> {
         // What a link said before the guest ever ran here is nothing that the guest knows.
         if !std::mem::replace(&mut self.has_started, true) {
             self.writes_seen = 0;
@@ -99,6 +106,7 @@ impl Lineage {
                 return Err(Stale);
             }
             (self.stamp, self.is_unchecked, self.has_arrived) = (Some(found), true, true);
+            self.writer_in_doubt = writer_in_doubt;
             return Ok(true);
         }
         Ok(false)
@@ -109,11 +117,12 @@ impl Lineage {
         let is_known = self.known.is_some_and(|known| known.writer == disk.writer);
         let has_gone_back = self.has_started && disk.writes < self.writes_seen;
         let fits = match self.stamp.filter(|_| self.is_unchecked) {
-            Some(stamp) => stamp.fits(disk),
-            None => !has_gone_back && (!self.has_arrived || is_own || is_known),
+            Some(stamp) => stamp.fits(disk) || self.writer_in_doubt == Some(disk.writer),
+            None => !has_gone_back && (!(self.has_arrived || self.has_been_served) || is_own || is_known),
         };
         if fits {
             (self.known, self.writes_seen, self.is_unchecked) = (Some(disk), disk.writes, false);
+            (self.has_been_served, self.writer_in_doubt) = (self.has_started, None);
         }
         fits.then_some(()).ok_or(Stale)
     }
@@ -124,10 +133,16 @@ impl Lineage {
 
     pub fn note_write_sent(&mut self) {
         self.has_sent_write = true;
+        self.writer_in_doubt = Some(self.writer()).filter(|_| !self.has_written());
+    }
+
+    pub fn writer_in_doubt(&self) -> Option<u64> {
+        self.writer_in_doubt
     }
 
     pub fn note_write_saved(&mut self, writes: u64) {
         (self.known, self.writes_seen) = (Some(Version { writer: self.writer(), writes }), writes);
+        self.writer_in_doubt = None;
     }
 
     /// Whether the disk is known to have a write of the present writer's. One that failed may have landed or not.
@@ -161,13 +176,13 @@ mod tests {
 
     fn boot() -> Lineage {
         let mut lineage = Lineage::new(100);
-        assert_eq!(lineage.note_start(None), Ok(false));
+        assert_eq!(lineage.note_start(None, None), Ok(false));
         lineage.note_link(by(1)).map(|()| lineage).unwrap()
     }
 
     fn restore(stamp: Stamp, disk: Version) -> Result<Lineage, Stale> {
         let mut lineage = Lineage::new(5000);
-        assert_eq!(lineage.note_start(Some(stamp)), Ok(true));
+        assert_eq!(lineage.note_start(Some(stamp), None), Ok(true));
         lineage.note_link(disk).map(|()| lineage)
     }
 
@@ -185,7 +200,7 @@ mod tests {
     fn a_guest_that_has_yet_to_run_boots_on_a_disk_that_has_gone_back() {
         let mut lineage = Lineage::new(100);
         lineage.note_link(Version { writer: 1, writes: 60 }).unwrap();
-        lineage.note_start(None).unwrap();
+        lineage.note_start(None, None).unwrap();
         assert_eq!(lineage.note_link(by(1)), Ok(()));
     }
 
@@ -194,7 +209,7 @@ mod tests {
         let mut original = boot();
         let before = write(&mut original);
         let saved = original.note_stop();
-        assert_eq!(original.note_start(Some(saved)), Ok(false));
+        assert_eq!(original.note_start(Some(saved), None), Ok(false));
         let after = write(&mut original);
 
         for saved in [saved, Stamp { long: None, ..saved }] {
@@ -208,7 +223,7 @@ mod tests {
     #[test]
     fn a_guest_that_is_saved_again_before_it_was_checked_keeps_its_stamp() {
         let mut lineage = Lineage::new(100);
-        lineage.note_start(Some(Stamp::of(by(7)))).unwrap();
+        lineage.note_start(Some(Stamp::of(by(7))), None).unwrap();
         assert_eq!(lineage.note_link(by(8)), Err(Stale));
         let stamp = lineage.note_stop();
         assert!(restore(stamp, by(7)).is_ok() && restore(stamp, by(8)).is_err());

@@ -4,7 +4,8 @@
 //! does for a boot. But it saves all of the memory's file, and a PC never uses the 128 KiB behind its VGA window as RAM.
 //! So each stop also leaves the stamp in a page there, and the next start takes it out. A guest that boots has none.
 //!
-//! The page is a table, since each of a VM's disks has a relay of its own. See journal/bugs/860 for what was rejected.
+//! It is a table, since each of a VM's disks has a relay of its own. A guest may come from a relay of 0.2.0 or go to one, so
+//! that release's table is kept as well, although a rename hides its entries. See journal/bugs/860 for what was rejected.
 
 use std::fs::File;
 use std::path::Path;
@@ -18,16 +19,30 @@ use crate::memory::{Region, map};
 use crate::stamp::{Stamp, mix};
 use crate::wire::Disk;
 
-/// Saved VMs have this and the table's layout, so both must be the same in every release.
+/// Saved VMs have these and the tables' layouts, so all must be the same in every release.
 ///
-/// It ends the window of the monochrome adapter. SeaBIOS keeps its SMM state below that, and colour text goes above.
-pub const ADDRESS: GuestAddress = GuestAddress(0xb_7000);
-pub const SIZE: u64 = 4096;
+/// They end the window of the monochrome adapter. SeaBIOS keeps its SMM state below that, and colour text goes above.
+pub const ADDRESS: GuestAddress = GuestAddress(BY_IDENTITY.0 as u64);
+pub const SIZE: u64 = 3 * 4096;
+/// After the stamp come the rest of a [`Memento`].
+const BY_IDENTITY: Table<3> = Table(0xb_5000);
+const BY_SERIAL: Table<1> = Table(0xb_7000);
+const ENTRIES: usize = 256;
 const VGA_WINDOW: u64 = 0xa_0000;
 const HIGH_MEMORY: u64 = 0x10_0000;
-/// A disk's key, or zero if the entry is free, and then `MAGIC` above the stamp's 48 bits.
-const ENTRY_SIZE: usize = 16;
 const MAGIC: u64 = u16::from_be_bytes(*b"KS") as u64;
+
+/// Its address. Each entry is a disk's key, or zero if it is free, and `N` words. The first is `MAGIC` above the stamp's 48 bits.
+struct Table<const N: usize>(usize);
+
+/// What a guest's next relay must know of its last.
+#[derive(Clone, Copy)]
+pub struct Memento {
+    pub stamp: Stamp,
+    pub writer_in_doubt: Option<u64>,
+    /// The disk's, as the guest was last told.
+    pub size: Option<u64>,
+}
 
 /// A mapping of its own, since QEMU leaves the page out of its table if the guest has a display.
 pub struct StampPage(MmapRegion);
@@ -63,28 +78,50 @@ impl StampPage {
     }
 
     /// It does nothing if 256 other disks have filled the table, or the guest has.
-    pub fn put(&self, disk: &Disk, stamp: Stamp) {
+    pub fn put(&self, disk: &Disk, Memento { stamp, writer_in_doubt, size }: Memento) {
         self.take(disk);
         let Some(long) = stamp.long else { return };
-        let claim =
-            |[key, _]: &[&AtomicU64; 2]| key.compare_exchange(0, key_of(disk), SeqCst, SeqCst).is_ok();
-        if let Some([_, value]) = self.entries().find(claim) {
-            value.store(MAGIC << 48 | u64::from(stamp.short) << 32 | u64::from(long), SeqCst);
+        let word = MAGIC << 48 | u64::from(stamp.short) << 32 | u64::from(long);
+        self.put_in(BY_SERIAL, key_of(disk), [word]);
+        if let Some(identity) = disk.identity {
+            self.put_in(BY_IDENTITY, identity | 1, [word, writer_in_doubt.unwrap_or(0), size.unwrap_or(0)]);
         }
     }
 
-    pub fn take(&self, disk: &Disk) -> Option<Stamp> {
-        let own = key_of(disk);
-        let [key, value] = self.entries().find(|[key, _]| key.load(SeqCst) == own)?;
-        let found = value.swap(0, SeqCst);
-        key.store(0, SeqCst);
-        (found >> 48 == MAGIC).then_some(Stamp { short: (found >> 32) as u16, long: Some(found as u32) })
+    pub fn take(&self, disk: &Disk) -> Option<Memento> {
+        let whole = disk.identity.and_then(|identity| self.take_from(BY_IDENTITY, identity | 1));
+        let [word, writer, size] = match self.take_from(BY_SERIAL, key_of(disk)) {
+            // If they differ, a relay of 0.2.0 had the guest last.
+            Some([word]) => whole.filter(|whole| whole[0] == word).unwrap_or([word, 0, 0]),
+            None => whole?,
+        };
+        let stamp = Stamp { short: (word >> 32) as u16, long: Some(word as u32) };
+        let [writer_in_doubt, size] = [writer, size].map(|word| Some(word).filter(|&word| word != 0));
+        (word >> 48 == MAGIC).then_some(Memento { stamp, writer_in_doubt, size })
     }
 
-    fn entries(&self) -> impl Iterator<Item = [&AtomicU64; 2]> {
-        let word = |offset| self.0.get_atomic_ref::<AtomicU64>(offset).expect("the page is mapped");
-        let page = ADDRESS.0 as usize..(ADDRESS.0 + SIZE) as usize;
-        page.step_by(ENTRY_SIZE).map(move |entry| [entry, entry + ENTRY_SIZE / 2].map(word))
+    fn put_in<const N: usize>(&self, table: Table<N>, own: u64, words: [u64; N]) {
+        let free = self.entries(table).find(|(key, _)| key.compare_exchange(0, own, SeqCst, SeqCst).is_ok());
+        for (place, word) in free.into_iter().flat_map(|(_, places)| places).zip(words) {
+            place.store(word, SeqCst);
+        }
+    }
+
+    fn take_from<const N: usize>(&self, table: Table<N>, own: u64) -> Option<[u64; N]> {
+        let (key, places) = self.entries(table).find(|(key, _)| key.load(SeqCst) == own)?;
+        let words = places.map(|place| place.swap(0, SeqCst));
+        key.store(0, SeqCst);
+        Some(words)
+    }
+
+    fn entries<const N: usize>(
+        &self,
+        table: Table<N>,
+    ) -> impl Iterator<Item = (&AtomicU64, [&AtomicU64; N])> {
+        let word =
+            move |nth| self.0.get_atomic_ref::<AtomicU64>(table.0 + 8 * nth).expect("the page is mapped");
+        let starts = (0..ENTRIES).map(|entry| entry * (1 + N));
+        starts.map(move |start| (word(start), std::array::from_fn(|nth| word(start + 1 + nth))))
     }
 }
 
@@ -122,14 +159,20 @@ mod tests {
     fn each_disk_has_its_own_entry_in_a_frozen_layout() {
         let file = tempfile::tempfile().unwrap();
         let page = find(&file, &[[0, VGA_WINDOW, 0]], true).unwrap();
-        let disk = |id| Disk { size: 0, version: Version { writer: 0, writes: 0 }, id, serial: [b's'; 20] };
+        let version = Version { writer: 0, writes: 0 };
+        let disk = |id| Disk { size: 0, version, id, serial: [b's'; 20], identity: Some(id << 4) };
         for (id, short) in [(1, 5), (2, 6), (1, 7)] {
-            page.put(&disk(id), Stamp { short, long: Some(9) });
+            let stamp = Stamp { short, long: Some(9) };
+            page.put(&disk(id), Memento { stamp, writer_in_doubt: Some(3), size: Some(512) });
         }
-        let mut entry = [[0; 8]; 2];
-        file.read_exact_at(entry.as_flattened_mut(), 0xb_7000).unwrap();
-        assert_eq!(entry.map(u64::from_ne_bytes), [0x943f_78e3_6434_ee39, 0x4b53_0007_0000_0009]);
-        let taken = [1, 1, 2].map(|id| page.take(&disk(id)).map(|stamp| stamp.short));
+        let words_at = |address| {
+            let mut words = [[0; 8]; 4];
+            file.read_exact_at(words.as_flattened_mut(), address).unwrap();
+            words.map(u64::from_ne_bytes)
+        };
+        assert_eq!(words_at(0xb_7000)[..2], [0x943f_78e3_6434_ee39, 0x4b53_0007_0000_0009]);
+        assert_eq!(words_at(0xb_5000), [0x11, 0x4b53_0007_0000_0009, 3, 512]);
+        let taken = [1, 1, 2].map(|id| page.take(&disk(id)).map(|it| it.stamp.short));
         assert_eq!(taken, [Some(7), None, Some(6)]);
     }
 }

@@ -126,6 +126,8 @@ pub struct Disk {
     /// The disk's or the snapshot's, which is the same at every node.
     pub id: u64,
     pub serial: Serial,
+    /// Tells it from every other disk and snapshot, of any cluster, whatever it is called. 0.2.0's nodes send none.
+    pub identity: Option<u64>,
 }
 
 /// Until there is one the node is still trying, or is away, and requests wait.
@@ -142,9 +144,10 @@ pub enum Verdict {
 impl Verdict {
     pub fn encode(&self) -> Vec<u8> {
         let (kind, body) = match self {
-            Self::Opened(Disk { size, version, id, serial }) => {
+            Self::Opened(Disk { size, version, id, serial, identity }) => {
                 let numbers = [*size, version.writer, version.writes, *id].map(u64::to_be_bytes);
-                (REPLY_OPENED, [numbers.as_flattened(), serial].concat())
+                let identity = identity.map(u64::to_be_bytes);
+                (REPLY_OPENED, [numbers.as_flattened(), serial, identity.as_slice().as_flattened()].concat())
             }
             Self::Overdue => (REPLY_OVERDUE, Vec::new()),
             Self::Ended => (REPLY_ENDED, Vec::new()),
@@ -174,6 +177,7 @@ impl Verdict {
                     version: Version { writer: number()?, writes: number()? },
                     id: number()?,
                     serial: *body.first_chunk().ok_or(Garbled)?,
+                    identity: (&body[SERIAL_SIZE..]).try_get_u64().ok(),
                 }))
             }
             REPLY_OVERDUE => Some(Self::Overdue),
@@ -201,8 +205,11 @@ mod tests {
         assert_eq!(Hello::decode(&[&bytes[Hello::HEADER_SIZE..], b"a later field"].concat()), Some(hello));
 
         let version = Version { writer: 9, writes: 3 };
-        let opened = Verdict::Opened(Disk { size: 512, version, id: 5, serial: [b's'; 20] });
-        let replies: [(_, &[u8]); 3] = [
+        let disk = Disk { size: 512, version, id: 5, serial: [b's'; 20], identity: None };
+        let (opened, identified) =
+            (Verdict::Opened(disk), Verdict::Opened(Disk { identity: Some(8), ..disk }));
+        let replies: [(_, &[u8]); 4] = [
+            (identified, b"KLPo\0\0\0\x3c\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0\x09\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x05ssssssssssssssssssss\0\0\0\0\0\0\0\x08"),
             (opened, b"KLPo\0\0\0\x34\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\0\x09\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x05ssssssssssssssssssss"),
             (Verdict::Overdue, b"KLPd\0\0\0\0"),
             (Verdict::Ended, b"\x80\0\0\x06\0\0\0\0"),

@@ -99,6 +99,7 @@ pub struct RamDisk {
     latency: Cell<Option<Duration>>,
     /// Each [`Lent`] has a clone.
     loans: Arc<()>,
+    lands_late: Cell<bool>,
     last_writer: Cell<u64>,
     changes: Cell<u64>,
     doubts_per_write: Cell<u32>,
@@ -173,6 +174,11 @@ impl RamDisk {
     /// While that is [`Error::Unavailable`], the disk can't be described either.
     pub fn refuse_clients(&self, error: Option<Error>) {
         self.refusal.replace(error);
+    }
+
+    /// It is answered as having timed out, and takes effect all the same.
+    pub fn land_next_write_late(&self) {
+        self.lands_late.set(true);
     }
 
     /// Returns what puts the disk back as it is now, as when a whole cluster is restored.
@@ -371,7 +377,7 @@ impl Volume for RamVolume {
         }
         self.note_change();
         self.0.store(offset, &data);
-        Ok(())
+        if self.0.lands_late.take() { Err(IoError::TimedOut) } else { Ok(()) }
     }
 
     async fn zero(&self, offset: u64, length: u64) -> Result<(), IoError> {

@@ -21,6 +21,7 @@ use crate::config::{self, PROTOCOL_FEATURES, QUEUES_MAX};
 use crate::memory::Region;
 use crate::ring::Ring;
 use crate::stamp::{Stale, Stamp};
+use crate::stamp_page::Memento;
 use crate::stamp_page::{self, StampPage};
 use crate::wire::State;
 use crate::{Fault, socket};
@@ -181,13 +182,17 @@ impl Device<'_> {
         self.serve_until(|device| {
             device.disk.is_some() || device.is_overdue || device.state != State::Serving
         })?;
-        let disk_size = *self.size_told.insert(self.disk.ok_or(Fault::NoDisk)?.size);
+        // QEMU 7.2 tells its guest only of a size that is new to itself. So it is first given the one that the guest has.
+        let disk_size = self.size_believed.take().unwrap_or(self.disk.ok_or(Fault::NoDisk)?.size);
+        self.size_told = Some(disk_size);
+        self.announce_size();
         Ok([range.map(u32::to_ne_bytes).as_flattened(), &config::part(disk_size, offset, size)].concat())
     }
 
     /// QEMU ignores the notice while the device is stopped, so each start repeats it.
     pub(super) fn announce_size(&self) {
-        let has_grown = self.disk.zip(self.size_told).is_some_and(|(disk, told)| disk.size != told);
+        let known = self.size_believed.or(self.size_told);
+        let has_grown = self.disk.zip(known).is_some_and(|(disk, known)| disk.size != known);
         if let Some(notices) = self.notices.as_ref().filter(|_| has_grown && self.is_running()) {
             let notice = [BackendReq::CONFIG_CHANGE_MSG.into(), PROTOCOL_VERSION, 0].map(u32::to_ne_bytes);
             // If there is no room for it, QEMU has the same notice unread.
@@ -233,8 +238,12 @@ impl Device<'_> {
         }
         ring.start(&self.memory, self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0)?;
         let is_restarted_alone = std::mem::take(&mut ring.awaits_stamp);
-        let stamp = ring.found_stamp(&self.memory).filter(|_| !is_restarted_alone);
-        let stamp = stamp.or(self.take_spare_stamp());
+        let stamp = if is_restarted_alone { None } else { ring.take_stamp(&self.memory) };
+        let memento = self.take_memento();
+        let stamp = stamp.or(memento.map(|it| it.stamp));
+        if let Some(Memento { size, .. }) = memento {
+            self.size_believed = size.filter(|_| size < self.size_told);
+        }
         // A destination's first link was opened while its source was still writing.
         let is_first_ever = !std::mem::replace(&mut self.has_started, true);
         if is_first {
@@ -245,7 +254,7 @@ impl Device<'_> {
             State::Serving | State::Idle => self.state = State::Serving,
             _ => return Ok(()),
         }
-        match self.lineage.note_start(stamp) {
+        match self.lineage.note_start(stamp, memento.and_then(|it| it.writer_in_doubt)) {
             Ok(needs_check) if needs_check || is_first_ever || was_idle => {}
             Ok(_) if self.link.as_ref().is_some_and(|link| link.writer != self.lineage.writer()) => {}
             Ok(_) => return Ok(()),
@@ -254,14 +263,16 @@ impl Device<'_> {
         self.close_link()
     }
 
-    pub(super) fn take_spare_stamp(&self) -> Option<Stamp> {
+    pub(super) fn take_memento(&self) -> Option<Memento> {
         // This isn't logged: no copy of the guest is complete before the next stop.
         self.stamp_page.as_ref()?.take(self.disk.as_ref()?)
     }
 
-    fn put_spare_stamp(&self, stamp: Stamp) {
+    fn put_memento(&self, stamp: Stamp) {
         if let Some((page, disk)) = self.stamp_page.as_ref().zip(self.disk) {
-            page.put(&disk, stamp);
+            let (writer_in_doubt, size) =
+                (self.lineage.writer_in_doubt(), self.size_believed.or(self.size_told));
+            page.put(&disk, Memento { stamp, writer_in_doubt, size });
             self.memory.mark_written(stamp_page::ADDRESS, stamp_page::SIZE);
         }
     }
@@ -285,7 +296,7 @@ impl Device<'_> {
             }
             self.has_been_used |= is_in_use || self.lineage.has_arrived();
             if self.has_been_used {
-                self.put_spare_stamp(stamp);
+                self.put_memento(stamp);
             }
             self.memory.close_log();
             if self.memory.logging && self.state == State::Serving {

@@ -52,6 +52,8 @@ pub struct Device<'a> {
     /// The socket on which QEMU hears of changes to the config space, and the size that it last read there.
     notices: Option<OwnedFd>,
     size_told: Option<u64>,
+    /// The size that a guest which has come from another QEMU believes in, until it has been told of a change.
+    size_believed: Option<u64>,
     is_tethered: bool,
     has_started: bool,
     /// By the last stop, the guest had had an answer, here or on another host. So it may have cached something.
@@ -91,7 +93,7 @@ impl<'a> Device<'a> {
         let Err(fault) = device.run();
         // The disk may have been unplugged, to come back after others have used it. Or the memory's file may be used again.
         if matches!(fault, Fault::Left) {
-            device.take_spare_stamp();
+            device.take_memento();
         }
         let state = match fault {
             Fault::Left if device.is_running() => State::Left,
@@ -120,6 +122,7 @@ impl<'a> Device<'a> {
             protocol_features: 0,
             notices: None,
             size_told: None,
+            size_believed: None,
             is_tethered: false,
             has_started: false,
             has_been_used: false,

@@ -124,10 +124,19 @@ impl Requests {
         }
     }
 
-    /// Takes out of line the writes that are held behind `piece`. They must next be removed.
-    pub fn withdraw_held_behind(&mut self, piece: &Range<u64>) -> VecDeque<Cookie> {
-        let behind;
-        (behind, self.held) = self.held.iter().partition(|&&cookie| overlap(&self[cookie].piece(), piece));
+    /// Takes out of line the writes that are held behind `piece`, directly or through others. They must next be removed.
+    pub fn withdraw_held_behind(&mut self, piece: &Range<u64>) -> Vec<Cookie> {
+        let mut behind = Vec::new();
+        for cookie in std::mem::take(&mut self.held) {
+            let own = self[cookie].piece();
+            if overlap(&own, piece)
+                || behind.iter().any(|&earlier: &Cookie| overlap(&own, &self[earlier].piece()))
+            {
+                behind.push(cookie);
+            } else {
+                self.held.push_back(cookie);
+            }
+        }
         behind
     }
 

@@ -41,6 +41,8 @@ pub struct Served<'a, E: Exports> {
     pub export: &'a str,
     /// It is also given the disk's or the snapshot's id.
     pub serial: &'a dyn Fn(&E::Volume, u64) -> Serial,
+    /// Asked once the disk is open. It is the same at every node, and differs for every other disk or snapshot.
+    pub identity: &'a dyn Fn() -> u64,
     /// It counts while the disk can't be opened, and so can't say for itself.
     pub outage: &'a dyn Fn() -> OutagePolicy,
     /// For when nothing is left of a relay that an earlier process of this node had.
@@ -191,7 +193,7 @@ impl<E: Exports> Attendant<'_, E> {
     }
 
     async fn serve(&self, mut link: GuardedStream, hello: &Hello) -> io::Result<()> {
-        let Served { nbd, export, serial, .. } = self.served;
+        let Served { nbd, export, serial, identity, .. } = self.served;
         link.write_all(&greeting()).await?;
         let Some(volume) = self.open(&mut link, hello).await? else {
             return link.write_all(&Verdict::Ended.encode()).await;
@@ -202,7 +204,8 @@ impl<E: Exports> Attendant<'_, E> {
         let id =
             volume.snapshot_id().or_else(|| Some(ReservedExport::parse(export)?.disk.0)).unwrap_or_default();
         let (size, serial) = (volume.info().size, serial(&volume, id));
-        link.write_all(&Verdict::Opened(Disk { size, version, id, serial }).encode()).await?;
+        let disk = Disk { size, version, id, serial, identity: Some(identity()) };
+        link.write_all(&Verdict::Opened(disk).encode()).await?;
         let evidence = self.qemu.get().expect("it came with the hello").clone();
         nbd.serve_opened(link, evidence, export.into(), volume, size).await;
         Ok(())

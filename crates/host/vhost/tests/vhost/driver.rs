@@ -46,6 +46,7 @@ pub const DATA: u64 = 0x10_000;
 const RING_STRIDE: u64 = 0x6000;
 /// Where QEMU supposedly has the guest's memory.
 const HOST_BASE: u64 = 1 << 40;
+const EVENT_IDX: u64 = 1 << 29;
 const LOG_ALL: u64 = 1 << 26;
 
 /// Address, length, flags, next.
@@ -57,7 +58,7 @@ pub async fn read_capacity(socket: &Path) -> Option<u64> {
 }
 
 /// The `vhost` crate's front end would take an answer that carries a tether for none.
-async fn ask_capacity(mut socket: UnixStream) -> Option<u64> {
+pub async fn ask_capacity(mut socket: UnixStream) -> Option<u64> {
     const GET_CONFIG: u32 = 24;
     socket.write_all([GET_CONFIG, 1, 20, 0, 8, 0, 0, 0].map(u32::to_ne_bytes).as_flattened()).ok()?;
     let read = move || {
@@ -89,6 +90,7 @@ pub struct Driver {
     is_migrating: bool,
     /// Its memory has the gap below 1 MiB, so its requests must be short.
     is_pc: bool,
+    pub has_event_index: bool,
     kick: Arc<EventFd>,
     /// A second ring's structures lie `RING_STRIDE` after the first's.
     ring: usize,
@@ -141,6 +143,7 @@ impl Driver {
             frontend: None,
             is_migrating: false,
             is_pc: false,
+            has_event_index: true,
             kick,
             ring: 0,
             offered: 0,
@@ -150,7 +153,13 @@ impl Driver {
 
     /// The guest as it is now, in another QEMU that has yet to connect.
     pub fn copy(&self) -> Self {
-        let copy = Self { offered: self.offered, seen: self.seen, is_pc: self.is_pc, ..Self::new() };
+        let copy = Self {
+            offered: self.offered,
+            seen: self.seen,
+            is_pc: self.is_pc,
+            has_event_index: self.has_event_index,
+            ..Self::new()
+        };
         copy.put(0, &self.get(0, MEMORY_SIZE));
         copy
     }
@@ -190,6 +199,7 @@ impl Driver {
             frontend: self.frontend.clone(),
             is_migrating: false,
             is_pc: self.is_pc,
+            has_event_index: self.has_event_index,
             kick: Arc::new(EventFd::new(EFD_NONBLOCK).unwrap()),
             ring: 1,
             offered: answered,
@@ -232,6 +242,7 @@ impl Driver {
     async fn set_up(&mut self) {
         let (file, is_pc) = (self.file.clone(), self.is_pc);
         let unwanted = if self.is_migrating { 0 } else { LOG_ALL };
+        let unwanted = unwanted | if self.has_event_index { 0 } else { EVENT_IDX };
         let talk = move |frontend: Frontend| {
             frontend.set_features(frontend.get_features()? & !unwanted)?;
             frontend.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);

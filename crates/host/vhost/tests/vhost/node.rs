@@ -1,7 +1,7 @@
 //! As much of a node as a relay needs: a socket for each disk, and a memory of its relays that outlasts a restart.
 
 use std::cell::{Cell, RefCell};
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -19,6 +19,8 @@ use tokio::task::{JoinHandle, spawn_local};
 pub struct Node {
     pub disks: Rc<RamDisks>,
     pub folder: TempDir,
+    /// What its next sockets call their disks, as after a rename.
+    pub new_name: Option<&'static str>,
     sockets: RefCell<Vec<(Rc<Socket>, Task)>>,
 }
 
@@ -28,6 +30,7 @@ type Task = Option<JoinHandle<()>>;
 struct Socket {
     path: PathBuf,
     export: String,
+    name: String,
     outage: OutagePolicy,
     /// The id of the last that was started, until its QEMU has left.
     relay: Cell<Option<u64>>,
@@ -35,7 +38,12 @@ struct Socket {
 
 impl Node {
     pub fn start(disks: &Rc<RamDisks>) -> Self {
-        Self { disks: disks.clone(), folder: tempfile::tempdir().unwrap(), sockets: RefCell::default() }
+        Self {
+            disks: disks.clone(),
+            folder: tempfile::tempdir().unwrap(),
+            new_name: None,
+            sockets: RefCell::default(),
+        }
     }
 
     pub fn socket(&self, export: &str) -> PathBuf {
@@ -45,8 +53,13 @@ impl Node {
     pub fn socket_with(&self, export: &str, outage: OutagePolicy) -> PathBuf {
         let path = self.folder.path().join(export);
         if !path.exists() {
-            let socket =
-                Rc::new(Socket { path: path.clone(), export: export.into(), outage, relay: None.into() });
+            let socket = Rc::new(Socket {
+                path: path.clone(),
+                export: export.into(),
+                name: self.new_name.unwrap_or(export).into(),
+                outage,
+                relay: None.into(),
+            });
             self.sockets.borrow_mut().push((socket.clone(), Some(self.listen(socket))));
         }
         path
@@ -104,7 +117,8 @@ async fn serve(disks: Rc<RamDisks>, socket: Rc<Socket>, listener: GuardedListene
             nbd: &nbd,
             disk: export,
             export,
-            serial: &|_, id| serial_number(export, id, false),
+            serial: &|_, id| serial_number(&socket.name, id, false),
+            identity: &|| BuildHasherDefault::<DefaultHasher>::new().hash_one(export),
             outage: &|| socket.outage,
             is_qemu_running: &|| true,
         };

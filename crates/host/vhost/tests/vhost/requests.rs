@@ -427,3 +427,24 @@ fn a_ring_begins_disabled_and_a_stop_does_not_change_that() {
         assert_eq!(driver.answer().await.1, OK);
     });
 }
+
+/// Bug 1891.
+#[test]
+fn a_chain_of_held_writes_fails_with_its_first() {
+    run(async |node, disk| {
+        let mut driver = Driver::start(&node.socket("disk")).await;
+        assert_eq!(driver.ask(FLUSH, 0, 0).await, OK);
+        disk.hold(0..1);
+        driver.put(DATA, [8, 16].map(u64::to_le_bytes).as_flattened());
+        driver.submit(0, OUT, 0, 8192);
+        driver.submit(3, ZEROES, 0, 16);
+        driver.submit(6, OUT, 16, 8192);
+        driver.submit(9, IN, 4096, 0);
+        assert_eq!(driver.answer().await.0, 9);
+        disk.land_next_write_late();
+        disk.hold(0..0);
+        for head in [0, 3, 6] {
+            assert_eq!(driver.answer().await, (head, IOERR, 1), "it began a wait of its own");
+        }
+    });
+}

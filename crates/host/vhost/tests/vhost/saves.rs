@@ -1,10 +1,10 @@
 //! A saved guest is served until its disk is written, and a copy that its relay never stopped never is.
 
-use kelpie_node_api::{Error, IoError};
+use kelpie_node_api::{Error, Exports, IoError, Volume};
 
 use crate::driver::*;
 use crate::migration::{arrive, ask_in_time, assert_refused, assert_served, prepare};
-use crate::{Node, idle, run, until};
+use crate::{Node, SIZE, idle, run, until};
 
 /// The heads that a guest's latest requests had. They decide whether its used ring has an entry to spare.
 const PASTS: [fn(u16) -> Option<u16>; 3] =
@@ -253,6 +253,113 @@ fn a_disk_that_was_unplugged_is_served_again_after_another_has_written() {
         assert_served(&mut Driver::boot_pc(&other.socket("disk")).await).await;
         guest.plug_in(&socket).await;
         assert_served(&mut guest).await;
+    });
+}
+
+/// Bug 1805.
+#[test]
+fn a_suspended_guest_is_checked_although_its_disk_has_been_renamed() {
+    run(async |node, disk| {
+        let mut other = Node::start(&node.disks);
+        other.new_name = Some("renamed");
+        let (mut source, there) = (Driver::boot_pc(&node.socket("disk")).await, other.socket("disk"));
+        assert_served(&mut source).await;
+        source.suspend().await;
+        let saved = source.copy();
+        drop(source);
+        assert_served(&mut arrive(&saved, &there).await).await;
+        assert_refused(&mut arrive(&saved, &there).await, &disk).await;
+    });
+}
+
+/// Bug 1727.
+#[test]
+fn a_guest_that_booted_here_is_refused_once_a_tool_has_written_its_disk() {
+    run(async |mut node, disk| {
+        let mut guest = Driver::boot(&node.socket("disk")).await;
+        assert_served(&mut guest).await;
+        node.kill().await;
+        node.disks.open("disk").await.unwrap().zero(0, 512).await.unwrap();
+        node.restart();
+        assert_refused(&mut guest, &disk).await;
+    });
+}
+
+/// Bug 1808.
+#[test]
+fn a_stamp_leaves_alone_what_a_driver_keeps_after_its_ring() {
+    const AFTER_RING: u64 = USED + 4 + 8 * RING_SIZE as u64;
+    for kept in [[0, 0], [0, 1]] {
+        run(async |node, disk| {
+            let (mut guest, socket) = (Driver::new(), node.socket("disk"));
+            guest.has_event_index = false;
+            guest.put(AFTER_RING, &kept);
+            guest.plug_in(&socket).await;
+            assert_served(&mut guest).await;
+            guest.stop_ring().await;
+            let stale = guest.copy();
+            guest.resume().await;
+            assert_served(&mut guest).await;
+            assert_eq!(guest.get(AFTER_RING, 2), kept);
+            guest.stop_ring().await;
+            let saved = guest.copy();
+            drop(guest);
+            assert_refused(&mut arrive(&stale, &socket).await, &disk).await;
+            assert_served(&mut arrive(&saved, &socket).await).await;
+        });
+    }
+}
+
+/// The node has the write, and the relay is told that it failed, and then hears no more.
+fn restore_after_a_failed_write_has_landed(is_pc: bool) {
+    run(async |node, disk| {
+        let socket = node.socket("disk");
+        let mut source = if is_pc { Driver::boot_pc(&socket).await } else { Driver::boot(&socket).await };
+        assert_eq!(source.ask(IN, 0, 512).await, OK);
+        disk.refuse_clients(Some(Error::Unavailable));
+        disk.land_next_write_late();
+        assert_eq!(source.ask(OUT, 0, 512).await, IOERR);
+        source.stop_ring().await;
+        let saved = source.copy();
+        drop(source);
+        disk.refuse_clients(None);
+        assert_eq!(
+            arrive(&saved, &socket).await.ask(OUT, 0, 512).await,
+            OK,
+            "its own write has made it stale"
+        );
+        assert_refused(&mut arrive(&saved, &socket).await, &disk).await;
+    });
+}
+
+#[test]
+fn a_pc_whose_failed_write_has_landed_is_restored() {
+    restore_after_a_failed_write_has_landed(true);
+}
+
+// Known issue: bug 1811.
+#[test]
+#[should_panic(expected = "its own write has made it stale")]
+fn another_machine_whose_failed_write_has_landed_is_restored() {
+    restore_after_a_failed_write_has_landed(false);
+}
+
+/// Bug 1815. QEMU passes a size on only if it differs from the last that it read.
+#[test]
+fn a_restored_guests_qemu_sees_the_size_change_if_the_disk_grew_meanwhile() {
+    run(async |node, disk| {
+        let socket = node.socket("disk");
+        let mut guest = Driver::boot_pc(&socket).await;
+        for expected in [[SIZE, 2 * SIZE], [2 * SIZE; 2]] {
+            assert_served(&mut guest).await;
+            guest.stop_ring().await;
+            guest = guest.copy();
+            disk.resize(2 * SIZE);
+            guest.plug_in(&socket).await;
+            for size in expected {
+                assert_eq!(ask_capacity(guest.socket()).await, Some(size / 512));
+            }
+        }
     });
 }
 

@@ -3,9 +3,11 @@
 use kelpie_event_loop::GuardedStream;
 use kelpie_nbd::Departure;
 use kelpie_node::Handle;
-use kelpie_node_api::{Volume, is_snapshot};
+use kelpie_node_api::{SocketExport, Volume, is_snapshot};
+use kelpie_types::{ClusterId, codec};
 use kelpie_vhost::{RelaySocket, Serial, Served, attend, serial_number};
 use tracing::error;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::note::{NotedRelay, Service};
 use super::process::Process;
@@ -41,6 +43,7 @@ impl Socket {
             disk,
             export,
             serial: &|volume, disk_id| self.serial(*id, disk, disk_id, volume, servers),
+            identity: &|| identity(servers.exports.node().expect("it has opened a disk").cluster(), export),
             outage: &|| present().map_or(service.outage, |present| present.outage),
             is_qemu_running: &|| process.is_some_and(Process::is_running),
         };
@@ -63,4 +66,10 @@ impl Socket {
         }
         serial_number(disk, id, keeps_old)
     }
+}
+
+/// Saved VMs hold these, so it must be the same in every release.
+fn identity(cluster: ClusterId, export: &str) -> u64 {
+    let ids = SocketExport::parse(export).map(|it| (it.reserved.disk.0, it.snapshot));
+    xxh3_64(&codec::encode(&(cluster, ids)))
 }
