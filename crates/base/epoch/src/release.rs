@@ -3,6 +3,7 @@
 //! A format covers every byte that nodes store or send to each other. A cluster writes the one in
 //! [`Epoch::format`], whatever newer ones its nodes know.
 
+use kelpie_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Member, State};
@@ -42,9 +43,12 @@ impl Epoch {
 
     /// The members that keep the cluster from using `format`. One that is out doesn't, since nothing depends on it.
     pub fn members_without_format(&self, format: u32) -> impl Iterator<Item = &Member> {
-        let has_it =
-            move |member: &Member| self.releases.get(&member.id).is_some_and(|it| it.has_format(format));
-        self.counted_members().filter(move |member| !has_it(member))
+        self.counted_members().filter(move |member| !self.has_release_with(member.id, format))
+    }
+
+    /// Such a node understands that format's calls, although the cluster may not store it yet.
+    pub fn has_release_with(&self, node: NodeId, format: u32) -> bool {
+        self.releases.get(&node).is_some_and(|release| release.has_format(format))
     }
 
     fn counted_members(&self) -> impl Iterator<Item = &Member> {

@@ -2,6 +2,8 @@
 
 use std::fmt;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use kelpie_types::{DiskId, LogId};
 use serde::{Deserialize, Serialize};
@@ -169,7 +171,11 @@ pub struct Listening {
     /// `NAME` or `NAME@SNAP`.
     pub disk: String,
     pub export: String,
+    pub outage: OutagePolicy,
+    /// One that is connected, or that the node has cut off and that is still running.
     pub has_client: bool,
+    /// It is set when the socket stops serving this export.
+    pub is_closed: Arc<AtomicBool>,
 }
 
 pub type Leaving<'a> = Pin<Box<dyn Future<Output = Result<Vec<crate::LeavingDisk>, String>> + 'a>>;
@@ -179,7 +185,7 @@ pub type Leaving<'a> = Pin<Box<dyn Future<Output = Result<Vec<crate::LeavingDisk
 pub trait Listeners: 'static {
     /// Whether this node may serve at that path, and could. It changes nothing.
     fn check(&self, socket: &GuestSocket) -> Result<(), String>;
-    /// Serves `export` there from the moment that it returns. `disk` is the disk's name.
+    /// Serves `export` there from the moment that it returns. `disk` is the disk's name. A repeat changes `outage`.
     fn open(
         &self,
         socket: &GuestSocket,
@@ -208,7 +214,8 @@ pub trait Listeners: 'static {
     fn is_same_path(&self, one: &GuestSocket, other: &GuestSocket) -> bool;
     /// Makes a socket that has been opened again, if its file has been removed.
     fn renew(&self, socket: &GuestSocket) -> Result<(), String>;
-    /// Whether a QEMU is connected to the export's vhost-user socket. One whose guest is paused may not have it open.
+    /// Whether a QEMU has the export's socket, although it may not have the disk open: over vhost-user because its guest
+    /// is paused, or over NBD because it connects again only for its next request.
     fn has_qemu(&self, export: &str) -> bool;
     /// What a domain has, if this host's libvirt is now migrating it away, and its run has no other id than `run`.
     fn leaving(&self, _domain: String, _run: Option<String>) -> Leaving<'_> {

@@ -69,7 +69,6 @@ pub enum Kind {
     MakeUrl = 99,
     MakeUrlForToken = 202,
     ChangeSnapshotSockets = 110,
-    IsLeaving = 199,
 
     Report = 60,
     FindLeaks = 61,
@@ -86,6 +85,8 @@ pub enum Kind {
     ListLoads = 171,
     ListEvents = 172,
     ListTraffic = 173,
+    IsLeaving = 198,
+    HasGrown = 199,
 }
 
 /// How the answering node treats a kind of call.

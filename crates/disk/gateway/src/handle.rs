@@ -60,11 +60,11 @@ impl Gateway {
         let volume = match &url.target {
             Target::Disk { .. } | Target::Incoming { .. } => {
                 let client = self.attach_by_url(&url, deadline).await;
-                client.map(|client| Direct::live(self.clone(), client, OutagePolicy::Fail))
+                client.map(|client| Direct::live(self.clone(), client, url.outage))
             }
             Target::Snapshot { name, id } => {
                 let snapshot = self.snapshot_by_id(url.disk, name, *id, deadline).await;
-                snapshot.map(|snapshot| Direct::snapshot(self.clone(), snapshot))
+                snapshot.map(|snapshot| Direct::snapshot(self.clone(), snapshot, &url))
             }
         };
         let volume = volume

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use kelpie_env::Instant;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_inode::Meta;
-use kelpie_node_api::{Error, Refusal, VolumeInfo};
+use kelpie_node_api::{Error, Listening, OutagePolicy, Refusal, VolumeInfo};
 use kelpie_types::{DiskId, Position};
 
 use crate::snapshot::OpenSnapshot;
@@ -27,6 +27,9 @@ pub struct Url {
     pub(crate) target: Target,
     /// Whether a client has had the disk by it. Only the disk's shard looks at this.
     pub(crate) is_used: AtomicBool,
+    pub(crate) outage: OutagePolicy,
+    /// Its socket has been closed, so even the connections that are open get only errors.
+    pub(crate) is_closed: Option<Arc<AtomicBool>>,
 }
 
 pub(crate) enum Target {
@@ -39,10 +42,11 @@ pub(crate) enum Target {
 }
 
 impl Url {
-    /// For `NAME@SNAP`, while that has this id. No log ever names such a URL.
-    pub fn of_snapshot(disk: DiskId, name: &str, id: u64) -> Option<Self> {
+    /// For a socket's `NAME@SNAP`, while that has this id. No log ever names such a URL.
+    pub fn of_snapshot(disk: DiskId, id: u64, socket: Listening) -> Option<Self> {
+        let Listening { disk: name, outage, is_closed, .. } = socket;
         let target = Target::Snapshot { name: name.split_once('@')?.1.into(), id };
-        Some(Self { id: 0, disk, name: name.into(), target, is_used: false.into() })
+        Some(Self { id: 0, disk, name, target, is_used: false.into(), outage, is_closed: Some(is_closed) })
     }
 
     pub fn snapshot_id(&self) -> Option<u64> {
@@ -106,7 +110,8 @@ impl Gateway {
             },
             Some(_) => self.find_snapshot(disk, snapshot, deadline).await?,
         };
-        Ok(Arc::new(Url { id: self.rt().random(), disk, name: name.into(), target, is_used: false.into() }))
+        let (id, name, outage) = (self.rt().random(), name.into(), OutagePolicy::Fail);
+        Ok(Arc::new(Url { id, disk, name, target, is_used: false.into(), outage, is_closed: None }))
     }
 
     /// With no name it is the newest, which is what a mirror reads as.

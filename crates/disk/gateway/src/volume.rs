@@ -5,6 +5,8 @@ use std::future::ready;
 use std::ops::{Range, RangeInclusive};
 use std::pin::{Pin, pin};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,16 +24,20 @@ use crate::disk::{Asker, Client, Data};
 use crate::image::{BLOCK, blocks_of, extents};
 use crate::meter::Demand;
 use crate::snapshot::OpenSnapshot;
+use crate::url::Url;
 
 /// On full drives, a read may be behind another connection's write that came a moment before it. That one is refused
 /// in time for the read to be made within this much more.
 const READ_GRACE: Duration = Duration::from_secs(2);
+const CLOSING_LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) struct Direct {
     gateway: Rc<Gateway>,
     target: Target,
     outage: OutagePolicy,
     deadlines: Rc<Deadlines>,
+    /// Of a snapshot's socket.
+    is_closed: Option<Arc<AtomicBool>>,
 }
 
 enum Target {
@@ -44,12 +50,15 @@ impl Direct {
         Self::new(gateway, Target::Live(client), outage)
     }
 
-    pub fn snapshot(gateway: Rc<Gateway>, snapshot: OpenSnapshot) -> Self {
-        Self::new(gateway, Target::Snapshot(snapshot), OutagePolicy::Fail)
+    pub fn snapshot(gateway: Rc<Gateway>, snapshot: OpenSnapshot, url: &Url) -> Self {
+        Self {
+            is_closed: url.is_closed.clone(),
+            ..Self::new(gateway, Target::Snapshot(snapshot), url.outage)
+        }
     }
 
     fn new(gateway: Rc<Gateway>, target: Target, outage: OutagePolicy) -> Self {
-        Self { deadlines: Deadlines::new(gateway.rt(), PATIENCE), gateway, target, outage }
+        Self { deadlines: Deadlines::new(gateway.rt(), PATIENCE), gateway, target, outage, is_closed: None }
     }
 
     /// Gives `None` if the request has waited for as long as it may.
@@ -61,6 +70,21 @@ impl Direct {
             }
             None
         })
+    }
+
+    /// A request that waits out an outage must end too, so this looks again now and then.
+    async fn unless_closed<T>(
+        &self,
+        request: impl Future<Output = Result<T, IoError>>,
+    ) -> Result<T, IoError> {
+        let Some(is_closed) = &self.is_closed else { return request.await };
+        let closing = async {
+            while !is_closed.load(Ordering::SeqCst) {
+                self.gateway.rt().sleep(CLOSING_LOOK_EVERY).await;
+            }
+            Err(IoError::Fenced)
+        };
+        race(closing, request).await
     }
 
     fn range(&self, offset: u64, length: u64, length_max: u64) -> Result<Range<u64>, IoError> {
@@ -160,7 +184,9 @@ impl Direct {
             match &self.target {
                 Target::Live(client) => client.read(blocks, asker).await,
                 Target::Snapshot(snapshot) => {
-                    Wait::Holders.during(Box::pin(snapshot.read(&self.gateway, blocks))).await
+                    Wait::Holders
+                        .during(Box::pin(self.unless_closed(snapshot.read(&self.gateway, blocks))))
+                        .await
                 }
             }
         }
@@ -218,7 +244,9 @@ impl Volume for Direct {
             earlier_writes.await;
             match &self.target {
                 Target::Live(client) => client.mapped(blocks.clone()).await,
-                Target::Snapshot(snapshot) => snapshot.mapped(&self.gateway, blocks.clone()).await,
+                Target::Snapshot(snapshot) => {
+                    self.unless_closed(snapshot.mapped(&self.gateway, blocks.clone())).await
+                }
             }
         };
         let mapped = self.in_time(Box::pin(mapped)).await.ok_or(IoError::TimedOut)??;

@@ -109,7 +109,7 @@ impl Node {
         let (likely, rest): (Vec<_>, Vec<_>) = (view.members.iter())
             .filter(|it| it.id != self.peers.me() && (view.is_up(it.id) || named.contains(&it.name)))
             .partition(|it| named.contains(&it.name));
-        let is_old = |node| view.releases.get(&node).is_some_and(|it| it.newest_format < FORMAT_MIN);
+        let is_old = |node| !view.has_release_with(node, FORMAT_MIN);
 
         let question = IsLeaving { domain: arrival.domain.clone(), run: arrival.run.clone() };
         let mut denials = String::new();

@@ -4,13 +4,14 @@
 //! only the node's listeners remember it. Its export names the snapshot by its place in its disk's log, and so never
 //! leads to a later one of the same name. It is good only while a socket of this node serves it.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kelpie_gateway::{Settle, Url};
 use kelpie_node_api::{
-    Error, Grant, GuestSocket, Listening, OutagePolicy, PATIENCE, Refusal, ReservationCommand,
+    DiskRef, Error, Grant, GuestSocket, Listening, OutagePolicy, PATIENCE, Refusal, ReservationCommand,
     ReservationInfo, ReservedExport, ReservedNode, SocketExport, Token, check_export_name,
 };
 use kelpie_peers::{Call, Handling, Kind};
@@ -125,6 +126,10 @@ impl Node {
         {
             let is_same = parse(&open.export) == Some(ids);
             if is_same && open.socket.protocol == socket.protocol {
+                // A command that gives no setting looks like one that gives the default, and must change nothing.
+                if outage != OutagePolicy::default() {
+                    listeners.open(&open.socket, &open.disk, &open.export, outage).map_err(bad_socket)?;
+                }
                 return listeners.renew(&open.socket).map(|()| open.export).map_err(bad_socket);
             }
             // Whoever may attach this name may also detach it, which would close such a socket.
@@ -170,6 +175,14 @@ impl Node {
         }
     }
 
+    /// The snapshots that VMs have at this node.
+    pub(crate) fn snapshots_in_use(&self) -> impl Iterator<Item = DiskRef> {
+        let listening = self.sockets.listeners().into_iter().flat_map(|listeners| listeners.listening());
+        let used = listening.filter(|it| it.has_client);
+        let disks = used.filter_map(|it| Some(DiskRef { id: parse(&it.export)?.0.0, name: Some(it.disk) }));
+        BTreeSet::from_iter(disks).into_iter()
+    }
+
     /// What the export leads to, if it has the form of a snapshot socket's.
     pub(crate) fn snapshot_of_socket(&self, export: &str) -> Option<Result<Arc<Url>, Error>> {
         let (disk, id) = parse(export)?;
@@ -179,7 +192,7 @@ impl Node {
         let found = listening.into_iter().find(|it| it.export == export);
         Some(
             found
-                .and_then(|it| Url::of_snapshot(disk, &it.disk, id))
+                .and_then(|it| Url::of_snapshot(disk, id, it))
                 .map(Arc::new)
                 .ok_or(Refusal::ExportEnded.into()),
         )

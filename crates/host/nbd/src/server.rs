@@ -70,6 +70,8 @@ pub enum Departure {
     Orderly,
     /// It may be about to connect again.
     Abrupt,
+    /// The node hung up, and the client may not notice that until its next request.
+    CutOff,
 }
 
 /// One for the node, however many listeners it has. It must be used inside a `LocalSet`.
@@ -149,6 +151,7 @@ impl<E: Exports> Server<E> {
         let departure = match result {
             _ if !sole.was_opened.get() => Departure::Unopened,
             Ok(()) => Departure::Orderly,
+            Err(Hangup::Outgrown | Hangup::Unproven) => Departure::CutOff,
             Err(_) => Departure::Abrupt,
         };
         report(disk, result);

@@ -59,7 +59,15 @@ impl Gateway {
                     })
                 }
                 Command::Act { ticket, seen, action, objection, .. } => {
-                    disk.act(&session, ticket, seen, action, objection.map(|boxed| *boxed)).await
+                    let new_size = if let Action::Resize { size } = action { Some(size) } else { None };
+                    let reply =
+                        disk.act(&session, ticket, seen, action, objection.map(|boxed| *boxed)).await?;
+                    if let (Reply::Done, Some(size)) = (&reply, new_size) {
+                        // This may be a repeat, from before a rollback. A node that misses it learns at its next request.
+                        let size = size.min(session.head.borrow().size);
+                        disk.announce_size(&session, size, false).await;
+                    }
+                    Ok(reply)
                 }
                 Command::FindLastRollback => {
                     let reply = match &*session.head.borrow() {
@@ -71,9 +79,17 @@ impl Gateway {
                 }
                 Command::Reconnect => {
                     disk.defer_to_gateway(&session).await?;
+                    if let Some(refusal) = disk.object_to_reconnect(&session) {
+                        return Ok(Reply::Refused(refusal));
+                    }
+                    let size = session.head.borrow().size;
+                    session.commit_commands().await?;
+                    let silent = disk.announce_size(&session, size, true).await;
                     disk.reconnection_asked.notify();
                     disk.is_vacated().await;
-                    Ok(Reply::Done)
+                    let why =
+                        silent.map(|node| format!("node {node}, where the disk is reserved, doesn't answer"));
+                    Ok(why.map_or(Reply::Done, |why| Reply::Refused(Refusal::NotReady { why })))
                 }
                 Command::Flatten => disk.flatten(&session).await.map(|()| Reply::Done),
             }

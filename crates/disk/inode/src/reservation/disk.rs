@@ -4,7 +4,7 @@ use kelpie_node_api::{Refusal, ReservationInfo, ReservedNode, Token};
 use kelpie_types::Position;
 use serde::{Deserialize, Serialize};
 
-use super::{LastWrite, Outage, Part, RelayChange, RelayRecord, Reservation, ReservationChange, mix};
+use super::{LastWrite, Outage, Part, RelayChange, RelayRecord, Reservation, ReservationChange, Socket, mix};
 use crate::{Meta, Verdict};
 
 /// What a disk keeps of its clients, whatever becomes of its reservation.
@@ -54,8 +54,13 @@ impl Meta {
     }
 
     pub fn reservation_info(&self) -> Option<ReservationInfo> {
-        let mut info = self.reservation.as_ref()?.info();
-        info.nodes.iter_mut().for_each(|node| node.is_ended |= self.has_spent_reservation());
+        let held = self.reservation.as_ref()?;
+        let written_over_nbd = self.attached.filter(|it| it.serial != 0 && self.guests.writer.is_none());
+        let mut info = held.info();
+        for (node, part) in info.nodes.iter_mut().zip(&held.parts) {
+            node.is_ended |= self.has_spent_reservation();
+            node.relay_fault.take_if(|_| written_over_nbd.is_some_and(|it| it.part == Some(part.id)));
+        }
         Some(info)
     }
 
@@ -145,9 +150,54 @@ impl Reservation {
             node: part.node.clone(),
             socket: part.socket.clone().map(Into::into),
             is_ended: part.is_ended,
-            relay_fault: part.relay.and_then(|relay| relay.fault).map(Into::into),
+            // Only a new relay clears it, and a VM that has been booted over NBD has none.
+            relay_fault: part
+                .relay
+                .and_then(|relay| relay.fault)
+                .filter(|_| !matches!(part.socket, Some(Socket::Nbd(_))))
+                .map(Into::into),
         };
         let nodes = self.parts.iter().map(describe).collect();
         ReservationInfo { owner: self.owner.clone(), outage: self.outage.into(), nodes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kelpie_types::{DiskId, Life, NodeId};
+
+    use super::*;
+    use crate::reservation::{Application, Fault};
+    use crate::{Action, Op};
+
+    /// Bug 1823.
+    #[test]
+    fn a_relays_fault_is_not_shown_for_a_vm_that_uses_nbd() {
+        let token = Token(1);
+        let attach = |socket| {
+            let (disk_name, node, owner) = ("vm".into(), "n0".into(), Some("vm".into()));
+            let it =
+                Application { token, ticket: 1, disk_name, node, owner, socket, outage: None, force: false };
+            Op::act(1, Action::Reservation(ReservationChange::Attach(it)))
+        };
+        let relay = |change| Op::act(0, Action::Relay(RelayRecord { token, relay: 7, change }));
+        let client = Op::Attach {
+            id: 1,
+            gateway: NodeId(0),
+            life: Life::default(),
+            epoch: 0,
+            part: Some(Position(1)),
+        };
+        let write = Op::Zero { serial: 1, block: 0, count: 1 };
+        for later in [vec![], vec![attach(Some(Socket::Nbd("/a".into())))], vec![client, write]] {
+            let stale = [
+                attach(Some(Socket::Vhost("/a".into()))),
+                relay(RelayChange::Name { seen: 0 }),
+                relay(RelayChange::Report(Fault::Stale)),
+            ];
+            let mut meta = Meta::new(DiskId(16), 4096);
+            (1..).zip(stale.iter().chain(&later)).for_each(|(at, op)| drop(meta.apply(Position(at), op)));
+            assert_eq!(meta.reservation_info().unwrap().nodes[0].relay_fault.is_some(), later.is_empty());
+        }
     }
 }

@@ -112,7 +112,8 @@ fn staged_in_log(keeper: &Keeper, disk: DiskId) -> impl Iterator<Item = StagedWr
 
 impl Node {
     pub(super) async fn list_holdings(self: Rc<Self>, _: NodeId, _: ListHoldings) -> Holdings {
-        let in_use = self.shards.each(Gateway::disks_in_use).await.concat();
+        let mut in_use = self.shards.each(Gateway::disks_in_use).await.concat();
+        in_use.extend(self.snapshots_in_use());
         let HolderState { report: holder, ruined_copies, .. } = self.holder.read(HolderThread::state).await;
         let Kept { logs, pointers, staged, catalog_records } = self.keeper.read(Kept::by).await;
         let view = self.peers.view();

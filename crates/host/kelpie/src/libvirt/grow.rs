@@ -59,15 +59,13 @@ impl Grow {
             sent.await?.ok_or_else(not_running)
         };
         change(DiskCommand::Resize { size: size.0 }).await?;
-        let told = match disk.index.as_ref().filter(|_| disk.socket.protocol == Protocol::Nbd) {
-            Some(index) => self.tell_qemu(change(DiskCommand::Reconnect), index).await,
-            None => change(DiskCommand::Reconnect).await,
-        };
-        told.map_err(|error| {
-            Error::Unfinished(format!(
-                "{present} has grown, but {name} may not know; it is safe to repeat: {error}"
-            ))
-        })?;
+        if let Some(index) = disk.index.as_ref().filter(|_| disk.socket.protocol == Protocol::Nbd) {
+            self.tell_qemu(change(DiskCommand::Reconnect), index).await.map_err(|error| {
+                Error::Unfinished(format!(
+                    "{present} has grown, but {name} may not know; it is safe to repeat: {error}"
+                ))
+            })?;
+        }
         output.done(format!("{present} is now {size}, as {device} of {name}."))
     }
 

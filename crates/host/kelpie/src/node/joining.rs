@@ -3,27 +3,37 @@
 //! A node that starts on an empty folder in an outage can't join until that is over. Its guests must
 //! still be greeted, so that their requests are timed like any others.
 
-use std::rc::Rc;
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
 
 use kelpie_node::{Handle, Node};
-use kelpie_node_api::{Error, Exports, PATIENCE, Relay, RelayFault, VolumeInfo};
+use kelpie_node_api::{Error, Exports, PATIENCE, Refusal, Relay, RelayFault, VolumeInfo};
 use tokio::sync::SetOnce;
 
+use super::sockets::Sockets;
+
 #[derive(Default)]
-pub struct Joining(SetOnce<Rc<Node>>);
+pub struct Joining {
+    node: SetOnce<Rc<Node>>,
+    sockets: RefCell<Weak<Sockets>>,
+}
 
 impl Joining {
+    pub fn heed(&self, sockets: &Rc<Sockets>) {
+        self.sockets.replace(Rc::downgrade(sockets));
+    }
+
     pub fn finish(&self, node: Rc<Node>) {
-        assert!(self.0.set(node).is_ok(), "a node joins once");
+        assert!(self.node.set(node).is_ok(), "a node joins once");
     }
 
     /// Unless it has yet to join.
     pub fn node(&self) -> Option<&Rc<Node>> {
-        self.0.get()
+        self.node.get()
     }
 
     async fn joined(&self) -> Result<&Rc<Node>, Error> {
-        tokio::time::timeout(PATIENCE, self.0.wait()).await.map_err(|_| Error::Unavailable)
+        tokio::time::timeout(PATIENCE, self.node.wait()).await.map_err(|_| Error::Unavailable)
     }
 }
 
@@ -39,7 +49,11 @@ impl Exports for Joining {
     }
 
     async fn open(&self, export: &str) -> Result<Handle, Error> {
-        self.joined().await?.open(export).await
+        let node = self.joined().await?;
+        if let Some(sockets) = self.sockets.borrow().upgrade().filter(|it| it.is_kept_for_another(export)) {
+            return Err(Refusal::InUse { node: sockets.node_name.clone() }.into());
+        }
+        node.open(export).await
     }
 
     async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<Handle, Error> {

@@ -205,3 +205,36 @@ fn either_node_carries_on_while_the_other_is_paused() {
     assert_only_errors(&mut source);
     assert_same(&destination.read_all(), &image, "the disk after the source has woken");
 }
+
+/// Bugs 1812 and 1813.
+#[test]
+fn an_nbd_guest_is_told_of_growth_only_after_its_migration_even_if_it_is_idle() {
+    let cluster = Cluster::start(5);
+    cluster.run("disk create vm --size 4M");
+    let mut source = cluster.connect(SOURCE, &cluster.attach("vm", SOURCE, ""));
+    let export = cluster.migrate("vm", DESTINATION, "");
+    let destination = cluster.connect(DESTINATION, &export);
+    cluster.try_run("disk resize vm --size 8M --reconnect").exits(3).says("migrating from node n0");
+    source.read(0, BLOCK).unwrap();
+    drop(source);
+    cluster.run("disk detach vm --node n0");
+
+    cluster.run("disk resize vm --size 8M --reconnect");
+    assert!(destination.has_reply_within(GIVE_UP), "it wasn't hung up on");
+    drop(destination);
+    cluster.connect(DESTINATION, &export).write(7 * MIB, &pattern(BLOCK)).unwrap();
+}
+
+// Known issue: bug 1727.
+#[test]
+#[should_panic(expected = "a guest with a stale cache was served")]
+fn an_nbd_destination_is_refused_once_its_source_has_run_on_and_written() {
+    let cluster = Cluster::start(3);
+    cluster.run("disk create vm --size 4M");
+    let mut source = cluster.connect(SOURCE, &cluster.attach("vm", SOURCE, ""));
+    let mut destination = cluster.connect(DESTINATION, &cluster.migrate("vm", DESTINATION, ""));
+    // This is all that either QEMU sends as the guest moves.
+    source.flush().unwrap();
+    source.write(0, &pattern(SECTOR)).unwrap();
+    assert!(destination.write(0, &[0; BLOCK]).is_err(), "a guest with a stale cache was served");
+}

@@ -584,3 +584,46 @@ fn a_replaced_vm_is_kept_from_a_path_whose_folder_was_removed_and_made_again() {
         cluster.shell(&format!("qemu-io -f raw 'nbd+unix://?socket={}' -c 'read -P 0 0 4k'", path.display()));
     }
 }
+
+/// Bugs 1727 and 1807. QEMU doesn't notice a hang-up until its next request.
+#[test]
+fn an_idle_qemu_keeps_its_disk_and_its_snapshot_after_its_nodes_restart() {
+    let (mut cluster, top) = start();
+    cluster.run("snapshot create other@v1");
+    let paths = ["sockets/vm", "sockets/image"].map(|path| top.path().join(path));
+    let export = attach(&cluster, &paths[0], "");
+    cluster.attach("other@v1", 0, &format!("--socket {}", paths[1].display()));
+    let mut guests = paths.each_ref().map(|path| {
+        let options =
+            format!("driver=nbd,server.type=unix,server.path={},reconnect-delay=600", path.display());
+        QemuIo::open(&["-r", "--image-opts", &options])
+    });
+    assert!(guests.iter_mut().all(|guest| guest.is_served("read 0 4k")));
+    cluster.kill(&[0]);
+    cluster.revive(&[0]);
+    cluster.await_ok();
+
+    assert!(Client::connect_unix(&top.path().join("nbd/all"), &export).is_err(), "a tool got in first");
+    assert!(Client::connect_unix(&paths[0], "").is_err(), "a tool got in first");
+    cluster.try_run("disk detach vm --node n0").exits(1).says("client on node n0");
+    cluster.run("disk detach other@v1 --node n0");
+    assert!(paths[1].exists() && guests.iter_mut().all(|guest| guest.is_served("read 0 4k")));
+
+    cluster.run("disk resize vm --size 8M --reconnect");
+    cluster.try_run("disk detach vm --node n0").exits(1).says("client on node n0");
+    drop(guests);
+    cluster.run("disk detach vm --node n0");
+}
+
+/// Bug 1822.
+#[test]
+fn a_forced_detach_of_a_snapshot_ends_its_open_connections() {
+    let (cluster, top) = start();
+    cluster.run("snapshot create vm@v1");
+    let path = top.path().join("sockets/image");
+    cluster.attach("vm@v1", 0, &format!("--socket {}", path.display()));
+    let mut client = Client::connect_unix(&path, "").unwrap();
+    client.read(0, BLOCK).unwrap();
+    cluster.run("disk detach vm@v1 --node n0 --force");
+    assert!(client.read(0, BLOCK).is_err());
+}

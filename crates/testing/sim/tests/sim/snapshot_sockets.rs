@@ -5,33 +5,42 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use kelpie_node_api::{
-    Control, DiskCommand, GuestSocket, Listeners, Listening, OutagePolicy, Protocol, ReservationCommand,
+    Control, DiskCommand, Exports, GuestSocket, Listeners, Listening, OutagePolicy, Protocol,
+    ReservationCommand, Volume,
 };
 use kelpie_sim::{Cluster, Layout};
 
 use crate::reservations::{attach, detach};
 use crate::rig::*;
 
-/// The name and the export at each path.
+/// The name, the export and the setting at each path.
 #[derive(Default)]
-struct Sockets(RefCell<BTreeMap<String, (String, String)>>);
+struct Sockets(RefCell<BTreeMap<String, (String, String, OutagePolicy)>>);
 
 impl Listeners for Sockets {
     fn check(&self, _: &GuestSocket) -> Result<(), String> {
         Ok(())
     }
 
-    fn open(&self, socket: &GuestSocket, disk: &str, export: &str, _: OutagePolicy) -> Result<(), String> {
-        self.0.borrow_mut().insert(socket.path.clone(), (disk.into(), export.into()));
+    fn open(
+        &self,
+        socket: &GuestSocket,
+        disk: &str,
+        export: &str,
+        outage: OutagePolicy,
+    ) -> Result<(), String> {
+        self.0.borrow_mut().insert(socket.path.clone(), (disk.into(), export.into(), outage));
         Ok(())
     }
 
     fn listening(&self) -> Vec<Listening> {
-        let describe = |(path, (disk, export))| Listening {
+        let describe = |(path, (disk, export, outage))| Listening {
             socket: GuestSocket { protocol: Protocol::Nbd, path },
             disk,
             export,
+            outage,
             has_client: true,
+            is_closed: Default::default(),
         };
         self.0.borrow().clone().into_iter().map(describe).collect()
     }
@@ -134,4 +143,45 @@ fn the_socket_of_a_deleted_snapshot_is_closed_although_another_has_its_name() {
             assert!(sockets.after(&cluster, "a@s", detach(0)).await.is_empty());
         });
     }
+}
+
+/// Bug 1809.
+#[test]
+fn a_snapshot_that_a_vm_has_is_at_stake_in_its_nodes_removal() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        Sockets::start(&cluster).await;
+        let stakes = cluster.server(1).call(async |node| node.stakes(&["n0".into()]).await).await;
+        assert_eq!(Vec::from_iter(stakes.unwrap().unwrap().in_use.iter().map(ToString::to_string)), ["a@s"]);
+    });
+}
+
+/// Bug 1817.
+#[test]
+fn a_snapshots_export_waits_out_an_outage_if_it_was_asked_to() {
+    Cluster::simulate(0, Layout::of(6), async |cluster| {
+        execute(&cluster, "a", DiskCommand::Create { size: SIZE }).await;
+        let holders =
+            cluster.server(0).call(async |node| node.locate("a", 0).await).await.unwrap().unwrap().holders;
+        let (holders, others): (Vec<_>, Vec<_>) = (0..6).partition(|it| holders.contains(&format!("n{it}")));
+        let write = async |node: Rc<kelpie_node::Node>| {
+            node.open_by_name("a").await.unwrap().write(0, vec![7; 4096].into()).await
+        };
+        cluster.server(others[1]).call(write).await.unwrap().unwrap();
+        snapshot(&cluster, "a", "s").await;
+
+        let (host, command) = (cluster.server(others[0]), attach(others[0], OutagePolicy::Wait, Some("/a")));
+        let open = async |node: Rc<kelpie_node::Node>| {
+            node.serve_sockets(Rc::new(Sockets::default())).await;
+            let grant = node.reserve("a@s", command, node.ticket("a").await?).await?.unwrap();
+            node.open(&grant.export).await
+        };
+        let volume = host.call(open).await.unwrap().unwrap();
+        holders.iter().for_each(|&holder| cluster.server(holder).process.pause());
+        let read = host.call(async move |_| volume.read(0, 4096).await);
+        let outage = async {
+            cluster.sleep(2 * kelpie_node_api::PATIENCE).await;
+            holders.iter().for_each(|&holder| cluster.server(holder).process.resume());
+        };
+        assert_eq!(futures::join!(read, outage).0.unwrap().unwrap().concat(), [7; 4096]);
+    });
 }

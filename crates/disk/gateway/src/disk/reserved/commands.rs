@@ -25,7 +25,7 @@ pub(crate) struct HasClient {
     pub disk: DiskId,
     /// Its part of a reservation, if only that is of interest.
     pub part: Option<Position>,
-    /// That part's, if a vhost-user QEMU counts although it doesn't have the disk open.
+    /// That part's, if a QEMU counts although it doesn't have the disk open.
     pub token: Option<Token>,
 }
 

@@ -12,10 +12,12 @@
 //! | what the two nodes of a migration ask each other  | `migration`  |
 //! | writes that the other node may have overtaken     | `doubts`     |
 //! | `attach`, `migrate` and `detach`, at the writer   | `commands`   |
+//! | a disk that grows under a connection that is idle | `growth`     |
 
 mod commands;
 mod connection;
 mod doubts;
+mod growth;
 mod migration;
 mod router;
 
@@ -75,6 +77,7 @@ impl Gateway {
         self.peers.serve_by_disk(self, |it: &migration::IsThrottled| Some(it.disk), Self::is_throttled_for);
         self.peers.serve_by_disk(self, |it: &migration::HandOver| Some(it.disk), Self::hand_over);
         self.peers.serve_by_disk(self, |it: &commands::HasClient| Some(it.disk), Self::has_client);
+        self.peers.serve_by_disk(self, |it: &growth::HasGrown| Some(it.disk), Self::note_growth);
     }
 
     /// Asks the disk's writer, and doesn't take the log. So a wrong token disturbs nobody.

@@ -147,6 +147,11 @@ impl Router {
         self.size.get()
     }
 
+    /// A disk only grows while it is reserved.
+    pub(super) fn note_size(&self, size: u64) {
+        self.size.update(|known| known.max(size));
+    }
+
     pub(super) fn local(&self) -> Option<Local<'_>> {
         let direct = self.direct.borrow().clone().filter(|_| !self.is_handing_over.get())?;
         self.under_way.update(|count| count + 1);
@@ -278,7 +283,7 @@ impl Router {
         let gateway = &self.disk.gateway;
         let description = gateway.describe(self.disk.id, Settle::No, gateway.rt().now() + PATIENCE).await?;
         self.pass.find(&description.meta).ok_or(Refusal::ExportEnded)?;
-        self.size.set(description.meta.size);
+        self.note_size(description.meta.size);
         match description.attached_to.filter(|&node| node != gateway.peers.me()) {
             Some(other) if need == Need::Writer => {
                 self.writer.set(Some(other));

@@ -19,7 +19,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
-use kelpie_node_api::{GuestSocket, Leaving, LeavingDisk, Listeners, Listening, OutagePolicy, is_snapshot};
+use kelpie_node_api::{
+    GuestSocket, Leaving, LeavingDisk, Listeners, Listening, OutagePolicy, ReservedExport, is_snapshot,
+};
 use kelpie_vhost::Launcher;
 use tokio::sync::{Semaphore, watch};
 use tracing::{info, warn};
@@ -27,7 +29,7 @@ use tracing::{info, warn};
 pub use self::directories::Directories;
 pub use self::note::noted;
 use self::note::{Note, Service};
-use self::socket::{Servers, Socket};
+use self::socket::{CLIENT, Servers, Socket};
 use super::joining::Joining;
 use super::settings::Settings;
 
@@ -55,7 +57,7 @@ enum SocketError {
 }
 
 pub struct Sockets {
-    node_name: String,
+    pub node_name: String,
     directories: Directories,
     run_dir: PathBuf,
     servers: Rc<Servers>,
@@ -90,6 +92,7 @@ impl Sockets {
             libvirt_questions: Semaphore::new(LIBVIRT_QUESTIONS_MAX),
         };
         let sockets = Rc::new(sockets);
+        sockets.servers.exports.heed(&sockets);
         for path in sockets.directories.noted_sockets() {
             if let Err(cause) = sockets.recover(&path) {
                 warn!(path = %path.display(), %cause, "cannot serve a VM's socket");
@@ -133,7 +136,7 @@ impl Sockets {
 
     fn try_open(&self, service: Service) -> Result<(), SocketError> {
         let socket = self.at(&self.directories.resolve(Path::new(&service.socket.path))?)?;
-        if socket.service().is_some() && socket.is_confirmed() {
+        if socket.service().is_some_and(|open| open.export != service.export) && socket.is_confirmed() {
             return Err(SocketError::InUse);
         }
         let is_only_noted = is_snapshot(&service.disk);
@@ -151,6 +154,16 @@ impl Sockets {
         let has_export = |other: &Rc<Socket>| other.service().is_some_and(|it| it.export == service.export);
         let is_noted = socket.service().is_some() || self.by_path.borrow().values().any(has_export);
         if is_noted { Ok(()) } else { socket.listen(service, &self.servers) }
+    }
+
+    /// Whether the client that this task serves would get in ahead of a VM that is coming back, whose caches it could
+    /// then make stale.
+    pub fn is_kept_for_another(&self, export: &str) -> bool {
+        let client = CLIENT.try_get().ok().flatten();
+        let awaited =
+            Vec::from_iter(self.by_path.borrow().values().flat_map(|socket| socket.awaited(export)));
+        let is_awaited = client.is_some_and(|client| awaited.contains(&client));
+        ReservedExport::parse(export).is_some() && !awaited.is_empty() && !is_awaited
     }
 
     fn close_where(&self, is_unwanted: impl Fn(&Service) -> bool) {
@@ -206,8 +219,9 @@ impl Listeners for Sockets {
 
     fn listening(&self) -> Vec<Listening> {
         let describe = |socket: &Rc<Socket>| {
-            let Service { socket: at, disk, export, .. } = socket.service()?;
-            Some(Listening { has_client: socket.has_client(&export), socket: at, disk, export })
+            let Service { socket: at, disk, export, outage } = socket.service()?;
+            let (has_client, is_closed) = (socket.has_client(&export), socket.is_closed.borrow().clone());
+            Some(Listening { socket: at, disk, export, outage, has_client, is_closed })
         };
         self.by_path.borrow().values().filter_map(describe).collect()
     }

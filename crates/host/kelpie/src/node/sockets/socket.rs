@@ -1,13 +1,15 @@
 //! One reservation's socket: making it, deciding whom to let in, and handing them to a front end.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::fs::{self, Permissions};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kelpie_event_loop::{GuardedListener, GuardedStream};
@@ -44,6 +46,11 @@ const VACANCY_TIMEOUT: Duration = Duration::from_secs(2);
 const RELAY_START_INTERVAL: Duration = Duration::from_millis(100);
 const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 
+tokio::task_local! {
+    /// The process that a task serves at a VM's socket.
+    pub static CLIENT: Option<Process>;
+}
+
 pub struct Servers {
     pub exports: Rc<Joining>,
     pub nbd: Rc<kelpie_nbd::Server<Joining>>,
@@ -72,6 +79,7 @@ enum Rejection {
 }
 
 struct Admitted {
+    process: Option<Process>,
     connection: u64,
     /// The client is served only if it names the export.
     needs_secret: bool,
@@ -87,11 +95,20 @@ pub struct Socket {
     accepting: RefCell<Option<AbortHandle>>,
     connections_made: Cell<u64>,
     departures: Notify,
+    /// The processes whose connections this node has ended, as by a restart, each with its export. An idle QEMU comes
+    /// back only for its guest's next request.
+    cut_off: RefCell<HashSet<(Process, String)>>,
+    /// See [`kelpie_node_api::Listening::is_closed`].
+    pub is_closed: RefCell<Arc<AtomicBool>>,
 }
 
 impl Socket {
     pub fn new(path: &Path, note: Note) -> Rc<Self> {
+        let unfinished = note.clients.iter().filter(|client| !client.has_finished);
+        let cut_off = HashSet::from_iter(unfinished.filter_map(|it| Some((it.process?, it.export.clone()))));
         Rc::new(Self {
+            cut_off: cut_off.into(),
+            is_closed: RefCell::default(),
             path: path.into(),
             note: note.into(),
             is_confirmed: watch::Sender::new(false),
@@ -173,11 +190,19 @@ impl Socket {
         let is_there =
             |client: &Client| client.relay.is_some() && !client.process.is_some_and(Process::has_exited);
         self.note.borrow().clients.iter().any(|client| client.export == export && is_there(client))
+            || !self.awaited(export).is_empty()
+    }
+
+    /// The processes that have been cut off from the export, and may still believe that they have it.
+    pub fn awaited(&self, export: &str) -> Vec<Process> {
+        let cut_off = self.cut_off.borrow();
+        cut_off.iter().filter(|(process, had)| had == export && process.is_running()).map(|it| it.0).collect()
     }
 
     /// Connections that are open stay so.
     pub fn close(&self) -> io::Result<()> {
         self.is_confirmed.send_replace(false);
+        self.is_closed.take().store(true, Ordering::SeqCst);
         self.note.borrow_mut().service = None;
         if let Some(accepting) = self.accepting.take() {
             accepting.abort();
@@ -199,6 +224,7 @@ impl Socket {
 
     pub fn has_client(&self, export: &str) -> bool {
         self.note.borrow().clients.iter().any(|client| client.connection.is_some() && client.export == export)
+            || !self.awaited(export).is_empty()
     }
 
     fn change_note(&self, change: impl FnOnce(&mut Note)) -> io::Result<()> {
@@ -327,7 +353,7 @@ impl Socket {
         };
         let noted = self.change_note(|note| note.clients.push(client));
         noted.inspect_err(|_| _ = self.note.borrow_mut().clients.pop())?;
-        Ok((Admitted { connection, needs_secret: doubt.is_some(), relay }, doubt))
+        Ok((Admitted { process, connection, needs_secret: doubt.is_some(), relay }, doubt))
     }
 
     async fn serve(
@@ -337,12 +363,12 @@ impl Socket {
         service: Service,
         servers: Rc<Servers>,
     ) {
-        let Admitted { connection, needs_secret, relay } = admitted;
+        let Admitted { process, connection, needs_secret, relay } = admitted;
         if let Some(relay) = &relay {
             return self.serve_relay(relay, Some(stream), connection, &servers).await;
         }
-        let departure =
-            servers.nbd.serve_reserved(stream, &service.disk, &service.export, needs_secret).await;
+        let serving = servers.nbd.serve_reserved(stream, &service.disk, &service.export, needs_secret);
+        let departure = CLIENT.scope(process, serving).await;
         // Otherwise the client is being cut off, and will try to come back.
         if !*servers.stopping.borrow() {
             self.note_departure(connection, departure, &service.disk);
@@ -364,10 +390,23 @@ impl Socket {
     }
 
     pub fn note_departure(&self, connection: u64, departure: Departure, disk: &str) {
+        self.note_cut_off(connection, departure);
         if let Err(cause) = self.change_note(|note| note.end_connection(connection, departure)) {
             warn!(disk, %cause, "cannot note that a client has left a VM's socket");
         }
         self.departures.notify_waiters();
+    }
+
+    fn note_cut_off(&self, connection: u64, departure: Departure) {
+        let (note, mut cut_off) = (self.note.borrow(), self.cut_off.borrow_mut());
+        let client = note.clients.iter().find(|client| client.connection == Some(connection));
+        let Some(client) = client.and_then(|it| Some((it.process?, it.export.clone()))) else { return };
+        cut_off.retain(|(process, _)| note.clients.iter().any(|it| it.process == Some(*process)));
+        match departure {
+            Departure::CutOff => drop(cut_off.insert(client)),
+            Departure::Orderly | Departure::Abrupt => drop(cut_off.remove(&client)),
+            Departure::Unopened => {}
+        }
     }
 
     /// The last QEMU may have gone a moment ago, and its relay has yet to say so.

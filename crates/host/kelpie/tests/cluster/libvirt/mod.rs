@@ -358,6 +358,7 @@ fn an_nbd_disk_grows_under_its_guest_and_is_released_after_a_rename() {
             .try_shell(&format!("{} env PATH={PATH} kelpie libvirt grow web1 {words}", hosts.enter(0)))
     };
     grow("vdz --size 128M").exits(1).says("no Kelpie disk at vdz");
+    grow("vda --size 128M").exits(0);
     grow("vdb --size 128M").exits(0);
     assert_eq!(hosts.virsh(0, "domstate web1"), "running");
     let sectors = || guest.try_run("cat /sys/block/vdb/size").unwrap();
