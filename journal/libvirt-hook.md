@@ -19,6 +19,8 @@ libvirt makes the same calls for both, except that `migrate` comes first for an 
 - So `migrate` also puts a random id in the XML, and the start must have that id.
 - That still isn't enough for `virsh migrate --offline`, which calls `migrate` and keeps the XML as the definition. So an id that is in the stored definition doesn't count. The test has this case.
 
+Nor was that enough, and the source is [now asked](arrivals-and-restores.md).
+
 A repeated `attach` also succeeds at a part that a failed migration has left. So a start is refused whenever the reservation has a live part elsewhere.
 
 ## Smaller choices

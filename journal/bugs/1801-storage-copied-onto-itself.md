@@ -1,0 +1,22 @@
+# Bug 1801: `virsh migrate --copy-storage-all` undoes answered writes, and the running VM loses its disk
+
+Status: fixed.
+
+## How it showed
+
+An outside test of clients and connectors found it. A domain with an NBD disk and a local file was migrated with that flag. The migration failed, the disk held write 213 of 277, and the source got only errors.
+
+## Cause
+
+Both QEMUs had the same disk, so the source mirrored it onto itself. The first copied block was older than the guest's latest write, and it ended the source's part.
+
+## Fix
+
+The source asks its destination for each disk by its alias. The hook now gives every Kelpie NBD disk a random alias there, so libvirt fails before any write, and `--migrate-disks` still copies the others.
+An alias that the operator chose, or that a SCSI guest sees as the disk's id, must stay. Such a domain is refused any migration whose flags copy storage. [Other ways](../arrivals-and-restores.md#a-copy-of-storage) were weighed.
+
+Costs: the usual error is QEMU's own, which names no cause. With no libvirt there is no hook, and nothing tells a mirror's write from the guest's, as in [bug 1727](1727-stale-guest-is-served.md).
+
+## Tests
+
+`a_copy_of_storage_never_writes_to_a_kelpie_disk` fails without the fix. The script that first showed the bug no longer does.

@@ -1,0 +1,19 @@
+# Bug 1815: a vhost-user guest isn't told of growth while it was saved
+
+Status: fixed.
+
+## How it showed
+
+An outside test of clients and connectors found it. After `managedsave`, a resize and a start, the guest kept the old size.
+
+## Cause
+
+The relay compared the size with what the new QEMU had been told, and not with what the guest knew.
+
+## Fix
+
+The size that the guest knows goes with its stamp. QEMU 7.2 passes on only a size that is new to itself, so it is given that one first, and then the true one. The size is kept in the page that only a PC has. Any other guest, or one that a relay of 0.2.0 saved, learns at the next growth.
+
+## Tests
+
+`a_restored_guests_qemu_sees_the_size_change_if_the_disk_grew_meanwhile` fails without the fix. The script that first showed the bug no longer does.

@@ -1,0 +1,23 @@
+# Bug 1993: a migration to or from a node of 0.2.0 still goes by names
+
+Status: open.
+
+Harm: data.
+
+Known issue: Until both hosts' nodes run 0.3.0, `virsh migrate` can give a replaced VM its disk back, or give a VM a later snapshot of the same name. Don't migrate such VMs during the upgrade. No test repeats it.
+
+## How it showed
+
+It is what the fixes of [bug 1802](1802-replaced-vm-migrates.md), [1803](1803-migrates-onto-other-data.md) and [1804](1804-second-start-taken-for-arrival.md) leave.
+
+## Cause
+
+A node of 0.2.0 can neither ask a source nor answer as one.
+
+## Fix
+
+None is possible in that node. Refusing would stop the upgrade, since NBD guests under libvirt 9.0 must be moved off a host before its node restarts. The hook does refuse a disk that isn't served under the same file name at its source.
+
+## Tests
+
+CI has no binary of 0.2.0.
