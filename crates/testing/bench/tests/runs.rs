@@ -96,6 +96,7 @@ async fn serve_vhost(
             export: name,
             serial: &|_, _| [0; 20],
             outage: &OutagePolicy::default,
+            identity: &|| 1,
             is_qemu_running: &|| true,
         };
         attend(served, &relay, Some(client), drop).await;
