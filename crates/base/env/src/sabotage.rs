@@ -34,6 +34,8 @@ pub enum Rule {
     CheckpointOnOneCopy,
     /// A surplus copy is dropped without asking the holders.
     DropSurplusUnconfirmed,
+    /// A copy lets another be dropped without having read its own blocks.
+    ConfirmUnread,
     /// A copy is dropped once it has been moved to another drive, though it has grown meanwhile.
     MoveDropsGrownCopy,
     /// Write-back replaces blocks that a snapshot needs.

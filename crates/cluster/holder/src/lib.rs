@@ -6,6 +6,7 @@
 mod client;
 mod collect;
 mod damage;
+mod fence;
 mod lost_writes;
 mod messages;
 mod recovery;
@@ -54,6 +55,7 @@ pub struct Holder {
     store: Rc<Drives>,
     /// Partitions that a lost drive had, and whose other holders are yet to be told.
     unannounced: RefCell<BTreeSet<Partition>>,
+    fence: fence::Fence,
     doubts: recovery::Doubts,
     deferred: recovery::Deferred,
     intake: recovery::Intake,
@@ -65,6 +67,8 @@ pub struct Holder {
     outflow: Pacer,
     /// The same for nodes that are filling, so that a slow one doesn't set the pace of other repairs.
     fill_outflow: Pacer,
+    /// Paces what the homes read before this node drops a copy.
+    proving: Pacer,
     /// When a guest last needed this node.
     last_guest: Cell<Instant>,
     /// This node has been away, and hasn't since been through its copies for ones that died meanwhile.
@@ -130,6 +134,7 @@ impl Holder {
         scrub_period: Duration,
     ) -> Rc<Self> {
         let holder = Rc::new(Self {
+            fence: fence::Fence::default(),
             doubts: recovery::Doubts::default(),
             deferred: recovery::Deferred::default(),
             intake: recovery::Intake::new(peers.rt()),
@@ -138,6 +143,7 @@ impl Holder {
             final_patches: RefCell::default(),
             outflow: Pacer::new(peers.rt().clone(), recovery::BURST),
             fill_outflow: Pacer::new(peers.rt().clone(), recovery::BURST),
+            proving: Pacer::new(peers.rt().clone(), recovery::BURST),
             last_guest: Cell::default(),
             may_hold_garbage: Cell::new(true),
             returned: Signal::default(),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_store::Space;
+use kelpie_store::{Redundant, Space};
 use kelpie_types::{
     Block, BlockData, COPIES, Change, Content, Coverage, NodeId, OBJECT_SIZE, ObjectId, Position, Promoted,
     fingerprint,
@@ -27,12 +27,14 @@ impl Holder {
     /// Mends the blocks that were written to `object` at `position`. The staged copy is dropped once three copies of
     /// the object are seen to need none of its blocks. Until then, each audit tries again.
     pub(crate) async fn promote_late(&self, staged: ObjectId, object: ObjectId, position: Position) {
-        let (everything, start) = (Coverage::default(), (0, Position::ZERO));
-        let Ok(export) = self.store.export(staged, &everything, start, 2 * OBJECT_SIZE).await else { return };
-        let blocks: Vec<_> = export.blocks.iter().map(|block| moved(block, object, position)).collect();
-        if self.mend_copies(object, &blocks).await {
-            self.store.remove_covered(staged, &export.coverage);
-        }
+        let Some(copy) = self.store.info(staged) else { return };
+        let proof = self.store.prove_redundant(staged, &copy.coverage, async |_| {
+            let (everything, start) = (Coverage::default(), (0, Position::ZERO));
+            let export = self.store.export(staged, &everything, start, 2 * OBJECT_SIZE).await.ok()?;
+            let blocks: Vec<_> = export.blocks.iter().map(|block| moved(block, object, position)).collect();
+            self.mend_copies(object, &blocks).await.then(BTreeSet::new)
+        });
+        proof.await.map(Redundant::remove);
     }
 
     /// The same from the object that the blocks had been moved into. Says whether nothing more is needed of this copy.

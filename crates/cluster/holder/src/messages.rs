@@ -300,7 +300,7 @@ pub(crate) struct Comparison {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Match {
-    /// Its copy is undamaged and covers at least as much.
+    /// Its copy covers at least as much, and no damage is known. That is no proof to drop another on.
     Covered,
     Damaged,
     /// It covers as much, and has no damage but blocks that no node had intact.
@@ -373,7 +373,8 @@ call!(Dispute -> (), Lane::Repair);
 
 pub(crate) const EVIDENCE_PER_MESSAGE: usize = 4096;
 
-/// Has a copy take in what the sender's shows, and fetch from it the blocks that it then lacks.
+/// Has a copy take in what the sender's shows, read those blocks from its drive, and fetch from the sender those that
+/// it lacks or can't read.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Reconcile(pub ObjectId, pub Evidence);
 

@@ -39,11 +39,16 @@ impl Holder {
         if reads.iter().any(|read| !read.object.slot.is_inode()) {
             self.last_guest.set(self.peers.rt().now());
         }
+        self.fence.until_earlier_have_ended(self.peers.view().losses_accepted).await;
         let reads = reads.iter().map(|read| self.store.read(read.object, read.version, &read.blocks));
         futures::future::join_all(reads).await
     }
 
     pub(crate) async fn merge(self: Rc<Self>, _: NodeId, merge: Merge) -> Result<(), NotStored> {
+        if self.peers.predates_accepted_loss(merge.epoch) {
+            return Err(NotStored::TryAgain);
+        }
+        let _under_way = self.fence.begin(self.peers.view().losses_accepted);
         self.store_changes(merge, COPIES).await
     }
 
@@ -108,6 +113,7 @@ impl Holder {
 
     /// Frees what has been proved dead.
     pub async fn discard(&self, garbage: Garbage) {
+        let _under_way = self.fence.begin(self.peers.view().losses_accepted);
         match garbage {
             Garbage::Blocks { object, after, pins, .. } if pins.is_empty() && after < object.birth => {
                 self.store.remove(object)

@@ -26,7 +26,7 @@ mod sibling;
 mod slow_calls;
 mod traffic;
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -92,6 +92,8 @@ struct Inner {
     membership: Box<dyn Membership>,
     /// The members whose last message told of a newer epoch than this node then had, each with that number.
     ahead: RefCell<Map<NodeId, u64>>,
+    /// How many losses have been accepted, and the earliest epoch that is known to have them all.
+    accepted_losses: Cell<(u64, u64)>,
     admission: Admission,
     /// Of the calls that it passes on for others.
     relay_admission: Admission,
@@ -133,6 +135,7 @@ impl Peers {
             views,
             membership: Box::new(membership),
             ahead: RefCell::default(),
+            accepted_losses: Cell::default(),
             admission: Admission::default(),
             relay_admission: Admission::default(),
             detours: Default::default(),
@@ -195,6 +198,16 @@ impl Peers {
     pub fn is_behind(&self, node: NodeId) -> bool {
         let view = self.view();
         view.is_up(node) && self.0.ahead.borrow().get(&node).is_some_and(|&number| number > view.number)
+    }
+
+    /// Whether a loss may have been accepted since the epoch with this number. A change to objects that was sent then
+    /// may be of records that a salvage has given up.
+    pub fn predates_accepted_loss(&self, epoch: u64) -> bool {
+        let (view, known) = (self.view(), &self.0.accepted_losses);
+        if known.get().0 != view.losses_accepted {
+            known.set((view.losses_accepted, view.number));
+        }
+        epoch < known.get().1
     }
 
     /// A permit to ask every node for something that those `asked` so far didn't have.

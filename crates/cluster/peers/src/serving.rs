@@ -146,7 +146,10 @@ impl Peers {
                 if is_adopted { this.handle(request) } else { envelope::reject(Rejection::WrongNode) }.await
             });
         }
-        if self.0.membership.is_contested() {
+        let replaces_blocks = [Kind::Merge as u8, Kind::Free as u8].contains(&header.kind);
+        if self.0.membership.is_contested()
+            || (replaces_blocks && self.predates_accepted_loss(header.epoch.number))
+        {
             return envelope::reject(Rejection::Busy);
         }
         self.notice_kind(header.kind);

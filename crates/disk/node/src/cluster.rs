@@ -16,6 +16,7 @@ use crate::Node;
 
 const SALVAGE_PATIENCE: Duration = Duration::from_secs(300);
 const SILENCE: Duration = Duration::from_secs(5);
+const FENCE_PATIENCE: Duration = Duration::from_secs(10);
 const SALVAGE_PAUSE: Duration = Duration::from_millis(2500);
 const SALVAGE_ROUNDS: usize = 4;
 const LOGS_AT_ONCE: usize = 16;
@@ -233,7 +234,7 @@ impl Node {
 
         // One node at a time, or they would fight over the logs that they share.
         for round in 1..=SALVAGE_ROUNDS {
-            let (view, mut outcome) = (self.peers.view(), Salvaged::Done);
+            let (view, mut outcome) = (self.view_that_all_holders_have().await?, Salvaged::Done);
             // One that is down or sick may be the last keeper of some log, so the work isn't done without it.
             // The sick come last, and so are left only what nobody else could do.
             let mut members = Vec::from_iter(&view.members);
@@ -256,6 +257,23 @@ impl Node {
             }
         }
         Err(Error::Unknown)
+    }
+
+    /// A holder that has yet to hear of the loss would still take changes from the writers of the logs to be salvaged.
+    async fn view_that_all_holders_have(&self) -> Result<Rc<View>, Error> {
+        let give_up = self.rt().now() + FENCE_PATIENCE;
+        loop {
+            let view = self.peers.view();
+            let reports = self.reports(&view, |_| true, &[]).await;
+            let behind = reports.iter().position(|it| it.as_ref().is_none_or(|it| it.epoch < view.number));
+            let Some(behind) = behind else { return Ok(view) };
+            if self.rt().now() >= give_up {
+                let node = &view.members[behind].name;
+                tracing::warn!(node, "no log is salvaged until this node has heard of the loss");
+                return Err(Error::Unknown);
+            }
+            self.rt().sleep(FENCE_PATIENCE / 100).await;
+        }
     }
 
     pub(crate) async fn salvage(self: Rc<Self>, _: NodeId, salvage: Salvage) -> Salvaged {

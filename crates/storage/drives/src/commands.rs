@@ -26,6 +26,8 @@ pub enum CommandError {
     TooMany,
     #[error("it doesn't answer")]
     Silent,
+    #[error("{0}; mount the drive or a new one there, or add a folder that is somewhere else")]
+    NotMounted(Unusable),
     #[error(transparent)]
     Unusable(#[from] Unusable),
     #[error("the node's other drives have no room for its data; add one first, or drain the whole node")]
@@ -34,6 +36,10 @@ pub enum CommandError {
         "it isn't drained; run `kelpie drive drain` first, or add --force to have the cluster copy its data afresh"
     )]
     NotDrained,
+    #[error(
+        "the file system of the node's --data is full, so its list of drives can't be saved; free 16K there first"
+    )]
+    DataFull,
     #[error("the list of drives can't be saved: {0}")]
     NotSaved(#[from] FileError),
 }
@@ -83,7 +89,7 @@ impl Drives {
         let mut entry = Entry::new(path.clone(), is_configured);
         let drive = listed.clone().unwrap_or_else(|| Drive::new(entry.clone()));
         let claimed = match path {
-            Some(path) => Some(self.claim_promptly(path).await?),
+            Some(path) => Some(self.claim_promptly(path, drive.entry().mount_point).await?),
             None if drive.volume().is_some() => None,
             None => {
                 let opened = self.open_data_directory().await.map_err(Unusable::Store)?;
@@ -101,6 +107,9 @@ impl Drives {
             self.listed.borrow_mut().push(drive.clone());
         }
         if claimed.is_some() {
+            // Its predecessor may hang in the middle of being opened.
+            drive.task.take();
+            drive.unload();
             self.set_state(&drive, DriveState::Opening, None);
             self.start(&drive, claimed);
         } else {
@@ -110,14 +119,22 @@ impl Drives {
         Ok(())
     }
 
-    /// Whatever is mounted there now is what the operator means. The folder must exist, in case of a typo.
-    async fn claim_promptly(&self, path: String) -> Result<Claimed, CommandError> {
+    /// The folder must exist, in case of a typo, and something must be mounted where it was before.
+    async fn claim_promptly(
+        &self,
+        path: String,
+        mount_point: Option<String>,
+    ) -> Result<Claimed, CommandError> {
         if !path.starts_with('/') || path.len() > PATH_BYTES_MAX {
             return Err(CommandError::BadPath);
         }
-        let entry = Entry::new(Some(path), false);
+        let entry = Entry { mount_point, ..Entry::new(Some(path), false) };
         let claimed =
-            self.rt.timeout(ADD_TIMEOUT, self.claim(&entry)).await.map_err(|_| CommandError::Silent)??;
+            self.rt.timeout(ADD_TIMEOUT, self.claim(&entry)).await.map_err(|_| CommandError::Silent)?;
+        let claimed = claimed.map_err(|why| match why {
+            Unusable::NotMounted(_) => CommandError::NotMounted(why),
+            why => why.into(),
+        })?;
         let other = claimed.label.zip(self.cluster.get()).and_then(|(label, ours)| label.other_cluster(ours));
         other.map_or(Ok(()), |other| Err(Unusable::OtherCluster(other)))?;
         let epoch = self.rt.timeout(ADD_TIMEOUT, kelpie_store::peek_epoch(&*claimed.folder)).await;

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use kelpie_node_api::DriveState;
 use kelpie_store::{
-    CopyDamage, CopyInfo, Evidence, Export, OnDamage, ReadError, Store, Usage, Verified, VerifyCursor,
+    CopyDamage, CopyInfo, Evidence, Export, OnDamage, ReadError, Redundant, Store, Usage, Verified,
+    VerifyCursor,
 };
 use kelpie_types::{Block, BlockData, BlockMask, Coverage, ObjectId, Partition, Pin, Position};
 use serde::{Deserialize, Serialize};
@@ -157,8 +158,14 @@ impl Drives {
         outcome
     }
 
-    pub async fn evidence(&self, object: ObjectId) -> Result<Evidence, ReadError> {
-        self.read_best(object, async |store| store.evidence(object).await).await
+    /// It is about the best copy alone. A lesser one may have a patch that the best lacks, and needs a proof of its own.
+    pub async fn prove_redundant(
+        &self,
+        object: ObjectId,
+        covered: &Coverage,
+        reconcile: impl AsyncFnOnce(Evidence) -> Option<BTreeSet<(u16, Position)>>,
+    ) -> Option<Redundant> {
+        self.on_best(object, async |store| store.prove_redundant(object, covered, reconcile).await).await?
     }
 
     /// Those that the best copy has nothing for come from the others.

@@ -33,6 +33,8 @@ pub struct Volume {
     pub seen_damage: SeenDamage,
     /// It isn't known to be whole, until its copies have been [read](crate::unread).
     pub is_unread: Cell<bool>,
+    /// How often it has been given up. A reading that began before the last time shows nothing.
+    pub failures: Cell<u64>,
     /// Held while its files' times are saved.
     pub noting: tokio::sync::Mutex<()>,
     pub folder: Rc<Tracked<dyn Folder>>,
@@ -139,6 +141,7 @@ impl Volume {
         Rc::new(Self {
             share: Cell::new(Share::of(0, store.usage())),
             is_unread: Cell::new(!is_untouched && store.usage().objects > 0),
+            failures: Cell::default(),
             noting: tokio::sync::Mutex::default(),
             store,
             seen_damage,

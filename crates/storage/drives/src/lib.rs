@@ -8,6 +8,7 @@ mod commands;
 mod copies;
 mod drive;
 mod eras;
+mod failures;
 mod health;
 mod label;
 mod loading;
@@ -19,6 +20,8 @@ mod progress;
 mod registry;
 mod scope;
 mod seen_damage;
+#[cfg(test)]
+mod tests;
 mod timeouts;
 mod unread;
 mod writes;
@@ -98,6 +101,7 @@ pub struct Drives {
     changed: Signal,
     changes: RefCell<Changes>,
     loading: loading::Loading,
+    failures: failures::Failures,
     mover: mover::Mover,
     filled: writes::Filled,
     last_finding: Cell<Finding>,
@@ -115,7 +119,8 @@ impl Drives {
         config: Config,
         history: History,
     ) -> Result<Rc<Self>, StartError> {
-        let entries = registry::load(&*data_folder, &config).await?;
+        let (entries, has_forgotten) = registry::load(&*data_folder, &config).await?;
+        let failures = failures::Failures::load(&*data_folder).await;
         let drives = Rc::new(Self {
             // So that a command from before a restart is superseded. JSON carries 53 bits exactly.
             revision: Cell::new(rt.random() >> 12),
@@ -131,6 +136,7 @@ impl Drives {
             changed: Signal::default(),
             changes: RefCell::default(),
             loading: loading::Loading::default(),
+            failures,
             mover: mover::Mover::default(),
             filled: writes::Filled::default(),
             last_finding: Cell::default(),
@@ -139,6 +145,10 @@ impl Drives {
         drives.begin_loading().await?;
         drives.rt.spawn(drives.clone().move_copies());
         drives.rt.spawn(drives.clone().watch_seen_damage());
+        drives.rt.spawn(drives.clone().keep_failures_saved());
+        if has_forgotten {
+            drives.rt.spawn(drives.clone().save_what_is_forgotten());
+        }
         Ok(drives)
     }
 
@@ -206,11 +216,15 @@ impl Drives {
         let serving = listed.iter().filter(|drive| drive.state() == DriveState::Ok);
         self.serving.replace(serving.filter_map(|drive| drive.volume()).collect());
         if let Some(volume) = drive.volume().filter(|_| was_serving != (state == DriveState::Ok)) {
+            let was_adopted = volume.is_adopted.get();
             volume.set_serving(!was_serving);
             if self.cluster.get().is_some_and(ClusterId::is_established) {
                 volume.store.set_epoch(self.history.borrow().provenance());
             }
             if !was_serving {
+                if !was_adopted && self.failures.may_include(volume.share.get()) {
+                    self.distrust(&volume);
+                }
                 let mut changes = self.changes.borrow_mut();
                 changes.has_gained_drive |= volume.store.usage().objects > 0;
                 changes.gained.extend(volume.store.partitions());
@@ -229,6 +243,7 @@ impl Drives {
             && volume.store.usage().objects > 0
         {
             tracing::warn!(drive = self.path_of(drive), "giving up a drive; its data is being copied afresh");
+            self.distrust(&volume);
             let mut changes = self.changes.borrow_mut();
             changes.has_lost_drive = true;
             changes.lost.extend(volume.store.partitions());

@@ -1,7 +1,7 @@
 //! Bringing each object onto the one drive where it belongs.
 //!
 //! Filling a new drive, draining an old one, relieving a full one and taking back one that was away are all this.
-//! A move is a fetch from one store to another, and the source is removed only once the target durably covers it.
+//! A move is a fetch from one store to another, and the source is removed only once it is proved [`Redundant`].
 //! So progress needs no record: a crash leaves two copies, which the next pass unites.
 
 use std::cell::{Cell, RefCell};
@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_env::{Signal, yield_now};
-use kelpie_store::{Reconciled, WriteError};
+use kelpie_store::{Redundant, WriteError};
 use kelpie_types::{BLOCK_SIZE, Block, Content, Coverage, ObjectId, Position};
 
 use crate::Drives;
@@ -145,21 +145,17 @@ impl Drives {
         let target = if best.damaged { current.clone() } else { self.destination(object, &current) };
         let mut sources = self.holding(object);
         sources.retain(|source| !Rc::ptr_eq(source, &target));
-        // Damage that is only listed doesn't keep a source from being dropped, and that may be the good copy.
-        if !sources.is_empty() && target.seen_damage.finding(object).is_some() {
-            target.attempt(target.store.verify(object)).await;
-        }
         let mut is_settled = !best.damaged;
         let (mut has_come_back, mut has_gained, mut pause) = (false, false, Duration::ZERO);
         let had_copy = target.store.info(object).is_some() || sources.len() > 1;
         for source in &sources {
             pause += self.copy_between(source, &target, object).await.unwrap_or_default();
-            let reconciled = reconcile(source, &target, object).await;
-            has_gained |= reconciled.as_ref().is_some_and(|it| it.has_gained);
+            let began = self.rt.now();
+            let proof = prove_redundant(source, &target, object, &mut has_gained).await;
+            pause += self.rt.now() - began;
             // The holder may have dropped it meanwhile, and doesn't expect to have it again.
             has_come_back |= source.store.info(object).is_none();
-            let serves_all = reconciled.is_some_and(|it| it.lacking.is_empty());
-            is_settled &= drop_source(source, &target, object, serves_all);
+            is_settled &= drop_source(source, &target, object, proof);
         }
         if had_copy && !sources.is_empty() {
             self.filled.add(object);
@@ -213,31 +209,34 @@ impl Drives {
     }
 }
 
-/// Has the target serve all that the source does, once it covers as much. Either may have a lost record's block in
-/// the place of one that the other has, and that a salvaged disk names.
-async fn reconcile(source: &Volume, target: &Volume, object: ObjectId) -> Option<Reconciled> {
-    target.store.info(object)?.coverage.includes(&source.store.info(object)?.coverage).then_some(())?;
-    let evidence = source.attempt(source.store.evidence(object)).await?.ok()?;
-    let fetch = async |wanted: &[_]| {
-        let blocks = source.attempt(source.store.export_blocks(object, wanted)).await;
-        blocks.and_then(Result::ok).unwrap_or_default()
-    };
-    target.attempt(target.store.reconcile(object, &evidence, fetch)).await?
+/// Has the target read, or else take, every block that the source has, once it covers as much.
+async fn prove_redundant(
+    source: &Volume,
+    target: &Volume,
+    object: ObjectId,
+    has_gained: &mut bool,
+) -> Option<Redundant> {
+    let covered = target.store.info(object)?.coverage;
+    covered.includes(&source.store.info(object)?.coverage).then_some(())?;
+    let fetch = async |wanted: &[_]| source.store.export_blocks(object, wanted).await.unwrap_or_default();
+    let proof = source.store.prove_redundant(object, &covered, async |evidence| {
+        let reconciled = target.attempt(target.store.reconcile(object, &evidence, fetch)).await??;
+        *has_gained |= reconciled.has_gained;
+        Some(reconciled.lacking.into_iter().collect())
+    });
+    source.attempt(proof).await?
 }
 
-/// Removes the source's copy if it has nothing that the target's lacks, and says whether it is gone.
-/// Nothing waits between the look and the removal, and a merge that is under way there is refused.
-fn drop_source(source: &Volume, target: &Volume, object: ObjectId, serves_all: bool) -> bool {
-    let Some(old) = source.store.info(object) else { return true };
-    let new = target.store.info(object).filter(|_| target.is_serving());
-    let is_covered = new.is_some_and(|new| {
-        !new.damaged
-            && ((serves_all && new.coverage.includes(&old.coverage)) || broken(Rule::MoveDropsGrownCopy))
-    });
-    if is_covered {
-        source.store.remove(object);
+/// Says whether the source's copy is gone.
+fn drop_source(source: &Volume, target: &Volume, object: ObjectId, proof: Option<Redundant>) -> bool {
+    // A block that fails in both today may read in the source tomorrow.
+    if target.is_serving() && target.store.info(object).is_some_and(|copy| !copy.damaged) {
+        if broken(Rule::MoveDropsGrownCopy) {
+            source.store.remove(object);
+        }
+        proof.map(Redundant::remove);
     }
-    is_covered
+    source.store.info(object).is_none()
 }
 
 #[cfg(test)]
@@ -268,10 +267,7 @@ mod tests {
                 Block { index, position: Position(5), floor: Position(4), content }
             };
             let blocks = (0..blocks).map(block).collect();
-            drives
-                .merge(vec![Change { object, coverage: coverage.clone(), blocks }], Space::Normal)
-                .await
-                .unwrap();
+            drives.merge(vec![Change { object, coverage, blocks }], Space::Normal).await.unwrap();
 
             let listed = drives.describe();
             let path = listed.drives.into_iter().find(|drive| drive.objects == 1).unwrap().path;
@@ -280,7 +276,8 @@ mod tests {
             drives.execute(drain).await.unwrap();
             env.rt.sleep(delay).await;
             drives.changes.take();
-            assert!(drives.remove_covered(object, &coverage));
+            assert!(drives.info(object).is_some());
+            drives.holding(object).iter().for_each(|volume| volume.store.remove(object));
             env.rt.sleep(Duration::from_secs(1)).await;
             let is_back = drives.info(object).is_some();
             let is_reported = drives.changes.take().gained.contains(&object.partition());

@@ -55,6 +55,11 @@ impl Share {
         Self { seed, capacity_bytes: usage.used_bytes + usage.free_bytes }
     }
 
+    /// Tells a node's drives apart. It is zero for the data directory.
+    pub fn id(self) -> u64 {
+        self.seed
+    }
+
     /// Lower is better.
     fn rank(self, object: ObjectId) -> f64 {
         let key = [object.disk.0, object.slot.0.into()].map(u64::to_le_bytes);

@@ -2,10 +2,12 @@
 //!
 //! It is kept in the data directory. Losing it loses no data, only the knowledge of drives that no setting names.
 
+use std::rc::Rc;
+
 use kelpie_env::{FileError, Folder};
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, Drives, mirrored};
+use crate::{CommandError, Config, Drives, mirrored};
 
 const STEM: &str = "drives";
 
@@ -42,14 +44,25 @@ impl Config {
     }
 }
 
-pub async fn load(data_folder: &dyn Folder, config: &Config) -> Result<Vec<Entry>, FileError> {
-    let saved = mirrored::load(data_folder, STEM).await?.unwrap_or_default();
+/// Also says whether the saved list has a removed drive that is now forgotten.
+pub async fn load(data_folder: &dyn Folder, config: &Config) -> Result<(Vec<Entry>, bool), FileError> {
+    let saved: Vec<Entry> = mirrored::load(data_folder, STEM).await?.unwrap_or_default();
     let has_store = !config.paths.is_empty() && kelpie_store::exists_in(data_folder).await?;
-    Ok(reconcile(saved, config, has_store))
+    let entries = reconcile(saved.clone(), config, has_store);
+    let is_forgotten =
+        |old: &Entry| old.mode == Mode::Removed && entries.iter().all(|it| it.path != old.path);
+    let has_forgotten = saved.iter().any(is_forgotten);
+    Ok((entries, has_forgotten))
 }
 
 fn reconcile(mut saved: Vec<Entry>, config: &Config, data_directory_has_store: bool) -> Vec<Entry> {
     let configured = config.paths.iter().map(|path| config.entry_path(path));
+    // Settings that only take up what commands have added beside the data directory aren't meant to replace it.
+    let was_added = |it: &Entry| !it.is_configured && it.mode != Mode::Removed;
+    let is_named = |it: &Entry| it.path.as_ref().is_some_and(|path| config.paths.contains(path));
+    if saved.iter().any(|it| was_added(it) && is_named(it)) {
+        saved.iter_mut().filter(|it| it.path.is_none()).for_each(|data| data.is_configured = false);
+    }
     let mut entries: Vec<Entry> = Vec::new();
     for path in configured.chain(config.paths.is_empty().then_some(None)) {
         if entries.iter().all(|entry| entry.path != path) {
@@ -65,7 +78,7 @@ fn reconcile(mut saved: Vec<Entry>, config: &Config, data_directory_has_store: b
     if data_directory_has_store && entries.iter().all(|entry| entry.path.is_some()) {
         entries.push(Entry {
             mode: if was_removed { Mode::Removed } else { Mode::Draining },
-            ..Entry::new(None, true)
+            ..Entry::new(None, false)
         });
     }
     entries
@@ -73,11 +86,28 @@ fn reconcile(mut saved: Vec<Entry>, config: &Config, data_directory_has_store: b
 
 impl Drives {
     /// Saves the list as it would be with `entry` in place of any with its path.
-    pub(crate) async fn save_registry(&self, entry: &Entry) -> Result<(), FileError> {
+    pub(crate) async fn save_registry(&self, entry: &Entry) -> Result<(), CommandError> {
         let mut entries: Vec<Entry> = self.listed().iter().map(|drive| drive.entry()).collect();
         entries.retain(|other| other.path != entry.path);
         entries.push(entry.clone());
-        mirrored::save(&*self.data_folder, STEM, &entries).await
+        match mirrored::save(&*self.data_folder, STEM, &entries).await {
+            // The first of its two files may have been written, and that one decides.
+            Err(FileError::Full) if mirrored::load(&*self.data_folder, STEM).await? == Some(entries) => {
+                Ok(())
+            }
+            Err(FileError::Full) => Err(CommandError::DataFull),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    /// Or a new drive at a forgotten one's path would be taken for removed.
+    pub(crate) async fn save_what_is_forgotten(self: Rc<Self>) {
+        self.until_wanted().await;
+        let _command = self.commands.lock().await;
+        let entries: Vec<Entry> = self.listed().iter().map(|drive| drive.entry()).collect();
+        if let Err(error) = mirrored::save(&*self.data_folder, STEM, &entries).await {
+            tracing::warn!(%error, "can't save the list of drives");
+        }
     }
 }
 
@@ -115,8 +145,9 @@ mod tests {
         let (data, other) = (|mode| entry("/data", mode, true), entry("/a", Mode::Active, true));
         assert_eq!(reconciled(&[], &[], false), [data(Mode::Active)]);
         assert_eq!(reconciled(&[], &["/a"], false), std::slice::from_ref(&other));
-        assert_eq!(reconciled(&[], &["/a"], true), [other.clone(), data(Mode::Draining)]);
+        let unnamed = |mode| entry("/data", mode, false);
+        assert_eq!(reconciled(&[], &["/a"], true), [other.clone(), unnamed(Mode::Draining)]);
         assert_eq!(reconciled(&[], &["/a", "/data"], true), [other.clone(), data(Mode::Active)]);
-        assert_eq!(reconciled(&[data(Mode::Removed)], &["/a"], true), [other, data(Mode::Removed)]);
+        assert_eq!(reconciled(&[data(Mode::Removed)], &["/a"], true), [other, unnamed(Mode::Removed)]);
     }
 }

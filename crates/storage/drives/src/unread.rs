@@ -6,7 +6,10 @@
 //!
 //! Their change times do: the kernel sets those at every write, and no tool that copies can set them back. So a store
 //! that is whole notes them whenever it comes to rest, and as it closes. A start that finds other times, or no note,
-//! reads every copy once. They serve meanwhile, since every read checks its blocks.
+//! reads every copy once. They serve meanwhile, since every read checks its blocks. So does a drive that has
+//! [failed](crate::failures), whatever its times.
+//!
+//! That is only for health. No copy lets another [be dropped](kelpie_store::Redundant) without being read.
 
 use std::time::Duration;
 
@@ -57,22 +60,38 @@ impl Drives {
         };
         let serving = self.serving();
         let whole = serving.iter().filter(|volume| !volume.is_unread.get());
-        join_all(whole.map(|volume| self.rt.timeout(CLOSE_TIMEOUT, close(volume)))).await;
+        let closed = join_all(whole.map(|volume| self.rt.timeout(CLOSE_TIMEOUT, close(volume))));
+        let _ = futures::join!(closed, self.rt.timeout(CLOSE_TIMEOUT, self.save_failures()));
     }
 
-    /// Reads the copies if it must, and from then on notes the files' times at each rest. It never returns.
+    /// Has the store read before it next counts, in this process or a later one.
+    pub(crate) fn distrust(&self, volume: &Volume) {
+        volume.is_unread.set(true);
+        volume.failures.update(|count| count + 1);
+        self.failures.set(volume.share.get(), true);
+        self.changed.notify();
+    }
+
+    /// Reads the copies whenever it must, and otherwise notes the files' times at each rest. It never returns.
     pub(crate) async fn keep_known_whole(&self, volume: &Volume) {
-        if volume.is_unread.get() {
-            tracing::info!(
-                "a store wasn't at rest when it was last used, or has changed since, so it will be read"
-            );
-            self.read_all_copies(volume).await;
-            volume.is_unread.set(false);
-            self.changed.notify();
-        }
         let (mut earlier, mut noted) = (None, None);
         loop {
             self.changed.until(|| volume.is_serving().then_some(())).await;
+            while volume.is_unread.get() {
+                tracing::info!(
+                    "a store has failed, wasn't at rest when it was last used, or has changed since, so it will be read"
+                );
+                let failures = volume.failures.get();
+                self.read_all_copies(volume).await;
+                if volume.failures.get() == failures {
+                    volume.is_unread.set(false);
+                    // What there was no room to mark must outlast a restart first.
+                    if volume.seen_damage.save().await && !volume.is_unread.get() {
+                        self.failures.set(volume.share.get(), false);
+                    }
+                    self.changed.notify();
+                }
+            }
             let times = change_times(&*volume.folder).await;
             if let Some(now) = times.as_ref().filter(|_| times == earlier && times != noted)
                 && volume.note_times(now).await

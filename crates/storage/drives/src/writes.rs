@@ -170,15 +170,4 @@ impl Drives {
         let listed = self.listed.borrow();
         listed.iter().filter_map(|drive| drive.volume()).any(|volume| volume.store.has_unsaved_removals())
     }
-
-    /// Removes those copies of an object that cover no more than is `safe` elsewhere, and says whether there
-    /// were any. A lesser copy may have a patch that the best lacks, and that nobody has been offered.
-    pub fn remove_covered(&self, object: ObjectId, safe: &Coverage) -> bool {
-        let serving = self.serving();
-        let is_covered =
-            |volume: &&Rc<Volume>| volume.store.info(object).is_some_and(|it| safe.includes(&it.coverage));
-        let covered: SmallVec<[_; 2]> = serving.iter().filter(is_covered).collect();
-        covered.iter().for_each(|volume| volume.store.remove(object));
-        !covered.is_empty()
-    }
 }

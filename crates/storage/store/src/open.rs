@@ -97,6 +97,7 @@ async fn load(
         overwritten: Default::default(),
         outgrown: Default::default(),
         watches: Default::default(),
+        unchanged: Default::default(),
         jobs: Default::default(),
         claimed: Default::default(),
         staging: Default::default(),

@@ -12,7 +12,8 @@ pub const BLOCKS_PER_REQUEST: usize = 256;
 #[derive(Debug, PartialEq, Eq)]
 pub struct Reconciled {
     pub has_gained: bool,
-    /// The writes whose bytes the other copy claimed and this one still lacks. It has all the rest, durably.
+    /// The writes whose bytes the other copy claimed and this one still lacks. It has just read all the rest from
+    /// its drive, but for any that write-back has replaced meanwhile.
     pub lacking: Vec<(u16, Position)>,
 }
 
@@ -25,7 +26,7 @@ impl Store {
         Ok(evidence)
     }
 
-    /// Takes in what another copy shows, and has `fetch` get the blocks that this one then lacks.
+    /// Takes in what another copy shows, and has `fetch` get the blocks that this one then lacks or can't read.
     ///
     /// `None` if there is no copy, its map can't be read, or the drive is too full to log the change.
     pub async fn reconcile(
@@ -35,38 +36,43 @@ impl Store {
         fetch: impl AsyncFn(&[(u16, Position)]) -> Vec<Block>,
     ) -> Option<Reconciled> {
         assert!(evidence.is_well_formed(), "the evidence for {object} is out of order");
-        let transfer = self.transfer(object);
-        let lacking = async || {
+        let (transfer, watch) = (self.transfer(object), self.shared.watches.watch(object));
+        let mut unread = self.read_writes(object, &evidence.writes().collect()).await.ok()?;
+        // Once the evidence is in, write-back may replace what it would have replaced a moment later. Were that to
+        // count, a copy that is written all the time would never be done.
+        let lacking = async |amended_at: Option<&Coverage>| {
             let (mut walk, mut lacking) = (self.walk(object), Vec::new());
             while let Some(part) = walk.next().await.ok()? {
-                let evidence = evidence.within(&part.indices);
-                evidence.apply(&part.map).edits.is_empty().then_some(())?;
-                lacking.extend(evidence.lacking_in(&part.map));
+                let (evidence, coverage) = (evidence.within(&part.indices), &part.info.coverage);
+                let was_written = amended_at.is_some_and(|before| before != coverage);
+                (was_written || evidence.apply(&part.map).edits.is_empty()).then_some(())?;
+                lacking.extend(evidence.lacking_in(&part.map, coverage));
             }
             Some(lacking)
         };
-        let (wanted, is_amended) = match lacking().await {
+        let coverage = self.info(object)?.coverage;
+        let (wanted, mut has_gained) = match lacking(None).await {
             Some(wanted) => (wanted, false),
             None => {
-                let amendment = Amendment::RuleOut(evidence.clone());
-                self.shared.amend(self.shared.watches.watch(object), amendment).await.ok()?;
-                (lacking().await?, true)
+                self.shared.amend(watch.clone(), Amendment::RuleOut(evidence.clone())).await.ok()?;
+                self.shared.unchanged.interrupt(object);
+                (lacking(Some(&coverage)).await?, true)
             }
         };
-        if wanted.is_empty() {
-            return Some(Reconciled { has_gained: is_amended, lacking: wanted });
-        }
         for some in wanted.chunks(BLOCKS_PER_REQUEST) {
             let blocks = fetch(some).await;
-            if blocks.is_empty() {
-                continue;
-            }
-            if transfer.fill(Coverage::default(), blocks).await.is_err() {
+            if !blocks.is_empty() && transfer.fill(Coverage::default(), blocks).await.is_err() {
                 break;
             }
         }
-        // Only a second look counts, since an audit may have undone any of that meanwhile.
-        let lacking = lacking().await?;
-        Some(Reconciled { has_gained: is_amended || lacking.len() < wanted.len(), lacking })
+        if !wanted.is_empty() {
+            unread.extend(&wanted);
+            unread = self.read_writes(object, &unread).await.ok()?;
+            // Only a second look counts, since an audit may have undone any of that meanwhile.
+            let lacking = lacking(Some(&coverage)).await?;
+            has_gained |= lacking.len() < wanted.len();
+            unread.extend(lacking);
+        }
+        (!watch.is_interrupted()).then(|| Reconciled { has_gained, lacking: Vec::from_iter(unread) })
     }
 }

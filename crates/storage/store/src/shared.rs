@@ -43,6 +43,8 @@ pub struct Shared {
     pub index: RefCell<Index>,
     pub leaves: Leaves,
     pub watches: Watches,
+    /// These are also interrupted when a copy gains something.
+    pub unchanged: Watches,
     pub jobs: RefCell<VecDeque<Job>>,
     /// The copies that the jobs of the writer's present batch are about.
     pub claimed: RefCell<Set<ObjectId>>,
@@ -165,6 +167,7 @@ impl Shared {
 
     pub fn remove(&self, object: ObjectId) {
         let mut index = self.index.borrow_mut();
+        self.unchanged.interrupt(object);
         // A watched object without a row may be in the commit that is being written.
         if self.watches.interrupt(object) || index.table.get(object).is_some() {
             index.doom(object);

@@ -8,6 +8,7 @@ use kelpie_types::{
     BLOCKS_PER_OBJECT, Block, Change, ClusterId, Content, Coverage, ObjectId, Partition, Pin, Position,
     Provenance,
 };
+use smallvec::SmallVec;
 
 use crate::breath::Breath;
 use crate::entry::Kind;
@@ -135,7 +136,11 @@ impl Store {
                 breath.spend(400).await;
             }
         }
-        self.shared.submit(|reply| Job::Merge(Merge { changes, watches, space, is_fill, reply })).await
+        let objects: SmallVec<[_; 4]> = changes.iter().map(|change| change.object).collect();
+        let outcome =
+            self.shared.submit(|reply| Job::Merge(Merge { changes, watches, space, is_fill, reply })).await;
+        objects.into_iter().for_each(|object| _ = self.shared.unchanged.interrupt(object));
+        outcome
     }
 
     pub fn set_base_memory(&self, base_memory: u64) {
@@ -197,6 +202,8 @@ impl Store {
     }
 
     /// Hides a copy at once, and frees it soon. A crash before then brings it back.
+    ///
+    /// It is for garbage, and for what can't be read. Any other copy goes by [`Redundant`](crate::Redundant).
     pub fn remove(&self, object: ObjectId) {
         self.shared.remove(object);
     }

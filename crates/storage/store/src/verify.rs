@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
+use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{BLOCK_SIZE, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -148,8 +149,48 @@ impl Store {
             + self.count_leaf_pages(object, from.0)
             + taken.iter().filter(|entry| entry.kind.has_page()).count();
 
+        let has_unmarked_damage = self.read_entries(object, taken, on_damage, failed).await;
+        let next_leaf = crate::root::ALL.contains(&indices.end).then_some((indices.end, Position::ZERO));
+        Ok(Verified {
+            bytes_read: (pages * BLOCK_SIZE) as u64,
+            has_unmarked_damage,
+            next: left.first().map(Entry::key).or(next_leaf).map(VerifyCursor),
+        })
+    }
+
+    /// Reads from the drive those of `writes` that the copy has bytes for, and their part of its map. Marks those that
+    /// fail, if there is room to, and gives them.
+    pub(crate) async fn read_writes(
+        &self,
+        object: ObjectId,
+        writes: &BTreeSet<(u16, Position)>,
+    ) -> Result<BTreeSet<(u16, Position)>, ReadError> {
+        let mut failed = BTreeSet::new();
+        if broken(Rule::ConfirmUnread) {
+            return Ok(failed);
+        }
+        // Evidence comes in pieces, and a map may have millions of entries.
+        let (first, last) = (writes.first().map_or(0, |it| it.0), writes.last().map_or(u16::MAX, |it| it.0));
+        let mut walk = self.walk(object).starting_at(first).with_loader(Loader::Scrubber);
+        while let Some(part) = walk.next().await?.filter(|part| part.indices.start <= last) {
+            let is_wanted = |entry: &Entry| entry.kind.has_page() && writes.contains(&entry.key());
+            for entries in Vec::from_iter(part.entries().copied().filter(is_wanted)).chunks(BLOCKS_PER_STEP) {
+                self.read_entries(object, entries, OnDamage::Mark, &mut failed).await;
+            }
+        }
+        Ok(failed)
+    }
+
+    /// Adds to `failed` the blocks that it is the first to find damaged. Says whether it left any unmarked on purpose.
+    async fn read_entries(
+        &self,
+        object: ObjectId,
+        entries: &[Entry],
+        on_damage: OnDamage,
+        failed: &mut BTreeSet<(u16, Position)>,
+    ) -> bool {
         let mut news = Vec::new();
-        for chunk in taken.chunks(BLOCKS_PER_READ) {
+        for chunk in entries.chunks(BLOCKS_PER_READ) {
             news.extend(self.read_pages(object, chunk, Prefetched::new(), Via::Drive).await.1);
         }
         self.drop_outdated(object, &mut news).await;
@@ -157,12 +198,7 @@ impl Store {
         if on_damage == OnDamage::Mark {
             self.record(object, std::mem::take(&mut news)).await;
         }
-        let next_leaf = crate::root::ALL.contains(&indices.end).then_some((indices.end, Position::ZERO));
-        Ok(Verified {
-            bytes_read: (pages * BLOCK_SIZE) as u64,
-            has_unmarked_damage: news.iter().any(|entry| entry.kind == Kind::Suspect),
-            next: left.first().map(Entry::key).or(next_leaf).map(VerifyCursor),
-        })
+        news.iter().any(|entry| entry.kind == Kind::Suspect)
     }
 
     /// Of both mirrors of the leaf that has this index.

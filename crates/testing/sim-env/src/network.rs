@@ -96,6 +96,8 @@ pub(crate) struct Fabric {
     pub thread_stall_max: Cell<Duration>,
     /// The first byte of the requests that are never answered.
     pub lost_service: Cell<Option<u8>>,
+    /// The same of those that are held up, and for how long.
+    pub delayed_service: Cell<Option<(u8, Duration)>>,
     pub bounds_reached: RefCell<BoundCounts>,
     pub addresses: RefCell<FxHashMap<Address, Rc<Host>>>,
     /// The ids of sender and receiver.
@@ -113,6 +115,7 @@ impl Fabric {
             bounds: Cell::new(Bounds::STANDARD),
             thread_stall_max: Cell::default(),
             lost_service: Cell::default(),
+            delayed_service: Cell::default(),
             bounds_reached,
             addresses,
             cuts,

@@ -76,6 +76,11 @@ impl Running {
         abandoned: impl Future<Output = ()>,
     ) -> Option<Result<Bytes, NetError>> {
         let Arrival { request, caller, lane, work, role } = arrival;
+        if let Some((service, delay)) = self.host.fabric.delayed_service.get()
+            && request.first() == Some(&service)
+        {
+            self.sleep_until(self.now() + delay).await;
+        }
         let _place = self.take(&caller.places, 1, Bound::RequestsPerPeer).await;
         let _work = self.take(&lane, work, Bound::LaneWork).await;
         caller.unread_bytes.update(|bytes| bytes - request.len() - MESSAGE_OVERHEAD);

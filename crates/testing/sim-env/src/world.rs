@@ -90,6 +90,11 @@ impl World {
         self.fabric.lost_service.set(service);
     }
 
+    /// Holds up the requests that begin with this byte and arrive from now on. They outlast their callers.
+    pub fn delay_calls_to(&self, service_and_delay: Option<(u8, Duration)>) {
+        self.fabric.delayed_service.set(service_and_delay);
+    }
+
     pub fn set_conditions(&self, conditions: Conditions) {
         self.fabric.conditions.replace(conditions);
     }

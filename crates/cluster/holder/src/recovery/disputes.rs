@@ -3,7 +3,7 @@
 //! Recovery compares coverage. That is enough while a disk has one history, since what a copy has dropped nobody
 //! needs. After a salvage it isn't: the lost records may have replaced or freed, in some copies, blocks that the disk
 //! still names. Such an object is **disputed**. Whoever has a copy of it also gives the homes its evidence, block by
-//! block, and they fetch what they lack. A surplus copy is dropped only after that.
+//! block, and they fetch what they lack. A [surplus](super::surplus) copy always does, disputed or not.
 //!
 //! Nothing here waits for a log. An object whose log can't say is disputed, which only costs a comparison.
 
@@ -12,14 +12,18 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use kelpie_epoch::{State, View};
-use kelpie_types::{COPIES, DiskId, Map, NodeId, ObjectId, Position};
+use kelpie_store::Evidence;
+use kelpie_types::{COPIES, Coverage, DiskId, Map, NodeId, ObjectId, Position};
 
 use super::offer::{Batch, Copies, FETCHES_PER_NODE, Job, copies_of};
-use crate::messages::{Dispute, EVIDENCE_PER_MESSAGE, Reconcile, Reconciled};
+use crate::messages::{Dispute, EVIDENCE_PER_MESSAGE, FindDamage, Reconcile, Reconciled};
 use crate::{Auditor, Holder};
 
+/// The first format in which every node reads its blocks before it answers a [`Reconcile`].
+const READS_TO_RECONCILE: u32 = 11;
 const DISKS_AT_ONCE: usize = 16;
 /// Beyond this many disks, the answers are forgotten and asked for again.
 const REMEMBERED_MAX: usize = 1 << 16;
@@ -59,6 +63,9 @@ impl Disputes {
 impl Holder {
     /// Has the jobs' targets serve all that this node's disputed copies do, and fails the jobs where they may not.
     pub(super) async fn settle_disputes(&self, batch: &Batch<'_>, jobs: Vec<&Job>) {
+        if batch.view.losses_accepted == 0 {
+            return;
+        }
         let copies = self.disputed_among(batch, jobs).await;
         if self.pace(None).rate == 0 {
             return copies.iter().for_each(|(job, _)| batch.fail(job));
@@ -67,16 +74,14 @@ impl Holder {
         batch.auditor.audit(copies.iter().map(|(_, copy)| copy.object).collect()).await;
         let settle = async |(job, object): (&Job, ObjectId)| {
             for &target in &job.duty.targets {
-                if self.store.info(object).is_some()
-                    && self.vouch(target, object).await != Some(batch.view.number)
-                {
+                if self.store.info(object).is_some() && !self.vouch(target, object, batch.view).await {
                     batch.fail(job);
                 }
             }
         };
         let objects = copies.iter().map(|&(job, copy)| (job, copy.object));
         stream::iter(objects).for_each_concurrent(FETCHES_PER_NODE, settle).await;
-        // Nothing waits between this and the dropping. A drive may have brought a copy that nobody has compared.
+        // A drive may have brought a copy that nobody has compared.
         for (job, copy) in copies {
             if self.store.pieces(copy.object).len() > 1 || self.store.has_changes() || batch.is_outdated(job)
             {
@@ -85,15 +90,12 @@ impl Holder {
         }
     }
 
-    /// Sorted by object. Before any loss has been accepted, it matters only what is about to be dropped.
-    async fn disputed_among<'a>(&self, batch: &Batch<'_>, mut jobs: Vec<&'a Job>) -> Copies<'a> {
-        if batch.view.losses_accepted == 0 {
-            let is_at_risk = may_precede_a_salvage(batch.view);
-            jobs.retain(|job| is_at_risk && job.duty.surplus);
-        }
+    /// Sorted by object.
+    async fn disputed_among<'a>(&self, batch: &Batch<'_>, jobs: Vec<&'a Job>) -> Copies<'a> {
         let mut copies = copies_of(jobs);
         // The others are written once.
         copies.retain(|(_, copy)| !copy.object.is_staged() && !copy.object.slot.is_inode());
+        copies.retain(|(_, copy)| self.store.info(copy.object).is_some());
         copies.sort_by_key(|(_, copy)| copy.object);
         let disks = stream::iter(copies.chunk_by(|(_, one), (_, next)| one.object.disk == next.object.disk));
         let disputed = disks.map(async |copies| {
@@ -103,25 +105,54 @@ impl Holder {
         disputed.buffered(DISKS_AT_ONCE).concat().await
     }
 
-    /// Gives `target` this node's evidence. If it is then shown to need no block that this node has intact, gives the
-    /// epoch in which it said so.
-    pub(super) async fn vouch(&self, target: NodeId, object: ObjectId) -> Option<u64> {
-        let (evidence, epoch) = (self.store.evidence(object).await.ok()?, self.peers.view().number);
-        let mut lacking = BTreeSet::new();
-        for piece in evidence.pieces(EVIDENCE_PER_MESSAGE) {
-            let call =
-                self.peers.call_while_alive(target, Reconcile(object, piece), CALL_TIMEOUT, SILENCE_TIMEOUT);
-            lacking.extend(call.await.ok()?.filter(|reply| reply.epoch == epoch)?.lacking);
-        }
-        // To wait for a block that this node can't read either would never end.
-        (self.store.has_any_write_intact(object, &lacking).await == Ok(false)).then_some(epoch)
+    /// Gives `target` this node's evidence. Says whether it is then shown to need no block that this node has intact.
+    async fn vouch(&self, target: NodeId, object: ObjectId, view: &View) -> bool {
+        let reconcile = async |evidence| self.have_reconciled(&[target], object, &evidence, view).await;
+        self.store.prove_redundant(object, &Coverage::default(), reconcile).await.is_some()
+    }
+
+    /// The writes that any of `targets` still lacks or can't read. `None` unless they all answer in the view's epoch.
+    pub(super) async fn have_reconciled(
+        &self,
+        targets: &[NodeId],
+        object: ObjectId,
+        evidence: &Evidence,
+        view: &View,
+    ) -> Option<BTreeSet<(u16, Position)>> {
+        let ask = async |&target: &NodeId| {
+            let mut lacking = BTreeSet::new();
+            if view.format < READS_TO_RECONCILE {
+                let call =
+                    self.peers.call_while_alive(target, FindDamage(object), CALL_TIMEOUT, SILENCE_TIMEOUT);
+                lacking = call.await.ok()??.blocks;
+            }
+            for piece in evidence.pieces(EVIDENCE_PER_MESSAGE) {
+                let call = self.peers.call_while_alive(
+                    target,
+                    Reconcile(object, piece),
+                    CALL_TIMEOUT,
+                    SILENCE_TIMEOUT,
+                );
+                lacking.extend(call.await.ok()?.filter(|reply| reply.epoch == view.number)?.lacking);
+            }
+            Some(lacking)
+        };
+        let replies: Option<Vec<_>> = join_all(targets.iter().map(ask)).await.into_iter().collect();
+        Some(replies?.into_iter().flatten().collect())
+    }
+
+    /// Whether the node runs a release that drops its copy as soon as the homes say that they cover it.
+    pub(super) fn drops_on_a_claim(&self, node: NodeId) -> bool {
+        let view = self.peers.view();
+        view.format < READS_TO_RECONCILE
+            && view.releases.get(&node).is_none_or(|release| release.newest_format < READS_TO_RECONCILE)
     }
 
     /// A restore loses records too, and no holder can tell that from a power cut. The survey sees what it has cost.
     pub(crate) async fn dispute(self: Rc<Self>, _: NodeId, Dispute(object): Dispute) {
         let homes = self.peers.view().homes(object.partition());
         for home in homes.into_iter().filter(|&home| home != self.peers.me() && self.pace(None).rate > 0) {
-            self.vouch(home, object).await;
+            self.vouch(home, object, &self.peers.view()).await;
         }
     }
 
@@ -133,7 +164,7 @@ impl Holder {
         let fetch = async |wanted: &[_]| self.blocks_from(source, object, wanted).await.unwrap_or_default();
         let outcome = self.store.reconcile(object, &evidence, fetch).await?;
         if outcome.has_gained {
-            tracing::info!(%object, "took back from another copy what lost records had replaced");
+            tracing::debug!(%object, "took blocks from another copy that were damaged or replaced here");
             self.fetched.add(object.partition());
         }
         Some(Reconciled { epoch: self.peers.view().number, lacking: outcome.lacking })

@@ -18,6 +18,7 @@ mod pace;
 mod source;
 mod stand_ins;
 mod summary;
+mod surplus;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -148,6 +149,7 @@ impl Holder {
 
     /// The newest epoch whose consequences show in [`report`](Self::report).
     pub fn epoch(&self) -> u64 {
-        self.doubts.epoch()
+        // While the stores load, none has any.
+        if self.store.is_in_service() { self.doubts.epoch() } else { self.peers.view().number }
     }
 }

@@ -70,7 +70,7 @@ pub(super) struct Batch<'a> {
     comparisons: Semaphore,
     /// The partitions in which some target isn't known to have all that this node has.
     unconfirmed: RefCell<Set<Partition>>,
-    /// The nodes that have said, in the batch's epoch, that they have all of a surplus copy undamaged.
+    /// The nodes that have said, in the batch's epoch, that they cover all of a surplus copy.
     confirmations: RefCell<Map<ObjectId, Nodes>>,
     /// The partitions that the other passes are to finish.
     deferred: RefCell<Set<Partition>>,
@@ -87,7 +87,7 @@ impl Batch<'_> {
         !self.doubts.is_current(job.claim)
     }
 
-    /// Takes in that `target`, in its epoch `epoch`, has all of a copy undamaged. Says whether that counts.
+    /// Takes in that `target`, in its epoch `epoch`, covers all of a copy. Says whether that counts.
     fn confirm(&self, job: &Job, copy: &CopyInfo, target: NodeId, epoch: u64) -> bool {
         if !job.duty.surplus {
             return true;
@@ -100,7 +100,7 @@ impl Batch<'_> {
         counts
     }
 
-    fn is_confirmed_by_all(&self, homes: &[NodeId], object: ObjectId) -> bool {
+    pub fn is_covered_by_all(&self, homes: &[NodeId], object: ObjectId) -> bool {
         let confirmations = self.confirmations.borrow();
         confirmations.get(&object).is_some_and(|nodes| homes.iter().all(|home| nodes.contains(home)))
     }
@@ -182,12 +182,13 @@ impl Holder {
         }
         if !(broken(Rule::DropSurplusUnconfirmed) && jobs.iter().any(|job| job.duty.surplus)) {
             join_all(by_target.iter().map(|(&target, jobs)| self.supply(batch, target, jobs))).await;
-            let is_due = |job: &&Job| !batch.deferred.borrow().contains(&job.claim.partition);
-            self.settle_disputes(batch, jobs.iter().filter(is_due).collect()).await;
         }
+        let is_due = |job: &&Job| !batch.deferred.borrow().contains(&job.claim.partition);
+        let due = Vec::from_iter(jobs.iter().filter(is_due));
+        self.drop_surplus(batch, &due).await;
+        self.settle_disputes(batch, due).await;
     }
 
-    /// It doesn't wait, so nothing comes between its look at the epoch and the dropping.
     fn conclude(&self, batch: &Batch<'_>, jobs: &[Job]) {
         if self.peers.view().number != batch.view.number {
             return;
@@ -201,24 +202,8 @@ impl Holder {
             }
             let is_confirmed = batch.pass != Pass::StandIn && !batch.deferred.borrow().contains(&partition);
             let may_drop = job.duty.surplus && is_confirmed;
-            if may_drop {
-                self.drop_surplus(batch, job);
-            }
             if !may_drop || self.store.count(partition) == 0 {
                 batch.doubts.settle(job.claim);
-            }
-        }
-    }
-
-    /// Drops the copies that each of the three homes has confirmed by name, but for those that have grown since.
-    fn drop_surplus(&self, batch: &Batch<'_>, job: &Job) {
-        let (partition, homes) = (job.claim.partition, batch.view.homes(job.claim.partition));
-        assert!(homes.len() == COPIES, "{partition} would be dropped on the word of {homes:?}");
-        for copy in &job.copies {
-            let is_safe =
-                batch.is_confirmed_by_all(&homes, copy.object) || broken(Rule::DropSurplusUnconfirmed);
-            if is_safe && self.store.remove_covered(copy.object, &copy.coverage) {
-                self.repairs.borrow_mut().of(job.claim.cause).dropped += 1;
             }
         }
     }
@@ -261,7 +246,7 @@ impl Holder {
     ///
     /// They may have died while this node was away. And the source of a disputed copy audits it only after handing it
     /// on, so homes that didn't audit what they had fetched would pass a dead one to and fro.
-    fn may_hand_on_garbage(&self, batch: &Batch<'_>, job: &Job) -> bool {
+    pub(super) fn may_hand_on_garbage(&self, batch: &Batch<'_>, job: &Job) -> bool {
         self.may_hold_garbage.get() || (batch.view.losses_accepted > 0 && job.claim.cause == Cause::Fetched)
     }
 
@@ -331,13 +316,9 @@ impl Holder {
                 Match::Behind | Match::Absent => lacking.push((job, copy, found)),
                 // This may be the last good copy, on a node that the home wouldn't think of asking.
                 Match::Damaged if job.duty.surplus => lacking.push((job, copy, found)),
-                // No mending will let it confirm, so it is shown block by block to need nothing of this copy.
-                Match::BeyondRepair if job.duty.surplus => match self.vouch(target, copy.object).await {
-                    Some(epoch) if epoch == reply.epoch => _ = batch.confirm(job, copy, target, epoch),
-                    _ => batch.fail(job),
-                },
-                Match::Damaged | Match::BeyondRepair => {}
-                Match::Covered => _ = batch.confirm(job, copy, target, reply.epoch),
+                Match::Damaged => {}
+                // No mending will help the first. It is shown block by block to need nothing of this copy, like any other.
+                Match::BeyondRepair | Match::Covered => _ = batch.confirm(job, copy, target, reply.epoch),
             }
         }
         lacking

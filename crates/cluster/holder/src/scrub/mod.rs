@@ -8,11 +8,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kelpie_env::{Folder, Pacer};
+use kelpie_env::{Folder, Pacer, yield_now};
 use kelpie_store::{CopyInfo, OnDamage, VerifyCursor};
-use kelpie_types::{BLOCK_SIZE, NodeId, ObjectId};
+use kelpie_types::{BLOCK_SIZE, DiskId, NodeId, ObjectId, Slot};
 use round::Round;
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 
 use crate::messages::{Match, Offer};
 use crate::recovery::Cause;
@@ -27,8 +28,10 @@ const BURST: Duration = Duration::from_millis(200);
 const BETWEEN_SAVES: Duration = Duration::from_secs(10);
 /// Visiting an object costs about as much as reading this much, however small it is.
 const VISIT_COST: u64 = 64 * BLOCK_SIZE as u64;
+const LISTED_AT_ONCE: usize = 1024;
 /// One object in this many has its homes asked whether they have it too.
 const SPOT_CHECK_EVERY: u64 = 16;
+const SPOT_CHECKS_QUEUED_MAX: usize = 4;
 /// Write-back that is under way explains a home that is behind. One that stays behind this long has
 /// no excuse.
 const LOOKS_MAX: u32 = 10;
@@ -91,27 +94,43 @@ impl Holder {
     pub(crate) async fn scrub(self: Rc<Self>, auditor: Rc<dyn Auditor>) {
         let (rt, scrubber) = (self.peers.rt(), &self.scrubber);
         scrubber.round.set(Round::load(&*scrubber.folder).await.unwrap_or_default());
+        let (this, (sample, mut samples)) = (self.clone(), mpsc::channel(SPOT_CHECKS_QUEUED_MAX));
+        rt.spawn(async move {
+            while let Some(object) = samples.recv().await {
+                this.spot_check(object, &*auditor).await;
+            }
+        });
         loop {
             rt.sleep(rt.jitter(BETWEEN_ROUNDS.min(scrubber.period / 16))).await;
             scrubber.round.update(|round| Round { began: round.began.or(Some(rt.unix_time())), ..round });
-            self.finish_round(&*auditor).await;
+            self.finish_round(&sample).await;
         }
     }
 
-    async fn finish_round(&self, auditor: &dyn Auditor) {
+    async fn finish_round(&self, sample: &mpsc::Sender<ObjectId>) {
         let (rt, scrubber) = (self.peers.rt(), &self.scrubber);
         let (pacer, mut saved_at) = (Pacer::new(rt.clone(), BURST), rt.now());
+        // So that a round which begins while scrubbing is paused is of the copies that there are when it goes on.
+        self.scrub_rate().await;
         // A round that is too short to save costs an idle node no write.
         let mut is_on_record = scrubber.round.get().after.is_some();
-        while let Some(object) = self.copies_after(scrubber.round.get().after, 1).pop() {
-            self.scrub_copy(object, &pacer).await;
-            if rt.random().is_multiple_of(SPOT_CHECK_EVERY) {
-                self.spot_check(object, auditor).await;
-            }
-            scrubber.round.update(|round| Round { after: Some(object), ..round });
-            if rt.now() - saved_at >= BETWEEN_SAVES {
-                scrubber.save().await;
-                (saved_at, is_on_record) = (rt.now(), true);
+        for disk in self.disks_from(scrubber.round.get().after.unwrap_or_default().disk).await {
+            let mut next = Some(ObjectId::first_in(disk, Slot(0))).max(scrubber.round.get().after);
+            while let Some(from) = next {
+                let objects;
+                (objects, next) = self.list_slots(from);
+                for object in objects {
+                    self.scrub_copy(object, &pacer).await;
+                    if rt.random().is_multiple_of(SPOT_CHECK_EVERY) {
+                        // A home that is full or filling keeps each spot check waiting, and mustn't keep the round.
+                        sample.try_send(object).ok();
+                    }
+                    scrubber.round.update(|round| Round { after: Some(object), ..round });
+                    if rt.now() - saved_at >= BETWEEN_SAVES {
+                        scrubber.save().await;
+                        (saved_at, is_on_record) = (rt.now(), true);
+                    }
+                }
             }
         }
         scrubber.round.set(Round { last_finished: Some(rt.unix_time()), ..Round::default() });
@@ -120,11 +139,38 @@ impl Holder {
         }
     }
 
+    /// Those that have copies now. Guests could make new ones for ever, so those wait for the next round.
+    async fn disks_from(&self, first: DiskId) -> Vec<DiskId> {
+        let (mut disks, mut next) = (Vec::new(), Some(first));
+        while let Some(copy) =
+            next.and_then(|disk| self.store.scan(ObjectId::first_in(disk, Slot(0)), 1).pop())
+        {
+            disks.push(copy.object.disk);
+            next = copy.object.disk.0.checked_add(1).map(DiskId);
+            yield_now().await;
+        }
+        disks
+    }
+
+    /// One disk's next copies, up to the end of a slot, and where the rest begin if there are more.
+    ///
+    /// No slot is listed twice. Each staged write is a new object after the slot's others, and they can come faster than
+    /// they are read.
+    fn list_slots(&self, from: ObjectId) -> (Vec<ObjectId>, Option<ObjectId>) {
+        let ids =
+            |copies: Vec<CopyInfo>| copies.into_iter().map(|it| it.object).filter(|it| it.disk == from.disk);
+        let mut objects = Vec::from_iter(ids(self.store.scan(from, LISTED_AT_ONCE)));
+        let Some(&last) = objects.get(LISTED_AT_ONCE - 1) else { return (objects, None) };
+        objects
+            .extend(ids(self.store.list(last.partition())).filter(|&it| it.slot == last.slot && it > last));
+        (objects, last.slot.0.checked_add(1).map(|slot| ObjectId::first_in(from.disk, Slot(slot))))
+    }
+
     /// Damage is marked in the store, and mended from there.
     async fn scrub_copy(&self, object: ObjectId, pacer: &Pacer) {
         let scrubber = &self.scrubber;
         let (mut next, mut overhead) = (Some(VerifyCursor::default()), VISIT_COST);
-        while let Some(from) = next {
+        while let Some(from) = next.filter(|_| self.store.info(object).is_some()) {
             let rate = self.scrub_rate().await;
             let settings = self.peers.view().settings.clone();
             let step = self.store.verify_step(object, from, OnDamage::Mark).await.ok();

@@ -115,10 +115,19 @@ impl Evidence {
         difference
     }
 
-    /// The writes that its copy has, and that a map to which it has been applied lacks the bytes of.
-    pub(crate) fn lacking_in(&self, map: &Map) -> Vec<(u16, Position)> {
-        let writes = self.0.iter().filter(|it| it.has_write).map(|it| (it.index, it.after));
-        writes.filter(|&key| map.find(key).is_some_and(|entry| entry.kind != Kind::Data)).collect()
+    /// The index and position of each write that its copy has bytes for, in order.
+    pub fn writes(&self) -> impl Iterator<Item = (u16, Position)> {
+        self.0.iter().filter(|it| it.has_write).map(|it| (it.index, it.after))
+    }
+
+    /// Those of them whose bytes are lacking in a copy to which it has been applied. A write that is covered there, and
+    /// has no entry, has been replaced since.
+    pub(crate) fn lacking_in(&self, map: &Map, coverage: &Coverage) -> Vec<(u16, Position)> {
+        let is_lacking = |&key: &(u16, Position)| match map.find(key) {
+            Some(entry) => entry.kind != Kind::Data,
+            None => !coverage.contains(key.1),
+        };
+        self.writes().filter(is_lacking).collect()
     }
 }
 

@@ -60,7 +60,7 @@ impl OneBlock {
     pub fn rule_out(&mut self, other: &Self) -> Vec<Position> {
         let evidence = Evidence::of(&other.map(), &other.coverage, 0..1);
         self.apply(evidence.apply(&self.map()));
-        evidence.lacking_in(&self.map()).into_iter().map(|(_, position)| position).collect()
+        evidence.lacking_in(&self.map(), &self.coverage).into_iter().map(|(_, position)| position).collect()
     }
 
     fn map(&self) -> Map {

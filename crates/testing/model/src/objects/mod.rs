@@ -51,6 +51,7 @@ struct Holder {
     copy: Replica,
     epoch: u8,
     surplus: Option<Surplus>,
+    has_unseen_rot: bool,
 }
 
 /// The write-back that the present gateway is waiting for.
@@ -114,6 +115,10 @@ enum Action {
     },
     /// The holder comes back with its backup if it has one, and otherwise with nothing.
     Lose {
+        holder: usize,
+    },
+    /// Its blocks go bad while three others have all that it has. So it is no loss, and nothing shows it.
+    RotWhileAway {
         holder: usize,
     },
     /// Health is ok: the losses are repaired, and every node has an epoch that shows them. Two more may follow.
@@ -192,6 +197,10 @@ impl Objects {
                 let ranges = ranges(as_of).filter(|&range| may_be_partial || range == (0, as_of));
                 actions.extend(ranges.map(|(after, until)| Action::Retain { holder, as_of, after, until }));
             }
+            let has_all = |it: &&Holder| it.copy == copy && it.surplus.is_none();
+            if state.budget.rots > 0 && state.holders.iter().filter(has_all).count() > COPIES as usize {
+                actions.push(Action::RotWhileAway { holder });
+            }
             if state.budget.losses > 0 {
                 actions.push(Action::Lose { holder });
                 if state.budget.backups > 0 {
@@ -242,6 +251,12 @@ impl Objects {
                 state.restart(holder);
                 let backup = state.backup.take_if(|(of, _)| *of == holder);
                 state.holders[holder].copy = backup.map(|(_, copy)| copy).unwrap_or_default();
+            }
+            Action::RotWhileAway { holder } => {
+                state.budget.rots -= 1;
+                state.restart(holder);
+                let node = &mut state.holders[holder];
+                (node.copy, node.has_unseen_rot) = (node.copy.torn(), true);
             }
             Action::ClearLosses => {
                 state.budget.clearings -= 1;

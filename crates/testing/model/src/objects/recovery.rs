@@ -77,7 +77,9 @@ impl Objects {
         let in_epoch = |epoch| epoch == surplus.epoch || !store.keeps(Rule::DropInOneEpoch);
         for &home in self.homes(surplus.epoch) {
             let other = &state.holders[home];
-            let sound = other.copy.damaged() == 0 || !store.keeps(Rule::DropNeedsUndamaged);
+            let passes_for_sound = other.has_unseen_rot && !store.keeps(Rule::DropNeedsReading);
+            let sound =
+                other.copy.damaged() == 0 || passes_for_sound || !store.keeps(Rule::DropNeedsUndamaged);
             if in_epoch(other.epoch) && sound && other.copy.covers(surplus.coverage) {
                 offer(Recovery::Confirm { holder, home });
             }

@@ -48,6 +48,8 @@ pub enum Rule {
     DropNeedsAllHomes,
     /// A damaged copy may confirm.
     DropNeedsUndamaged,
+    /// A home confirms by what its store claims, and so with damage that nothing has read yet.
+    DropNeedsReading,
     /// Confirmations count whichever epoch either side is in by then.
     DropInOneEpoch,
     /// A copy is dropped even if it has grown since the homes were asked.

@@ -29,6 +29,7 @@ pub enum Gateway {
 pub struct Budget {
     pub gateway_crashes: u8,
     pub tears: u8,
+    pub rots: u8,
     /// Holders emptied or rolled back. At most two.
     pub losses: u8,
     /// Returns of health to ok, after which earlier losses no longer count among the two.
@@ -68,6 +69,7 @@ impl Scenario {
         let budget = Budget {
             gateway_crashes: 0,
             tears: 0,
+            rots: 0,
             losses: 0,
             clearings: 0,
             backups: 0,
@@ -93,6 +95,11 @@ impl Scenario {
 
     const fn tears(mut self, count: u8) -> Self {
         self.budget.tears = count;
+        self
+    }
+
+    const fn rots(mut self, count: u8) -> Self {
+        self.budget.rots = count;
         self
     }
 
@@ -185,6 +192,13 @@ const CROSSED_DROPS: Scenario = Scenario::running("crossed_drops", Just(&[Write(
     .drops(2)
     .reaching(&[SurplusConfirmed, Torn]);
 
+/// A home comes back rotten, and its stand-in has a good copy.
+const ROTTEN_HOME: Scenario = Scenario::running("rotten_home", Just(&[Write(0)]))
+    .rots(1)
+    .fetches(1)
+    .drops(1)
+    .reaching(&[SurplusConfirmed, Torn]);
+
 /// A stand-in is sent more while it asks whether it may drop its copy.
 const DROP_DURING_WRITES: Scenario = Scenario::running("drop_during_writes", Just(&[Write(0), Write(1)]))
     .homes(&[&[0, 1, 2], &[0, 1, 3]])
@@ -244,6 +258,7 @@ pub const QUICK: &[Scenario] = &[
     SNAPSHOT_WRITE_BACK,
     LOSS_DURING_WRITE_BACK,
     CROSSED_DROPS,
+    ROTTEN_HOME,
     DROP_DURING_WRITES,
 ];
 
@@ -274,6 +289,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::FetchRepairsDamage, TORN_WRITE_BACK),
     (Rule::DropNeedsAllHomes, CROSSED_DROPS),
     (Rule::DropNeedsUndamaged, CROSSED_DROPS),
+    (Rule::DropNeedsReading, ROTTEN_HOME),
     (Rule::DropInOneEpoch, CROSSED_DROPS),
     (Rule::DropRechecksCopy, DROP_DURING_WRITES),
 ];

@@ -26,6 +26,7 @@ mod full_vms;
 mod incumbents;
 mod inodes;
 mod insight;
+mod late_changes;
 mod late_holders;
 mod limits;
 mod lineage;
@@ -55,6 +56,7 @@ mod reservations;
 mod resting;
 mod restores;
 mod resuming;
+mod returning;
 mod rig;
 mod rotting_folders;
 #[cfg(feature = "sabotage")]

@@ -186,3 +186,12 @@ fn unpaced_recovery_on_the_heartbeats_path() {
 fn move_drops_grown_copy() {
     script_catches(Rule::MoveDropsGrownCopy, MISSING, many_drives::drain_under_load);
 }
+
+#[test]
+fn confirm_unread() {
+    use crate::returning::{Retry, blank, drives_return, hosts_return, rot};
+    for damage in [blank, rot] {
+        script_catches(Rule::ConfirmUnread, UNREADABLE, move || hosts_return(damage));
+        script_catches(Rule::ConfirmUnread, UNREADABLE, move || drives_return(damage, Retry::Restart));
+    }
+}

@@ -120,3 +120,26 @@ fn garbage_that_one_home_still_has_is_not_copied_back_to_the_others() {
         });
     }
 }
+
+/// Each of its writes is staged, and so is a new object just after the scrubber's place.
+#[test]
+fn a_guest_that_keeps_writing_to_one_slot_does_not_keep_the_scrubber_there() {
+    const PERIOD: u64 = 8;
+    Cluster::simulate(1, Layout { scrub_period: secs(PERIOD), ..Layout::of(3) }, async |cluster| {
+        let guest = fill(&cluster, 10).await;
+        let writes = async {
+            for nth in (0..64).cycle() {
+                guest.write(nth << 16, block(1).repeat(16)).await.unwrap();
+                cluster.sleep(secs(1) / 300).await;
+            }
+        };
+        let rounds = async {
+            cluster.sleep(secs(1)).await;
+            rot_block(&cluster, NODE, 7);
+            administer(&cluster, ClusterCommand::ScrubRate { rate: None }).await;
+            cluster.sleep(secs(2 * PERIOD)).await;
+            assert_eq!(bytes_repaired(&cluster).await, BLOCK as u64, "the rot isn't mended");
+        };
+        kelpie_env::race(writes, rounds).await;
+    });
+}

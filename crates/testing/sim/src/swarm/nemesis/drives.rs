@@ -25,6 +25,8 @@ pub enum DriveFault {
     Unplugged,
     Emptied,
     RolledBack,
+    /// The node restarts with its blocks gone and its log whole, and it is slow to be read.
+    Blanked,
     /// It changes places with a drive of another node, or of the same one.
     Swapped,
     Added,
@@ -72,6 +74,12 @@ impl Nemesis {
                     .get(&index)
                     .and_then(|all| all.get(&Some(path.clone())))
                     .inspect(|it| drive.restore(it));
+            }),
+            DriveFault::Blanked => self.while_stopped(index, |_| {
+                for name in drive.files().into_iter().filter(|name| name.starts_with("store-data-")) {
+                    drive.write_file(&name, vec![0; drive.read_file(&name).map_or(0, |bytes| bytes.len())]);
+                }
+                drive.set_latency(Duration::from_millis(5)..=Duration::from_millis(40));
             }),
             DriveFault::Swapped => self.swap(index, path, drive),
         }

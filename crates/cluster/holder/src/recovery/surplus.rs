@@ -1,0 +1,53 @@
+//! Dropping the copies that this node is no home of: a stand-in's, a former home's, and a draining node's.
+
+use futures::{StreamExt, stream};
+use kelpie_env::sabotage::{Rule, broken};
+use kelpie_store::CopyInfo;
+use kelpie_types::{BLOCK_SIZE, COPIES};
+
+use super::offer::{Batch, FETCHES_PER_NODE, Job, copies_of};
+use crate::Holder;
+
+impl Holder {
+    /// Each goes as soon as it has its proof, so that a new epoch undoes little of the reading.
+    pub(super) async fn drop_surplus(&self, batch: &Batch<'_>, jobs: &[&Job]) {
+        let mut copies = copies_of(jobs.iter().copied().filter(|job| job.duty.surplus));
+        copies.retain(|(job, copy)| {
+            batch.is_covered_by_all(&job.duty.targets, copy.object) || broken(Rule::DropSurplusUnconfirmed)
+        });
+        // Or the homes would be given back what they have freed while this node was away.
+        let suspects = copies.iter().filter(|(job, _)| self.may_hand_on_garbage(batch, job));
+        let mut suspects = Vec::from_iter(suspects.map(|(_, copy)| copy.object));
+        if !suspects.is_empty() {
+            suspects.sort();
+            batch.auditor.audit(suspects).await;
+        }
+        let drop_one = async |(job, copy): (&Job, &CopyInfo)| {
+            if !self.drop_if_redundant(batch, job, copy).await && self.store.info(copy.object).is_some() {
+                batch.fail(job);
+            }
+        };
+        stream::iter(copies).for_each_concurrent(FETCHES_PER_NODE, drop_one).await;
+    }
+
+    async fn drop_if_redundant(&self, batch: &Batch<'_>, job: &Job, copy: &CopyInfo) -> bool {
+        let (view, homes, rate) = (batch.view, &job.duty.targets, self.pace(None).rate);
+        assert!(homes.len() == COPIES, "{} would be dropped on the word of {homes:?}", copy.object);
+        if rate == 0 {
+            return false;
+        }
+        let mut bytes_read = 0;
+        let proof = self.store.prove_redundant(copy.object, &copy.coverage, async |evidence| {
+            bytes_read = (evidence.writes().count() * BLOCK_SIZE) as u64;
+            let asked = if broken(Rule::DropSurplusUnconfirmed) { &[] } else { &homes[..] };
+            self.have_reconciled(asked, copy.object, &evidence, view).await
+        });
+        // In another epoch, one of the homes may be dropping its copy on this node's word.
+        let is_dropped = proof.await.is_some_and(|it| self.peers.view().number == view.number && it.remove());
+        if is_dropped {
+            self.repairs.borrow_mut().of(job.claim.cause).dropped += 1;
+        }
+        self.pay_under(&view.settings, &self.proving, bytes_read, rate).await;
+        is_dropped
+    }
+}

@@ -1,0 +1,160 @@
+//! Commands on one node's drives, and what its restarts make of them.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kelpie_env::{FileError, Folder, Local, Mounts};
+use kelpie_node_api::{DriveAction, DriveCommand, DriveState, DriveStatus};
+use kelpie_sim_env::{Machine, Process, World};
+
+use crate::{Config, Drives};
+
+const ADD: DriveAction = DriveAction::Add;
+const REMOVE: DriveAction = DriveAction::Remove { force: true };
+
+struct Rig {
+    world: World,
+    machine: Machine,
+    /// The drives' paths are plain folders of the root file system.
+    is_bare: Rc<Cell<bool>>,
+}
+
+struct Paths(Process, Rc<Cell<bool>>);
+
+impl Mounts for Paths {
+    fn mount_point(&self, path: &str) -> Local<'static, Result<String, FileError>> {
+        self.0.mount_point(if self.1.get() { "/" } else { path })
+    }
+
+    fn open(&self, path: &str, may_create: bool) -> Local<'static, Result<Rc<dyn Folder>, FileError>> {
+        self.0.open(path, may_create)
+    }
+}
+
+impl Rig {
+    fn run(script: impl AsyncFnOnce(&Self)) {
+        let world = World::new(0);
+        let rig = Self { machine: world.machine("a:1"), world, is_bare: Rc::default() };
+        for path in ["/a", "/b"] {
+            rig.machine.mount_new(path);
+        }
+        rig.world.run(script(&rig));
+    }
+
+    async fn sleep(&self, seconds: u64) {
+        self.world.rt().sleep(Duration::from_secs(seconds)).await;
+    }
+
+    async fn start(&self, paths: &[&str]) -> Rc<Drives> {
+        let process = self.machine.boot();
+        let (env, mounts) = (process.env(), Rc::new(Paths(process, self.is_bare.clone())));
+        let paths = paths.iter().map(|&path| path.into()).collect();
+        let config = Config { data_path: "/data".into(), paths, repair_after: Duration::MAX };
+        let drives = Drives::open(env.rt, env.folder, mounts, config, Default::default()).await.unwrap();
+        drives.serve_for_test().await;
+        self.sleep(1).await;
+        drives
+    }
+
+    async fn command(&self, drives: &Rc<Drives>, path: &str, action: DriveAction) -> Result<(), String> {
+        let command = DriveCommand { path: path.into(), action, revision: drives.describe().revision };
+        let outcome = drives.execute(command).await;
+        self.sleep(1).await;
+        outcome.map_err(|error| error.to_string())
+    }
+}
+
+fn status(drives: &Drives, path: &str) -> DriveStatus {
+    drives.describe().drives.into_iter().find(|drive| drive.path == path).expect("it is listed")
+}
+
+#[test]
+fn the_folder_under_a_drive_that_is_not_mounted_is_never_added() {
+    Rig::run(async |rig| {
+        rig.start(&["/a", "/data"]).await;
+        rig.machine.kill();
+        let drive = rig.machine.unmount("/a").unwrap();
+        let underneath = rig.machine.mount_new("/a");
+        rig.is_bare.set(true);
+        let drives = rig.start(&["/a", "/data"]).await;
+        assert!(rig.command(&drives, "/a", ADD).await.unwrap_err().contains("nothing is mounted"));
+        rig.command(&drives, "/a", REMOVE).await.unwrap();
+        assert!(rig.command(&drives, "/a", ADD).await.unwrap_err().contains("nothing is mounted"));
+        assert_eq!(underneath.files(), [""; 0]);
+
+        rig.machine.mount("/a", drive);
+        rig.is_bare.set(false);
+        rig.command(&drives, "/a", ADD).await.unwrap();
+        assert_eq!(status(&drives, "/a").state, DriveState::Ok);
+    });
+}
+
+#[test]
+fn a_drive_that_hangs_at_any_moment_of_being_added_can_be_replaced() {
+    for micros in (0..100).map(|step| 100 * step) {
+        Rig::run(async |rig| {
+            let drives = rig.start(&["/a"]).await;
+            let hang = async {
+                rig.world.rt().sleep(Duration::from_micros(micros)).await;
+                rig.machine.mounted("/b").unwrap().freeze();
+            };
+            let _ = futures::join!(rig.command(&drives, "/b", ADD), hang);
+            rig.sleep(40).await;
+            if drives.describe().drives.iter().any(|drive| drive.state == DriveState::Missing) {
+                rig.machine.mount_new("/b");
+                rig.command(&drives, "/b", ADD).await.unwrap();
+                assert_eq!(status(&drives, "/b").state, DriveState::Ok);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_full_data_directory_is_named_as_the_reason_for_a_refusal() {
+    Rig::run(async |rig| {
+        let (drives, data) = (rig.start(&["/a"]).await, rig.machine.drive());
+        data.set_capacity(data.used_space());
+        assert!(rig.command(&drives, "/b", ADD).await.unwrap_err().contains("--data is full"));
+        data.set_capacity(data.used_space() + (16 << 10));
+        rig.command(&drives, "/b", ADD).await.unwrap();
+        assert_eq!(status(&*rig.start(&["/a"]).await, "/b").state, DriveState::Ok);
+    });
+}
+
+#[test]
+fn naming_an_added_drive_in_the_settings_does_not_drain_the_data_directory() {
+    Rig::run(async |rig| {
+        rig.command(&rig.start(&[]).await, "/a", ADD).await.unwrap();
+        let drives = rig.start(&["/a"]).await;
+        assert!(!status(&drives, "/data").draining);
+        rig.command(&drives, "/b", ADD).await.unwrap();
+        assert!(!status(&*rig.start(&["/a"]).await, "/data").draining);
+    });
+}
+
+#[test]
+fn commands_on_the_data_directory_outlast_a_restart() {
+    for actions in [&[DriveAction::Drain { on: false }][..], &[REMOVE, ADD]] {
+        Rig::run(async |rig| {
+            rig.start(&[]).await;
+            let drives = rig.start(&["/a"]).await;
+            assert!(status(&drives, "/data").draining);
+            for &action in actions {
+                rig.command(&drives, "/data", action).await.unwrap();
+            }
+            let data = status(&*rig.start(&["/a"]).await, "/data");
+            assert!(data.state == DriveState::Ok && !data.draining, "{data:?}");
+        });
+    }
+}
+
+#[test]
+fn a_new_drive_at_the_path_of_one_that_was_forgotten_is_used() {
+    Rig::run(async |rig| {
+        rig.command(&rig.start(&["/a", "/b"]).await, "/b", REMOVE).await.unwrap();
+        rig.start(&["/a"]).await;
+        rig.machine.mount_new("/b");
+        assert_eq!(status(&*rig.start(&["/a", "/b"]).await, "/b").state, DriveState::Ok);
+    });
+}

@@ -1,0 +1,153 @@
+//! Hosts and drives come back with damage, after all was repaired without them, and are slow to be read.
+
+use std::time::Duration;
+
+use kelpie_node_api::{ClusterCommand, Control, DriveAction, DriveState};
+use kelpie_sim::{Cluster, Layout};
+use kelpie_sim_env::Drive;
+
+use crate::rig::*;
+
+const SLOTS: u64 = 256;
+const DATA: &str = "store-data-0";
+const PATH: &str = "/drives/0";
+const SLOW: Duration = Duration::from_millis(40);
+
+/// It shows in the file's times, so the store is read.
+pub fn blank(drive: &Drive) {
+    drive.write_file(DATA, vec![0; drive.read_file(DATA).unwrap().len()]);
+}
+
+/// It leaves no sign.
+pub fn rot(drive: &Drive) {
+    let bytes = drive.read_file(DATA).unwrap();
+    for (nth, _) in bytes.chunks(BLOCK).enumerate().filter(|(_, page)| *page == block(1)) {
+        drive.flip_bit_at(DATA, (nth * BLOCK) as u64);
+    }
+}
+
+async fn fill(cluster: &Cluster) {
+    administer(cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+    write_slots(&create(cluster, "disk", 0).await, SLOTS, 1).await;
+    cluster.sleep(2 * QUIET).await;
+}
+
+async fn expect_nothing_lost(cluster: &Cluster, restarted: usize) {
+    cluster.sleep(secs(60)).await;
+    // It has nothing in its cache.
+    expect_slots(&cluster.server(restarted).open("disk").await.expect("unreadable"), SLOTS, 1).await;
+    cluster.until_healthy(RECOVERY).await;
+    expect_three_copies(cluster, "disk").await;
+}
+
+pub fn hosts_return(damage: fn(&Drive)) {
+    Cluster::simulate(1, Layout { repair_after: secs(20), ..Layout::of(6) }, async |cluster| {
+        fill(&cluster).await;
+        let (_, homes) = locate(&cluster, "disk").await;
+        for &home in &homes {
+            cluster.server(home).shut_down().await;
+            cluster.sleep(secs(30)).await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_three_copies(&cluster, "disk").await;
+        }
+        for &home in &homes {
+            let drive = cluster.machine(home).drive();
+            damage(&drive);
+            drive.set_latency(SLOW..=SLOW);
+            cluster.start(home);
+        }
+        expect_nothing_lost(&cluster, homes[0]).await;
+    });
+}
+
+#[test]
+fn no_copy_is_dropped_on_the_word_of_a_store_that_is_still_being_read() {
+    hosts_return(blank);
+}
+
+#[test]
+fn no_copy_is_dropped_on_the_word_of_hosts_that_have_rotted_while_away() {
+    hosts_return(rot);
+}
+
+/// Only its probe fails, so its store's files stay as they were noted at rest.
+async fn fail_drive(cluster: &Cluster, node: usize) -> Drive {
+    let drive = cluster.machine(node).mounted(PATH).unwrap();
+    drive.fail_writes(1.0);
+    cluster.sleep(secs(10)).await;
+    let name = cluster.member(node).name.clone();
+    let listed = cluster.server(0).call(async move |node| node.drives(&name).await).await.unwrap().unwrap();
+    assert_eq!(listed.drives[0].state, DriveState::Failed);
+    drive.mend();
+    drive
+}
+
+#[derive(Clone, Copy)]
+pub enum Retry {
+    Restart,
+    Command,
+}
+
+async fn retry(cluster: &Cluster, node: usize, how: Retry) {
+    match how {
+        Retry::Restart => {
+            cluster.server(node).shut_down().await;
+            cluster.start(node);
+        }
+        Retry::Command => assert_eq!(cluster.change_drive(node, PATH, DriveAction::Add).await, Some(Ok(()))),
+    }
+}
+
+pub fn drives_return(damage: fn(&Drive), how: Retry) {
+    Cluster::simulate(1, Layout { drives: 2, ..Layout::of(3) }, async |cluster| {
+        fill(&cluster).await;
+        for node in cluster.nodes() {
+            let drive = fail_drive(&cluster, node).await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_three_copies(&cluster, "disk").await;
+            damage(&drive);
+            drive.set_latency(SLOW..=SLOW);
+        }
+        futures::future::join_all(cluster.nodes().map(|node| retry(&cluster, node, how))).await;
+        expect_nothing_lost(&cluster, 1).await;
+    });
+}
+
+#[test]
+fn no_copy_is_dropped_in_favour_of_a_failed_drive_that_is_still_being_read() {
+    drives_return(blank, Retry::Restart);
+    drives_return(blank, Retry::Command);
+}
+
+#[test]
+fn no_copy_is_dropped_in_favour_of_a_failed_drive_that_has_rotted() {
+    drives_return(rot, Retry::Restart);
+    drives_return(rot, Retry::Command);
+}
+
+/// Nothing was copied afresh, so there is no other copy whose dropping would have these read.
+#[test]
+fn health_is_not_ok_until_a_drive_that_had_failed_is_read() {
+    for how in [Retry::Restart, Retry::Command] {
+        Cluster::simulate(1, Layout { drives: 2, ..Layout::of(3) }, async |cluster| {
+            fill(&cluster).await;
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+            rot(&fail_drive(&cluster, 1).await);
+            retry(&cluster, 1, how).await;
+            cluster.sleep(QUIET).await;
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+            cluster.until_healthy(RECOVERY).await;
+            expect_three_copies(&cluster, "disk").await;
+
+            let drive = cluster.machine(1).mounted(PATH).unwrap();
+            cluster.server(1).shut_down().await;
+            drive.set_latency(SLOW..=SLOW);
+            cluster.start(1);
+            for _ in 0..40 {
+                cluster.sleep(secs(1) / 2).await;
+                let problems = cluster.server(0).status().await.unwrap().problems;
+                assert!(!problems.join("").contains("being read"), "it is read at every start");
+            }
+        });
+    }
+}
