@@ -28,6 +28,13 @@ pub enum MirrorCommand {
 pub struct MirrorInfo {
     /// Unset until the first transfer has ended.
     pub snapshot: Option<String>,
-    /// Since its original was taken, if the two clusters' clocks agree.
+    /// Since its original was taken, if the two clusters' clocks agree. Unset if that snapshot is the disk's own, from its demotion.
     pub lag_seconds: Option<u64>,
+    /// Changes whenever this cluster may have lost data. A sender then checks the mirror before it builds on it.
+    pub loss_serial: Option<u64>,
+}
+
+impl MirrorInfo {
+    /// Begins the name of the snapshot that keeps what a disk had when it was demoted.
+    pub const DEMOTED: &str = "demoted";
 }

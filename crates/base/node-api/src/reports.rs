@@ -36,6 +36,10 @@ pub struct DiskSummary {
 pub struct DiskDetails {
     pub name: String,
     pub id: u64,
+    /// Other clusters hand out the same disk ids. Release 0.2.0 gives neither this nor the next.
+    pub cluster_id: Option<String>,
+    /// No other disk of any cluster has it. It changes whenever this one may have gone back in time, as after a power cut.
+    pub history_id: Option<String>,
     pub size: u64,
     pub parent: Option<Parent>,
     /// Bytes that aren't holes, counting one copy.
@@ -67,6 +71,8 @@ pub struct SnapshotInfo {
     pub clones: u64,
     /// Tells it from any other snapshot that has had its name. It means nothing in another cluster.
     pub content_id: String,
+    /// Higher for each later snapshot, for as long as the disk's `history_id` stays. Release 0.2.0 doesn't give it.
+    pub position: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

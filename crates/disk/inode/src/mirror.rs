@@ -4,7 +4,8 @@
 //! is put together. A transfer announces that snapshot's name, and then it alone may write, and only that snapshot may be
 //! taken. Whatever could spoil its work also ends it. So a sender that was paused, or has a rival, can't publish a mixture.
 
-use kelpie_node_api::{MirrorCommand, Refusal, check_name, check_size};
+use kelpie_node_api::{MirrorCommand, MirrorInfo, Refusal, check_name, check_size};
+use kelpie_types::Novelty;
 use serde::{Deserialize, Serialize};
 
 use crate::{Action, Meta, Snapshot};
@@ -66,6 +67,26 @@ impl Meta {
             && (changes_contents || matches!(action, Action::Mirror(_) | Action::Snapshot { .. }))
     }
 
+    /// What drops an unfinished transfer, if that is all that stands in a promotion's way. The writer appends the two
+    /// together, or a sender could always begin again in between.
+    pub fn rollback_before(&self, ticket: u64, seen: u64, action: &Action) -> Option<Action> {
+        let is_due = *action == Action::Mirror(MirrorChange::Promote)
+            && self.recent.judge(ticket, seen, &action.subject()?) == Novelty::Fresh
+            && self.vet(ticket, seen, action) == Err(Refusal::ChangedSinceSnapshot)
+            && !self.has_refused(ticket, seen, action);
+        self.newest_snapshot().filter(|_| is_due).map(|it| Action::Rollback { name: it.name.to_string() })
+    }
+
+    /// `now` is in seconds since 1970.
+    pub fn mirror_info(&self, now: u64, loss_serial: u64) -> Option<MirrorInfo> {
+        let copy = self.newest_snapshot().filter(|it| !it.name.starts_with(MirrorInfo::DEMOTED));
+        self.mirror.as_ref().map(|_| MirrorInfo {
+            snapshot: self.newest_snapshot().map(|it| it.name.to_string()),
+            lag_seconds: copy.map(|it| now.saturating_sub(it.created)),
+            loss_serial: Some(loss_serial),
+        })
+    }
+
     pub(crate) fn vet_for_mirror(&self, action: &Action) -> Result<(), Refusal> {
         let is_newest = |name: &str| self.newest_snapshot().is_some_and(|it| *it.name == *name);
         match action {
@@ -73,6 +94,8 @@ impl Meta {
             _ if self.mirror.is_none() => Ok(()),
             Action::Snapshot { name, .. } if !self.is_receiving(name) => Err(Refusal::IsMirror),
             Action::DeleteSnapshot { name } if is_newest(name) => Err(Refusal::IsMirror),
+            // It would still read as its newest, and be promoted to that.
+            Action::Rollback { name } if !is_newest(name) => Err(Refusal::IsMirror),
             Action::Resize { .. } | Action::Reservation(_) => Err(Refusal::IsMirror),
             _ => Ok(()),
         }

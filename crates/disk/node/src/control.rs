@@ -6,9 +6,9 @@ use kelpie_inode::{Action, Inode, MirrorChange, Sampling};
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskFilter, DiskSummary,
     DiskUrl, DriveCommand, Error, Event, Exports, Grant, Grantee, KnownToken, Limits, LoadFilter, Loads,
-    Location, MirrorInfo, NodeDrives, NodeMetrics, Refusal, Relay, RelayFault, ReservationCommand,
-    ReservedExport, SnapshotInfo, Stakes, Status, Ticket, TokenList, TrafficSample, VolumeInfo, check_name,
-    check_size, is_reserved, is_url,
+    Location, NodeDrives, NodeMetrics, Refusal, Relay, RelayFault, ReservationCommand, ReservedExport,
+    SnapshotInfo, Stakes, Status, Ticket, TokenList, TrafficSample, VolumeInfo, check_name, check_size,
+    is_reserved, is_url,
 };
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Slot};
 
@@ -175,11 +175,14 @@ impl Control for Node {
                 .rt()
                 .timeout(QUICK_WAIT, self.gateway.usage(&description.clone().stored(), Sampling::USUAL))
                 .await;
+            let view = self.peers.view();
             return Ok(DiskDetails {
                 snapshot_bytes: usage.ok().flatten().map(|usage| usage.snapshot_bytes),
                 labels: summary.labels,
                 name: summary.name,
                 id: summary.id,
+                cluster_id: Some(view.cluster.to_string()),
+                history_id: Some(format!("{}-{:x}-{:x}", view.cluster, summary.id, meta.branch().0)),
                 size: meta.size,
                 parent: summary.parent.filter(|_| meta.inherits),
                 allocated: bytes(allocation.mapped),
@@ -189,12 +192,7 @@ impl Control for Node {
                 snapshots: meta.visible_snapshots().count() as u64,
                 limits: meta.limits,
                 version: Some(meta.version()),
-                mirror: meta.mirror.as_ref().map(|_| MirrorInfo {
-                    snapshot: meta.newest_snapshot().map(|it| it.name.to_string()),
-                    lag_seconds: meta
-                        .newest_snapshot()
-                        .map(|it| self.rt().unix_time().saturating_sub(it.created)),
-                }),
+                mirror: meta.mirror_info(self.rt().unix_time(), view.losses.serial),
                 outage: meta.reservation_info().map_or(meta.guests.outage.into(), |held| held.outage),
             });
         }
@@ -210,6 +208,7 @@ impl Control for Node {
             created: snapshot.created,
             clones: snapshot.holds.len() as u64,
             content_id: snapshot.content_id(),
+            position: Some(snapshot.position.0),
         };
         Ok(meta.visible_snapshots().map(describe).collect())
     }

@@ -1,6 +1,7 @@
 //! Which pack has each block of a backup.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -12,6 +13,9 @@ use crate::format::{BLOCK, File, Id, Increment, Index, Pack, Runs};
 
 /// The blocks to take from each pack, by its increment and number. All others are zeros.
 pub type Plan = BTreeMap<(Id, usize), Runs>;
+
+/// The records and indexes that have been read. Neither ever changes.
+pub type Links = BTreeMap<Id, (Increment, Index)>;
 
 /// The blocks that are still to be found, on a walk from newer increments to older ones.
 #[derive(Default)]
@@ -45,14 +49,17 @@ impl Wanted {
 }
 
 impl Repository {
-    pub(crate) async fn plan(&self, newest: Id) -> Result<Plan> {
+    pub(crate) async fn plan(&self, newest: Id, links: &mut Links) -> Result<Plan> {
         let (mut plan, mut wanted) = (Plan::new(), Wanted::everything());
         let (mut next, mut child_depth) = (Some(newest), u64::MAX);
         while let Some(id) = next {
-            let (increment, index): (Increment, Index) =
-                futures::try_join!(self.read(File::Increment(id)), self.read(File::Index(id)))?;
-            self.check_depth(id, &increment, child_depth)?;
-            plan.extend(wanted.settle(id, &increment, &index));
+            let (increment, index) = match links.entry(id) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(place) => place
+                    .insert(futures::try_join!(self.read(File::Increment(id)), self.read(File::Index(id)))?),
+            };
+            self.check_depth(id, increment, child_depth)?;
+            plan.extend(wanted.settle(id, increment, index));
             (next, child_depth) = (increment.parent, increment.depth);
         }
         Ok(plan)

@@ -6,17 +6,20 @@
 //! everything is sent.
 
 use std::cell::Cell;
+use std::fmt::Display;
 use std::time::UNIX_EPOCH;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_http_api::Client;
-use kelpie_node_api::{DiskCommand, Refusal, SnapshotInfo, check_name};
+use kelpie_node_api::{SnapshotInfo, check_name};
 use serde::Serialize;
-use tokio::sync::Mutex;
 
-use crate::disks::{change, delete_snapshot, look_up, open_snapshot, read_pack};
+use crate::disks::{Disk, PackReader, Snapshots};
 use crate::error::{Error, Result};
-use crate::format::{BLOCK, DATA, File, Id, Increment, Index, Manifest, Runs, Settings, count_blocks};
+use crate::format::{
+    BLOCK, Backup, BackupOrigin, File, Id, Increment, Index, Lengths, Manifest, Runs, Settings, count_blocks,
+};
+use crate::inspection::Inspection;
 use crate::{PACKS_AT_ONCE, Progress, Repository, digest};
 
 #[derive(Serialize)]
@@ -34,28 +37,21 @@ pub struct Created {
 /// One run of `kelpie backup create`.
 pub struct Creation<'a> {
     repository: &'a Repository,
-    client: &'a Client,
     disk: &'a str,
     progress: Progress<'a>,
     bytes_read: Cell<u64>,
     has_snapshot: Cell<bool>,
 }
 
-/// An increment, and the snapshot that it is a copy of.
-struct Source {
+/// An earlier run's snapshot, and the increment that is a copy of it.
+struct Earlier {
     id: Id,
-    increment: Increment,
-    snapshot: String,
+    snapshot: SnapshotInfo,
 }
 
 impl<'a> Creation<'a> {
-    pub fn new(
-        repository: &'a Repository,
-        client: &'a Client,
-        disk: &'a str,
-        progress: Progress<'a>,
-    ) -> Self {
-        Self { repository, client, disk, progress, bytes_read: Cell::new(0), has_snapshot: Cell::new(false) }
+    pub fn new(repository: &'a Repository, disk: &'a str, progress: Progress<'a>) -> Self {
+        Self { repository, disk, progress, bytes_read: Cell::new(0), has_snapshot: Cell::new(false) }
     }
 
     /// Whether it has left anything on the disk or in the repository.
@@ -64,49 +60,79 @@ impl<'a> Creation<'a> {
     }
 
     /// The backup is always of the disk as it is during this call. An interrupted one is finished first, and built on.
-    pub async fn run(&self, name: &str, is_full: bool) -> Result<Created> {
-        let Self { repository, client, disk, .. } = *self;
+    pub async fn run(&self, client: &Client, name: &str, is_full: bool) -> Result<Created> {
         check_name(name)?;
-        let settings = Settings::of(&client.disk(disk).await?);
+        let (disk, _) = Disk::find(client, self.disk, &self.has_snapshot).await?;
+        Box::pin(self.back_up(&disk, name, is_full)).await
+    }
+
+    pub(crate) async fn back_up(&self, disk: &impl Snapshots, name: &str, is_full: bool) -> Result<Created> {
+        let repository = self.repository;
         if repository.exists(File::Manifest(name.into())).await? {
             return Err(Error::NameTaken(name.into()));
         }
-        let (earlier, mut notes) = (self.earlier_snapshots().await?, Vec::new());
-        let base = if is_full { None } else { self.find_base(&earlier, &mut notes).await? };
+        let (earlier, mut notes) = (self.earlier_snapshots(disk).await?, Vec::new());
+        let copied = self.copied(&earlier).await?;
+        if let Some(used) = earlier.first()
+            && !repository.exists(File::Marker).await?
+            && repository.recorded().await?.is_empty()
+        {
+            let snapshot = format!("{}@{}", self.disk, used.snapshot.name);
+            return Err(Error::StoreLooksNew { url: repository.location.url.clone(), snapshot });
+        }
+        repository.mark().await?;
+        let base = Box::pin(self.find_base(disk, &copied, is_full, &mut notes)).await?;
 
         let id = Id::random();
         let snapshot = format!("{}{id}", self.snapshot_prefix());
-        change(client, disk, DiskCommand::CreateSnapshot { snapshot: snapshot.clone() }, &self.has_snapshot)
-            .await?;
-        let (source, index, created) = match self.begin(id, &snapshot, name, base.as_ref()).await {
-            Ok(begun) => begun,
-            Err(error) => {
+        let begin = async {
+            let (details, taken) = disk.take_snapshot(&snapshot).await?;
+            let index = Index::of(&disk.diff(base.map(|(it, _)| &it.snapshot), &taken).await?.changes);
+            let increment = Increment {
+                parent: base.map(|(it, _)| it.id),
+                depth: base.map_or(1, |(_, record)| record.depth + 1),
+                size: taken.size,
+                backup: name.into(),
+                snapshot_id: taken.content_id.clone(),
+            };
+            repository.announce(id, &increment, &index).await.map(|()| (details, taken, index))
+        };
+        let (details, taken, index) = match Box::pin(begin).await {
+            Err(error) if self.has_snapshot.get() => {
                 // Without an index there is nothing to resume, and failing nightly must not pile up snapshots.
-                self.has_snapshot.set(delete_snapshot(client, disk, snapshot).await.is_err());
+                self.has_snapshot.set(disk.delete_snapshot(&snapshot).await.is_err());
                 return Err(error);
             }
+            begun => begun?,
         };
-        self.send_packs(&source, &index).await?;
+        let packs = index.packs().into_iter().enumerate().collect();
+        self.send_packs(disk, &taken, id, packs, Lengths::new()).await?;
 
-        let finished_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let manifest = Manifest {
             name: name.into(),
-            disk: disk.into(),
-            created,
-            finished_ms,
-            size: source.increment.size,
-            settings,
+            disk: details.name.clone(),
+            created: taken.created,
+            finished_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            size: taken.size,
+            settings: Settings::of(&details),
             increment: id,
         };
-        repository.commit(&manifest).await?;
-        for (id, snapshot) in earlier {
-            if let Err(error) = self.release(id, &snapshot.name).await {
-                notes
-                    .push(format!("{disk}@{} is left for the next backup to delete: {error}", snapshot.name));
+        let origin = details
+            .history_id
+            .zip(taken.position)
+            .map(|(history_id, position)| BackupOrigin { history_id, position });
+        let backup = Backup { manifest, origin, follows: Some(copied.iter().map(|(it, _)| it.id).collect()) };
+        repository.commit(&backup).await?;
+        for old in &earlier {
+            if let Err(error) = self.release(disk, old).await {
+                notes.push(format!(
+                    "{}@{} is left for the next backup to delete: {error}",
+                    self.disk, old.snapshot.name
+                ));
             }
         }
         Ok(Created {
-            manifest,
+            manifest: backup.manifest,
             bytes_read: self.bytes_read.get(),
             bytes_sent: repository.bytes_sent.get(),
             notes,
@@ -121,137 +147,126 @@ impl<'a> Creation<'a> {
     }
 
     /// Newest first.
-    async fn earlier_snapshots(&self) -> Result<Vec<(Id, SnapshotInfo)>> {
-        let (prefix, all) = (self.snapshot_prefix(), self.client.snapshots(self.disk).await?);
-        let with_id = |it: SnapshotInfo| Some((Id::parse(it.name.strip_prefix(&prefix)?)?, it));
-        Ok(all.into_iter().rev().filter_map(with_id).collect())
+    async fn earlier_snapshots(&self, disk: &impl Snapshots) -> Result<Vec<Earlier>> {
+        let prefix = self.snapshot_prefix();
+        let with_id =
+            |it: SnapshotInfo| Some(Earlier { id: Id::parse(it.name.strip_prefix(&prefix)?)?, snapshot: it });
+        Ok(disk.snapshots().await?.into_iter().rev().filter_map(with_id).collect())
     }
 
-    /// The newest snapshot that the repository has a copy of. What that copy lacks is sent now.
-    async fn find_base(
+    /// Those that are the very snapshots which the repository's records speak of, each with its record.
+    async fn copied<'e>(&self, earlier: &'e [Earlier]) -> Result<Vec<(&'e Earlier, Increment)>> {
+        let mut copied = Vec::new();
+        for it in earlier {
+            match self.repository.read::<Increment>(File::Increment(it.id)).await {
+                Ok(record) if record.snapshot_id == it.snapshot.content_id => copied.push((it, record)),
+                Err(error) if !error.is_damage() => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(copied)
+    }
+
+    /// The newest of `copied` whose ancestors are all there. What it lacks itself is sent now.
+    async fn find_base<'c, 'e>(
         &self,
-        snapshots: &[(Id, SnapshotInfo)],
+        disk: &impl Snapshots,
+        copied: &'c [(&'e Earlier, Increment)],
+        is_full: bool,
         notes: &mut Vec<String>,
-    ) -> Result<Option<Source>> {
-        let repository = self.repository;
-        for &(id, ref snapshot) in snapshots {
-            if !repository.is_unpruned(id).await? {
+    ) -> Result<Option<&'c (&'e Earlier, Increment)>> {
+        let mut pass_over =
+            |why: &dyn Display| notes.push(format!("An earlier backup was not built on, because {why}"));
+        for base in copied {
+            let &Earlier { id, ref snapshot } = base.0;
+            if !self.repository.is_unpruned(id).await? || (is_full && !self.is_part_of_no_backup(id).await?) {
                 continue;
             }
-            let both =
-                futures::try_join!(repository.read(File::Increment(id)), repository.read(File::Index(id)));
-            let (increment, index): (Increment, Index) = match both {
+            let mut inspection = Inspection::new(self.repository);
+            let plan = match inspection.plan(id).await {
                 Err(error) if error.is_damage() => {
-                    notes.push(format!("An earlier backup was not built on, because {error}"));
+                    pass_over(&error);
                     continue;
                 }
-                both => both?,
+                plan => plan?,
             };
-            if increment.snapshot_id == snapshot.content_id {
-                let base = Source { id, increment, snapshot: snapshot.name.clone() };
-                self.send_packs(&base, &index).await?;
-                return Ok(Some(base));
+            let flaws = inspection.measure(&plan).await?;
+            if let Some((_, flaw)) = flaws.iter().find(|((owner, _), _)| *owner != id) {
+                pass_over(flaw);
+                continue;
             }
+            let lacking = flaws.keys().map(|pack @ &(_, number)| (number, plan[pack].clone())).collect();
+            self.send_packs(disk, snapshot, id, lacking, inspection.save_lengths(id).await?).await?;
+            return Ok(Some(base));
         }
         Ok(None)
     }
 
-    /// Stores the increment's record and index. It also gives the snapshot's time.
-    async fn begin(
+    /// Whether an increment and all its ancestors are of interrupted runs, so that even a full backup may resume them.
+    async fn is_part_of_no_backup(&self, newest: Id) -> Result<bool> {
+        let (mut next, mut child_depth) = (Some(newest), u64::MAX);
+        while let Some(id) = next {
+            let has_ended =
+                self.repository.exists(File::Outcome(id)).await? || !self.repository.is_unpruned(id).await?;
+            match self.record_if_unnamed(id).await? {
+                Some(record) if !has_ended && record.depth < child_depth => {
+                    (next, child_depth) = (record.parent, record.depth)
+                }
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    /// An increment's record, if it is certain that no manifest names it.
+    async fn record_if_unnamed(&self, id: Id) -> Result<Option<Increment>> {
+        let look = async {
+            let record: Increment = self.repository.read(File::Increment(id)).await?;
+            Result::Ok((!self.repository.is_named(id, &record.backup).await?).then_some(record))
+        };
+        look.await.or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })
+    }
+
+    /// Sends some of an increment's packs, by their numbers. `lengths` has those of the rest.
+    async fn send_packs<D: Snapshots>(
         &self,
+        disk: &D,
+        snapshot: &SnapshotInfo,
         id: Id,
-        snapshot: &str,
-        name: &str,
-        base: Option<&Source>,
-    ) -> Result<(Source, Index, u64)> {
-        let taken = look_up(self.client, self.disk, snapshot).await?;
-        let diff = self.client.diff(self.disk, base.map(|it| it.snapshot.as_str()), snapshot).await?;
-        if diff.old_id.as_ref() != base.map(|it| &it.increment.snapshot_id) {
-            return Err(Refusal::Superseded.into());
-        }
-        let increment = Increment {
-            parent: base.map(|it| it.id),
-            depth: base.map_or(1, |it| it.increment.depth + 1),
-            size: diff.size,
-            backup: name.into(),
-            snapshot_id: diff.new_id,
-        };
-        let index = Index::of(&diff.changes);
-        self.repository.announce(id, &increment, &index).await?;
-        Ok((Source { id, increment, snapshot: snapshot.into() }, index, taken.created))
-    }
-
-    /// Sends those that the repository doesn't have.
-    async fn send_packs(&self, source: &Source, index: &Index) -> Result {
-        let present = self.repository.list(&format!("{DATA}/{}", source.id)).await?;
-        let packs =
-            index.packs().into_iter().enumerate().map(|(nth, runs)| (File::Pack(source.id, nth), runs));
-        let missing: Vec<_> = packs.filter(|(file, _)| !present.contains_key(file)).collect();
-        if missing.is_empty() {
+        packs: Vec<(usize, Runs)>,
+        mut lengths: Lengths,
+    ) -> Result {
+        if packs.is_empty() {
             return Ok(());
         }
-        let session = Mutex::new(
-            open_snapshot(self.client, self.disk, &source.snapshot, &source.increment.snapshot_id).await?,
-        );
-        let total = count_blocks(&index.written) * BLOCK;
-        let mut done = total - missing.iter().map(|(_, runs)| count_blocks(runs) * BLOCK).sum::<u64>();
-        let send = async |(file, runs): (File, Runs)| {
-            let pack = read_pack(&mut *session.lock().await, runs, source.increment.size).await?;
-            let length = pack.data.len() as u64;
-            let padding =
-                pack.runs.last().map_or(0, |run| (run.end * BLOCK).saturating_sub(source.increment.size));
-            self.bytes_read.update(|read| read + length - padding);
-            self.repository.write(file, pack).await.map(|_| length)
-        };
-        let mut sends = stream::iter(missing).map(send).buffer_unordered(PACKS_AT_ONCE);
-        (self.progress)(done, total);
-        while let Some(length) = sends.try_next().await? {
-            done += length;
+        let (mut done, total) = (0, packs.iter().map(|(_, runs)| count_blocks(runs) * BLOCK).sum());
+        let send_all = async |reader: &D::Reader| {
+            let send = async |(number, runs)| {
+                let pack = reader.read_pack(runs, snapshot.size).await?;
+                let size = pack.data.len() as u64;
+                let padding =
+                    pack.runs.last().map_or(0, |run| (run.end * BLOCK).saturating_sub(snapshot.size));
+                self.bytes_read.update(|read| read + size - padding);
+                self.repository.write(File::Pack(id, number), pack).await.map(|length| (number, length, size))
+            };
+            let mut sends = stream::iter(packs).map(send).buffer_unordered(PACKS_AT_ONCE);
             (self.progress)(done, total);
-        }
-        Ok(())
-    }
-
-    /// Deletes an earlier run's snapshot. If that run gave its increment no name, it now counts only as a parent.
-    async fn release(&self, id: Id, snapshot: &str) -> Result {
-        let is_unnamed = async {
-            let increment: Increment = self.repository.read(File::Increment(id)).await?;
-            let manifest = self.repository.try_read::<Manifest>(File::Manifest(increment.backup)).await?;
-            Result::Ok(manifest.is_none_or(|it| it.increment != id))
+            while let Some((number, length, size)) = sends.try_next().await? {
+                lengths.insert(number, length);
+                done += size;
+                (self.progress)(done, total);
+            }
+            Ok(())
         };
-        match is_unnamed.await {
-            Ok(true) => self.repository.write_tombstone(id).await?,
-            Err(error) if !error.is_damage() => return Err(error),
-            _ => {}
-        }
-        delete_snapshot(self.client, self.disk, snapshot.into()).await
-    }
-}
-
-/// Each of these writes first and looks second, and a prune does the reverse. `prune.rs` says why that is enough.
-impl Repository {
-    pub(crate) async fn announce(&self, id: Id, increment: &Increment, index: &Index) -> Result {
-        self.write(File::Increment(id), increment.clone()).await?;
-        if let Some(parent) = increment.parent
-            && !self.is_unpruned(parent).await?
-        {
-            self.delete(&File::Increment(id)).await?;
-            return Err(Error::Superseded);
-        }
-        self.write(File::Index(id), index.clone()).await.map(drop)
+        Box::pin(disk.read(snapshot, send_all)).await?;
+        self.repository.write(File::Lengths(id), lengths).await.map(drop)
     }
 
-    pub(crate) async fn commit(&self, manifest: &Manifest) -> Result {
-        let file = File::Manifest(manifest.name.clone());
-        match self.write(file.clone(), manifest.clone()).await {
-            // A request whose answer was lost has been sent again.
-            Err(Error::NameTaken(name)) if self.manifest(&name).await? == *manifest => {}
-            outcome => drop(outcome?),
+    /// Deletes an earlier run's snapshot. If that run made no backup, its increment now counts only as a parent.
+    async fn release(&self, disk: &impl Snapshots, earlier: &Earlier) -> Result {
+        if self.record_if_unnamed(earlier.id).await?.is_some() {
+            self.repository.abandon(earlier.id).await?;
         }
-        if self.is_unpruned(manifest.increment).await? {
-            return Ok(());
-        }
-        self.delete(&file).await?;
-        Err(Error::Superseded)
+        disk.delete_snapshot(&earlier.snapshot.name).await
     }
 }

@@ -28,6 +28,15 @@ pub enum Error {
     Damaged { file: String, why: String },
     #[error("{file} has backup format {version}, which needs a later release of Kelpie")]
     UnknownFormat { file: String, version: u8 },
+    #[error(
+        "the listing of {folder} lacks files that are there; mend the store, or whatever is in front of it"
+    )]
+    BadListing { folder: String },
+    #[error(
+        "this disk has been backed up to {url}, but nothing is there now; mount it, or if it was emptied on purpose, run \
+         `kelpie snapshot delete {snapshot}`"
+    )]
+    StoreLooksNew { url: String, snapshot: String },
     #[error("a prune or another backup of this disk came in between")]
     Superseded,
     #[error("the node's reply does not fit the request; are both the same version?")]
@@ -40,6 +49,10 @@ impl Error {
     /// Whether stored files are at fault, so that trying again won't help.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Missing { .. } | Self::Damaged { .. } | Self::UnknownFormat { .. })
+    }
+
+    pub(crate) fn is_refusal(&self, refusal: &Refusal) -> bool {
+        matches!(self, Self::Cluster(error) if error.refusal() == Some(refusal))
     }
 }
 

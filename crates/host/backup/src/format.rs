@@ -1,4 +1,5 @@
 //! Backup format 1. This is stored data: a change to any layout here needs a new version, and the old must still be read.
+//! Only files and JSON fields that a restore can do without may be added, since earlier releases pass over those.
 //!
 //! So it stores no type of another crate, which could change unnoticed.
 
@@ -18,7 +19,8 @@ const VERSION: u8 = 1;
 const HEADER_SIZE: usize = MAGIC.len() + 1 + blake3::OUT_LEN;
 const COMPRESSION_LEVEL: i32 = 3;
 pub const BLOCK: u64 = 4096;
-pub const PACK_BLOCKS: u64 = 2048;
+/// The disks of this crate's own tests are tiny.
+pub const PACK_BLOCKS: u64 = if cfg!(test) { 4 } else { 2048 };
 
 /// Ranges of a disk's blocks, in order.
 pub type Runs = Vec<Range<u64>>;
@@ -33,6 +35,13 @@ pub fn count_blocks(runs: &[Range<u64>]) -> u64 {
 pub struct Id(u64);
 
 impl Id {
+    /// So that a seed of the tests replays.
+    #[cfg(test)]
+    pub fn random() -> Self {
+        Self(fastrand::u64(..))
+    }
+
+    #[cfg(not(test))]
     pub fn random() -> Self {
         let bytes = ring::rand::generate(&ring::rand::SystemRandom::new());
         Self(u64::from_le_bytes(bytes.expect("the kernel has random numbers").expose()))
@@ -67,6 +76,8 @@ pub const MANIFESTS: &str = "backups";
 pub const INCREMENTS: &str = "increments";
 pub const DATA: &str = "data";
 pub const TOMBSTONES: &str = "pruned";
+/// It sorts after every id.
+const MARKER: &str = "mark";
 
 /// Each file of a repository. It displays as its path.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,6 +88,13 @@ pub enum File {
     Pack(Id, usize),
     /// Empty. The increment is kept only as far as others need it.
     Tombstone(Id),
+    /// Names an increment that builds on this one. They are numbered from zero, so it takes no listing to find them all.
+    Child(Id, usize),
+    Lengths(Id),
+    /// Written once: a copy of the manifest if the backup has succeeded, or empty if it has been given up.
+    Outcome(Id),
+    /// Empty, and never deleted. A store without it may be a bare mount point, and a listing without it is cut short.
+    Marker,
 }
 
 impl File {
@@ -84,8 +102,14 @@ impl File {
     pub fn parse(path: &str) -> Option<Self> {
         let file = match Vec::from_iter(path.split('/'))[..] {
             [MANIFESTS, name] if check_name(name).is_ok() => Self::Manifest(name.into()),
+            [INCREMENTS, MARKER] => Self::Marker,
             [INCREMENTS, id] => Self::Increment(Id::parse(id)?),
             [DATA, id, "index"] => Self::Index(Id::parse(id)?),
+            [DATA, id, "lengths"] => Self::Lengths(Id::parse(id)?),
+            [DATA, id, "outcome"] => Self::Outcome(Id::parse(id)?),
+            [DATA, id, name] if let Some(number) = name.strip_prefix("child-") => {
+                Self::Child(Id::parse(id)?, number.parse().ok()?)
+            }
             [DATA, id, number] => Self::Pack(Id::parse(id)?, number.parse().ok()?),
             [TOMBSTONES, id] => Self::Tombstone(Id::parse(id)?),
             _ => return None,
@@ -95,7 +119,8 @@ impl File {
 
     pub fn id(&self) -> Option<Id> {
         match *self {
-            Self::Manifest(_) => None,
+            Self::Manifest(_) | Self::Marker => None,
+            Self::Child(id, _) | Self::Lengths(id) | Self::Outcome(id) => Some(id),
             Self::Increment(id) | Self::Index(id) | Self::Pack(id, _) | Self::Tombstone(id) => Some(id),
         }
     }
@@ -139,6 +164,10 @@ impl fmt::Display for File {
             Self::Index(id) => write!(out, "{DATA}/{id}/index"),
             Self::Pack(id, number) => write!(out, "{DATA}/{id}/{number:08}"),
             Self::Tombstone(id) => write!(out, "{TOMBSTONES}/{id}"),
+            Self::Child(id, number) => write!(out, "{DATA}/{id}/child-{number}"),
+            Self::Lengths(id) => write!(out, "{DATA}/{id}/lengths"),
+            Self::Outcome(id) => write!(out, "{DATA}/{id}/outcome"),
+            Self::Marker => write!(out, "{INCREMENTS}/{MARKER}"),
         }
     }
 }
@@ -155,14 +184,44 @@ pub trait Contents: Sized + Send + 'static {
     fn decode(bytes: Bytes) -> Option<Self>;
 }
 
-/// A finished backup. It is written last.
+/// All that a manifest's file holds. Release 0.2.0 wrote only the first field.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backup {
+    #[serde(flatten)]
+    pub manifest: Manifest,
+    /// Unset if the command or the node was of release 0.2.0.
+    pub(crate) origin: Option<BackupOrigin>,
+    /// The increments whose snapshots were on the disk before this one's. Set exactly if it gets a [`File::Outcome`].
+    pub(crate) follows: Option<Vec<Id>>,
+}
+
+impl Backup {
+    pub fn name(&self) -> &str {
+        &self.manifest.name
+    }
+
+    pub(crate) fn id(&self) -> Id {
+        self.manifest.increment
+    }
+}
+
+/// Which disk a backup is of, and where in that disk's history.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BackupOrigin {
+    /// Names the cluster, the disk and the branch of its log.
+    pub history_id: String,
+    /// Of its snapshot, in that log.
+    pub position: u64,
+}
+
+/// What a restore needs to know of a finished backup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub name: String,
     pub disk: String,
     /// Seconds since 1970, at its snapshot.
     pub created: u64,
-    /// Milliseconds since 1970, by the command's clock. It orders the backups of one second.
+    /// Milliseconds since 1970, by the command's clock. Like `created`, it orders only listings.
     pub finished_ms: u64,
     pub size: u64,
     pub settings: Settings,
@@ -263,13 +322,36 @@ impl Pack {
     }
 }
 
-impl Contents for Manifest {
+/// For each pack of an increment, a length at which it was known to be whole. At any other, it has to be read.
+pub type Lengths = BTreeMap<usize, u64>;
+
+impl Contents for Lengths {
     fn encode(&self) -> Vec<u8> {
         to_json(self)
     }
 
     fn decode(bytes: Bytes) -> Option<Self> {
-        from_json(&bytes).filter(|it: &Self| check_size(it.size).is_ok())
+        from_json(&bytes)
+    }
+}
+
+impl Contents for Id {
+    fn encode(&self) -> Vec<u8> {
+        self.to_string().into()
+    }
+
+    fn decode(bytes: Bytes) -> Option<Self> {
+        Self::parse(str::from_utf8(&bytes).ok()?)
+    }
+}
+
+impl Contents for Backup {
+    fn encode(&self) -> Vec<u8> {
+        to_json(self)
+    }
+
+    fn decode(bytes: Bytes) -> Option<Self> {
+        from_json(&bytes).filter(|it: &Self| check_size(it.manifest.size).is_ok())
     }
 }
 

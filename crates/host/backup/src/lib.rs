@@ -4,27 +4,35 @@
 //! increment, and so for the **chain** of its ancestors. All of it runs in the `kelpie` command, through a node's API.
 
 mod chain;
+mod collect;
+mod commit;
 mod create;
+mod directory;
 mod disks;
 mod error;
 mod format;
+mod history;
+mod inspection;
 mod location;
 mod mirror;
 mod prune;
 mod repository;
 mod restore;
+mod retention;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod verify;
+mod window;
 
 pub use create::{Created, Creation};
 pub use error::Error;
-pub use format::{Manifest, Settings};
+pub use format::{Backup, Manifest, Settings};
 pub use location::S3Access;
-pub use mirror::{Mirrored, Mirroring, change_mirror};
-pub use prune::Freed;
+pub use mirror::{Mirrored, Mirroring, promote};
+pub use prune::{Pruned, Pruning, Selection};
 pub use repository::{Listing, Repository};
-pub use restore::{Draft, Restoration};
+pub use restore::Restoration;
 
 /// Is told how many bytes of data are done, and of how many.
 pub type Progress<'a> = &'a dyn Fn(u64, u64);

@@ -10,13 +10,15 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, ObjectStore};
+use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use url::Url;
 
 use crate::error::{Error, Result};
 
-/// For one request. Eight packs at once then need about 2 Mbit/s.
-const S3_TIMEOUT: Duration = Duration::from_secs(300);
+/// For one request. A pack then needs about 0.25 Mbit/s.
+pub const S3_TIMEOUT: Duration = Duration::from_secs(300);
+/// No request is sent again later than this after its first try. So one that times out has two more.
+const S3_RETRY_TIMEOUT: Duration = S3_TIMEOUT.saturating_mul(3);
 
 /// How to reach S3. It has no `Debug`, so that it can't end up in a log.
 #[derive(Default)]
@@ -99,6 +101,7 @@ impl Location {
         }
         let mut options = ClientOptions::new().with_timeout(S3_TIMEOUT);
         let mut builder = AmazonS3Builder::new()
+            .with_retry(RetryConfig { retry_timeout: S3_RETRY_TIMEOUT, ..RetryConfig::default() })
             .with_bucket_name(bucket)
             .with_access_key_id(key_id)
             .with_secret_access_key(secret_key);

@@ -3,14 +3,21 @@
 //! The other cluster keeps the copy whole, whatever happens here: `inode/src/mirror.rs` has those rules. This side must
 //! only send the right changes. So a copy's name says exactly which snapshot it is of, and a base is used only if that
 //! very snapshot is still here. Otherwise everything is sent.
+//!
+//! A copy may be all that is left of a disk, or of a history that the original has lost. So one is deleted only on proof
+//! that the original has gone on from it.
 
 use std::cell::Cell;
+use std::ops::Range;
 
-use kelpie_http_api::{Client, ClientError, Reply, Request, Session};
-use kelpie_node_api::{DiffPage, DiskCommand, MirrorCommand, Refusal, SnapshotInfo};
+use kelpie_http_api::{Client, Request};
+use kelpie_node_api::{
+    CheckOptions, CheckReport, DiffPage, DiskCommand, DiskDetails, Limits, MirrorCommand, Refusal,
+    SnapshotInfo, Ticket,
+};
 use serde::Serialize;
 
-use crate::disks::{change, delete_snapshot, look_up, open_snapshot, read_pack, writes};
+use crate::disks::{Disk, PackReader, Snapshots, Transfer, writes};
 use crate::error::{Error, Result};
 use crate::format::{BLOCK, Id, Index, Pack, count_blocks};
 use crate::{Progress, digest};
@@ -57,110 +64,194 @@ impl<'a> Mirroring<'a> {
     }
 
     pub async fn run(&self, progress: Progress<'_>) -> Result<Mirrored> {
-        let Self { from, to, disk, .. } = *self;
-        let original = from.disk(disk).await?;
-        if original.mirror.is_some() {
+        let (original, details) = Disk::find(self.from, self.disk, &self.has_begun).await?;
+        if details.mirror.is_some() {
             return Err(Refusal::IsMirror.into());
         }
-        // Copies of an earlier disk of this name have another prefix. They may be all that is left of it, so they stay.
-        let copy_prefix = format!("copy-{:x}-", original.id);
-        let name_of_copy = |it: &SnapshotInfo| {
-            format!("{copy_prefix}{}", digest(&format!("{} {}", it.name, it.content_id), 24))
-        };
-        let copies = match to.snapshots(disk).await {
-            Err(error) if error.refusal() == Some(&Refusal::NoSuchDisk) => None,
-            copies => Some(copies?),
-        };
-        let newest_copy = copies.iter().flatten().last().map(|it| &it.name);
+        let (mirror, found) = Disk::try_find(self.to, self.disk, &self.has_begun).await?.unzip();
+        let mut loss_serial = found.and_then(|it| it.mirror?.loss_serial);
+        let copies = if let Some(mirror) = &mirror { mirror.snapshots().await? } else { Vec::new() };
+        let earlier = original.snapshots().await?;
+        // It has another prefix if the destination's secret has been changed since.
+        let newest_copy = copies.last().and_then(|it| CopyName::parse(&it.name));
+        let previous = earlier.iter().find(|it| newest_copy.as_ref().is_some_and(|copy| copy.is_of(it)));
+        let mut base = previous.zip(newest_copy);
+        if let Some((_, copy)) = base.as_ref().filter(|(_, copy)| copy.loss_serial != loss_serial) {
+            // Changes alone would never bring back blocks that the other cluster has lost.
+            match self.to.check_disk(self.disk, CheckOptions { quick: true, ..CheckOptions::PLAIN }).await? {
+                CheckReport { lost: 1.., .. } => base = None,
+                CheckReport { unchecked: 1.., .. } => loss_serial = copy.loss_serial,
+                _ => {}
+            }
+        }
 
         // Those of failed transfers go first, or they would pile up for as long as the other side is in trouble.
-        let mut base = None;
-        for earlier in from.snapshots(disk).await? {
-            // The base has another prefix if the destination's secret has been changed since.
-            if Some(&name_of_copy(&earlier)) == newest_copy {
-                base = Some(earlier);
-            } else if earlier.name.starts_with(&self.prefix) {
-                delete_snapshot(from, disk, earlier.name).await?;
-                self.has_begun.set(true);
-            }
+        let copies: Vec<_> = copies.iter().filter_map(|it| CopyName::parse(&it.name)).collect();
+        let own = earlier.iter().filter(|&it| it.name.starts_with(&self.prefix) || Some(it) == previous);
+        let (copied, failed): (Vec<_>, Vec<_>) = own.partition(|it| copies.iter().any(|copy| copy.is_of(it)));
+        for snapshot in failed {
+            original.delete_snapshot(&snapshot.name).await?;
         }
-        let name = format!("{}{}", self.prefix, Id::random());
-        change(from, disk, DiskCommand::CreateSnapshot { snapshot: name.clone() }, &self.has_begun).await?;
-        let new = look_up(from, disk, &name).await?;
-        let diff = from.diff(disk, base.as_ref().map(|it| it.name.as_str()), &name).await?;
-        if (diff.old_id.as_ref(), &diff.new_id) != (base.as_ref().map(|it| &it.content_id), &new.content_id) {
-            return Err(Refusal::Superseded.into());
-        }
+        let (details, new) = original.take_snapshot(&format!("{}{}", self.prefix, Id::random())).await?;
+        let diff = original.diff(base.as_ref().map(|&(snapshot, _)| snapshot), &new).await?;
+        // Only what is there beside the new snapshot is known to have led to it.
+        let led_to_new = original.snapshots().await?;
 
-        if copies.is_none() {
-            to.change(disk, DiskCommand::Create { size: new.size }).await?;
-        }
-        let (snapshot, SnapshotInfo { size, created, .. }) = (name_of_copy(&new), new);
+        let is_first = mirror.is_none();
+        let mirror = match mirror {
+            Some(mirror) => mirror,
+            None => Disk::create(self.to, self.disk, new.size, &self.has_begun).await?,
+        };
+        let copy = CopyName::new(&details, &new, loss_serial);
+        let (snapshot, SnapshotInfo { size, created, .. }) = (copy.to_string(), &new);
         // A promotion supersedes the ticket, so the snapshot can't be taken of a promoted disk.
-        let ticket = to.ticket(disk).await?;
-        let base_copy = base.as_ref().map(name_of_copy);
-        let receive = MirrorCommand::Receive { snapshot: snapshot.clone(), base: base_copy, size, created };
-        if let Err(error) = change_mirror(to, disk, receive).await {
-            self.has_begun.set(delete_snapshot(from, disk, name).await.is_err() || copies.is_none());
-            return Err(error.into());
+        let ticket = mirror.ticket().await?;
+        let base = base.map(|(_, copy)| copy.to_string());
+        let receive =
+            MirrorCommand::Receive { snapshot: snapshot.clone(), base, size: *size, created: *created };
+        if let Err(error) = change(&mirror, receive).await {
+            self.has_begun.set(original.delete_snapshot(&new.name).await.is_err() || is_first);
+            return Err(error);
         }
-        let mut source = open_snapshot(from, disk, &name, &diff.new_id).await?;
-        let mut target = to.open(&format!("{disk}@{snapshot}")).await?;
-        let sent = send(&mut source, &mut target, &diff, progress).await;
-        target.close().await;
-        let bytes_read = sent?;
-        if to.disk(disk).await?.limits != original.limits {
-            to.change(disk, DiskCommand::SetLimits { limits: original.limits }).await?;
-        }
-        to.execute(disk, DiskCommand::CreateSnapshot { snapshot: snapshot.clone() }, ticket).await?;
+        // Whatever ends this transfer supersedes it, so no other's work is undone.
+        let undo_ticket = mirror.ticket().await?;
+        let transfer = async {
+            // The mirror's limits hold a transfer back, so a new one gets none until the end.
+            if !copies.is_empty() {
+                set_limits(&mirror, details.limits).await?;
+            }
+            let fill = async |source: &Transfer| {
+                mirror
+                    .with_open(Some(&snapshot), async |target| send(source, target, &diff, progress).await)
+                    .await
+            };
+            let bytes_read = original.read(&new, fill).await?;
+            set_limits(&mirror, details.limits).await?;
+            let publish = DiskCommand::CreateSnapshot { snapshot: snapshot.clone() };
+            mirror.execute(publish, ticket).await.map(|()| bytes_read)
+        };
+        let bytes_read = match Box::pin(transfer).await {
+            Ok(bytes_read) => bytes_read,
+            Err(error) => {
+                // It only frees space, which the next transfer does too.
+                let _ = Box::pin(undo(&mirror, &snapshot, undo_ticket)).await;
+                return Err(error);
+            }
+        };
 
-        let outdated = copies.into_iter().flatten().filter(|it| it.name.starts_with(&copy_prefix));
+        let is_outdated =
+            |it: &&CopyName| it.history == copy.history || led_to_new.iter().any(|old| it.is_of(old));
+        let outdated = copies.iter().filter(is_outdated).map(|it| (&mirror, it.to_string()));
         let mut notes = Vec::new();
-        for (client, old) in outdated.map(|it| (to, it)).chain(base.map(|it| (from, it))) {
-            if let Err(error) = delete_snapshot(client, disk, old.name.clone()).await {
-                notes.push(format!("{disk}@{} is left for the next transfer to delete: {error}", old.name));
+        // Each original is the proof that its copy may go, so those come last.
+        for (disk, name) in outdated.chain(copied.iter().map(|it| (&original, it.name.clone()))) {
+            if let Err(error) = disk.delete_snapshot(&name).await {
+                notes.push(format!("{}@{name} is left for the next transfer to delete: {error}", self.disk));
+                break;
             }
         }
-        Ok(Mirrored { snapshot, created, bytes_read, notes })
+        Ok(Mirrored { snapshot, created: *created, bytes_read, notes })
     }
 }
 
+/// What a copy's name says of it.
+struct CopyName {
+    /// Stands for the original's cluster, disk and branch. Release 0.2.0 put the disk's id here, which never equals that.
+    history: String,
+    /// Stands for the very snapshot that it is a copy of, whose name is random.
+    original: String,
+    /// The other cluster's, when the mirror was last known to have all its blocks.
+    loss_serial: Option<u64>,
+}
+
+impl CopyName {
+    fn new(disk: &DiskDetails, original: &SnapshotInfo, loss_serial: Option<u64>) -> Self {
+        // A node of release 0.2.0 doesn't say, and then no other copy is taken to be of the same history.
+        let history = digest(disk.history_id.as_ref().unwrap_or(&original.name), 20);
+        Self { history, original: Self::digest_of(original), loss_serial }
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let mut parts = name.strip_prefix("copy-")?.split('-');
+        let (history, original) = (parts.next()?.into(), parts.next()?.into());
+        let loss_serial = parts.next().and_then(|it| it.parse().ok());
+        Some(Self { history, original, loss_serial }).filter(|it| it.to_string() == name)
+    }
+
+    fn is_of(&self, snapshot: &SnapshotInfo) -> bool {
+        self.original == Self::digest_of(snapshot)
+    }
+
+    fn digest_of(snapshot: &SnapshotInfo) -> String {
+        digest(&format!("{} {}", snapshot.name, snapshot.content_id), 24)
+    }
+}
+
+impl std::fmt::Display for CopyName {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "copy-{}-{}", self.history, self.original)?;
+        self.loss_serial.map_or(Ok(()), |serial| write!(out, "-{serial}"))
+    }
+}
+
+async fn set_limits(mirror: &Disk<'_>, limits: Limits) -> Result {
+    // A promotion supersedes the ticket, and a promoted disk's limits are its own.
+    let (ticket, found) = (mirror.ticket().await?, mirror.details().await?);
+    if found.mirror.is_none() || found.limits == limits {
+        return Ok(());
+    }
+    mirror.execute(DiskCommand::SetLimits { limits }, ticket).await
+}
+
+/// Drops what a failed transfer has written. The next can't use it, and it may be what has filled the other cluster.
+async fn undo(mirror: &Disk<'_>, incoming: &str, ticket: Ticket) -> Result {
+    match mirror.details().await?.mirror.ok_or(Refusal::NotMirror)?.snapshot {
+        Some(snapshot) => mirror.execute(DiskCommand::Rollback { snapshot }, ticket).await,
+        None => {
+            mirror
+                .with_open(Some(incoming), async |target| {
+                    target.apply(zeroing(0..target.size().await?)).await
+                })
+                .await
+        }
+    }
+}
+
+/// Makes a mirror an ordinary disk, as its newest snapshot is.
+pub async fn promote(client: &Client, name: &str) -> Result {
+    let has_changed = Cell::new(false);
+    let (mirror, _) = Disk::find(client, name, &has_changed).await.map_err(|error| match error {
+        Error::Cluster(error) => error.in_change().into(),
+        error => error,
+    })?;
+    change(&mirror, MirrorCommand::Promote).await
+}
+
 /// Like any change, but it first drops what an unfinished transfer has left on a mirror, if that is in the way.
-pub async fn change_mirror(
-    client: &Client,
-    disk: &str,
-    command: MirrorCommand,
-) -> std::result::Result<(), ClientError> {
+async fn change(mirror: &Disk<'_>, command: MirrorCommand) -> Result {
     let command = DiskCommand::Mirror(command);
-    match client.change(disk, command.clone()).await {
-        Err(error) if error.refusal() == Some(&Refusal::ChangedSinceSnapshot) => {
+    match mirror.change(command.clone()).await {
+        Err(error) if error.is_refusal(&Refusal::ChangedSinceSnapshot) => {
             // The ticket is taken before the look, and a promotion supersedes it. So only a mirror is ever rolled back.
-            let ticket = client.ticket(disk).await?;
-            let snapshot = client.disk(disk).await?.mirror.and_then(|it| it.snapshot).ok_or(error)?;
-            client.execute(disk, DiskCommand::Rollback { snapshot }, ticket).await?;
-            client.change(disk, command).await
+            let ticket = mirror.ticket().await?;
+            let snapshot = mirror.details().await?.mirror.and_then(|it| it.snapshot).ok_or(error)?;
+            mirror.execute(DiskCommand::Rollback { snapshot }, ticket).await?;
+            mirror.change(command).await
         }
         outcome => outcome,
     }
 }
 
+fn zeroing(range: Range<u64>) -> impl Iterator<Item = Request> {
+    let piece = move |offset| Request::Zero { offset, length: ZEROING_MAX.min(range.end - offset) };
+    (range.start..range.end).step_by(ZEROING_MAX as usize).map(piece)
+}
+
 /// One pack is read while the last is written. Gives how many bytes were read.
-async fn send(
-    source: &mut Session,
-    target: &mut Session,
-    diff: &DiffPage,
-    progress: Progress<'_>,
-) -> Result<u64> {
-    let Reply::Size(target_size) = target.call(Request::Size).await? else {
-        return Err(Error::UnexpectedReply);
-    };
+async fn send(source: &Transfer, target: &Transfer, diff: &DiffPage, progress: Progress<'_>) -> Result<u64> {
     let unknown_from = if diff.old_id.is_some() { diff.size } else { 0 };
     let trimmed = diff.changes.iter().filter(|it| it.zero).map(|it| it.offset..it.end());
-    let zeroing = trimmed.chain(Some(unknown_from..target_size)).flat_map(|range| {
-        let piece = move |offset| Ok(Request::Zero { offset, length: ZEROING_MAX.min(range.end - offset) });
-        (range.start..range.end).step_by(ZEROING_MAX as usize).map(piece)
-    });
-    target.pipeline(zeroing, |_| Result::Ok(())).await?;
+    target.apply(trimmed.chain(Some(unknown_from..target.size().await?)).flat_map(zeroing)).await?;
 
     let index = Index::of(&diff.changes);
     let (mut done, total) = (0, count_blocks(&index.written) * BLOCK);
@@ -169,17 +260,12 @@ async fn send(
         progress(done, total);
         let reading = async {
             let Some(runs) = to_read.next() else { return Ok(None) };
-            read_pack(source, runs, diff.size).await.map(Some)
+            source.read_pack(runs, diff.size).await.map(Some)
         };
         let writing = async {
             let Some(pack) = to_write.take() else { return Ok(()) };
             let parts = pack.select(&pack.runs).expect("a pack has the blocks that it lists");
-            target
-                .pipeline(
-                    writes(&pack.runs, parts, diff.size, diff.old_id.is_none()).into_iter().map(Ok),
-                    |_| Result::Ok(()),
-                )
-                .await?;
+            target.apply(writes(&pack.runs, parts, diff.size, diff.old_id.is_none())).await?;
             done += pack.data.len() as u64;
             Ok(())
         };

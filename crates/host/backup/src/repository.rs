@@ -1,7 +1,7 @@
 //! The files under one URL: reading, writing and listing them.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -10,20 +10,26 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 
 use crate::error::{Error, Result};
-use crate::format::{Contents, File, Flaw, Id, MANIFESTS, Manifest};
+use crate::format::{Backup, Contents, File, Flaw, INCREMENTS, Id, Increment, MANIFESTS};
+use crate::history::History;
 use crate::location::{Location, S3Access};
-use crate::{SMALL_FILES_AT_ONCE, on_worker};
+use crate::window::Window;
+use crate::{SMALL_FILES_AT_ONCE, directory, on_worker};
+
+/// A larger file is another program's, and might not fit in memory.
+const MANIFEST_SIZE_MAX: u64 = 16 << 20;
 
 /// The backups at one URL. Any number of commands may use it at once, from any hosts.
 pub struct Repository {
     pub(crate) location: Location,
     pub(crate) bytes_sent: Cell<u64>,
+    window: Window,
 }
 
 #[derive(Default)]
 pub struct Listing {
     /// Oldest first.
-    pub backups: Vec<Manifest>,
+    pub backups: Vec<Backup>,
     /// One for each manifest that can't be used.
     pub damage: Vec<Error>,
 }
@@ -39,27 +45,67 @@ impl Repository {
     }
 
     pub(crate) fn at(location: Location) -> Self {
-        Self { location, bytes_sent: Cell::new(0) }
+        Self { location, bytes_sent: Cell::new(0), window: Window::new() }
     }
 
-    pub async fn manifest(&self, name: &str) -> Result<Manifest> {
+    pub async fn backup(&self, name: &str) -> Result<Backup> {
         check_name(name)?;
         self.try_read(File::Manifest(name.into())).await?.ok_or_else(|| Error::NoSuchBackup(name.into()))
     }
 
+    /// Whether the name stands for that increment now.
+    pub(crate) async fn is_named(&self, id: Id, name: &str) -> Result<bool> {
+        Ok(self.try_read::<Backup>(File::Manifest(name.into())).await?.is_some_and(|it| it.id() == id))
+    }
+
     pub async fn backups(&self) -> Result<Listing> {
-        let files = stream::iter(self.list(MANIFESTS).await?.into_keys());
-        let mut reads = files.map(|file| self.try_read::<Manifest>(file)).buffered(SMALL_FILES_AT_ONCE);
-        let mut listing = Listing::default();
-        while let Some(read) = reads.next().await {
+        let mut files = self.list(MANIFESTS).await?;
+        files.retain(|_, size| *size <= MANIFEST_SIZE_MAX);
+        let read = async |file: File| (self.try_read::<Backup>(file.clone()).await, file);
+        let mut reads = stream::iter(files.into_keys()).map(read).buffered(SMALL_FILES_AT_ONCE);
+        let (mut backups, mut unusable) = (Vec::new(), BTreeMap::new());
+        while let Some((read, file)) = reads.next().await {
             match read {
-                Ok(manifest) => listing.backups.extend(manifest),
-                Err(error) if error.is_damage() => listing.damage.push(error),
-                Err(error) => return Err(error),
+                Ok(backup) => backups.extend(backup),
+                Err(error) => drop(unusable.insert(file, self.blame_file(error).await?)),
             }
         }
-        listing.backups.sort_by_key(|it| (it.created, it.finished_ms));
-        Ok(listing)
+        if !unusable.is_empty()
+            && let Some(intended) = self.intended_manifests().await?
+        {
+            // The rest are other programs' files.
+            unusable.retain(|file, _| intended.contains(file));
+        }
+        backups.sort_by_key(|it| (it.manifest.created, it.manifest.finished_ms));
+        let order = History::of(&backups, []).oldest_first(&backups);
+        let places: BTreeMap<_, _> = order.into_iter().zip(0..).collect();
+        backups.sort_by_key(|it| places[&it.id()]);
+        Ok(Listing { backups, damage: unusable.into_values().collect() })
+    }
+
+    /// Every manifest that some increment was to have, unless a damaged record hides one.
+    async fn intended_manifests(&self) -> Result<Option<BTreeSet<File>>> {
+        let records = stream::iter(self.recorded().await?).map(|id| self.try_read(File::Increment(id)));
+        let manifest = async |record: Option<Increment>| Ok(record.map(|it| File::Manifest(it.backup)));
+        match records.buffered(SMALL_FILES_AT_ONCE).try_filter_map(manifest).try_collect().await {
+            Err(error) if error.is_damage() => Ok(None),
+            all => all.map(Some),
+        }
+    }
+
+    /// The increments that have records. A listing that is empty or cut short is an error.
+    pub(crate) async fn recorded(&self) -> Result<BTreeSet<Id>> {
+        let is_marked = self.exists(File::Marker).await?;
+        let listed = self.list(INCREMENTS).await?;
+        if is_marked && !listed.contains_key(&File::Marker) {
+            return Err(Error::BadListing { folder: self.url_of(&INCREMENTS) });
+        }
+        Ok(listed.keys().filter_map(File::id).collect())
+    }
+
+    /// Gives the error back if it is one file's, as from a bad sector. It fails if the whole store is out of reach.
+    pub(crate) async fn blame_file(&self, error: Error) -> Result<Error> {
+        if error.is_damage() || self.exists(File::Marker).await.is_ok() { Ok(error) } else { Err(error) }
     }
 
     pub(crate) async fn read<T: Contents>(&self, file: File) -> Result<T> {
@@ -68,7 +114,8 @@ impl Repository {
     }
 
     pub(crate) async fn try_read<T: Contents>(&self, file: File) -> Result<Option<T>> {
-        let fetched = async { self.location.store.get(&path_of(&file)).await?.bytes().await }.await;
+        let fetched = async { self.location.store.get(&path_of(&file)).await?.bytes().await };
+        let fetched = self.window.admit(&file, fetched).await;
         let Some(bytes) = self.if_found("read", &file, fetched)? else { return Ok(None) };
         let url = self.url_of(&file);
         on_worker(move || file.unseal(&bytes)).await.map(Some).map_err(|flaw| match flaw {
@@ -88,6 +135,28 @@ impl Repository {
         self.put(file, bytes).await
     }
 
+    /// Says whether the file was new. If not it is left as it is, and may be from an earlier try of this very call.
+    pub(crate) async fn put_new(&self, file: &File, bytes: Bytes) -> Result<bool> {
+        let path = path_of(file);
+        match twice(|| self.location.store.put_opts(&path, bytes.clone().into(), PutMode::Create.into()))
+            .await
+        {
+            Ok(_) => self.bytes_sent.update(|sent| sent + bytes.len() as u64),
+            Err(object_store::Error::AlreadyExists { .. }) => return Ok(false),
+            Err(source) => return Err(self.failure("write", file, source)),
+        }
+        Ok(true)
+    }
+
+    /// Notes that backups are kept here.
+    pub(crate) async fn mark(&self) -> Result {
+        self.in_directory(directory::prepare).await?;
+        if !self.exists(File::Marker).await? {
+            self.put(File::Marker, Bytes::new()).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn write_tombstone(&self, id: Id) -> Result {
         self.put(File::Tombstone(id), Bytes::new()).await.map(drop)
     }
@@ -99,28 +168,43 @@ impl Repository {
     }
 
     async fn put(&self, file: File, bytes: Bytes) -> Result<u64> {
-        // Only manifests have names that two commands could both choose.
-        let mode = if matches!(file, File::Manifest(_)) { PutMode::Create } else { PutMode::Overwrite };
-        let size = bytes.len() as u64;
-        match (self.location.store.put_opts(&path_of(&file), bytes.into(), mode.into()).await, file) {
-            (Ok(_), _) => self.bytes_sent.update(|sent| sent + size),
-            (Err(object_store::Error::AlreadyExists { .. }), File::Manifest(name)) => {
-                return Err(Error::NameTaken(name));
-            }
-            (Err(source), file) => return Err(self.failure("write", &file, source)),
-        }
+        let (size, path) = (bytes.len() as u64, path_of(&file));
+        let outcome = self.window.admit(&file, self.location.store.put(&path, bytes.into())).await;
+        outcome.map_err(|source| self.failure("write", &file, source))?;
+        self.bytes_sent.update(|sent| sent + size);
         Ok(size)
     }
 
     pub(crate) async fn delete(&self, file: &File) -> Result {
-        self.if_found("delete", file, self.location.store.delete(&path_of(file)).await).map(drop)
+        let path = path_of(file);
+        self.if_found("delete", file, twice(|| self.location.store.delete(&path)).await)?;
+        // Other files are deleted on the strength of these being gone, so no power cut may bring them back.
+        let folder = match file {
+            File::Manifest(_) => MANIFESTS,
+            File::Increment(_) => INCREMENTS,
+            _ => return Ok(()),
+        };
+        self.in_directory(move |root| directory::sync(&root.join(folder))).await.map(drop)
     }
 
-    /// The files below a folder, and their sizes.
+    /// The files below a folder, and their sizes. It is never proof that another isn't there.
     pub(crate) async fn list(&self, folder: &str) -> Result<BTreeMap<File, u64>> {
+        let owned = folder.to_owned();
+        if let Some(files) = self.in_directory(move |root| directory::list(root, &owned)).await? {
+            return Ok(files);
+        }
         let found = self.location.store.list(Some(&folder.into()));
         let known = found.try_filter_map(async |it| Ok(File::parse(it.location.as_ref()).zip(Some(it.size))));
         known.try_collect().await.map_err(|source| self.failure("list", &folder, source))
+    }
+
+    /// It does nothing unless the store is a directory.
+    pub(crate) async fn in_directory<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&std::path::Path) -> Result<T> + Send + 'static,
+    ) -> Result<Option<T>> {
+        let Some(root) = self.location.directory.clone() else { return Ok(None) };
+        on_worker(move || work(&root)).await.map(Some)
     }
 
     pub(crate) fn url_of(&self, file: &impl std::fmt::Display) -> String {
@@ -146,6 +230,14 @@ impl Repository {
         source: object_store::Error,
     ) -> Error {
         Error::Store { action, file: self.url_of(file), source: source.into() }
+    }
+}
+
+/// The library doesn't repeat a conditional write or a deletion that has timed out, since it can't know that to be safe.
+async fn twice<T, F: Future<Output = object_store::Result<T>>>(request: impl Fn() -> F) -> F::Output {
+    match request().await {
+        Err(object_store::Error::Generic { .. }) => request().await,
+        outcome => outcome,
     }
 }
 

@@ -2,17 +2,20 @@
 //!
 //! Packs are written in a fixed order, and now and then a snapshot of the draft records how many are done. So an
 //! interrupted restore resumes from any host, and a loss in the cluster can't take the writes and leave the record.
+//!
+//! A draft is an ordinary disk, which others may write while no restore has it. So a restore first opens it, then makes
+//! sure that it is as its record says, and keeps it open until it has its name.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use kelpie_http_api::{Client, Session};
-use kelpie_node_api::{DiskCommand, Limits, OutagePolicy, Refusal, ReservationCommand, Ticket};
+use kelpie_http_api::Client;
+use kelpie_node_api::{DiskCommand, OutagePolicy, Refusal, ReservationCommand, SnapshotInfo};
 use tokio::sync::mpsc;
 
-use crate::chain::Plan;
-use crate::disks::{change, open, writes};
+use crate::chain::{Links, Plan};
+use crate::disks::{Disk, Snapshots, Transfer, writes};
 use crate::error::Result;
 use crate::format::{BLOCK, Manifest, Runs, count_blocks};
 use crate::{PACKS_AT_ONCE, Progress, Repository};
@@ -21,6 +24,10 @@ const PROGRESS_PREFIX: &str = "packs-";
 /// Progress is recorded after this many packs, or this much time.
 const PROGRESS_PACKS: usize = 16;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+/// A snapshot that is taken only to compare a draft with its record.
+const PROBE: &str = "packs-probe";
+/// A draft that is found changed is put back. If that happens this often, somebody keeps writing it.
+const ATTEMPTS_MAX: usize = 3;
 const OWNER: &str = "kelpie backup restore";
 
 /// A backup whose chain has been read.
@@ -32,20 +39,13 @@ pub struct Restoration<'a> {
     has_begun: Cell<bool>,
 }
 
-/// A disk by its name and id. If the name has come to be another's, nothing is done to that.
-pub struct Draft<'a> {
-    client: &'a Client,
-    name: &'a str,
-    id: u64,
-}
-
 impl<'a> Restoration<'a> {
     pub async fn plan(repository: &'a Repository, client: &'a Client, backup: &str) -> Result<Self> {
-        let manifest = repository.manifest(backup).await?;
+        let manifest = repository.backup(backup).await?.manifest;
         Ok(Self {
             repository,
             client,
-            plan: repository.plan(manifest.increment).await?,
+            plan: repository.plan(manifest.increment, &mut Links::new()).await?,
             manifest,
             has_begun: Cell::new(false),
         })
@@ -61,35 +61,145 @@ impl<'a> Restoration<'a> {
         self.manifest.increment.to_string()
     }
 
-    /// Creates the draft, or carries on with it.
-    pub async fn fill(&self, name: &'a str, progress: Progress<'_>) -> Result<Draft<'a>> {
-        let client = self.client;
-        match change(client, name, DiskCommand::Create { size: self.manifest.size }, &self.has_begun).await {
-            Err(error) if error.refusal() != Some(&Refusal::NameTaken) => return Err(error.into()),
-            _ => self.has_begun.set(true),
+    /// Creates the draft or carries on with it, and renames it when it is whole and has its settings. It gives the
+    /// disk's id, for [`Self::finish`].
+    pub async fn publish(&self, draft: &str, name: &str, progress: Progress<'_>) -> Result<u64> {
+        for _ in 0..ATTEMPTS_MAX {
+            let draft = self.find_or_create(draft).await?;
+            let record = self.newest_record(&draft).await?;
+            let fill = async |transfer: &Transfer| {
+                let is_ready = draft.details().await?.outage == self.outage()
+                    && self.is_unchanged(&draft, record.as_ref().map(|(_, snapshot)| snapshot)).await?;
+                if is_ready {
+                    self.fill(&draft, transfer, record.as_ref().map(|&(done, _)| done), progress).await?;
+                    transfer.confirm().await?;
+                    draft.change(DiskCommand::Rename { to: name.into() }).await?;
+                }
+                Ok(is_ready)
+            };
+            if Box::pin(draft.with_open(None, fill)).await? {
+                return Ok(draft.id);
+            }
+            if let Some((_, snapshot)) = record {
+                draft.change(DiskCommand::Rollback { snapshot: snapshot.name }).await?;
+                self.set_outage(&draft).await?;
+            } else {
+                draft.change(DiskCommand::Delete { with_snapshots: true }).await?;
+            }
         }
-        let draft = Draft { client, name, id: client.disk(name).await?.id };
-        let recorded = client.snapshots(name).await?.into_iter();
-        let done = recorded.filter_map(|it| it.name.strip_prefix(PROGRESS_PREFIX)?.parse().ok()).max();
-        if done != Some(self.plan.len()) {
-            let mut session = open(client, name).await?;
-            let outcome = self.write_packs(&draft, &mut session, done, progress).await;
-            session.close().await;
-            outcome?;
+        Err(Refusal::Superseded.into())
+    }
+
+    /// Deletes the last record from a draft that has been renamed. It fails if a loss has taken that.
+    pub async fn finish(&self, id: u64, name: &str) -> Result {
+        let find = async |name: &str| {
+            let found = Disk::try_find(self.client, name, &self.has_begun).await?;
+            Result::Ok(found.map(|(disk, _)| disk).filter(|disk| disk.id == id))
+        };
+        let mut disk = find(name).await?;
+        // Whoever was waiting for it may have renamed it again.
+        if disk.is_none()
+            && let Some(listed) = self.client.disks().await?.iter().find(|it| it.id == id)
+        {
+            disk = find(&listed.name).await?;
+        }
+        let snapshot = self.record_name(self.plan.len());
+        disk.ok_or(Refusal::NoSuchDisk)?.change(DiskCommand::DeleteSnapshot { snapshot }).await
+    }
+
+    /// The id of the disk `name`, if it is exactly this backup, from a restore that was cut off before [`Self::finish`].
+    pub async fn published_as(&self, name: &str) -> Result<Option<u64>> {
+        let (disk, _) = Disk::find(self.client, name, &self.has_begun).await?;
+        let last = self.record_name(self.plan.len());
+        let Some(record) = disk.snapshots().await?.into_iter().find(|it| it.name == last) else {
+            return Ok(None);
+        };
+        Ok(self.is_unchanged(&disk, Some(&record)).await?.then_some(disk.id))
+    }
+
+    async fn find_or_create(&self, name: &str) -> Result<Disk<'_>> {
+        let Some((draft, details)) = Disk::try_find(self.client, name, &self.has_begun).await? else {
+            let draft = Disk::create(self.client, name, self.manifest.size, &self.has_begun).await?;
+            return self.set_outage(&draft).await.map(|()| draft);
+        };
+        self.has_begun.set(true);
+        // A restore was cut off in `set_outage`. No VM has that export, and its node may be gone.
+        let own = details.reservation.filter(|it| it.owner.as_deref() == Some(OWNER));
+        for held in own.into_iter().flat_map(|it| it.nodes) {
+            self.client.reserve(name, ReservationCommand::Detach { node: held.node, force: true }).await?;
         }
         Ok(draft)
     }
 
-    async fn write_packs(
+    /// The last is on the disk for a moment after the rename, so it says which backup that is of.
+    fn record_name(&self, packs_done: usize) -> String {
+        match packs_done == self.plan.len() {
+            true => format!("{PROGRESS_PREFIX}all-{}", self.id()),
+            false => format!("{PROGRESS_PREFIX}{packs_done}"),
+        }
+    }
+
+    /// How many packs are done, and the snapshot that says so.
+    async fn newest_record(&self, draft: &Disk<'_>) -> Result<Option<(usize, SnapshotInfo)>> {
+        let last = self.record_name(self.plan.len());
+        let packs_done = |name: &str| match name == last {
+            true => Some(self.plan.len()),
+            false => name.strip_prefix(PROGRESS_PREFIX)?.parse().ok().filter(|&done| done < self.plan.len()),
+        };
+        let records = draft.snapshots().await?.into_iter().filter_map(|it| Some((packs_done(&it.name)?, it)));
+        Ok(records.max_by_key(|&(done, _)| done))
+    }
+
+    /// Whether the disk reads as `record`, or without one as zeros.
+    async fn is_unchanged(&self, disk: &Disk<'_>, record: Option<&SnapshotInfo>) -> Result<bool> {
+        disk.delete_snapshot(PROBE).await?;
+        let diff = disk.diff(record, &disk.take_snapshot(PROBE).await?.1).await;
+        disk.delete_snapshot(PROBE).await?;
+        diff.map(|it| it.changes.is_empty() && it.size == self.manifest.size)
+    }
+
+    /// Takes a record, unless it is there, and deletes all others.
+    async fn record(&self, draft: &Disk<'_>, packs_done: usize) -> Result {
+        let (snapshot, all) = (self.record_name(packs_done), draft.snapshots().await?);
+        if all.iter().all(|it| it.name != snapshot) {
+            draft.change(DiskCommand::CreateSnapshot { snapshot: snapshot.clone() }).await?;
+        }
+        for old in all.iter().filter(|it| it.name.starts_with(PROGRESS_PREFIX) && it.name != snapshot) {
+            draft.delete_snapshot(&old.name).await?;
+        }
+        Ok(())
+    }
+
+    async fn fill(
         &self,
-        draft: &Draft<'_>,
-        session: &mut Session,
-        mut recorded: Option<usize>,
+        draft: &Disk<'_>,
+        transfer: &Transfer,
+        done: Option<usize>,
         progress: Progress<'_>,
     ) -> Result {
-        draft.ticket().await?;
+        Box::pin(self.write_packs(draft, transfer, done.unwrap_or(0), progress)).await?;
+        // Limits come last, or they would hold the writing back.
+        let (settings, found) = (&self.manifest.settings, draft.details().await?);
+        if found.limits != settings.limits() {
+            draft.change(DiskCommand::SetLimits { limits: settings.limits() }).await?;
+        }
+        if found.labels != settings.labels {
+            let wanted = settings.labels.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
+            let labels = found.labels.into_keys().map(|key| (key, None)).chain(wanted).collect();
+            draft.change(DiskCommand::Label { labels }).await?;
+        }
+        Ok(())
+    }
+
+    async fn write_packs(
+        &self,
+        draft: &Disk<'_>,
+        transfer: &Transfer,
+        first: usize,
+        progress: Progress<'_>,
+    ) -> Result {
         let weigh = |runs: &Runs| count_blocks(runs) * BLOCK;
-        let (first, total) = (recorded.unwrap_or(0), self.plan.values().map(weigh).sum());
+        let (mut recorded, total) = (first, self.plan.values().map(weigh).sum());
         let (fetched, mut to_write) = mpsc::channel(1);
         // It runs beside the writing, since a stream that isn't polled fetches nothing.
         let fetching = async move {
@@ -100,84 +210,50 @@ impl<'a> Restoration<'a> {
             {}
             Ok(())
         };
+        let record = async |packs_done| {
+            // Somebody may have taken the draft by force while a pack was awaited.
+            transfer.confirm().await?;
+            self.record(draft, packs_done).await
+        };
         let writing = async {
             let mut bytes_done = self.plan.values().take(first).map(weigh).sum();
             let (mut packs_done, mut recorded_at) = (first, Instant::now());
             progress(bytes_done, total);
             while let Some((runs, parts)) = to_write.recv().await {
-                let unrecorded = packs_done - recorded.unwrap_or(0);
+                let unrecorded = packs_done - recorded;
                 let is_due = unrecorded >= PROGRESS_PACKS || recorded_at.elapsed() >= PROGRESS_INTERVAL;
                 if unrecorded > 0 && (is_due || parts.is_err()) {
-                    draft.record(packs_done, recorded.replace(packs_done)).await?;
-                    recorded_at = Instant::now();
+                    record(packs_done).await?;
+                    (recorded, recorded_at) = (packs_done, Instant::now());
                 }
-                let requests = writes(runs, parts?, self.manifest.size, true);
-                session.pipeline(requests.into_iter().map(Ok), |_| Result::Ok(())).await?;
+                transfer.apply(writes(runs, parts?, self.manifest.size, true)).await?;
                 packs_done += 1;
                 bytes_done += weigh(runs);
                 progress(bytes_done, total);
             }
-            draft.record(packs_done, recorded).await
+            record(packs_done).await
         };
         futures::try_join!(fetching, writing).map(drop)
     }
 
-    /// For a draft that has been renamed to `name`. It fails if a loss has taken the record that every pack was written.
-    pub async fn finish(&self, draft: Draft<'_>, name: &str) -> Result {
-        let delete = DiskCommand::DeleteSnapshot { snapshot: progress_snapshot(self.plan.len()) };
-        self.client.execute(name, delete, Draft { name, ..draft }.ticket().await?).await?;
-        self.apply_settings(name).await
+    fn outage(&self) -> OutagePolicy {
+        if self.manifest.settings.waits_in_outage { OutagePolicy::Wait } else { OutagePolicy::Fail }
     }
 
-    async fn apply_settings(&self, disk: &str) -> Result {
-        let (client, settings) = (self.client, &self.manifest.settings);
-        if settings.limits() != Limits::default() {
-            client.change(disk, DiskCommand::SetLimits { limits: settings.limits() }).await?;
-        }
-        if !settings.labels.is_empty() {
-            let labels = settings.labels.iter().map(|(key, value)| (key.clone(), Some(value.clone())));
-            client.change(disk, DiskCommand::Label { labels: labels.collect() }).await?;
-        }
-        // A disk has the policy of its last reservation, and there is no other way to set it.
-        if settings.waits_in_outage {
-            let node = client.about().await?.name;
+    /// A disk has the policy of its last reservation, and there is no other way to set it.
+    async fn set_outage(&self, draft: &Disk<'_>) -> Result {
+        let node = self.client.about().await?.name;
+        if draft.details().await?.outage != self.outage() {
             let attach = ReservationCommand::Attach {
                 node: node.clone(),
                 owner: Some(OWNER.into()),
                 socket: None,
-                outage: Some(OutagePolicy::Wait),
+                outage: Some(self.outage()),
                 force: false,
             };
-            client.reserve(disk, attach).await?;
-            client.reserve(disk, ReservationCommand::Detach { node, force: false }).await?;
+            self.client.reserve(&draft.name, attach).await?;
+            self.client.reserve(&draft.name, ReservationCommand::Detach { node, force: false }).await?;
         }
         Ok(())
     }
-}
-
-impl Draft<'_> {
-    pub async fn rename(&self, to: &str) -> Result {
-        Ok(self
-            .client
-            .execute(self.name, DiskCommand::Rename { to: to.into() }, self.ticket().await?)
-            .await?)
-    }
-
-    async fn ticket(&self) -> Result<Ticket> {
-        let ticket = self.client.ticket(self.name).await?;
-        if ticket.disk == Some(self.id) { Ok(ticket) } else { Err(Refusal::Superseded.into()) }
-    }
-
-    async fn record(&self, packs_done: usize, previous: Option<usize>) -> Result {
-        let create = DiskCommand::CreateSnapshot { snapshot: progress_snapshot(packs_done) };
-        let delete = previous.map(|it| DiskCommand::DeleteSnapshot { snapshot: progress_snapshot(it) });
-        for command in [create].into_iter().chain(delete) {
-            self.client.execute(self.name, command, self.ticket().await?).await?;
-        }
-        Ok(())
-    }
-}
-
-fn progress_snapshot(packs_done: usize) -> String {
-    format!("{PROGRESS_PREFIX}{packs_done}")
 }

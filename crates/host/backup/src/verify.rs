@@ -2,38 +2,44 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::chain::Links;
 use crate::error::Result;
-use crate::format::{BLOCK, File, Id, Manifest, Pack, Runs, count_blocks};
+use crate::format::{BLOCK, Backup, File, Id, Pack, Runs, count_blocks};
 use crate::{PACKS_AT_ONCE, Progress, Repository};
 
 impl Repository {
     /// What is wrong with each of `backups`, in words that name the files. A pack that they share is read once.
-    pub async fn verify(&self, backups: &[Manifest], progress: Progress<'_>) -> Result<Vec<Vec<String>>> {
+    /// Those that have been pruned meanwhile are left out.
+    pub async fn verify<'a>(
+        &self,
+        backups: &'a [Backup],
+        progress: Progress<'_>,
+    ) -> Result<Vec<(&'a Backup, Vec<String>)>> {
+        let mut links = Links::new();
         let mut findings = vec![Vec::new(); backups.len()];
         let mut needs = BTreeMap::<(Id, usize), Vec<(usize, Runs)>>::new();
         for (nth, backup) in backups.iter().enumerate() {
-            match self.plan(backup.increment).await {
+            match self.plan(backup.id(), &mut links).await {
                 Ok(plan) => {
                     plan.into_iter().for_each(|(pack, runs)| needs.entry(pack).or_default().push((nth, runs)))
                 }
-                Err(error) if error.is_damage() => findings[nth].push(error.to_string()),
-                Err(error) => return Err(error),
+                Err(error) => findings[nth].push(self.blame_file(error).await?.to_string()),
             }
         }
         let weigh = |users: &[(usize, Runs)]| users.iter().map(|(_, runs)| count_blocks(runs) * BLOCK).max();
         let (mut done, total) = (0, needs.values().filter_map(|users| weigh(users)).sum());
         let read = async |((id, number), users)| {
             let file = File::Pack(id, number);
-            (self.read::<Pack>(file.clone()).await, file, users)
-        };
-        let mut reads = stream::iter(needs).map(read).buffered(PACKS_AT_ONCE);
-        while let Some((pack, file, users)) = reads.next().await {
-            let pack = match pack {
-                Err(error) if !error.is_damage() => return Err(error),
+            let pack = match self.read::<Pack>(file.clone()).await {
+                Err(error) => Err(self.blame_file(error).await?),
                 pack => pack,
             };
+            Result::Ok((pack, file, users))
+        };
+        let mut reads = stream::iter(needs).map(read).buffered(PACKS_AT_ONCE);
+        while let Some((pack, file, users)) = reads.try_next().await? {
             for (nth, runs) in &users {
                 findings[*nth].extend(match &pack {
                     Ok(pack) => self.select(&file, pack, runs).err().map(|error| error.to_string()),
@@ -43,6 +49,12 @@ impl Repository {
             done += weigh(&users).unwrap_or(0);
             progress(done, total);
         }
-        Ok(findings)
+        let mut verdicts = Vec::new();
+        for (backup, damage) in backups.iter().zip(findings) {
+            if damage.is_empty() || self.is_named(backup.id(), backup.name()).await? {
+                verdicts.push((backup, damage));
+            }
+        }
+        Ok(verdicts)
     }
 }

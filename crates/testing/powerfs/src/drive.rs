@@ -14,7 +14,7 @@
 //! latency LEAST MOST         how many microseconds a sync takes
 //! ```
 //!
-//! OP is one of `any write sync create rename unlink truncate punch reserve syncdir`, or `overwrite`: the sync of a
+//! OP is one of `any write sync create link rename unlink truncate punch reserve syncdir`, or `overwrite`: the sync of a
 //! guest's block that was changed in place.
 
 use std::ops::RangeInclusive;

@@ -1,4 +1,4 @@
-//! As much of the kernel's FUSE protocol (`linux/fuse.h`, version 7.31) as a node's files need.
+//! As much of the kernel's FUSE protocol (`linux/fuse.h`, version 7.31) as a node's files and backups need.
 
 use std::ffi::CString;
 use std::fs::File;
@@ -15,6 +15,7 @@ pub const MKDIR: u32 = 9;
 pub const UNLINK: u32 = 10;
 pub const RMDIR: u32 = 11;
 pub const RENAME: u32 = 12;
+pub const LINK: u32 = 13;
 pub const OPEN: u32 = 14;
 pub const READ: u32 = 15;
 pub const WRITE: u32 = 16;
@@ -87,7 +88,7 @@ impl Request {
 
     /// A real file system would answer the others from memory.
     pub fn needs_drive(&self) -> bool {
-        matches!(self.opcode, SETATTR | MKDIR | UNLINK | RMDIR | RENAME | RENAME2 | CREATE)
+        matches!(self.opcode, SETATTR | MKDIR | UNLINK | RMDIR | RENAME | RENAME2 | CREATE | LINK)
             || matches!(self.opcode, READ | WRITE | FSYNC | FSYNCDIR | FALLOCATE)
     }
 }

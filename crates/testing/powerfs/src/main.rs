@@ -3,7 +3,7 @@
 //! Run it as root: `kelpie-powerfs MOUNT_POINT CAPACITY_BYTES SEED`.
 //!
 //! It is as harsh as `crates/base/env/src/files.rs` allows. A cut keeps or drops each unsynced sector, each change of
-//! length, and each create, rename and removal, all independently. A file's fsync doesn't save its name, a folder's
+//! length, and each create, link, rename and removal, all independently. A file's fsync doesn't save its name, a folder's
 //! saves no contents, and an `O_DSYNC` write saves only itself. A sync takes effect when it ends, not when it begins.
 //!
 //! It prints `ready`, and then answers each line of its input with a line. `drive.rs` lists the commands. It

@@ -58,6 +58,7 @@ impl Tree {
             fuse::MKDIR => self.create(id, request.name_at(8), true)?,
             fuse::CREATE => [self.create(id, request.name_at(16), false)?, self.open(self.last_id)].concat(),
             fuse::UNLINK | fuse::RMDIR => self.unlink(id, request.name_at(0))?,
+            fuse::LINK => self.link(request.u64_at(0), id, request.name_at(8))?,
             fuse::RENAME => self.rename(request, 8)?,
             fuse::RENAME2 => self.rename(request, 16)?,
             fuse::OPEN => self.open(id),
@@ -122,11 +123,12 @@ impl Tree {
     }
 
     fn attributes(&self, id: u64) -> Vec<u8> {
-        let Inode { name, is_folder, seen, .. } = &self.inodes[&id];
+        let Inode { is_folder, seen, .. } = &self.inodes[&id];
         let mode = if *is_folder { libc::S_IFDIR | 0o755 } else { libc::S_IFREG | 0o644 };
-        let is_linked = id == ROOT || self.inodes.values().any(|it| it.seen.names.get(name) == Some(&id));
+        let names = self.inodes.values().flat_map(|it| it.seen.names.values()).filter(|&&named| named == id);
+        let links = names.count() as u32 + u32::from(id == ROOT);
         let sectors = seen.pages.len() as u64 * PAGE / 512;
-        pack(&[id, seen.size, sectors, 0, 0, 0], &[0, 0, 0, mode, is_linked.into(), 0, 0, 0, PAGE as u32, 0])
+        pack(&[id, seen.size, sectors, 0, 0, 0], &[0, 0, 0, mode, links, 0, 0, 0, PAGE as u32, 0])
     }
 
     /// Like `entry`, it is valid for no time, since a cut changes things behind the kernel's back.
@@ -162,6 +164,18 @@ impl Tree {
         let (time, id) = (self.time, self.last_id);
         self.inode(folder).rename(time, vec![(name.clone(), Some(id))]);
         self.inodes.insert(id, Inode::new(name, is_folder));
+        Ok(self.entry(id))
+    }
+
+    fn link(&mut self, id: u64, folder: u64, name: String) -> Outcome {
+        self.faults.begin("link", &name)?;
+        self.inodes.get(&id).ok_or(ENOENT)?;
+        if self.child(folder, &name).is_ok() {
+            return Err(EEXIST);
+        }
+        let time = self.time;
+        self.inode(folder).rename(time, vec![(name.clone(), Some(id))]);
+        self.inode(id).name = name;
         Ok(self.entry(id))
     }
 

@@ -130,6 +130,8 @@ impl Control for Pretend {
             DiskDetails {
                 name,
                 id,
+                cluster_id: None,
+                history_id: None,
                 size,
                 parent,
                 allocated: disk.sectors.len() as u64 * SECTOR_SIZE,
@@ -158,6 +160,7 @@ impl Control for Pretend {
                     created: 0,
                     clones: 0,
                     content_id: name.clone(),
+                    position: None,
                 })
                 .collect()
         })

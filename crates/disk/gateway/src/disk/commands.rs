@@ -205,6 +205,10 @@ impl Disk {
         if session.head.borrow().has_forgotten(ticket, seen, &action) {
             return Ok(Reply::Forgotten);
         }
+        let rollback = session.head.borrow().rollback_before(ticket, seen, &action);
+        if let Some(rollback) = rollback.filter(|_| objection.is_none()) {
+            session.append_action(rollback);
+        }
         let user = self.has_client().then(|| self.gateway.peers.me()).or(cut_off);
         let verdict = match (vet(), objection, user) {
             (Ok(Verdict::Append), Some(objection), _) => Err(objection),

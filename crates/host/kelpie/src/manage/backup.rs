@@ -1,10 +1,11 @@
 //! `kelpie backup`.
 
-use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::time::SystemTime;
 
-use kelpie_backup::{Created, Creation, Freed, Listing, Manifest, Repository, Restoration};
+use kelpie_backup::{
+    Backup, Created, Creation, Listing, Pruned, Pruning, Repository, Restoration, Selection,
+};
 use kelpie_http_api::Client;
 use kelpie_node_api::Refusal;
 use serde::Serialize;
@@ -71,7 +72,7 @@ pub enum Command {
         backups: Vec<String>,
         #[command(flatten)]
         source: Source,
-        /// Delete all but each disk's newest backups
+        /// Delete all but each disk's newest whole backups
         #[arg(long, value_name = "COUNT", conflicts_with = "backups")]
         keep: Option<NonZeroUsize>,
         /// Also give up interrupted backups; any that are under way will fail
@@ -119,8 +120,11 @@ impl Command {
                 output.done(format!("Restored {backup} as {new}, {}.", Size(size)))
             }
             Self::Verify { backups, source } => verify(&source.open()?, &backups, output).await,
-            Self::Prune { backups, source, keep, unfinished } => output
-                .show_changed(&prune(&source.open()?, backups, keep, unfinished).await?, Pruned::describe),
+            Self::Prune { backups, source, keep, unfinished } => {
+                let selection = keep
+                    .map_or_else(|| Selection::Named(backups.into_iter().collect()), Selection::AllButNewest);
+                prune(&source.open()?, selection, unfinished, output).await
+            }
         }
     }
 }
@@ -134,10 +138,10 @@ async fn create(client: &Client, disk: &str, url: &str, backup: &str, is_full: b
     let repository = Repository::open_or_create(url, s3_access()?)?;
     let progress = Progress::new("Backing up");
     let report = |done, total| progress.report(done, total);
-    let creation = Creation::new(&repository, client, disk, &report);
-    match unless_stopped(stop_request()?, creation.run(backup, is_full)).await {
+    let creation = Creation::new(&repository, disk, &report);
+    match unless_stopped(stop_request()?, creation.run(client, backup, is_full)).await {
         Err(error) if creation.has_begun() => Err(Error::Unfinished(format!(
-            "{error}\nRepeat the command to resume, or add --full to start afresh."
+            "{error}\nRepeat the command to resume. `kelpie backup prune --unfinished` frees what was sent instead."
         ))),
         outcome => outcome,
     }
@@ -150,30 +154,30 @@ async fn restore(repository: &Repository, client: &Client, backup: &str, name: &
     let draft = format!("{prefix}{}", restoration.id());
     let is_taken = client.ticket(name).await?.disk.is_some();
     discard_old_drafts(client, &prefix, (!is_taken).then_some(&draft)).await;
-    if is_taken {
-        return Err(Refusal::NameTaken.into());
-    }
 
     let mut is_resumable = true;
     let publish = async {
         let progress = Progress::new("Restoring");
-        let filled = restoration.fill(&draft, &|done, total| progress.report(done, total)).await;
-        let filled = filled.inspect_err(|error| is_resumable = !error.is_damage())?;
-        filled.rename(name).await?;
-        Result::Ok(filled)
+        let published =
+            Box::pin(restoration.publish(&draft, name, &|done, total| progress.report(done, total))).await;
+        published.inspect_err(|error| is_resumable = !error.is_damage())
     };
-    let filled = match unless_stopped(stop_request()?, publish).await {
-        Ok(filled) => filled,
-        Err(error) if !restoration.has_begun() => return Err(error),
-        Err(error) if !is_resumable && discard(client, &draft).await.is_ok() => return Err(error),
-        Err(error) => {
-            let advice = format!("Repeat the command to resume, or delete the draft {draft}.");
-            return Err(Error::Unfinished(format!("{error}\n{advice}")));
+    let id = if is_taken {
+        restoration.published_as(name).await?.ok_or(Refusal::NameTaken)?
+    } else {
+        match unless_stopped(stop_request()?, publish).await {
+            Ok(id) => id,
+            Err(error) if !restoration.has_begun() => return Err(error),
+            Err(error) if !is_resumable && discard(client, &draft).await.is_ok() => return Err(error),
+            Err(error) => {
+                let advice = format!("Repeat the command to resume, or delete the draft {draft}.");
+                return Err(Error::Unfinished(format!("{error}\n{advice}")));
+            }
         }
     };
-    restoration.finish(filled, name).await.map_err(|error| {
+    restoration.finish(id, name).await.map_err(|error| {
         Error::Unfinished(format!(
-            "{error}\n{name} may lack its settings. Delete it, and repeat the command."
+            "{error}\nRepeat the command. If it finds the name taken, delete {name} first."
         ))
     })?;
     Ok(restoration.manifest.size)
@@ -188,96 +192,76 @@ async fn verify(repository: &Repository, names: &[String], output: Output) -> Re
 
     let mut listing = if names.is_empty() { repository.backups().await? } else { Listing::default() };
     for name in names {
-        listing.backups.push(repository.manifest(name).await?);
+        listing.backups.push(repository.backup(name).await?);
     }
     let mut problems: Vec<_> = listing.damage.iter().map(ToString::to_string).collect();
     if listing.backups.is_empty() && problems.is_empty() {
         return Err(Error::failed("there are no backups there"));
     }
     // Only one disk's backups share files, so only their plans need be in memory together.
-    listing.backups.sort_by(|one, other| one.disk.cmp(&other.disk));
+    listing.backups.sort_by(|one, other| one.manifest.disk.cmp(&other.manifest.disk));
     let mut verdicts = Vec::new();
-    for backups in listing.backups.chunk_by(|one, next| one.disk == next.disk) {
-        let progress = Progress::new(&format!("Verifying {}", backups[0].disk));
+    for backups in listing.backups.chunk_by(|one, next| one.manifest.disk == next.manifest.disk) {
+        let progress = Progress::new(&format!("Verifying {}", backups[0].manifest.disk));
         let findings = repository.verify(backups, &|done, total| progress.report(done, total)).await?;
-        for (Manifest { name, .. }, damage) in backups.iter().zip(findings) {
+        for (backup, damage) in findings {
+            let name = backup.name();
             problems.extend(damage.iter().map(|it| format!("{name} can't be restored: {it}")));
             verdicts.push(Verdict { name, damage });
         }
     }
+    let pruned = names.iter().filter(|&name| verdicts.iter().all(|it| it.name != name));
+    problems.extend(pruned.map(|name| format!("{name} has been pruned meanwhile")));
     let row =
         |it: &Verdict| [it.name, if it.damage.is_empty() { "whole" } else { "damaged" }].map(String::from);
     output.show(&verdicts, |all| headed(["BACKUP", "STATE"], all.iter().map(row)))?;
     fail_for(problems)
 }
 
-#[derive(Serialize)]
-struct Pruned {
-    deleted: Vec<String>,
-    #[serde(flatten)]
-    freed: Freed,
-}
-
-impl Pruned {
-    fn describe(&self) -> String {
-        let mut lines: Vec<_> = self.deleted.iter().map(|name| format!("Deleted {name}.")).collect();
-        lines.push(format!("Freed {}.", Size(self.freed.bytes_freed)));
-        if let count @ 1.. = self.freed.unfinished {
-            lines.push(format!(
-                "Backups that are under way or were interrupted: {count}. --unfinished gives them up."
-            ));
+async fn prune(repository: &Repository, selection: Selection, unfinished: bool, output: Output) -> Result {
+    let pruning = Pruning::new(repository);
+    let failure = match Box::pin(pruning.run(selection, unfinished)).await {
+        Ok(pruned) => {
+            output.show_changed(&pruned, describe_pruned)?;
+            if pruned.damage.is_empty() {
+                return Ok(());
+            }
+            let advice = "Back those disks up again with --full, and prune the damaged backups by name.";
+            format!("{}\n{advice}", pruned.damage.join("\n"))
         }
-        lines.join("\n")
-    }
-}
-
-async fn prune(
-    repository: &Repository,
-    mut names: Vec<String>,
-    keep: Option<NonZeroUsize>,
-    unfinished: bool,
-) -> Result<Pruned> {
-    names.sort();
-    names.dedup();
-    // A misspelt name must stop the command before it has deleted the others.
-    for name in &names {
-        match repository.manifest(name).await {
-            Ok(_) | Err(kelpie_backup::Error::Damaged { .. }) => {}
-            Err(error) => return Err(error.into()),
+        Err(error) if error.is_damage() => format!(
+            "{error}\nNothing can be freed until that file is put back, or the backups that `kelpie backup verify` finds \
+             damaged are pruned by name."
+        ),
+        Err(error) if pruning.has_begun() => {
+            format!("{error}\nPrune again to finish, leaving out the names that have gone.")
         }
-    }
-    if let Some(keep) = keep {
-        let mut by_disk = BTreeMap::<String, Vec<String>>::new();
-        for backup in repository.backups().await?.backups {
-            by_disk.entry(backup.disk).or_default().push(backup.name);
-        }
-        names.extend(by_disk.into_values().flat_map(|all| all.into_iter().rev().skip(keep.get())));
-    }
-    let work = async {
-        for name in &names {
-            repository.remove(name).await?;
-        }
-        if unfinished {
-            repository.abandon_unfinished().await?;
-        }
-        repository.collect().await
+        Err(error) => return Err(error.into()),
     };
-    match work.await {
-        Ok(freed) => Ok(Pruned { deleted: names, freed }),
-        Err(error) => Err(Error::Unfinished(format!(
-            "{error}\nNo other backup was harmed. Prune again to free the space, naming any that `kelpie backup verify` finds damaged."
-        ))),
+    Err(if pruning.has_begun() { Error::Unfinished(failure) } else { Error::Failed(failure) })
+}
+
+fn describe_pruned(pruned: &Pruned) -> String {
+    let mut lines: Vec<_> = pruned.deleted.iter().map(|name| format!("Deleted {name}.")).collect();
+    lines.push(format!("Freed {}.", Size(pruned.bytes_freed)));
+    if let count @ 1.. = pruned.unfinished {
+        lines.push(format!(
+            "Backups that are under way or were interrupted: {count}. --unfinished gives them up."
+        ));
     }
+    lines.join("\n")
 }
 
 fn fail_for(problems: Vec<String>) -> Result {
     if problems.is_empty() { Ok(()) } else { Err(Error::failed(problems.join("\n"))) }
 }
 
-fn list(backups: &[Manifest]) -> String {
+fn list(backups: &[Backup]) -> String {
     if backups.is_empty() {
         return "No backups there yet. Make one with `kelpie backup create NAME --to URL`.".into();
     }
-    let row = |it: &Manifest| [it.name.clone(), it.disk.clone(), Size(it.size).to_string(), date(it.created)];
+    let row = |Backup { manifest: it, .. }: &Backup| {
+        [it.name.clone(), it.disk.clone(), Size(it.size).to_string(), date(it.created)]
+    };
     headed(["BACKUP", "DISK", "SIZE", "CREATED"], backups.iter().map(row))
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
-use kelpie_backup::{Mirrored, Mirroring, change_mirror};
+use kelpie_backup::{Mirrored, Mirroring};
 use kelpie_http_api::{Client, ClientError, Credential, Fault};
 use kelpie_node_api::{DiskCommand, MirrorCommand, MirrorInfo, Refusal};
 use tokio::time::{Instant, sleep};
@@ -37,8 +37,7 @@ pub struct Mirror {
 impl Mirror {
     pub async fn run(self, from: &Client, output: Output) -> Result {
         let (to, destination) = self.other_cluster()?;
-        let (mut stop, mirroring) =
-            (pin!(stop_request()?), || Mirroring::new(from, &to, &destination, &self.name));
+        let mut stop = pin!(stop_request()?);
         if let Err(ClientError::Fault(Fault::Unauthorized | Fault::Expired)) = to.about().await {
             return Err(Error::failed(format!(
                 "{} did not accept the token; check --to-token-file",
@@ -46,7 +45,7 @@ impl Mirror {
             )));
         }
         let Some(interval) = self.every else {
-            let mirroring = mirroring();
+            let mirroring = Mirroring::new(from, &to, &destination, &self.name);
             return match unless_stopped(stop, self.transfer(&mirroring, output)).await {
                 Err(error) if mirroring.has_begun() => Err(Error::Unfinished(format!(
                     "{error}\nAny copy that the mirror had is whole. It is safe to repeat the command."
@@ -57,7 +56,12 @@ impl Mirror {
         let forever = async {
             loop {
                 let began = Instant::now();
-                match self.transfer(&mirroring(), output).await {
+                // The file is read each time, so that a token can be replaced before it is revoked.
+                let attempt = async {
+                    let (to, destination) = self.other_cluster()?;
+                    self.transfer(&Mirroring::new(from, &to, &destination, &self.name), output).await
+                };
+                match attempt.await {
                     Err(error) if is_final(&error) => return error,
                     Err(error) => note(format_args!("The transfer failed, and will be tried again: {error}")),
                     Ok(()) => {}
@@ -74,9 +78,11 @@ impl Mirror {
     /// Its client, and something that tells it from other clusters through whichever node it is reached.
     fn other_cluster(&self) -> Result<(Client, String)> {
         let path = &self.to_token_file;
-        let credential = match std::fs::read_to_string(path).on("read the token file", path)? {
-            text if Credential::is_token(&text) => {
-                Credential::from_token(&text).on("use the token file", path)?
+        let contents = std::fs::read_to_string(path).on("read the token file", path)?;
+        // Some editors begin a file with a byte-order mark.
+        let credential = match contents.trim_start_matches('\u{feff}') {
+            text if Credential::is_token(text) => {
+                Credential::from_token(text).on("use the token file", path)?
             }
             _ => read_credential(path)?,
         };
@@ -132,12 +138,12 @@ pub fn describe(mirror: &MirrorInfo) -> String {
 }
 
 pub async fn promote(client: &Client, name: &str, output: Output) -> Result {
-    change_mirror(client, name, MirrorCommand::Promote).await?;
+    Box::pin(kelpie_backup::promote(client, name)).await?;
     output.done(format!("{name} is now an ordinary disk, and takes no more transfers."))
 }
 
 pub async fn demote(client: &Client, name: &str, output: Output) -> Result {
-    let snapshot = name_with_time("demoted");
+    let snapshot = name_with_time(MirrorInfo::DEMOTED);
     client.change(name, DiskCommand::CreateSnapshot { snapshot: snapshot.clone() }).await?;
     if let Err(error) = client.change(name, DiskCommand::Mirror(MirrorCommand::Demote)).await {
         if !error.may_have_happened() {

@@ -1,6 +1,7 @@
 //! A damaged or missing file is named, and never restored.
 
 use std::fs;
+use std::path::PathBuf;
 
 use super::{assert_restores, files_under, repository};
 use crate::harness::*;
@@ -16,6 +17,9 @@ fn any_file_that_is_changed_missing_or_swapped_is_named_and_no_disk_is_left() {
 
     let mut files = files_under(&cluster.path("backups"));
     files.retain(|file| file.metadata().unwrap().len() > 0);
+    let is_for_prunes =
+        |file: &mut PathBuf| ["lengths", "outcome", "child-0"].iter().any(|it| file.ends_with(it));
+    let others = Vec::from_iter(files.extract_if(.., is_for_prunes));
     assert_eq!(files.len(), 7, "a manifest, and a record, an index and a pack for each increment");
     for (file, other) in files.iter().zip(files.iter().cycle().skip(2)) {
         let (good, name) =
@@ -40,6 +44,11 @@ fn any_file_that_is_changed_missing_or_swapped_is_named_and_no_disk_is_left() {
     }
     assert_restores(&cluster, &url, "second", &image);
 
+    others.iter().for_each(|file| fs::write(file, "rot").unwrap());
+    cluster.run(&format!("backup prune --keep 1 --unfinished --from {url}"));
+    cluster.run(&format!("backup verify second --from {url}"));
+
+    files.extend(others);
     files.iter().for_each(|file| fs::write(file, "rot").unwrap());
     cluster.run(&format!("backup create vm --to {url} --as third"));
     assert_eq!(

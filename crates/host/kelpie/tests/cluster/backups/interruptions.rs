@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use super::{assert_restores, files_under, repository};
+use super::link::with_link;
+use super::{assert_restores, files_under, repository, run_when_unused};
 use crate::harness::*;
 
 const PACK: usize = 8 * MIB;
@@ -46,4 +47,89 @@ fn a_killed_backup_and_a_failed_restore_resume() {
     fs::remove_file(early).unwrap();
     assert_restores(&cluster, &url, "b", &image);
     assert_eq!(cluster.names("disk list"), ["b", "vm"]);
+}
+
+#[test]
+fn a_killed_full_backup_resumes_and_depends_on_no_earlier_one() {
+    let cluster = Cluster::start(3);
+    let (url, image) = (repository(&cluster), cluster.fill("vm", 4 * BLOCK));
+    let earlier = cluster.run(&format!("backup create vm --to {url} --as earlier"));
+
+    // A folder is in the manifest's place, so it fails when everything has been sent.
+    let create = format!("backup create vm --to {url} --as b --full");
+    cluster.shell("mkdir backups/backups/b");
+    cluster.try_run(&create).exits(3).says("to resume");
+    cluster.shell("rmdir backups/backups/b");
+    assert_eq!(cluster.run(&create)["bytes_read"], 0);
+    assert_eq!(cluster.names("snapshot list vm").len(), 1);
+    cluster.shell(&format!("rm -r backups/data/{}", earlier["increment"]));
+    assert_restores(&cluster, &url, "b", &image);
+}
+
+#[test]
+fn a_resumed_restore_undoes_what_was_written_to_its_draft() {
+    let cluster = Cluster::start(3);
+    let (url, mut image) = (repository(&cluster), cluster.fill("vm", PACK + BLOCK));
+    image.0.resize(PACK + MIB, 0);
+    cluster.run(&format!("disk resize vm --size {}", image.len()));
+    let made = cluster.run(&format!("backup create vm --to {url} --as b"));
+    let in_folder = |line: String| cluster.shell(&format!("cd backups/data/{}; {line}", made["increment"]));
+    // Before it has recorded any progress, and after.
+    for pack in ["00000000", "00000001"] {
+        let restore = format!("backup restore b {pack} --from {url}");
+        in_folder(format!("mv {pack} aside; ln -s {pack} {pack}"));
+        cluster.try_run(&restore).exits(3);
+        let draft = cluster.names("disk list").into_iter().find(|it| it.contains("restoring")).unwrap();
+        let mut tool = cluster.connect(0, &draft);
+        [0, image.len() - BLOCK].into_iter().for_each(|at| tool.write(at, &pattern(BLOCK)).unwrap());
+        drop(tool);
+        in_folder(format!("mv aside {pack}"));
+        run_when_unused(&cluster, &draft, &restore);
+        cluster.assert_holds(0, pack, &image);
+    }
+}
+
+#[test]
+fn a_restore_that_is_cut_off_at_any_step_shows_no_unfinished_disk_and_its_repeat_finishes() {
+    let cluster = Cluster::start(3);
+    let (url, image) = (repository(&cluster), cluster.fill("vm", BLOCK));
+    cluster.run("disk limit vm --iops 5000");
+    cluster.run("disk label vm tenant=x");
+    cluster.attach("vm", 0, "--force --outage wait");
+    cluster.release("vm", 0);
+    cluster.run(&format!("backup create vm --to {url} --as b"));
+    let settings = |disk: &str| {
+        let shown = cluster.run(&format!("disk show {disk}"));
+        ["limits", "labels", "outage", "reservation"].map(|field| shown[field].clone())
+    };
+    // A change takes four pieces: a ping and a ticket, and a ping and the command.
+    for cut in (0..).step_by(4) {
+        let restore = format!("backup restore b copy --from {url}");
+        let first = with_link(
+            cluster.flag(0, "api"),
+            |piece| piece < cut,
+            |api| cluster.try_run(&format!("--api {api} {restore}")),
+        );
+        if first.code != Some(0) {
+            let left = cluster.names("disk list").into_iter().find(|it| it != "vm");
+            let is_named = left.as_deref() == Some("copy");
+            assert!(
+                !is_named || settings("copy") == settings("vm"),
+                "cut at {cut}, it has its name too soon"
+            );
+            if !is_named || !cluster.names("snapshot list copy").is_empty() {
+                run_when_unused(&cluster, left.as_deref().unwrap_or("vm"), &restore);
+            }
+        }
+        assert_eq!(
+            (settings("copy"), cluster.names("snapshot list copy")),
+            (settings("vm"), Vec::new()),
+            "cut at {cut}"
+        );
+        cluster.assert_holds(0, "copy", &image);
+        if first.code == Some(0) {
+            break;
+        }
+        run_when_unused(&cluster, "copy", "disk delete copy");
+    }
 }

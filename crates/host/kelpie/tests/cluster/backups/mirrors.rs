@@ -5,6 +5,10 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 
+use kelpie_http_api::{Client as Api, Key};
+use kelpie_node_api::{DiskCommand, MirrorCommand};
+
+use super::link::with_link;
 use super::run_when_unused;
 use crate::harness::*;
 
@@ -88,11 +92,16 @@ fn a_mirror_follows_its_disk_refuses_writers_and_takes_over_and_back() {
     first.try_run(&format!("{} --every 1s", mirror(&second))).exits(1).says("not a mirror");
     second.try_run(&back).exits(1).says("kelpie disk demote");
     first.run("disk demote vm");
+    assert!(first.run("disk show vm")["mirror"]["lag_seconds"].is_null(), "it has had no transfer");
     second.run(&back);
+    let kept = first.names("snapshot list vm").into_iter().find(|it| it.starts_with("demoted-")).unwrap();
+    let rollback = format!("snapshot rollback vm@{kept}");
+    first.try_run(&rollback).exits(1).says("kelpie disk promote");
     first.run("disk promote vm");
     first.assert_holds(0, "vm", &image);
-    let kept = first.names("snapshot list vm").into_iter().find(|it| it.starts_with("demoted-")).unwrap();
     first.assert_holds(0, &format!("vm@{kept}"), &regrown);
+    run_when_unused(&first, "vm", &rollback);
+    first.assert_holds(0, "vm", &regrown);
 }
 
 #[test]
@@ -143,13 +152,22 @@ fn a_new_secret_at_the_second_site_costs_no_full_transfer_and_leaves_no_snapshot
 fn a_timer_keeps_the_copy_and_its_metric_up_to_date_until_the_copy_is_promoted() {
     let (first, second) = (Cluster::start(3), Cluster::start(3));
     let mut image = first.fill("vm", 4 * BLOCK);
-    let token = second.run("token create site --role disk-manager");
-    std::fs::write(first.path("token"), token["token"].as_str().unwrap()).unwrap();
+    let issue = |nth: usize| {
+        let token = second.run(&format!("token create site-{nth} --role disk-manager"));
+        // As some editors would save it.
+        std::fs::write(first.path("token"), format!("\u{feff}{}\r\n", token["token"].as_str().unwrap()))
+            .unwrap();
+    };
+    issue(0);
     let command = format!("mirror vm --to {} --to-token-file token", second.flag(0, "api"));
     let mut guest = first.connect_reserved(0, "vm");
     thread::scope(|scope| {
         let timer = scope.spawn(|| first.try_run(&format!("{command} --every 1s --metrics-file lag.prom")));
-        for _ in 0..3 {
+        for nth in 0..3 {
+            if nth == 1 {
+                issue(1);
+                second.run("token revoke site-0");
+            }
             image.scribble(&mut guest, 0, BLOCK);
             eventually("the next copy", || {
                 let found =
@@ -164,4 +182,187 @@ fn a_timer_keeps_the_copy_and_its_metric_up_to_date_until_the_copy_is_promoted()
     second.assert_holds(0, "vm", &image);
     let metrics = std::fs::read_to_string(first.path("lag.prom")).unwrap();
     assert!(metrics.contains("\nkelpie_mirror_snapshot_timestamp_seconds{disk=\"vm\"} "), "{metrics}");
+}
+
+#[track_caller]
+fn assert_has_copy(site: &Cluster, image: &Image) {
+    let is_it = |name: &String| site.connect(0, &format!("vm@{name}")).read_all() == image.0;
+    assert!(site.names("snapshot list vm").iter().any(is_it), "the only copy is gone");
+}
+
+fn with_api<T>(cluster: &Cluster, work: impl AsyncFnOnce(Api) -> T) -> T {
+    let api = Api::new(cluster.flag(0, "api"), Key::new(&std::fs::read(cluster.path("secret")).unwrap()));
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work(api))
+}
+
+#[test]
+fn a_mirror_keeps_its_last_copy_of_a_lost_site_and_of_a_history_that_was_undone() {
+    let (lost, second) = (Cluster::start(3), Cluster::start(3));
+    let of_lost_site = lost.fill("vm", 4 * BLOCK);
+    lost.run(&mirror(&second));
+    drop(lost);
+    let mut rebuilt = Cluster::start(3);
+    let early = rebuilt.fill("vm", 4 * BLOCK);
+    rebuilt.run(&mirror(&second));
+    assert_has_copy(&second, &of_lost_site);
+
+    let while_off = |cluster: &mut Cluster, line: &str| {
+        cluster.cut_power(&cluster.all());
+        cluster
+            .all()
+            .into_iter()
+            .for_each(|node| drop(cluster.shell(&format!("it={}; {line}", cluster.data(node).display()))));
+        cluster.revive(&cluster.all());
+        cluster.confirm_voters();
+        cluster.await_ok();
+    };
+    while_off(&mut rebuilt, "cp -a $it $it.copy");
+    let mut undone = early.clone();
+    undone.scribble(&mut rebuilt.connect(0, "vm"), 0, BLOCK);
+    rebuilt.run(&mirror(&second));
+    assert_eq!(second.names("snapshot list vm").len(), 2, "a power cut ends no history");
+    while_off(&mut rebuilt, "rm -r $it; mv $it.copy $it");
+    for _ in 0..2 {
+        rebuilt.run(&mirror(&second));
+    }
+    second.assert_holds(0, "vm", &early);
+    assert_has_copy(&second, &undone);
+    assert_has_copy(&second, &of_lost_site);
+    assert_eq!(second.names("snapshot list vm").len(), 3);
+}
+
+#[test]
+fn a_mirror_keeps_its_last_copy_of_a_disk_whose_name_changes_hands_during_a_transfer() {
+    let (first, second) = (Cluster::start(3), Cluster::start(3));
+    let mut image = first.fill("vm", BLOCK);
+    for moment in (2..18).step_by(3) {
+        first.run(&mirror(&second));
+        let next = first.fill("next", BLOCK);
+        let swap = |piece| {
+            if piece == moment {
+                first.run(&format!("disk rename vm old-{moment}"));
+                first.run("disk rename next vm");
+            }
+            true
+        };
+        with_link(second.flag(0, "api"), swap, |address| first.try_run(&mirror_via(address, &second)));
+        first.run(&mirror(&second));
+        assert_has_copy(&second, &std::mem::replace(&mut image, next));
+        second.assert_holds(0, "vm", &image);
+    }
+}
+
+#[test]
+fn a_mirror_that_release_0_2_0_made_is_continued() {
+    let (first, second) = (Cluster::start(3), Cluster::start(3));
+    let mut image = first.fill("vm", 4 * BLOCK);
+    first.run("snapshot create vm@mirror-01234567-0123456789abcdef");
+    let original = &first.run("snapshot list vm")[0];
+    let [name, content_id] = ["name", "content_id"].map(|field| original[field].as_str().unwrap());
+    let (id, hash) =
+        (number(&first.run("disk show vm")["id"]), blake3::hash(format!("{name} {content_id}").as_bytes()));
+    second.run(&format!("disk create vm --size {}", image.len()));
+    second.connect(0, "vm").write(0, &image).unwrap();
+    run_when_unused(&second, "vm", &format!("snapshot create vm@copy-{id:x}-{}", &hash.to_hex()[..24]));
+    with_api(&second, async |api| {
+        api.change("vm", DiskCommand::Mirror(MirrorCommand::Demote)).await.unwrap()
+    });
+
+    image.scribble(&mut first.connect_reserved(0, "vm"), 0, BLOCK);
+    assert_eq!(first.run(&mirror(&second))["bytes_read"], BLOCK);
+    second.assert_holds(0, "vm", &image);
+    assert_eq!([&first, &second].map(|site| site.names("snapshot list vm").len()), [1, 1]);
+}
+
+#[test]
+fn a_failed_transfer_frees_what_it_wrote_and_one_under_way_is_promoted_over_in_one_step() {
+    let (first, second) = (Cluster::start(3), Cluster::start(3));
+    let cut_off_after = |meanwhile: &dyn Fn(), left: usize| {
+        let (address, stalls) = stalling_link(second.flag(0, "api"), 9 * MIB);
+        thread::scope(|scope| {
+            let transfer = scope.spawn(|| first.try_run(&mirror_via(&address, &second)));
+            let link = stalls.recv_timeout(GIVE_UP).unwrap();
+            meanwhile();
+            drop(link.map(|end| end.shutdown(Shutdown::Both)));
+            transfer.join().unwrap().exits(3);
+        });
+        until(
+            "its blocks to be freed",
+            || number(&second.run("disk show vm")["allocated"]),
+            |&it| it == left,
+        );
+    };
+    let copied = first.fill("vm", 10 * MIB);
+    cut_off_after(&|| {}, 0);
+    first.run(&mirror(&second));
+    first.run("disk resize vm --size 20M");
+    Image::zeros(20 * MIB).scribble(&mut first.connect_reserved(0, "vm"), 10 * MIB, 10 * MIB);
+    cut_off_after(&|| {}, 10 * MIB);
+
+    let promote =
+        async |api: Api| api.change("vm", DiskCommand::Mirror(MirrorCommand::Promote)).await.unwrap();
+    cut_off_after(&|| with_api(&second, promote), 10 * MIB);
+    second.assert_holds(0, "vm", &copied);
+}
+
+#[test]
+fn a_transfer_waits_its_turn_at_the_second_site() {
+    let (first, second) = (Cluster::start(3), Cluster::start(3));
+    let image = first.fill("vm", BLOCK);
+    second.run("disk create other --size 1M");
+    second.run("snapshot create other@held");
+    let (asked, asks) = channel();
+    let transfer = || {
+        let tell = move |piece| asked.send(piece).is_ok();
+        with_link(second.flag(0, "api"), tell, |address| first.try_run(&mirror_via(address, &second)))
+    };
+    thread::scope(|scope| {
+        let waiting = with_api(&second, async |api| {
+            let mut sessions = Vec::new();
+            while let Ok(session) = api.open("other@held").await {
+                sessions.push(session);
+            }
+            let waiting = scope.spawn(transfer);
+            // A transfer that is let in at once has opened the mirror well before this.
+            asks.iter().find(|&piece| piece == 30);
+            waiting
+        });
+        waiting.join().unwrap().exits(0);
+    });
+    second.assert_holds(0, "vm", &image);
+}
+
+#[test]
+fn a_mirror_whose_site_has_lost_blocks_is_sent_again() {
+    let (first, mut second) = (Cluster::start(3), Cluster::start(7));
+    let image = first.fill("vm", 4 * OBJECT);
+    first.run(&mirror(&second));
+    second.await_five_keepers("vm");
+    second.await_checkpoints();
+    second.await_three_copies_and_no_more();
+    let lost = second.holders("vm", 0);
+    second.destroy(&lost);
+    let names = Vec::from_iter(lost.iter().map(|node| format!("n{node}"))).join(" ");
+    until(
+        "the loss to be accepted",
+        || second.try_run(&format!("cluster accept-loss --yes {names}")).code,
+        |it| *it == Some(0),
+    );
+    let sent = until("a transfer", || first.try_run(&mirror(&second)), |it| it.code == Some(0));
+    assert_eq!(sent.json()["bytes_read"], image.len());
+    second.assert_holds(second.other_than(&[]), "vm", &image);
+}
+
+// Known issue: bug 1759.
+#[test]
+#[should_panic(expected = "the next transfer has cut off a reader")]
+fn a_reader_of_a_mirror_outlasts_the_next_transfer() {
+    let (first, second) = (Cluster::start(3), Cluster::start(3));
+    first.fill("vm", BLOCK);
+    first.run(&mirror(&second));
+    let export = second.export(0, "vm");
+    let connect = || nbd::Client::connect(second.flag(0, "nbd"), &export);
+    let _reader = connect().unwrap();
+    first.run(&mirror(&second));
+    assert!(connect().is_ok(), "the next transfer has cut off a reader");
 }

@@ -4,8 +4,10 @@ mod damage;
 mod diffs;
 mod histories;
 mod interruptions;
+mod link;
 mod mirrors;
 mod s3;
+mod stores;
 
 use std::path::{Path, PathBuf};
 
@@ -18,11 +20,12 @@ fn repository(cluster: &Cluster) -> String {
     format!("file://{}", cluster.path("backups").display())
 }
 
-/// In order of path.
+/// In order of path, without the empty file that marks a store for good.
 fn files_under(folder: &Path) -> Vec<PathBuf> {
     let entries = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let mut files: Vec<_> =
         entries.flat_map(|it| if it.is_dir() { files_under(&it) } else { vec![it] }).collect();
+    files.retain(|it| !it.ends_with("increments/mark"));
     files.sort();
     files
 }

@@ -1,0 +1,127 @@
+//! The steps by which an increment begins, gets a name, and loses it.
+//!
+//! They take no lock, so a command that dies or pauses holds nobody up. Three rules take its place:
+//!
+//! - A backup writes first and looks second, and a prune does the reverse. A new increment names itself as its parent's
+//!   child, and then looks for the parent's tombstone. So either the prune finds the child, or the child gives up.
+//! - An increment's outcome is written only once. So a backup can't both succeed and be given up.
+//! - Only a tombstone ends a backup, and that goes by id. A store can't delete a file on condition, so a late request may
+//!   take the manifest of a name's next backup. The next prune puts that back, from its outcome.
+
+use bytes::Bytes;
+
+use crate::Repository;
+use crate::error::{Error, Result};
+use crate::format::{Backup, Contents, File, Id, Increment, Index};
+
+/// Leaves room in a name for an id.
+const NAME_STEM_MAX: usize = 100;
+
+impl Repository {
+    pub(crate) async fn announce(&self, id: Id, increment: &Increment, index: &Index) -> Result {
+        self.write(File::Increment(id), increment.clone()).await?;
+        if let Some(parent) = increment.parent {
+            let mut number = 0;
+            while !self.claim(File::Child(parent, number), &id).await? {
+                number += 1;
+            }
+            if !self.is_unpruned(parent).await? {
+                self.delete(&File::Increment(id)).await?;
+                return Err(Error::Superseded);
+            }
+        }
+        self.write(File::Index(id), index.clone()).await.map(drop)
+    }
+
+    /// All that have begun to build on an increment, but for release 0.2.0's. Only a listing finds those.
+    pub(crate) async fn children(&self, id: Id) -> Result<Vec<Id>> {
+        let mut children = Vec::new();
+        for number in 0.. {
+            match self.try_read(File::Child(id, number)).await {
+                Ok(Some(child)) => children.push(child),
+                Ok(None) => break,
+                Err(Error::Damaged { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(children)
+    }
+
+    pub(crate) async fn commit(&self, backup: &Backup) -> Result {
+        let id = backup.id();
+        self.name(backup).await?;
+        // An outcome is deleted with its increment, so that alone proves nothing.
+        if self.claim(File::Outcome(id), backup).await? && self.is_unpruned(id).await? {
+            return Ok(());
+        }
+        self.unname(backup).await?;
+        Err(Error::Superseded)
+    }
+
+    /// Gives a backup its manifest back, unless it has been pruned. If its name has been taken, it gets another.
+    pub(crate) async fn reinstate(&self, mut backup: Backup) -> Result {
+        let mut outcome = self.name(&backup).await;
+        if let Err(Error::NameTaken(name)) = outcome {
+            backup.manifest.name = format!("{name:.NAME_STEM_MAX$}-{}", backup.id());
+            outcome = self.name(&backup).await;
+        }
+        match outcome {
+            Ok(()) if !self.is_unpruned(backup.id()).await? => self.unname(&backup).await,
+            Err(Error::Superseded) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// The backup that an increment has become, if it is known to have.
+    pub(crate) async fn outcome(&self, id: Id) -> Result<Option<Backup>> {
+        match self.try_read(File::Outcome(id)).await {
+            // That includes the empty file of one that was given up.
+            Err(Error::Damaged { .. }) => Ok(None),
+            outcome => outcome,
+        }
+    }
+
+    /// Gives up an increment that was seen to have no manifest, unless its backup has succeeded after all.
+    pub(crate) async fn abandon(&self, id: Id) -> Result {
+        let is_first = self.put_new(&File::Outcome(id), Bytes::new()).await?;
+        if !is_first && self.outcome(id).await?.is_some() && self.exists(File::Increment(id)).await? {
+            return Ok(());
+        }
+        self.write_tombstone(id).await
+    }
+
+    /// Ends this very backup, whichever has its name by now. A collection frees its space.
+    pub(crate) async fn remove(&self, backup: &Backup) -> Result {
+        self.write_tombstone(backup.id()).await?;
+        self.unname(backup).await
+    }
+
+    async fn name(&self, backup: &Backup) -> Result {
+        if !self.is_unpruned(backup.id()).await? {
+            return Err(Error::Superseded);
+        }
+        let has_it = self.claim(File::Manifest(backup.name().into()), backup).await?;
+        if has_it { Ok(()) } else { Err(Error::NameTaken(backup.name().into())) }
+    }
+
+    async fn unname(&self, backup: &Backup) -> Result {
+        if self.is_named(backup.id(), backup.name()).await? {
+            self.delete(&File::Manifest(backup.name().into())).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes a file unless it is there, and says whether it has these contents now.
+    async fn claim<T: Contents + PartialEq>(&self, file: File, contents: &T) -> Result<bool> {
+        if self.put_new(&file, file.seal(contents)).await? {
+            return Ok(true);
+        }
+        match self.try_read::<T>(file).await {
+            Ok(Some(found)) => Ok(found == *contents),
+            // A prune has just deleted it, or a rival's write is under way and may yet fail.
+            Ok(None) => Err(Error::Superseded),
+            Err(Error::Damaged { .. }) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+}
