@@ -8,7 +8,7 @@ Status: fixed.
 
 `however_a_vm_ends_its_answered_writes_are_kept_and_its_disk_needs_no_force` has the old schedules, and `a_vm_that_may_believe_in_lost_writes_is_refused_until_it_is_replaced` has the disks of fa0616ac.
 
-The rest of this page is from before that.
+The rest of this page is from before that. The code that it describes has gone, with all that it says is left, and none of its tests is still expected to fail.
 
 ## How it showed
 

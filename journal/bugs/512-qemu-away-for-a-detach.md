@@ -8,7 +8,7 @@ Status: fixed.
 
 The expected failures were `a_destination_that_hung_up_before_its_first_write_is_not_let_in_by_a_later_migration` and what is now the last case of `no_visitor_vouches_for_a_qemu_that_was_cut_off`.
 
-The rest of this page is from before that.
+The rest of this page is from before that. The code that it describes has gone, with all that it says is left, and none of its tests is still expected to fail.
 
 ## How it showed
 

@@ -8,7 +8,7 @@ Status: fixed.
 
 `a_node_that_a_forced_out_hosts_address_floats_to_does_not_let_its_qemu_in` was the expected failure. It now tries the old export at every node.
 
-The rest of this page is from before that.
+The rest of this page is from before that. The code that it describes has gone, with all that it says is left, and none of its tests is still expected to fail.
 
 ## How it showed
 

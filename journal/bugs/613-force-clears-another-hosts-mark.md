@@ -2,6 +2,10 @@
 
 Status: fixed.
 
+## How it ended
+
+[Each part now has a token of its own](../part-tokens.md), so there are no marks to clear, and `migrate --force` has gone. The rest of this page is from before that, and the orders of commands that it says lose data no longer do.
+
 ## How it showed
 
 An attack on [bug 570](570-forced-out-host-renamed.md)'s fix found it, which had caused it. n0 was detached by force, with its QEMU left trying to reconnect. `migrate` to a new node on another host was refused, and then forced, since no QEMU was there.

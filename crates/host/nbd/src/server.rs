@@ -169,7 +169,8 @@ impl<E: Exports> Server<E> {
         size_told: u64,
     ) {
         let serving = async {
-            let (seat, dismissal) = self.admit().ok_or(Hangup::NoRoom)?;
+            // A VM's socket has one relay, so those are bounded already. And a guest that pauses mustn't lose its place.
+            let (seat, dismissal) = self.admit(usize::MAX).ok_or(Hangup::NoRoom)?;
             let agreement =
                 Agreement { structured: false, contexts: Default::default(), relay_size: Some(size_told) };
             let opened = Outcome::Open { volume, export, agreement, last_reply: LastReply::default() };
@@ -240,12 +241,12 @@ impl<E: Exports> Server<E> {
     }
 
     /// A full server gives up its oldest handshake, so that silent strangers can't lock clients out.
-    fn admit(&self) -> Option<(Seat<'_, E>, Dismissal)> {
+    fn admit(&self, connections_max: usize) -> Option<(Seat<'_, E>, Dismissal)> {
         let mut negotiating = self.negotiating.borrow_mut();
         if *self.stopping.borrow() {
             return None;
         }
-        if negotiating.len() + self.transmitting.borrow().len() >= self.options.connections_max {
+        if negotiating.len() + self.transmitting.borrow().len() >= connections_max {
             negotiating.pop_first()?;
         }
         let id = self.next_id.replace(self.next_id.get() + 1);
@@ -260,7 +261,7 @@ impl<E: Exports> Server<E> {
         socket: Socket,
         scope: Scope<'_>,
     ) -> Result<(), Hangup> {
-        let (seat, mut dismissal) = self.admit().ok_or(Hangup::NoRoom)?;
+        let (seat, mut dismissal) = self.admit(self.options.connections_max).ok_or(Hangup::NoRoom)?;
         let mut handshake =
             Handshake::new(&*self.exports, scope, &self.lookups, socket, self.options.handshake_time_max);
         let encryption = match (&self.options.tls, socket) {

@@ -17,6 +17,7 @@ mod memory;
 mod node;
 mod process;
 mod ring;
+mod sharing;
 mod socket;
 mod stamp;
 mod stamp_page;

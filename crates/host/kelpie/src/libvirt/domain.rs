@@ -24,8 +24,19 @@ pub struct Disk {
     pub place: String,
     /// While the domain runs, the number in the names of an NBD disk's nodes in QEMU.
     pub index: Option<String>,
+    pub format: Format,
     /// Unless no copy of storage would write to it.
     alias: Option<Alias>,
+}
+
+/// What QEMU makes of a disk's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    Raw,
+    /// The guest has all but a header.
+    Luks,
+    /// The guest's size has nothing to do with the disk's, as with qcow2 or a slice.
+    Other,
 }
 
 /// The name by which a migration's source asks its destination for the disk that it is to copy onto.
@@ -79,8 +90,18 @@ fn disk_of(source: Node) -> Option<Disk> {
         socket: GuestSocket { protocol, path: path.into() },
         place: place.join("/"),
         index: source.attribute("index").map(String::from),
+        format: format_of(device, source),
         alias: can_be_copied.then(|| alias_of(device, source)),
     })
+}
+
+fn format_of(device: Node, source: Node) -> Format {
+    let kind = child(device, "driver").and_then(|driver| driver.attribute("type")).unwrap_or("raw");
+    match child(source, "encryption").or(child(device, "encryption")) {
+        _ if kind != "raw" || child(source, "slices").is_some() => Format::Other,
+        Some(_) => Format::Luks,
+        None => Format::Raw,
+    }
 }
 
 fn alias_of(device: Node, source: Node) -> Alias {

@@ -32,6 +32,14 @@ impl Joining {
         self.node.get()
     }
 
+    async fn unless_kept(&self, export: &str) -> Result<&Rc<Node>, Error> {
+        let node = self.joined().await?;
+        match self.sockets.borrow().upgrade().filter(|sockets| sockets.is_kept_for_another(export)) {
+            Some(sockets) => Err(Refusal::InUse { node: sockets.node_name.clone() }.into()),
+            None => Ok(node),
+        }
+    }
+
     async fn joined(&self) -> Result<&Rc<Node>, Error> {
         tokio::time::timeout(PATIENCE, self.node.wait()).await.map_err(|_| Error::Unavailable)
     }
@@ -49,15 +57,11 @@ impl Exports for Joining {
     }
 
     async fn open(&self, export: &str) -> Result<Handle, Error> {
-        let node = self.joined().await?;
-        if let Some(sockets) = self.sockets.borrow().upgrade().filter(|it| it.is_kept_for_another(export)) {
-            return Err(Refusal::InUse { node: sockets.node_name.clone() }.into());
-        }
-        node.open(export).await
+        self.unless_kept(export).await?.open(export).await
     }
 
     async fn open_for_relay(&self, export: &str, relay: Relay) -> Result<Handle, Error> {
-        self.joined().await?.open_for_relay(export, relay).await
+        self.unless_kept(export).await?.open_for_relay(export, relay).await
     }
 
     async fn report_relay(&self, export: &str, relay: u64, fault: RelayFault) -> Result<(), Error> {

@@ -585,7 +585,7 @@ fn a_replaced_vm_is_kept_from_a_path_whose_folder_was_removed_and_made_again() {
     }
 }
 
-/// Bugs 1727 and 1807. QEMU doesn't notice a hang-up until its next request.
+/// Bugs 1727, 1807 and 2061. QEMU doesn't notice a hang-up until its next request.
 #[test]
 fn an_idle_qemu_keeps_its_disk_and_its_snapshot_after_its_nodes_restart() {
     let (mut cluster, top) = start();

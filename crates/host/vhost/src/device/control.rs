@@ -68,7 +68,9 @@ impl Message<'_> {
 
 fn unless_left(error: io::Error) -> Fault {
     use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
-    if matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof) {
+    if matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
+        || error.raw_os_error() == Some(libc::ESRCH)
+    {
         Fault::Left
     } else {
         error.into()
@@ -122,7 +124,7 @@ impl Device<'_> {
             SET_PROTOCOL_FEATURES => self.protocol_features = message.u64()?,
             SET_BACKEND_REQ_FD => self.notices = Some(message.file()?),
             SET_MEM_TABLE => {
-                let table = message.memory_table()?;
+                let table = self.mappings.without_private(message.memory_table()?).map_err(unless_left)?;
                 self.stamp_page = StampPage::find(&table, self.is_pc);
                 self.memory.set_table(table)?;
             }

@@ -23,6 +23,7 @@ use self::requests::{Cookie, Requests};
 use crate::memory::Memory;
 use crate::process::Peer;
 use crate::ring::Ring;
+use crate::sharing::Mappings;
 use crate::stamp::{Lineage, Stale};
 use crate::stamp_page::{self, StampPage};
 use crate::wire::{Disk, Hello, REFUSAL_TIMEOUT, State, Verdict};
@@ -45,6 +46,7 @@ pub struct Device<'a> {
     listener: BorrowedFd<'a>,
     read_only: bool,
     is_pc: bool,
+    mappings: Mappings,
     events: OwnedFd,
 
     features: u64,
@@ -84,9 +86,10 @@ impl<'a> Device<'a> {
         listener: BorrowedFd<'a>,
         id: u64,
         read_only: bool,
+        mappings: Mappings,
         tell: impl FnOnce(State, String) -> T,
     ) -> T {
-        let mut device = match Self::new(qemu, listener, id, read_only) {
+        let mut device = match Self::new(qemu, listener, id, read_only, mappings) {
             Ok(device) => device,
             Err(fault) => return tell(State::Refused, fault.to_string()),
         };
@@ -108,7 +111,13 @@ impl<'a> Device<'a> {
         tell(state, fault.to_string())
     }
 
-    fn new(qemu: BorrowedFd<'a>, listener: BorrowedFd<'a>, id: u64, read_only: bool) -> Result<Self, Fault> {
+    fn new(
+        qemu: BorrowedFd<'a>,
+        listener: BorrowedFd<'a>,
+        id: u64,
+        read_only: bool,
+        mappings: Mappings,
+    ) -> Result<Self, Fault> {
         let events = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         epoll::add(&events, qemu, EventData::new_u64(QEMU), EventFlags::IN)?;
         epoll::add(&events, listener, EventData::new_u64(LISTENER), EventFlags::IN | EventFlags::ET)?;
@@ -117,6 +126,7 @@ impl<'a> Device<'a> {
             listener,
             read_only,
             is_pc: Peer::of(qemu)?.pid.is_some_and(stamp_page::makes_pcs),
+            mappings,
             events,
             features: 0,
             protocol_features: 0,

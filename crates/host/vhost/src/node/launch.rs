@@ -18,6 +18,7 @@ use tracing::warn;
 
 use crate::device::Device;
 use crate::process::{Assignment, PROGRAM_NAME, STARTED};
+use crate::sharing::Mappings;
 use crate::wire::Hello;
 
 /// Only the node's user may connect, since a relay hands over QEMU's socket and believes what it is told.
@@ -81,10 +82,17 @@ impl Launcher {
                 let (qemu, listener) =
                     (assignment.qemu.try_clone_to_owned()?, assignment.listener.try_clone_to_owned()?);
                 std::thread::Builder::new().spawn(move || {
-                    Device::serve(qemu.as_fd(), listener.as_fd(), id, read_only, |state, cause| {
-                        let hello = Hello { state, is_new: false, writer: 0, cause };
-                        crate::process::take_leave(&qemu, &listener, &hello, None)
-                    })
+                    Device::serve(
+                        qemu.as_fd(),
+                        listener.as_fd(),
+                        id,
+                        read_only,
+                        Mappings::of(None),
+                        |state, cause| {
+                            let hello = Hello { state, is_new: false, writer: 0, cause };
+                            crate::process::take_leave(&qemu, &listener, &hello, None)
+                        },
+                    )
                 })?;
                 Ok(())
             }

@@ -14,6 +14,7 @@ use rustix::process::Pid;
 pub use self::anchor::take_leave;
 pub use self::confine::Peer;
 use crate::device::Device;
+use crate::sharing::Mappings;
 use crate::socket;
 
 /// Its own, so that a signal for every `kelpie` spares it.
@@ -70,12 +71,13 @@ fn start() -> io::Result<String> {
     // Before it loses the right to look at other users' processes.
     let qemu = Peer::of(&assignment.qemu)?;
     let warning = qemu.join_control_groups().err().map(|error| error.to_string());
+    let mappings = Mappings::of(qemu.pid);
     qemu.drop_rights()?;
     if fork()?.is_some() {
         return Ok(warning.unwrap_or_default());
     }
     // A failure from here on finds nobody listening when the node connects, and is reported then.
-    std::process::exit(detach().and_then(|()| split(assignment, &qemu)).is_err().into())
+    std::process::exit(detach().and_then(|()| split(assignment, &qemu, mappings)).is_err().into())
 }
 
 fn detach() -> io::Result<()> {
@@ -93,7 +95,7 @@ fn detach() -> io::Result<()> {
     Ok(())
 }
 
-fn split(assignment: Assignment<OwnedFd>, qemu: &Peer) -> io::Result<()> {
+fn split(assignment: Assignment<OwnedFd>, qemu: &Peer, mappings: Mappings) -> io::Result<()> {
     let (last_words, mut mouth) = io::pipe()?;
     if let Some(worker) = fork()? {
         drop(mouth);
@@ -101,7 +103,7 @@ fn split(assignment: Assignment<OwnedFd>, qemu: &Peer) -> io::Result<()> {
     }
     let Assignment { id, read_only, qemu, listener } = &assignment;
     let tell = move |state, cause: String| mouth.write_all(&[&[state as u8], cause.as_bytes()].concat());
-    Device::serve(qemu.as_fd(), listener.as_fd(), *id, *read_only, tell)
+    Device::serve(qemu.as_fd(), listener.as_fd(), *id, *read_only, mappings, tell)
 }
 
 /// The child's id, in the parent.

@@ -100,7 +100,12 @@ impl Node {
 async fn serve(disks: Rc<RamDisks>, socket: Rc<Socket>, listener: GuardedListener) {
     let nbd = Server::new(
         disks.clone(),
-        Options { spool_directory: Some(SpoolDirectory::new(&std::env::temp_dir())), ..Options::default() },
+        // Bug 2066: a relay needs no place among the NBD clients, so there is none.
+        Options {
+            connections_max: 0,
+            spool_directory: Some(SpoolDirectory::new(&std::env::temp_dir())),
+            ..Options::default()
+        },
     );
     let serve_relay = async |id, client| {
         let (relay, export) = (RelaySocket::new(&socket.path, id), &socket.export);

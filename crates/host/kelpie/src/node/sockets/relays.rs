@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::note::{NotedRelay, Service};
 use super::process::Process;
-use super::socket::{Servers, Socket};
+use super::socket::{CLIENT, Servers, Socket};
 
 impl Socket {
     /// Starts the relay for a new `client`. Without one, it is running already.
@@ -47,8 +47,10 @@ impl Socket {
             outage: &|| present().map_or(service.outage, |present| present.outage),
             is_qemu_running: &|| process.is_some_and(Process::is_running),
         };
+        let attending =
+            attend(served, &relay, qemu, |departure| self.note_departure(connection, departure, disk));
         tokio::select! {
-            () = attend(served, &relay, qemu, |departure| self.note_departure(connection, departure, disk)) => {}
+            () = CLIENT.scope(process, attending) => {}
             // It sends again whatever goes unanswered, so there is nothing to wait for.
             _ = stopping.wait_for(|&is_stopping| is_stopping) => {}
         }

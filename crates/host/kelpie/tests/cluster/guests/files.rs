@@ -13,6 +13,14 @@ const START: &str = "mount -t ext4 -o errors=remount-ro,discard /dev/vda /mnt &&
         rm /mnt/$job.scrap && mv /mnt/$job.new /mnt/$job$n && sync /mnt && \
         echo \"${sum%-}$job$n\" >>/tmp/synced || { touch /tmp/failed; break; }; \
     done) & done";
+/// `verify FOLDER LIST...` checks files against their sums. It reads each bad one again past the guest's cache, and so
+/// says which was wrong.
+const VERIFY: &str = "verify() ( cd $1; shift; md5sum -c $@ >/tmp/verdicts && exit; \
+    for file in $(sed -n 's/: FAILED//p' /tmp/verdicts); do \
+        listed=$(grep -h \" $file$\" $@); stored=$(dd if=$file bs=128k iflag=direct status=none | md5sum); \
+        [ \"${listed%% *}\" = \"${stored%% *}\" ] && wrong='memory, and not the disk' || wrong='disk, or the list'; \
+        echo \"wrong: the $wrong; listed $listed; cached $(md5sum <$file); stored $stored\"; \
+    done; false )";
 const COMPLAINTS: &str = "ls /tmp | grep failed; dmesg | grep -i -E 'I/O error|EXT4-fs error|aborted journal'; \
     grep ' ext4 ro' /proc/mounts; true";
 const FILES_PER_STEP: usize = 15;
@@ -23,6 +31,7 @@ pub fn create_disk(cluster: &Cluster) {
 }
 
 pub fn start_load(vm: &Vm) {
+    vm.run(VERIFY);
     vm.run(START);
     await_progress(vm);
 }
@@ -59,7 +68,7 @@ pub fn whole_lines(vm: &Vm, list: &str) -> String {
 #[track_caller]
 pub fn finish(cluster: &Cluster, vm: Vm) {
     await_progress(&vm);
-    vm.run("touch /tmp/stop; wait; echo 3 >/proc/sys/vm/drop_caches; cd /mnt && md5sum -sc /tmp/synced");
+    vm.run("touch /tmp/stop; wait; echo 3 >/proc/sys/vm/drop_caches; verify /mnt /tmp/synced");
     assert_eq!(vm.run(COMPLAINTS), "");
     let synced = synced(&vm);
     drop(vm);

@@ -40,11 +40,7 @@ pub const START_READERS: &str = "rm -f /tmp/enough; echo 1 >/proc/sys/vm/drop_ca
 /// From the cache as it arrived, and then from the disk. A failure gives each bad file's sum: as listed, as cached, and on the disk.
 pub const CHECK: &str = "touch /tmp/enough; wait $readers; \
     head -n $(wc -l </tmp/synced) /tmp/synced | tail -n 100 >/tmp/latest; \
-    (cd /mnt && md5sum -c /tmp/samples /tmp/latest >/tmp/verdicts && \
-    echo 1 >/proc/sys/vm/drop_caches && md5sum -c /tmp/latest >/tmp/verdicts || { \
-        for file in $(sed -n 's/: FAILED//p' /tmp/verdicts); do grep -h \" $file$\" /tmp/samples /tmp/latest; \
-            md5sum $file; dd if=$file bs=128k iflag=direct status=none | md5sum; \
-        done; false; })";
+    verify /mnt /tmp/samples /tmp/latest && echo 1 >/proc/sys/vm/drop_caches && verify /mnt /tmp/latest";
 
 #[derive(Debug)]
 struct Fault {
@@ -122,7 +118,7 @@ fn reserve_both(cluster: &Cluster, front_end: FrontEnd, node: usize, [verb, flag
 
 fn check(vm: &Vm) {
     vm.run(CHECK);
-    vm.run("(cd /second && head -n $(wc -l </tmp/second) /tmp/second | tail -n 30 | md5sum -c)");
+    vm.run("head -n $(wc -l </tmp/second) /tmp/second | tail -n 30 >/tmp/latest; verify /second /tmp/latest");
     let count = || vm.run("wc -l </tmp/second");
     let before = count();
     until("the second disk to be written", count, |now| *now != before);
@@ -182,7 +178,7 @@ fn reboot_and_finish(
     random: &mut Rng,
 ) {
     // The writers would leave it too little of the guest's CPU.
-    vm.run("kill -STOP -1; echo 3 >/proc/sys/vm/drop_caches; (cd /mnt && md5sum -sc /tmp/synced) && kill -CONT -1");
+    vm.run("kill -STOP -1; echo 3 >/proc/sys/vm/drop_caches; verify /mnt /tmp/synced && kill -CONT -1");
     files::await_progress(&vm);
     let synced = [files::synced(&vm), files::whole_lines(&vm, "/tmp/second")];
     let after = Duration::from_millis(random.u64(..REBOOT_FAULT_WITHIN_MS));

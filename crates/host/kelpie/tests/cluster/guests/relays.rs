@@ -187,3 +187,18 @@ fn disks_whose_names_begin_alike_have_different_serial_numbers() {
     let [first, second] = ["vda", "vdb"].map(|disk| vm.run(&format!("cat /sys/block/{disk}/serial; echo")));
     assert!(first != second && first.starts_with("custom"), "{first} and {second}");
 }
+
+/// Bug 2063.
+#[test]
+fn a_write_from_memory_that_qemu_does_not_share_fails() {
+    let (cluster, sockets) = start();
+    let dimm = format!(
+        "-m 262136K,slots=1,maxmem=1G -object memory-backend-file,id=more,size=256M,mem-path={} -device pc-dimm,memdev=more",
+        sockets.path().display()
+    );
+    let vm = Vm::boot(&format!("{} {dimm}", Vhost.attach(&cluster, 0, "")));
+    let write = "yes | dd of=/dev/vda bs=1M count=16 iflag=fullblock oflag=direct";
+    vm.run(write);
+    vm.run("for block in $(grep -l offline /sys/devices/system/memory/*/state); do echo online_movable >$block; done");
+    vm.run(&format!("! {write}"));
+}

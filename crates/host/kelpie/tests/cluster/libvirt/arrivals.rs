@@ -99,8 +99,7 @@ fn a_hosts_token_gets_a_disk_only_if_its_source_or_a_manager_agrees() {
             "sed -i 's/^exec/KELPIE_TOKEN={token} exec/; s/--secret-file [^ ]*//' /usr/local/bin/kelpie"
         ),
     );
-    let as_host =
-        |line: &str| hosts.cluster.try_shell(&format!("{} env PATH={PATH} kelpie {line}", hosts.enter(1)));
+    let as_host = |line: &str| hosts.try_kelpie(1, line);
     hosts.define(0, "web1", 1);
     hosts.boot(0).write("private");
     hosts.cluster.run("snapshot create data@daily");

@@ -1,6 +1,7 @@
 //! Two hosts, each with a real libvirtd and the package's hook, run a real guest. It needs root.
 
 mod arrivals;
+mod growth;
 mod hook;
 mod saves;
 
@@ -30,7 +31,7 @@ const BOOT_HOST: &str = r#"
         'remember_owner=0' >etc/libvirt/qemu.conf
     printf '%s\n' 'auth_unix_rw="none"' "host_uuid=\"$(cat /proc/sys/kernel/random/uuid)\"" >etc/libvirt/libvirtd.conf
     printf '#!/bin/sh\nexec %s --api %s --secret-file %s "$@"\n' $KELPIE $API $SECRET >bin/kelpie; chmod +x bin/kelpie
-    ln -s /usr/lib/*/libvirt/connection-driver/libvirt_driver_qemu.so drivers
+    for driver in qemu secret; do ln -s /usr/lib/*/libvirt/connection-driver/libvirt_driver_$driver.so drivers; done
     mount -t tmpfs -o mode=755 dev dev
     for device in null zero random urandom; do touch dev/$device; mount --bind /dev/$device dev/$device; done
     mkdir dev/shm; mount --bind /dev/shm dev/shm
@@ -103,6 +104,10 @@ impl Hosts {
             host,
             &format!("sed -i '2i [ $2 != {operation} ] || exit 0' /etc/libvirt/hooks/qemu.d/kelpie"),
         );
+    }
+
+    fn try_kelpie(&self, host: usize, line: &str) -> Outcome {
+        self.cluster.try_shell(&format!("{} env PATH={PATH} kelpie {line}", self.enter(host)))
     }
 
     fn try_virsh(&self, host: usize, line: &str) -> Outcome {
@@ -352,11 +357,7 @@ fn an_nbd_disk_grows_under_its_guest_and_is_released_after_a_rename() {
     hosts.define(0, "web1", 1);
     let mut guest = hosts.boot(0);
     guest.write("before");
-    let grow = |words: &str| {
-        hosts
-            .cluster
-            .try_shell(&format!("{} env PATH={PATH} kelpie libvirt grow web1 {words}", hosts.enter(0)))
-    };
+    let grow = |words: &str| hosts.try_kelpie(0, &format!("libvirt grow web1 {words}"));
     grow("vdz --size 128M").exits(1).says("no Kelpie disk at vdz");
     grow("vda --size 128M").exits(0);
     grow("vdb --size 128M").exits(0);
