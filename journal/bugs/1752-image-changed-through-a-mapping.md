@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 
-An outside test of backups and images kept two counters in a mapped file during its import. The disk had values that the file never had together.
+An outside test of backups and images kept two counters in a mapped file during its import. The disk had values that the file never had together. An outside test of the operator's tools then showed the same of a block device.
 
 ## Cause
 

@@ -292,6 +292,14 @@ fn a_device_is_not_touched_unless_the_whole_disk_fits_and_can_be_read() {
     let without_a_spool = "cp old $device; ! TMPDIR=missing kelpie disk export a $device; cmp old $device";
     assert!(onto_device(0, "48M", without_a_spool).contains("TMPDIR chooses the folder"));
     onto_device(0, "48M", "cmp -n $(stat -c %s raw) raw $device");
+    // Bug 2076.
+    let with_a_hangup = concat!(
+        "cp old $device; mkfifo said; '",
+        env!("CARGO_BIN_EXE_kelpie"),
+        "' disk export a $device 2>said &
+         grep -q Overwriting said; kill -HUP $! || true; wait $!; cmp -n $(stat -c %s raw) raw $device"
+    );
+    onto_device(0, "48M", with_a_hangup);
     rig.node.state().read_failure = Some(IoError::TimedOut);
     onto_device(1, "48M", "cmp old $device");
 }

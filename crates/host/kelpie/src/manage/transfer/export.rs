@@ -7,6 +7,7 @@ use std::path::Path;
 
 use kelpie_http_api::{CHUNK_SIZE, Client, Reply, Request, Run, Session};
 use kelpie_node_api::Refusal;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 
 use super::destination::{Destination, Writer, is_stdout, overwrite_device};
@@ -75,6 +76,7 @@ async fn save(
         }
         // A request to stop is no longer heeded, since that would leave half of each.
         (Ok((size, spool)), Destination::Device(device)) => {
+            let _ignored = signal(SignalKind::hangup()).doing("catch SIGHUP")?;
             note(format_args!(
                 "The copy is whole. Overwriting {}, which can't be interrupted.",
                 path.display()
