@@ -22,6 +22,13 @@ These are from the simulator, with 32 disks on a gateway that pays 20 µs for ea
 | a fair mutex round the wait for memory | 9.5 | 25 s | 8 |
 | a line by order of arrival, round both waits | 34.5 | 3.9 s | 0 |
 
+The case that first showed it was run three times each at bc661c56 and e4cbe3ba, in turn, with five nodes on four cores of an otherwise quiet machine. That includes [bug 1874](1874-misaligned-requests-outgrow-memory.md)'s fix.
+
+| | Writes a second | Failed | Longest wait, s | With queues of 8, before and after |
+|---|--:|--:|--:|--:|
+| bc661c56 | 4,491; 3,995; 4,867 | 1,704; 7,118; 1,248 | 29; 29; 29 | 12,049 to 18,802 |
+| e4cbe3ba | 14,276; 15,655; 16,316 | 0 | 14; 10; 9 | 8,045 to 20,986 |
+
 The mutex was the first guess, and missed the second signal. It also made both older tests of overload fail, which I put down to overlapping writes that each joined the back of the line in turn. The last row changed both things at once.
 
 Those two tests are close to their limit with or without the line. Over six seeds of each, the longest wait was 15.8 to 25 s before, with failures in one run, and 15.3 to 25 s after, with failures in two. Rates were the same. That is [bug 1582](1582-a-fleet-falls-behind.md).
