@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: If a guest's whole disk is exactly one container or archive, and its export is piped or copied without extended attributes, `disk import` unpacks it. Import exports with `--format raw`.
+Known issue: If a guest's whole disk is exactly one container or archive, or begins with one and is exported under that format's suffix, and the export is piped or copied without extended attributes, `disk import` unpacks it. Import exports with `--format raw`.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ A container, archive or compressed stream must account for the whole file, by it
 `disk export` also gives a regular file an extended attribute, and such a file is never unpacked unasked. The attribute only ever causes a refusal, since it outlasts an overwrite in place.
 
 The cost is that some real containers now need `--format packed`: one on a larger block device, or a qcow2 image with freed clusters at its end.
-Going by the file's name would spare those, but an export may be given any name. Refusing every container that is whole sectors would end the remainder, and with it nearly every plain import. Neither was built.
+A name that ends in the container's suffix [spares most of those](2053-used-containers-refused.md). Refusing every container that is whole sectors would end the remainder, and with it nearly every plain import. That wasn't built.
 
 **What is left can't be told.** If a disk is, to its last sector, one whole container, and its export has lost the attribute, the import is given the same bytes and the same command line as for that container.
 

@@ -77,6 +77,31 @@ fn an_exported_file_is_never_unpacked_unasked() {
     }
 }
 
+/// Bug 2053.
+#[test]
+fn a_container_whose_name_says_so_may_go_on_after_its_end_unless_it_is_an_export() {
+    let said = Rig::with_small_image().shell(
+        1,
+        "qemu-img convert -O qcow2 raw used.qcow2; truncate -s 4M used.qcow2
+         kelpie disk import used.qcow2 a; kelpie disk export a - | cmp - raw
+         kelpie disk import used.qcow2 b --format raw; kelpie disk export b b.qcow2; kelpie disk import b.qcow2 c",
+    );
+    assert!(said.contains("`disk export` wrote"), "{said}");
+}
+
+/// Bug 2054.
+#[test]
+fn a_failed_download_in_an_archive_is_not_passed_over_for_another_file() {
+    Rig::with_small_image().refuses("echo Not Found >d.qcow2; tar -cf image d.qcow2 raw", "several disks");
+}
+
+/// Bug 2055.
+#[test]
+fn a_vhdx_needs_all_of_its_last_sector() {
+    let recipe = "qemu-img convert -O vhdx -o block_size=1M raw image; truncate -s -300 image";
+    Rig::with_small_image().refuses(recipe, "end is missing");
+}
+
 // Known issue: bug 1782.
 #[test]
 #[should_panic(expected = "it came back as another disk")]
@@ -131,6 +156,9 @@ fn an_ova_must_match_its_manifest() {
         rig.refuses(&format!("{whole}; {digest}sum --tag raw >>d.mf; {pack}"), "manifest");
         rig.shell(0, &format!(r"{whole}; sed -i 's/ (/(/; s/ =/=/; s/$/\r/' d.mf; {pack}"));
         rig.imports_as("", "raw");
+        rig.shell(0, &format!("{digest}sum d.vmdk >d.mf; {pack}"));
+        rig.imports_as("", "raw");
+        rig.refuses(&format!("{damage}; {pack}"), "another checksum");
     }
 }
 

@@ -13,6 +13,8 @@ use super::padding::pass_padding;
 const BLOCK_SIZE: usize = size_of::<tar::Header>();
 /// The files of an OVA that aren't disks, besides its manifest.
 const OVA_EXTRAS: [&str; 3] = [".ovf", ".cert", ".nvram"];
+/// A file with such a name is meant as a disk, even if a failed download has left it empty, or text.
+const DISK_SUFFIXES: [&str; 7] = [".img", ".raw", ".qcow2", ".vmdk", ".vhdx", ".vhd", ".vdi"];
 /// macOS adds such a file for each one that has extended attributes.
 const APPLE_DOUBLE_SIGNATURE: &[u8] = b"\0\x05\x16\x07";
 const VOLUME_LABEL: u8 = b'V';
@@ -64,30 +66,33 @@ fn comparable(path: &str) -> String {
 }
 
 fn may_be_disk(name: &str, head: &[u8]) -> bool {
-    !(OVA_EXTRAS.iter().any(|extra| name.ends_with(extra))
-        || head.is_empty()
-        || head.starts_with(APPLE_DOUBLE_SIGNATURE)
-        || Format::of(head) == Format::Text)
+    let is_note = head.is_empty() || Format::of(head) == Format::Text;
+    let is_extra = OVA_EXTRAS.iter().any(|it| name.ends_with(it)) || head.starts_with(APPLE_DOUBLE_SIGNATURE);
+    !is_extra && (!is_note || DISK_SUFFIXES.iter().any(|it| name.ends_with(it)))
 }
 
-/// Its lines read `SHA256(disk.vmdk)= 9f86...`.
+/// A line reads `SHA256(disk.vmdk)= 9f86...`, or `9f86...  disk.vmdk` if `sha256sum` wrote it.
+fn name_and_checksum(line: &str) -> Option<(&str, &str)> {
+    match line.split_once(' ') {
+        Some((sum, name)) if hex::decode(sum).is_ok() => Some((name.trim_start_matches([' ', '*']), sum)),
+        _ => line.split_once('(')?.1.rsplit_once(')').map(|(name, sum)| (name, sum.trim_matches([' ', '=']))),
+    }
+}
+
 fn check_manifest(manifest: &str, names: &[String], disk_name: &str, disk: &File) -> Result<(), ImageError> {
     for line in manifest.trim_start_matches('\u{feff}').lines().filter(|line| !line.trim().is_empty()) {
         let unreadable = || ImageError::Manifest(format!("has the line {line:?}, which can't be checked"));
-        let (algorithm, rest) = line.split_once('(').ok_or_else(unreadable)?;
-        let (name, stated) = rest.rsplit_once(')').ok_or_else(unreadable)?;
+        let (name, stated) = name_and_checksum(line.trim()).ok_or_else(unreadable)?;
         if !names.contains(&comparable(name)) {
             return Err(ImageError::Manifest(format!("lists {name:?}, which is missing")));
         } else if comparable(name) != disk_name {
             continue;
         }
-        let algorithm = match algorithm.trim() {
-            "SHA1" => &digest::SHA1_FOR_LEGACY_USE_ONLY,
-            "SHA256" | "SHA2-256" => &digest::SHA256,
-            "SHA512" | "SHA2-512" => &digest::SHA512,
-            _ => return Err(unreadable()),
-        };
-        if !stated.trim_start_matches([' ', '=']).trim().eq_ignore_ascii_case(&checksum(algorithm, disk)?) {
+        let algorithms =
+            [&digest::SHA1_FOR_LEGACY_USE_ONLY, &digest::SHA256, &digest::SHA384, &digest::SHA512];
+        let algorithm =
+            algorithms.iter().find(|it| 2 * it.output_len() == stated.len()).ok_or_else(unreadable)?;
+        if !stated.eq_ignore_ascii_case(&checksum(algorithm, disk)?) {
             return Err(ImageError::Manifest(format!(
                 "has another checksum for {name:?}, so that is damaged"
             )));

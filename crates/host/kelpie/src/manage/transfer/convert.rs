@@ -40,7 +40,7 @@ pub enum ImageError {
     #[error("it is a {0} image whose end is missing")]
     Truncated(Container),
     #[error(
-        "it begins as {0}, but doesn't end where that does, so it may be a raw disk whose guest wrote those bytes. Say which: `--format raw` takes the file's bytes as they are, and `--format packed` unpacks it and leaves out the rest"
+        "it begins as {0}, but doesn't end where that does, so it may be a raw disk whose guest wrote those bytes. If it is {0}, give `--format packed`. If it is a raw disk, such as an export, give `--format raw`"
     )]
     Ambiguous(&'static str),
     #[error(
@@ -221,7 +221,7 @@ fn convert(container: Container, mut image: &File, reading: Reading) -> Result<F
         Container::Qcow2 => extent::check_qcow2(image, length)
             .and_then(|()| stated(&serde_json::from_slice(&checked)?, "image-end-offset")),
         Container::Vmdk => extent::of_vmdk(image, length, data_end),
-        Container::Vhdx => extent::of_vhdx(image, stated(&info, "cluster-size")?),
+        Container::Vhdx => extent::of_vhdx(image, length, stated(&info, "cluster-size")?),
         Container::Vdi => extent::of_vdi(image),
         Container::Vhd => extent::of_vhd(image, length, data_end),
     };

@@ -96,11 +96,15 @@ pub fn of_vmdk(image: &File, length: u64, data_end: u64) -> io::Result<u64> {
 }
 
 /// The end of the last block, region or log.
-pub fn of_vhdx(image: &File, block_size: u64) -> io::Result<u64> {
+pub fn of_vhdx(image: &File, length: u64, block_size: u64) -> io::Result<u64> {
     const HEADER_OFFSET: u64 = 64 << 10;
     const REGION_TABLE_OFFSET: u64 = 192 << 10;
     const BAT_GUID_START: &[u8] = b"\x66\x77\xc2\x2d\x23\xf6\x00\x42";
     const OFFSET_MASK: u64 = !0xf_ffff;
+    // QEMU notices a missing block, but rounds the file up to a sector first.
+    if !length.is_multiple_of(SECTOR_SIZE) {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
     let header = read(image, HEADER_OFFSET, 80)?;
     let mut end = (&header[72..]).get_u64_le().saturating_add((&header[68..]).get_u32_le().into());
     let table = read(image, REGION_TABLE_OFFSET, 64 << 10)?;

@@ -132,6 +132,13 @@ fn looks_raw(file: &File) -> io::Result<bool> {
     Ok(Format::of(&head) == Format::Raw && matches!(has_footer(&tail, length), Ok(false)))
 }
 
+/// QEMU doesn't shorten a file when it frees the last clusters, so many that have been in use go on after their end.
+fn is_named_as_its_container(path: &Path, file: &File) -> io::Result<bool> {
+    let (head, _) = Source::File(file.try_clone()?).peek()?;
+    let Format::Container(container) = Format::of(&head) else { return Ok(false) };
+    Ok(path.extension().is_some_and(|suffix| suffix.eq_ignore_ascii_case(container.name())))
+}
+
 /// Moves `offset` on to the next chunk that isn't known to be a hole, and reads that.
 fn read_next_data(file: &File, offset: &mut u64, length: u64) -> io::Result<Vec<u8>> {
     let data = match rustix::fs::seek(file, rustix::fs::SeekFrom::Data(*offset)) {
@@ -162,7 +169,7 @@ impl Stream {
 }
 
 impl Image {
-    pub fn open(path: &Path, reading: Reading) -> Result<Self, ImageError> {
+    pub fn open(path: &Path, mut reading: Reading) -> Result<Self, ImageError> {
         let mut file = if path == Path::new("-") {
             io::stdin().as_fd().try_clone_to_owned()?.into()
         } else {
@@ -172,8 +179,12 @@ impl Image {
         let is_stored = kind.is_file() || kind.is_block_device();
         let is_seekable = is_stored && file.stream_position()? == 0;
         let is_packed = is_seekable && reading != Reading::Raw && !looks_raw(&file)?;
-        if is_packed && reading == Reading::Auto && matches!(file.get_xattr(EXPORT_MARK), Ok(Some(_))) {
-            return Err(ImageError::Exported);
+        if is_packed && reading == Reading::Auto {
+            if matches!(file.get_xattr(EXPORT_MARK), Ok(Some(_))) {
+                return Err(ImageError::Exported);
+            } else if is_named_as_its_container(path, &file)? {
+                reading = Reading::Packed;
+            }
         }
         let original = is_stored.then(|| Original::of(&file, is_packed || !is_seekable)).transpose()?;
         let source = if is_seekable { Source::File(file) } else { Source::Stream(Box::new(file)) };
