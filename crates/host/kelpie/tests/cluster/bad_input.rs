@@ -171,12 +171,12 @@ fn a_folder_of_another_cluster_is_refused() {
     theirs.assert_heals(&[("vm", &images[1])]);
 }
 
-/// Adds to the format version in a node's two identity files, and keeps their checksums right.
-fn change_format(cluster: &Cluster, node: usize, change: i32) {
+/// Sets the format version in a node's two identity files, and keeps their checksums right.
+fn change_format(cluster: &Cluster, node: usize, format: u32) {
     for file in cluster.files(node, "member-") {
         let mut bytes = fs::read(&file).unwrap();
         let word = |at: usize| u32::from_le_bytes(*bytes[at..].first_chunk().unwrap());
-        let (format, end) = (word(12).strict_add_signed(change), 20 + word(16) as usize);
+        let end = 20 + word(16) as usize;
         bytes[12..16].copy_from_slice(&format.to_le_bytes());
         let checksum = kelpie_types::crc32c(&bytes[12..end]);
         bytes[8..12].copy_from_slice(&checksum.to_le_bytes());
@@ -189,17 +189,22 @@ fn a_folder_of_another_format_is_refused_and_left_alone() {
     let mut cluster = Cluster::start(3);
     let image = cluster.fill("vm", MIB);
     cluster.stop(2);
-    change_format(&cluster, 2, 1);
+    let newest = kelpie_membership::Release::this().newest_format;
+    change_format(&cluster, 2, newest + 1);
     cluster.shell("cp -a n2 before");
     assert_refused(&mut cluster, 2, "upgrade kelpie");
     cluster.shell("diff -r n2 before");
 
-    change_format(&cluster, 2, -3);
+    change_format(&cluster, 2, 8);
     cluster.shell("cp -a n2 older");
-    assert_refused(&mut cluster, 2, "has format 8, and this program reads only formats 9 to 10");
+    assert_refused(
+        &mut cluster,
+        2,
+        &format!("has format 8, and this program reads only formats 9 to {newest}"),
+    );
     cluster.shell("diff -r n2 older");
 
-    change_format(&cluster, 2, 2);
+    change_format(&cluster, 2, newest);
     cluster.revive(&[2]);
     cluster.assert_heals(&[("vm", &image)]);
 }

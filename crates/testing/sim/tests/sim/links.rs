@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use kelpie_env::race;
 use kelpie_node::Node;
-use kelpie_node_api::{CheckOptions, Control, DiskCommand, Health, IoError, Refusal};
+use kelpie_node_api::{CheckOptions, Control, DiskCommand, Health, IoError, NodeState, Refusal};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -349,4 +349,25 @@ fn a_check_reaches_a_home_beyond_a_cut_although_the_last_search_for_a_detour_was
             assert_eq!(findings().await, Ok(Vec::new()), "seed {seed}");
         });
     }
+}
+
+// Known issue: bug 2102.
+#[test]
+#[should_panic(expected = "too few hosts are up to write back")]
+fn hosts_that_all_reach_one_other_are_not_all_marked_down() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        for _ in 0..40 {
+            for (one, other) in (1..5).flat_map(|one| (1..one).map(move |other| (one, other))) {
+                cluster.world.cut(&cluster.machine(one), &cluster.machine(other));
+            }
+            for _ in 0..15 {
+                cluster.sleep(secs(1)).await;
+                let nodes = cluster.server(0).status().await.unwrap().nodes;
+                let up = nodes.iter().filter(|node| node.state == NodeState::Up).count();
+                assert!(up >= 3, "too few hosts are up to write back");
+            }
+            cluster.world.heal();
+            cluster.until_healthy(RECOVERY).await;
+        }
+    });
 }
