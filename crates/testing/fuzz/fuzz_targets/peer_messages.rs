@@ -10,9 +10,8 @@ use std::collections::BTreeMap;
 use arbitrary::Arbitrary;
 use bytes::Bytes;
 use kelpie_env::{MESSAGE_SIZE_MAX, Service};
-use kelpie_node_api::{Control, DiskCommand, Volume};
 use kelpie_fuzz::Splice;
-use kelpie_fuzz::cluster::{Cluster, execute};
+use kelpie_fuzz::cluster::{Cluster, work};
 use kelpie_peers::Kind;
 use kelpie_types::codec;
 
@@ -24,18 +23,6 @@ struct Message {
     splices: Vec<Splice>,
 }
 
-async fn work(cluster: &Cluster) {
-    let [a, b, c] = &cluster.nodes[..] else { unreachable!() };
-    execute(a, "a", DiskCommand::Create { size: 1 << 30 }).await.unwrap();
-    let volume = b.open_by_name("a").await.unwrap();
-    volume.write(0, vec![1; 4096].into()).await.unwrap();
-    execute(c, "a", DiskCommand::CreateSnapshot { snapshot: "s".into() }).await.unwrap();
-    volume.write(0, vec![2; 4096].into()).await.unwrap();
-    c.open_by_name("a@s").await.unwrap().read(0, 4096).await.unwrap();
-    a.check_disk("a", Default::default()).await.unwrap();
-    a.status().await;
-}
-
 /// How much of a request is left alone, so that it gets as far as a handler.
 fn envelope_length(request: &[u8]) -> usize {
     let numbers = codec::decode_prefix::<(u8, [u64; 4])>(request);
@@ -45,7 +32,7 @@ fn envelope_length(request: &[u8]) -> usize {
 libfuzzer_sys::fuzz_target!(|messages: Vec<Message>| {
     crc_fast::set_blind(true);
     let cluster = Cluster::start();
-    cluster.run(work(&cluster));
+    cluster.run(work(&cluster)).unwrap();
     let mut by_kind = BTreeMap::<u8, Vec<(usize, Bytes)>>::new();
     for (node, requests) in cluster.requests.iter().enumerate() {
         for request in requests.take() {
