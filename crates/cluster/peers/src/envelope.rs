@@ -87,6 +87,7 @@ pub enum Kind {
     ListTraffic = 173,
     IsLeaving = 198,
     HasGrown = 199,
+    ChangeSocketsByTicket = 203,
 }
 
 /// How the answering node treats a kind of call.

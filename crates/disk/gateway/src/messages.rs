@@ -35,6 +35,14 @@ pub(crate) enum Command {
     /// so the asker must have just heard from those that this node is the writer.
     FindLastRollback,
     Reconnect,
+    /// From format 11 on, these two take the place of `Reconnect` and `Flatten`.
+    ReconnectOnce {
+        ticket: u64,
+        seen: u64,
+    },
+    FlattenUnlessRenamed {
+        seen: u64,
+    },
 }
 
 /// Whether a disk is to make a checkpoint before it is described.

@@ -17,6 +17,8 @@ const SEARCH: Duration = Duration::from_secs(6);
 /// The search goes on after this, since a disk must be reachable while the catalog is not.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(100);
+/// The first format in which a flatten or a reconnect takes its ticket to the writer.
+const ERRANDS_FORMAT: u32 = 11;
 
 impl Gateway {
     async fn command(&self, disk: DiskId, command: Command, deadline: Instant) -> Result<Reply, Error> {
@@ -194,11 +196,25 @@ impl Gateway {
     }
 
     /// One step of copying in what a clone inherits.
-    pub async fn flatten(&self, disk: DiskId, deadline: Instant) -> Result<(), Error> {
-        self.command(disk, Command::Flatten, deadline).await.map(drop)
+    pub async fn flatten(&self, disk: DiskId, ticket: Ticket, deadline: Instant) -> Result<(), Error> {
+        let command = match self.peers.view().format >= ERRANDS_FORMAT {
+            true => Command::FlattenUnlessRenamed { seen: ticket.disk_seen },
+            false => Command::Flatten,
+        };
+        self.command(disk, command, deadline).await.map(drop)
     }
 
-    pub async fn reconnect_clients(&self, disk: DiskId, deadline: Instant) -> Result<(), Error> {
+    pub async fn reconnect_clients(
+        &self,
+        disk: DiskId,
+        ticket: Ticket,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let Ticket { id: ticket, disk_seen: seen, .. } = ticket;
+        if self.peers.view().format >= ERRANDS_FORMAT {
+            return self.command(disk, Command::ReconnectOnce { ticket, seen }, deadline).await.map(drop);
+        }
+        self.act(disk, ticket, seen, kelpie_inode::Errand::Reconnect.record(), deadline).await?;
         self.command(disk, Command::Reconnect, deadline).await.map(drop)
     }
 

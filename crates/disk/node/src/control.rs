@@ -81,8 +81,8 @@ impl Control for Node {
             }
             DiskCommand::Rename { to } => return self.rename(disk?, name, &to, ticket).await,
             DiskCommand::Label { labels } => return self.label(disk?, labels, ticket).await,
-            DiskCommand::Reconnect => return self.gateway.reconnect_clients(disk?, deadline).await,
-            DiskCommand::Flatten => return self.gateway.flatten(disk?, deadline).await,
+            DiskCommand::Reconnect => return self.gateway.reconnect_clients(disk?, ticket, deadline).await,
+            DiskCommand::Flatten => return self.gateway.flatten(disk?, ticket, deadline).await,
             DiskCommand::Resize { size } => check_size(size).map(|()| Action::Resize { size })?,
             DiskCommand::SetLimits { limits } => Action::SetLimits(Limits {
                 iops: limits.iops.filter(|&rate| rate > 0),

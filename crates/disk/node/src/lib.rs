@@ -31,6 +31,7 @@ mod report;
 mod reservations;
 mod shards;
 mod snapshot_sockets;
+mod snapshot_tickets;
 mod sockets;
 mod speed;
 mod stakes;
@@ -112,6 +113,7 @@ pub struct Node {
     sockets: sockets::Sockets,
     urls: urls::Urls,
     grants: grants::Grants,
+    snapshot_locks: snapshot_tickets::SnapshotLocks,
     usage: Rc<usage::UsageCache>,
     reclaimer: reclaim::Reclaimer,
     sightings: RefCell<events::Sightings>,
@@ -227,6 +229,7 @@ impl Node {
             catalog,
             sockets: sockets::Sockets::new(env.folder.clone()),
             grants: Default::default(),
+            snapshot_locks: Default::default(),
             urls: urls::Urls::new(config.url_template),
             scrub_period: config.scrub_period,
             usage: Rc::default(),
@@ -257,6 +260,7 @@ impl Node {
         peers.serve(&node, Self::update_socket);
         peers.serve(&node, Self::change_own_snapshot_sockets);
         peers.serve(&node, Self::is_leaving);
+        peers.serve(&node, Self::change_sockets_by_ticket);
         peers.serve(&node, Self::issue_url_for_peer);
         peers.serve(&node, Self::issue_url_for_peers_token);
         peers.serve(&node, Self::list_own_drives);

@@ -27,7 +27,7 @@ impl Node {
     ) -> Result<Option<Grant>, Error> {
         check_form(&command)?;
         if kelpie_node_api::is_snapshot(name) {
-            return self.change_snapshot_sockets(name, command).await;
+            return self.change_snapshot_sockets(name, command, ticket).await;
         }
         check_name(name)?;
         ticket.check_is_for(name)?;

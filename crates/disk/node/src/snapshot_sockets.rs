@@ -7,11 +7,10 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use kelpie_gateway::{Settle, Url};
 use kelpie_node_api::{
-    DiskRef, Error, Grant, GuestSocket, Listening, OutagePolicy, PATIENCE, Refusal, ReservationCommand,
+    DiskRef, Error, Grant, GuestSocket, Listening, OutagePolicy, Refusal, ReservationCommand,
     ReservationInfo, ReservedExport, ReservedNode, SocketExport, Token, check_export_name,
 };
 use kelpie_peers::{Call, Handling, Kind};
@@ -20,7 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Node;
 
-const SILENCE: Duration = Duration::from_secs(3);
+/// Each takes a file descriptor. They are counted apart from reservations' sockets, so that they can't take that room.
+const SOCKETS_MAX: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum ChangeSnapshotSockets {
@@ -57,6 +57,7 @@ impl Node {
         &self,
         name: &str,
         command: ReservationCommand,
+        ticket: kelpie_node_api::Ticket,
     ) -> Result<Option<Grant>, Error> {
         check_export_name(name)?;
         let name = name.to_owned();
@@ -69,7 +70,7 @@ impl Node {
             ReservationCommand::DetachIfDown { .. } => return Ok(None),
             ReservationCommand::Detach { node, force } => {
                 return self
-                    .ask_node(&node, ChangeSnapshotSockets::Close { name, force })
+                    .ask_node(&node, ticket, ChangeSnapshotSockets::Close { name, force })
                     .await
                     .map(|_| None);
             }
@@ -77,15 +78,10 @@ impl Node {
         let why = "a snapshot needs --socket or --vhost; for a tool, use `kelpie disk url`".into();
         let socket = socket.ok_or(Refusal::BadSocket { why })?;
         let export = self
-            .ask_node(&node, ChangeSnapshotSockets::Open { name, socket: socket.clone(), outage })
+            .ask_node(&node, ticket, ChangeSnapshotSockets::Open { name, socket: socket.clone(), outage })
             .await?;
         let nodes = vec![ReservedNode { node, socket: Some(socket), is_ended: false, relay_fault: None }];
         Ok(export.map(|export| Grant { export, reservation: ReservationInfo { owner: None, outage, nodes } }))
-    }
-
-    async fn ask_node(&self, node: &str, change: ChangeSnapshotSockets) -> Result<Option<String>, Error> {
-        let node = self.peers.view().named(node).ok_or(Refusal::NoSuchNode)?.id;
-        self.peers.call_by_any_way(node, change, PATIENCE, SILENCE).await.map_err(|_| Error::Unknown)?
     }
 
     pub(crate) async fn change_own_snapshot_sockets(
@@ -141,6 +137,12 @@ impl Node {
         let token = Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
         let export = format!("{}@{id}", ReservedExport { disk, token }.name());
         self.check_unlogged_socket(socket).await.map_err(bad_socket)?;
+        if listeners.listening().iter().filter(|it| parse(&it.export).is_some()).count() >= SOCKETS_MAX {
+            let advice = "`kelpie disk detach NAME@SNAP --node NODE` closes the unused ones";
+            return Err(bad_socket(format!(
+                "that node serves snapshots at {SOCKETS_MAX} sockets already; {advice}"
+            )));
+        }
         listeners.open(socket, name, &export, outage).map(|()| export).map_err(bad_socket)
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kelpie_catalog::Fate;
 use kelpie_env::race;
-use kelpie_inode::{Action, Ancestry, Op, ReservationChange, Verdict};
+use kelpie_inode::{Action, Ancestry, Errand, Op, ReservationChange, Verdict};
 use kelpie_log::Deposed;
 use kelpie_node_api::Refusal;
 use kelpie_types::{LogId, NodeId};
@@ -46,6 +46,9 @@ impl Gateway {
         session.last_use.set(self.rt().now());
         let is_forced = matches!(&request.command, Command::Act { action: Action::Reservation(change), .. } if change.is_forced());
         let work = async {
+            if let Some(reply) = Box::pin(disk.honour_ticket(&session, &request.command)).await? {
+                return Ok(reply);
+            }
             match request.command {
                 Command::Describe(settle) => {
                     disk.describe(&session, settle).await.map(|it| Reply::Described(Box::new(it)))
@@ -77,7 +80,7 @@ impl Gateway {
                     };
                     session.commit_commands().await.map(|()| reply)
                 }
-                Command::Reconnect => {
+                Command::Reconnect | Command::ReconnectOnce { .. } => {
                     disk.defer_to_gateway(&session).await?;
                     if let Some(refusal) = disk.object_to_reconnect(&session) {
                         return Ok(Reply::Refused(refusal));
@@ -91,7 +94,9 @@ impl Gateway {
                         silent.map(|node| format!("node {node}, where the disk is reserved, doesn't answer"));
                     Ok(why.map_or(Reply::Done, |why| Reply::Refused(Refusal::NotReady { why })))
                 }
-                Command::Flatten => disk.flatten(&session).await.map(|()| Reply::Done),
+                Command::Flatten | Command::FlattenUnlessRenamed { .. } => {
+                    disk.flatten(&session).await.map(|()| Reply::Done)
+                }
             }
         };
         // Force is how a VM is moved off a gateway that can't write, which mustn't sit on the command.
@@ -113,6 +118,23 @@ impl Gateway {
 }
 
 impl Disk {
+    /// For the commands that aren't actions. It gives the answer to one that must not be carried out.
+    async fn honour_ticket(&self, session: &Session, command: &Command) -> Result<Option<Reply>, Deposed> {
+        match *command {
+            Command::ReconnectOnce { ticket, seen } => {
+                self.defer_to_gateway(session).await?;
+                let reply = self.act(session, ticket, seen, Errand::Reconnect.record(), None).await?;
+                Ok(Some(reply).filter(|reply| !matches!(reply, Reply::Done)))
+            }
+            // Its steps may come in any order, so they leave no record.
+            Command::FlattenUnlessRenamed { seen } => {
+                let is_late = session.head.borrow().may_have_run_since(Errand::Flatten, seen);
+                Ok(is_late.then_some(Reply::Refused(Refusal::Superseded)))
+            }
+            _ => Ok(None),
+        }
+    }
+
     async fn describe(&self, session: &Session, settle: Settle) -> Result<Description, Deposed> {
         // Only the disk's gateway knows whether it has a client.
         self.defer_to_gateway(session).await?;
@@ -275,8 +297,13 @@ impl Session {
             return verdict;
         }
         let was_refused = self.head.borrow().has_refused(ticket, seen, action);
+        let is_called_off = self.head.borrow().is_called_off(action, seen);
+        let call_off = self.head.borrow().call_off(action, ticket, seen);
         match verdict {
-            Ok(Verdict::Append) if was_refused => return Err(Refusal::Superseded),
+            Ok(Verdict::Append) if was_refused || is_called_off => return Err(Refusal::Superseded),
+            Ok(Verdict::AlreadyDone) if let Some(errand) = call_off => {
+                self.append_command(Op::act(ticket, errand.record()));
+            }
             // These reasons never pass.
             Ok(_) | Err(Refusal::Superseded | Refusal::NoSuchDisk) => {}
             Err(_) if was_refused => {}

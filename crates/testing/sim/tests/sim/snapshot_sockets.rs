@@ -10,8 +10,10 @@ use kelpie_node_api::{
 };
 use kelpie_sim::{Cluster, Layout};
 
+use crate::renames::ticket;
 use crate::reservations::{attach, detach};
 use crate::rig::*;
+use crate::tickets::{SUPERSEDED, reserve};
 
 /// The name, the export and the setting at each path.
 #[derive(Default)]
@@ -97,7 +99,7 @@ impl Sockets {
     async fn after(&self, cluster: &Cluster, name: &'static str, command: ReservationCommand) -> Vec<String> {
         let server = cluster.server(0);
         let outcome =
-            server.call(async |node| node.reserve(name, command, node.ticket("a").await?).await).await;
+            server.call(async |node| node.reserve(name, command, node.ticket(&name[..1]).await?).await).await;
         outcome.unwrap().unwrap();
         self.0.borrow().keys().cloned().collect()
     }
@@ -183,5 +185,56 @@ fn a_snapshots_export_waits_out_an_outage_if_it_was_asked_to() {
             holders.iter().for_each(|&holder| cluster.server(holder).process.resume());
         };
         assert_eq!(futures::join!(read, outage).0.unwrap().unwrap().concat(), [7; 4096]);
+    });
+}
+
+#[test]
+fn an_attach_or_detach_that_was_held_up_does_not_undo_a_later_one() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        let sockets = Sockets::start(&cluster).await;
+        let attach = || attach(0, OutagePolicy::Fail, Some("/old"));
+        for (held_up, later, count) in [(attach(), detach(0), 0), (detach(0), attach(), 1)] {
+            let old = ticket(&cluster, "a").await;
+            sockets.after(&cluster, "a@s", later).await;
+            assert_eq!(reserve(&cluster, "a@s", held_up, old).await, Err(SUPERSEDED));
+            assert_eq!(sockets.listening().len(), count);
+        }
+    });
+}
+
+/// Attaches `a@s` at node 0 until that is refused.
+async fn take_all_sockets(cluster: &Cluster) -> Rc<Sockets> {
+    let sockets = Sockets::start(cluster).await;
+    for number in 1..=1024 {
+        let command = attach(0, OutagePolicy::Fail, Some(&format!("/{number}")));
+        let outcome = reserve(cluster, "a@s", command, ticket(cluster, "a").await).await;
+        assert_eq!(outcome.is_ok(), number < 1024, "socket {number}: {outcome:?}");
+    }
+    sockets
+}
+
+#[test]
+fn a_node_serves_snapshots_at_only_so_many_sockets_and_a_detach_makes_room() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        let sockets = take_all_sockets(&cluster).await;
+        sockets.after(&cluster, "a@s", detach(0)).await;
+        assert_eq!(
+            sockets.after(&cluster, "a@s", attach(0, OutagePolicy::Fail, Some("/new"))).await,
+            ["/new"]
+        );
+    });
+}
+
+// Known issue: bug 1841.
+#[test]
+#[should_panic(expected = "one customer has taken every socket")]
+fn one_customers_snapshot_leaves_sockets_for_anothers() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        take_all_sockets(&cluster).await;
+        execute(&cluster, "b", DiskCommand::Create { size: SIZE }).await;
+        snapshot(&cluster, "b", "s").await;
+        let command = attach(0, OutagePolicy::Fail, Some("/b"));
+        let outcome = reserve(&cluster, "b@s", command, ticket(&cluster, "b").await).await;
+        outcome.expect("one customer has taken every socket");
     });
 }

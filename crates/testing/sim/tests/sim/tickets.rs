@@ -1,12 +1,13 @@
 //! A ticket stands for one command, and every command honours its own.
 
-use kelpie_node_api::{DiskCommand, Error, Refusal, Ticket};
+use kelpie_node_api::{Control, DiskCommand, Error, OutagePolicy, Refusal, ReservationCommand, Ticket};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::renames::{listed, rename, send, ticket};
+use crate::reservations::{attach, detach, migrate};
 use crate::rig::*;
 
-const SUPERSEDED: Error = Error::Refused(Refusal::Superseded);
+pub const SUPERSEDED: Error = Error::Refused(Refusal::Superseded);
 
 fn with_disk(script: impl AsyncFnOnce(&Cluster)) {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
@@ -48,5 +49,46 @@ fn renames_whose_tickets_have_one_id_leave_the_disk_its_name() {
         }
         cluster.sleep(secs(120)).await;
         assert_eq!(listed(cluster).await, [("b".into(), id)].into());
+    });
+}
+
+pub async fn reserve(
+    cluster: &Cluster,
+    name: &'static str,
+    command: ReservationCommand,
+    ticket: Ticket,
+) -> Result<(), Error> {
+    cluster
+        .server(1)
+        .call(async move |node| node.reserve(name, command, ticket).await.map(drop))
+        .await
+        .unwrap()
+}
+
+#[test]
+fn a_detach_that_finds_no_part_calls_off_what_would_give_that_node_one() {
+    with_disk(async |cluster| {
+        for (node, command) in [(0, attach(0, OutagePolicy::Fail, None)), (2, migrate(2))] {
+            let late = ticket(cluster, "a").await;
+            reserve(cluster, "a", detach(node), ticket(cluster, "a").await).await.unwrap();
+            assert_eq!(reserve(cluster, "a", command.clone(), late).await, Err(SUPERSEDED));
+            let fresh = ticket(cluster, "a").await;
+            reserve(cluster, "a", detach(4), ticket(cluster, "a").await).await.unwrap();
+            assert_eq!(reserve(cluster, "a", command, fresh).await, Ok(()));
+        }
+    });
+}
+
+#[test]
+fn a_reconnect_or_flatten_that_was_held_up_is_superseded() {
+    with_disk(async |cluster| {
+        let late = ticket(cluster, "a").await;
+        execute(cluster, "a", DiskCommand::Reconnect).await;
+        assert_eq!(send(cluster, "a", DiskCommand::Reconnect, late).await, Err(SUPERSEDED));
+        let late = ticket(cluster, "a").await;
+        execute(cluster, "a", rename("b")).await;
+        for command in [DiskCommand::Reconnect, DiskCommand::Flatten] {
+            assert_eq!(send(cluster, "a", command, late).await, Err(SUPERSEDED));
+        }
     });
 }
