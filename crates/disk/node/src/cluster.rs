@@ -99,7 +99,7 @@ impl Node {
             ClusterCommand::Maintenance { node, on } => {
                 let node = id_of(&view, &node)?;
                 if on {
-                    self.check_logs_without(&view, node).await?;
+                    return self.begin_maintenance(&view, node, epoch_seen).await;
                 }
                 Request::Maintenance { node, on }
             }

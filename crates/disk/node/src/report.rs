@@ -146,6 +146,11 @@ impl Node {
         self.peers.call_repeatedly(node, Report { absent }, patience).await.ok()
     }
 
+    /// For a question that has no need to end within a status's two seconds.
+    pub(crate) async fn await_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
+        self.peers.call_repeatedly(node, Report { absent }, 2 * PATIENCE).await.ok()
+    }
+
     /// One entry for each member, in order.
     pub(crate) async fn reports(
         &self,

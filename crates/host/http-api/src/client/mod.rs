@@ -230,6 +230,13 @@ impl Client {
         self.order("/v1/cluster/commands", &command, patience).await.map(drop)
     }
 
+    /// Refused as superseded if another command on the same subject has been carried out since that epoch.
+    pub async fn administer_as_of(&self, command: ClusterCommand, epoch: u64) -> Result<(), ClientError> {
+        self.command(format!("/v1/cluster/commands?epoch={epoch}"), &command, Patience::Limited)
+            .await
+            .map(drop)
+    }
+
     /// A change to the epoch, whose ticket is the epoch's number.
     async fn order(
         &self,

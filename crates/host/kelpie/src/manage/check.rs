@@ -10,7 +10,7 @@ use kelpie_node_api::{CheckOptions, CheckReport, DiskSummary, Refusal};
 use serde::Serialize;
 
 use crate::error::{Error, Result};
-use crate::output::{Output, count_bar};
+use crate::output::{Output, count_bar, note};
 use crate::units::{Size, count};
 
 /// Many disks mean many hosts to share the reading, and mostly waiting for round trips.
@@ -127,7 +127,7 @@ async fn check_disks(
             bar.inc(1);
             let read = format!("{} read", Size(summary.total.bytes_read));
             if bar.is_hidden() && last_told.elapsed() >= PROGRESS_INTERVAL {
-                eprintln!("Checked {} of {} disks, {read}.", bar.position(), seen.len());
+                note(format_args!("Checked {} of {} disks, {read}.", bar.position(), seen.len()));
                 last_told = Instant::now();
             }
             bar.set_message(read);

@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::POLL;
 use crate::error::{Error, Result};
 use crate::node::drive_name;
-use crate::output::{Output, count_bar, headed};
+use crate::output::{Output, count_bar, headed, note};
 use crate::units::{Size, count};
 
 #[derive(clap::Subcommand)]
@@ -177,8 +177,9 @@ async fn list(client: &Client, node: Option<String>) -> Result<Vec<Row>> {
             return rows(node.name, node.drives);
         }
         let answer = client.drives(&node.name).await;
-        let answer =
-            answer.inspect_err(|_| eprintln!("{} does not answer, so its drives aren't listed", node.name));
+        let answer = answer.inspect_err(|_| {
+            note(format_args!("{} does not answer, so its drives aren't listed", node.name))
+        });
         rows(node.name, answer.unwrap_or_default().drives)
     };
     Ok(join_all(client.status().await?.nodes.into_iter().map(of_node)).await.into_iter().flatten().collect())

@@ -1,7 +1,9 @@
 //! `kelpie cluster restart`: a rolling restart, by a command of the operator's for each host.
 //!
-//! The voters say what may stop together, by granting or refusing maintenance. So two of these at once are safe too.
+//! The voters say what may stop together, by granting or refusing maintenance. A run restarts only the nodes whose
+//! maintenance it began itself, since anybody else's may end at any moment. So two of these at once are safe too.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::process::Stdio;
 
@@ -92,24 +94,39 @@ impl Run<'_> {
 
     async fn restart_all(&mut self) -> Result {
         loop {
-            let mut due = self.await_health().await?.nodes;
-            due.retain(|node| node.state != NodeState::Out && self.is_due(node));
+            let is_due = |node: &NodeStatus| node.state != NodeState::Out && self.is_due(node);
+            let obstacle = |status: &Status| {
+                let taken =
+                    status.nodes.iter().find(|node| node.maintenance && is_due(node)).map(|it| &it.name);
+                let advise = |name| {
+                    format!(
+                        "{name} is in maintenance; if nobody is at work on it, run `kelpie member maintenance {name} off`"
+                    )
+                };
+                ill_health(status).or(taken.map(advise))
+            };
+            let mut due = self.await_status(obstacle).await?.nodes;
+            due.retain(is_due);
             due.sort_by(|one, other| (&one.rack, &one.host).cmp(&(&other.rack, &other.host)));
             let Some(rack) = due.chunk_by(|one, other| one.rack == other.rack).next() else { return Ok(()) };
             let batch = self.take_batch(rack).await?;
-            self.restart(&batch).await?;
+            if !batch.is_empty() {
+                self.restart(&batch).await?;
+            }
             self.end_maintenance().await?;
         }
     }
 
-    /// Puts as many of a rack's hosts in maintenance as the cluster can do without.
+    /// Puts as many of a rack's hosts in maintenance as the cluster can do without. None, if another run got in first.
     async fn take_batch(&mut self, rack: &[NodeStatus]) -> Result<Vec<NodeStatus>> {
         // A command or a release that is broken then costs one host, and not a rack. Hosts with no rack go singly.
         let hosts_max = if self.batches.is_empty() || rack[0].rack.is_empty() { 1 } else { usize::MAX };
         let mut batch = Vec::new();
         for host in rack.chunk_by(|one, other| one.host == other.host).take(hosts_max) {
             match self.begin_maintenance(host).await {
-                Ok(()) => batch.extend_from_slice(host),
+                Ok(true) => batch.extend_from_slice(host),
+                Ok(false) if batch.is_empty() => return Ok(batch),
+                Ok(false) => break,
                 Err(error) if !is_unsafe(&error) => return Err(error),
                 Err(_) if !batch.is_empty() => break,
                 Err(error) => {
@@ -137,27 +154,50 @@ impl Run<'_> {
         }
     }
 
-    async fn begin_maintenance(&mut self, host: &[NodeStatus]) -> Result {
-        for node in host.iter().filter(|node| !node.maintenance) {
+    /// Says no if somebody else has begun that of one of these nodes.
+    async fn begin_maintenance(&mut self, host: &[NodeStatus]) -> Result<bool> {
+        for node in host {
             self.in_maintenance.push(node.name.clone());
-            let outcome = self.set_maintenance(&node.name, true).await;
-            self.in_maintenance.pop_if(|_| outcome.as_ref().is_err_and(is_unsafe));
-            outcome?;
+            let outcome = self.claim(node).await;
+            self.in_maintenance.pop_if(|_| outcome.as_ref().map_or_else(is_unsafe, |is_own| !is_own));
+            if !outcome? {
+                return Ok(false);
+            }
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// The command is given as of an epoch in which the node isn't in maintenance, so only one of two is carried out.
+    async fn claim(&self, node: &NodeStatus) -> Result<bool> {
+        let may_be_own = Cell::new(false);
+        let attempt = async || {
+            let status = self.client.status().await?;
+            let Some(now) = status.nodes.iter().find(|it| it.name == node.name) else {
+                return Ok(Err(format!("{} isn't listed", node.name)));
+            };
+            if now.maintenance {
+                return Ok(Ok(may_be_own.get()));
+            }
+            // Its new life would pass for this run's restart.
+            if now.life != node.life && !may_be_own.get() {
+                return Ok(Ok(false));
+            }
+            let command = ClusterCommand::Maintenance { node: node.name.clone(), on: true };
+            let outcome = self.client.administer_as_of(command, status.epoch).await;
+            may_be_own.update(|it| it || outcome.as_ref().is_err_and(ClientError::may_have_happened));
+            outcome.map(|()| Ok(true))
+        };
+        self.wait(attempt).await
     }
 
     async fn end_maintenance(&mut self) -> Result {
         while let Some(node) = self.in_maintenance.last() {
-            self.set_maintenance(node, false).await?;
+            let order =
+                || self.client.administer(ClusterCommand::Maintenance { node: node.clone(), on: false });
+            self.wait(async || order().await.map(Ok)).await?;
             self.in_maintenance.pop();
         }
         Ok(())
-    }
-
-    async fn set_maintenance(&self, node: &str, on: bool) -> Result {
-        let order = || self.client.administer(ClusterCommand::Maintenance { node: node.into(), on });
-        self.wait(async || order().await.map(Ok)).await
     }
 
     async fn restart(&mut self, batch: &[NodeStatus]) -> Result {
@@ -168,12 +208,13 @@ impl Run<'_> {
         let running = timeout(*self.options.timeout, join_all(commands.iter().map(|words| execute(words))));
         running.await.doing("finish the command in time")?.into_iter().collect::<Result>()?;
 
-        let is_away = |now: &&NodeStatus| {
-            let is_serving = now.state == NodeState::Up && now.reporting;
-            batch.iter().any(|before| before.name == now.name && (before.life == now.life || !is_serving))
+        let is_back = |before: &NodeStatus, now: &NodeStatus| {
+            now.name == before.name && now.life != before.life && now.state == NodeState::Up && now.reporting
         };
+        // The node that is asked lists nobody while it is joining.
         let absentee = |status: &Status| {
-            status.nodes.iter().find(is_away).map(|node| format!("{} has yet to start again", node.name))
+            let away = batch.iter().find(|before| !status.nodes.iter().any(|now| is_back(before, now)));
+            away.map(|node| format!("{} has yet to start again", node.name))
         };
         let nodes = self.await_status(absentee).await?.nodes;
         if let Some(wanted) = &self.options.to
@@ -191,7 +232,7 @@ impl Run<'_> {
     }
 
     async fn await_health(&self) -> Result<Status> {
-        self.await_status(|status| (status.health != Health::Ok).then(|| status.problems.join("; "))).await
+        self.await_status(ill_health).await
     }
 
     async fn await_status(&self, obstacle: impl Fn(&Status) -> Option<String>) -> Result<Status> {
@@ -242,6 +283,10 @@ impl Run<'_> {
 
 /// A result, a reason to wait, or a failure.
 type Attempt<T> = std::result::Result<std::result::Result<T, String>, ClientError>;
+
+fn ill_health(status: &Status) -> Option<String> {
+    (status.health != Health::Ok).then(|| status.problems.join("; "))
+}
 
 fn may_pass(error: &ClientError) -> bool {
     error.clone().in_change().may_have_happened()

@@ -82,3 +82,16 @@ fn three_hosts_restart_only_if_their_disks_may_pause() {
     cluster.try_run("cluster restart -- false {host}").exits(1).says("--pause-disks");
     assert_eq!(restart_all(&mut cluster, &["--pause-disks"])["batches"], json!([["n0"], ["n1"], ["n2"]]));
 }
+
+#[test]
+fn a_node_that_somebody_else_has_in_maintenance_is_restarted_only_once_that_has_ended() {
+    let mut cluster = Cluster::plan(4, &[]);
+    cluster.set_flag(1, "rack", "a");
+    let mut cluster = cluster.launch();
+    cluster.run("member maintenance n1");
+    cluster.await_ok();
+    cluster.try_run("cluster restart --rack a --timeout 5s -- touch asked-{node}");
+    assert!(!cluster.path("asked-n1").exists(), "it was restarted under another's maintenance");
+    cluster.run("member maintenance n1 off");
+    assert_eq!(restart_all(&mut cluster, &["--rack=a"])["batches"], json!([["n1"]]));
+}

@@ -461,3 +461,30 @@ fn a_removal_that_could_not_be_shown_to_be_harmless_lists_its_disks_and_needs_ye
     let removal = ClusterCommand::Remove { nodes: vec!["a".into(), "b".into()], yes: true };
     assert_eq!(rig.node.state().administered, [removal]);
 }
+
+#[test]
+fn a_restart_does_not_take_a_node_that_lists_no_members_to_be_back() {
+    let rig = Rig::new();
+    rig.node.state().status.nodes = vec![node("a", NodeState::Up, true)];
+    fs::write(rig.path("restart"), "touch asked; until [ -e restarted ]; do sleep 0.01; done").unwrap();
+    std::thread::scope(|scope| {
+        let run = scope.spawn(|| rig.run(3, "cluster restart --to 9.9.9 --timeout 3s -- sh restart {node}"));
+        while !rig.path("asked").exists() && !run.is_finished() {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        rig.node.state().status.nodes.clear();
+        fs::write(rig.path("restarted"), "").unwrap();
+        assert!(run.join().unwrap().contains("0 nodes done"));
+    });
+}
+
+#[test]
+fn a_note_that_cannot_be_printed_ends_no_command() {
+    let rig = Rig::new();
+    // The stub lists any node's drives, but this one can't be asked for.
+    rig.node.state().status.nodes = vec![node("a/b", NodeState::Down, false)];
+    let heard = rig.command("drive list").output().unwrap();
+    assert!(String::from_utf8_lossy(&heard.stderr).contains("does not answer"));
+    let unheard = rig.command("drive list").stderr(fs::File::create("/dev/full").unwrap()).output().unwrap();
+    assert_eq!(unheard.status, heard.status);
+}
