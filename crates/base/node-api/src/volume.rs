@@ -74,6 +74,10 @@ pub trait Volume: 'static {
     fn keeps_old_serial(&self) -> bool {
         false
     }
+    /// Whether full drives are holding its writes up, and so are why a request that is overdue has failed.
+    fn lacks_space(&self) -> bool {
+        false
+    }
     /// Whether the operator's limits on its rate may be why no request has ended in the last few seconds.
     fn is_throttled(&self) -> bool {
         false

@@ -1,6 +1,7 @@
 //! What a front end holds: any kind of open export, with its refusals, failures and slow requests logged.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::join_all;
 use kelpie_env::{Instant, Wait};
 use kelpie_node_api::{
     DiffPage, Error, Extent, IoError, OutagePolicy, Refusal, Relay, ReservedExport, Volume, VolumeInfo,
@@ -172,10 +174,25 @@ async fn zero_in_pieces(volume: &impl Volume, mut start: u64, length: u64) -> Re
         start.checked_add(length).filter(|&end| end <= volume.info().size).ok_or(IoError::OutOfRange)?;
     while end - start > ZEROING_MAX {
         let cut = (start + ZEROING_MAX) / BLOCK * BLOCK;
-        volume.zero(start, cut - start).await?;
+        zero_piece(volume, start..cut).await?;
         start = cut;
     }
-    volume.zero(start, end - start).await
+    zero_piece(volume, start..end).await
+}
+
+/// A block that is zeroed only in part is logged as data, which needs room. The whole blocks need none, and give some
+/// back, so on full drives they go by themselves. All three parts take their places in the order at once.
+async fn zero_piece(volume: &impl Volume, bytes: Range<u64>) -> Result<(), IoError> {
+    let zero = |part: Range<u64>| volume.zero(part.start, part.end - part.start);
+    let whole = bytes.start.next_multiple_of(BLOCK)..bytes.end / BLOCK * BLOCK;
+    // A disk that has written nothing since the drives filled doesn't know that they have.
+    let may_make_room =
+        || volume.lacks_space() || whole.end - whole.start >= kelpie_types::OBJECT_SIZE as u64;
+    if whole.is_empty() || whole == bytes || !may_make_room() {
+        return zero(bytes).await;
+    }
+    let parts = [whole.clone(), bytes.start..whole.start, whole.end..bytes.end];
+    join_all(parts.into_iter().filter(|part| !part.is_empty()).map(zero)).await.into_iter().collect()
 }
 
 impl Volume for Handle {
@@ -185,6 +202,10 @@ impl Volume for Handle {
 
     fn snapshot_id(&self) -> Option<u64> {
         with_volume!(self, |volume| volume.snapshot_id())
+    }
+
+    fn lacks_space(&self) -> bool {
+        with_volume!(self, |volume| volume.lacks_space())
     }
 
     fn is_throttled(&self) -> bool {

@@ -208,6 +208,10 @@ impl Volume for Direct {
         }
     }
 
+    fn lacks_space(&self) -> bool {
+        self.client().is_ok_and(Client::lacks_space)
+    }
+
     fn is_throttled(&self) -> bool {
         self.client().is_ok_and(Client::is_throttled)
     }

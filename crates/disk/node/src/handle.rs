@@ -144,6 +144,10 @@ impl Volume for Handle {
         fact!(self, relay_writes)
     }
 
+    fn lacks_space(&self) -> bool {
+        self.here().is_some_and(|served| served.lacks_space())
+    }
+
     fn is_throttled(&self) -> bool {
         self.here().is_some_and(|served| served.is_throttled())
     }

@@ -83,6 +83,8 @@ impl Piece {
             return Finished { piece: self, result: Ok(vec![data]) };
         }
         let overdue = |cause| {
+            // QEMU pauses its guest for lack of space, and hands it any other error.
+            let cause = if volume.lacks_space() { IoError::NoSpace } else { cause };
             volume.note_overdue(cause);
             Err(cause.into())
         };

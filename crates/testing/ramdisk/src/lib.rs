@@ -84,6 +84,7 @@ pub struct RamDisk {
     size: Cell<u64>,
     read_only: bool,
     throttled: Cell<bool>,
+    lacks_space: Cell<bool>,
     outage: Cell<OutagePolicy>,
     blocks: RefCell<BTreeMap<u64, Vec<u8>>>,
     clients: watch::Sender<usize>,
@@ -128,6 +129,10 @@ impl RamDisk {
     /// Only what it says of itself changes: [`Self::hold`] stands for the limits.
     pub fn claim_throttled(&self) {
         self.throttled.set(true);
+    }
+
+    pub fn claim_to_lack_space(&self) {
+        self.lacks_space.set(true);
     }
 
     /// Only what it says of itself changes: [`Self::hold`] stands for the outage.
@@ -340,6 +345,10 @@ impl Volume for RamVolume {
 
     fn snapshot_id(&self) -> Option<u64> {
         self.0.read_only.then_some(self.0.id)
+    }
+
+    fn lacks_space(&self) -> bool {
+        self.0.lacks_space.get()
     }
 
     fn is_throttled(&self) -> bool {

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use kelpie_nbd::{Options, SpoolDirectory};
+use kelpie_node_api::IoError;
 use kelpie_ramdisk::{Call, RamDisk};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
@@ -367,4 +368,17 @@ fn a_misaligned_change_is_charged_for_the_blocks_that_must_be_completed() {
             assert!((1..=MIB / 8).contains(&held), "the gateway would hold {held} bytes");
         });
     }
+}
+
+#[test]
+fn on_full_drives_a_write_that_is_timed_here_fails_for_lack_of_space() {
+    run(Options::default(), async |rig| {
+        let mut client = rig.open("disk", false).await;
+        rig.disk.claim_to_lack_space();
+        rig.disk.fail(0..SIZE, IoError::NoSpace);
+        assert_eq!(client.ask(WRITE, 0, 0, 4096).await.errno, ENOSPC);
+        rig.disk.hold(0..SIZE);
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(client.ask(WRITE, 0, 0, 4096).await.errno, ENOSPC);
+    });
 }

@@ -406,3 +406,24 @@ fn a_read_that_passes_a_waiting_write_shows_the_answered_one_beneath_it() {
         });
     }
 }
+
+#[test]
+fn a_trim_that_begins_and_ends_within_blocks_makes_room() {
+    Cluster::simulate(1, Layout { drive_sizes: vec![96 << 20; 3], ..layout() }, async |cluster| {
+        let guest = create(&cluster, "vm", 0).await;
+        let last = fill(&guest).await;
+        let mut next = (last + 2) * PIECE;
+        while guest.write(next, block(1)).await.is_ok() {
+            next += BLOCK as u64;
+        }
+        let (start, length) = (PIECE + 63 * 512, last / 2 * PIECE);
+        assert_eq!(guest.zero(start, length).await, Ok(()));
+        let first = guest.read(start - 8, 16).await.unwrap();
+        let end = guest.read(start + length - 8, 16).await.unwrap();
+        assert_eq!([first, end].concat(), [1, 0, 0, 1 + last / 2].map(u64::to_le_bytes).concat());
+        for number in 2..=last / 2 {
+            assert!(guest.read(number * PIECE, PIECE as usize).await.unwrap() == vec![0; PIECE as usize]);
+        }
+        expect_pieces(&guest, 2 + last / 2..=last).await;
+    });
+}

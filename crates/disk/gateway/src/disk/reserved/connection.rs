@@ -78,7 +78,9 @@ impl Connection {
         });
         match router.outage {
             OutagePolicy::Wait => persist.await,
-            OutagePolicy::Fail => router.in_time(began, persist).await.unwrap_or(Err(IoError::TimedOut)),
+            OutagePolicy::Fail => router.in_time(began, persist).await.unwrap_or_else(|| {
+                Err(if self.lacks_space() { IoError::NoSpace } else { IoError::TimedOut })
+            }),
         }
     }
 
@@ -126,6 +128,10 @@ impl Drop for Connection {
 impl Volume for Connection {
     fn info(&self) -> VolumeInfo {
         VolumeInfo { size: self.router.size(), read_only: false }
+    }
+
+    fn lacks_space(&self) -> bool {
+        self.router.disk.lacks_space()
     }
 
     fn is_throttled(&self) -> bool {
