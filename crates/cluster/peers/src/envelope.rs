@@ -78,6 +78,7 @@ pub enum Kind {
     CheckRegion = 69,
     Holdings = 70,
     Examine = 71,
+    HoldingsPart = 208,
     Rebalance = 75,
     ListDrives = 80,
     ChangeDrive = 81,

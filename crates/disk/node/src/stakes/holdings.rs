@@ -10,22 +10,36 @@ use kelpie_holder::{Needs, StagedWrite};
 use kelpie_inode::{Census, Checkpoint, Inode, Op, Region, Step, Unreadable, slot_runs};
 use kelpie_log::{Keeper, KeptLog, KnownRoster, Mark};
 use kelpie_node_api::DiskRef;
-use kelpie_peers::{Call, Handling, Kind};
+use kelpie_peers::{Call, CallError, Handling, Kind};
 use kelpie_types::{BlockMask, DiskId, Life, LogId, NodeId, ObjectId, Position, Slot, codec};
 use serde::{Deserialize, Serialize};
 
+use super::SILENCE;
 use crate::Node;
 use crate::holder_thread::{HolderState, HolderThread};
 
 /// A busy disk frees objects while it is looked at, so a copy counts as missing only if it is so twice running.
 const LOOKS_MAX: usize = 4;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
+const HOLDINGS_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most disks take about 25 MB. It is prime, so that no pattern in their ids makes one part large.
+const PARTS: u64 = 13;
+const FORMAT_WITH_PARTS: u32 = 11;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ListHoldings;
 
 impl Call for ListHoldings {
     const KIND: Kind = Kind::Holdings;
+    type Reply = Holdings;
+}
+
+/// The same for one in [`PARTS`] of the logs, since no message can list all that a node may keep.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ListHoldingsPart(u64);
+
+impl Call for ListHoldingsPart {
+    const KIND: Kind = Kind::HoldingsPart;
     type Reply = Holdings;
 }
 
@@ -51,6 +65,20 @@ pub(super) struct Holdings {
 impl Holdings {
     pub fn is_empty(&self) -> bool {
         self.has_no_copies && self.logs.is_empty()
+    }
+
+    /// Whatever either part doubts is in doubt. `None` if the node restarted between them.
+    fn join(mut self, later: Self) -> Option<Self> {
+        self.has_no_copies &= later.has_no_copies;
+        self.logs.extend(later.logs);
+        self.pointers.extend(later.pointers);
+        self.staged.extend(later.staged);
+        self.catalog_records.extend(later.catalog_records);
+        self.in_use = later.in_use;
+        self.may_have_lost_copies |= later.may_have_lost_copies;
+        self.is_on_copy |= later.is_on_copy;
+        self.is_unproven_voter |= later.is_unproven_voter;
+        (self.life == later.life).then_some(self)
     }
 }
 
@@ -89,15 +117,18 @@ struct Kept {
 }
 
 impl Kept {
-    fn by(keeper: &Keeper) -> Self {
-        let logs = keeper.kept_logs();
+    fn by(keeper: &Keeper, part: Option<u64>) -> Self {
+        let is_wanted = |log: LogId| part.is_none_or(|part| log.0 % PARTS == part);
+        let (mut logs, mut pointers) = (keeper.kept_logs(), keeper.pointers());
+        logs.retain(|kept| is_wanted(kept.log));
+        pointers.retain(|&(log, _)| is_wanted(log));
         let disks = logs.iter().filter_map(|kept| kept.log.disk());
         let shards = logs.iter().map(|kept| kept.log).filter(|log| log.disk().is_none());
         let heads = |log| keeper.record_heads(log).into_iter().map(|(_, head)| head).collect();
         Self {
             staged: disks.flat_map(|disk| staged_in_log(keeper, disk)).collect(),
             catalog_records: shards.map(|log| (log, heads(log))).collect(),
-            pointers: keeper.pointers(),
+            pointers,
             logs,
         }
     }
@@ -111,11 +142,38 @@ fn staged_in_log(keeper: &Keeper, disk: DiskId) -> impl Iterator<Item = StagedWr
 }
 
 impl Node {
+    /// `None` if the node doesn't answer.
+    pub(super) async fn ask_for_holdings(&self, node: NodeId) -> Option<Holdings> {
+        let peers = &self.peers;
+        let ask = |part| peers.call_while_alive(node, ListHoldingsPart(part), HOLDINGS_TIMEOUT, SILENCE);
+        // One call does for all but the largest, and each further one is a chance of taking the node for silent.
+        match peers.call_while_alive(node, ListHoldings, HOLDINGS_TIMEOUT, SILENCE).await {
+            Ok(holdings) => return Some(holdings),
+            Err(CallError::TimedOut) => return None,
+            Err(_) if peers.view().format < FORMAT_WITH_PARTS => return None,
+            Err(_) => {}
+        }
+        let mut holdings = ask(0).await.ok()?;
+        for part in 1..PARTS {
+            holdings = holdings.join(ask(part).await.ok()?)?;
+        }
+        Some(holdings)
+    }
+
     pub(super) async fn list_holdings(self: Rc<Self>, _: NodeId, _: ListHoldings) -> Holdings {
+        self.holdings(None).await
+    }
+
+    pub(super) async fn list_holdings_part(self: Rc<Self>, _: NodeId, part: ListHoldingsPart) -> Holdings {
+        self.holdings(Some(part.0)).await
+    }
+
+    async fn holdings(&self, part: Option<u64>) -> Holdings {
         let mut in_use = self.shards.each(Gateway::disks_in_use).await.concat();
         in_use.extend(self.snapshots_in_use());
         let HolderState { report: holder, ruined_copies, .. } = self.holder.read(HolderThread::state).await;
-        let Kept { logs, pointers, staged, catalog_records } = self.keeper.read(Kept::by).await;
+        let Kept { logs, pointers, staged, catalog_records } =
+            self.keeper.read(move |keeper| Kept::by(keeper, part)).await;
         let view = self.peers.view();
         let life = self.membership.identity().life;
         let has_unreported_restart = view.member(self.peers.me()).is_none_or(|me| me.life != life);

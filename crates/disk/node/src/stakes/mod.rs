@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use holdings::{Examine, Holdings, ListHoldings, Verdict};
+use holdings::{Examine, Holdings, Verdict};
 use kelpie_catalog::{Catalog, Fate, Recalled, SHARDS};
 use kelpie_epoch::{Member, State, View};
 use kelpie_holder::StagedWrite;
@@ -23,7 +23,6 @@ use kelpie_types::{COPIES, DiskId, Life, LogId, NodeId, Position};
 
 use crate::Node;
 
-const HOLDINGS_TIMEOUT: Duration = Duration::from_secs(10);
 const SILENCE: Duration = Duration::from_millis(1500);
 /// How long the catalog's writers get, before its checkpoints are used instead.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
@@ -167,14 +166,12 @@ impl Inventory<'_> {
 impl Node {
     pub(crate) fn serve_stakes(self: &Rc<Self>) {
         self.peers.serve(self, Self::list_holdings);
+        self.peers.serve(self, Self::list_holdings_part);
         self.peers.serve(self, Self::examine);
     }
 
     async fn take_inventory<'a>(&self, view: &'a View, leaving: &'a [NodeId]) -> Inventory<'a> {
-        let ask = async |member: &Member| {
-            let reply = self.peers.call_while_alive(member.id, ListHoldings, HOLDINGS_TIMEOUT, SILENCE).await;
-            Some((member.id, reply.ok()?))
-        };
+        let ask = async |member: &Member| Some((member.id, self.ask_for_holdings(member.id).await?));
         let holdings = join_all(view.members.iter().map(ask)).await.into_iter().flatten().collect();
         let answers = Answers { view, leaving, holdings };
         let logs = answers.remainders();

@@ -33,6 +33,7 @@ mod lineage;
 mod links;
 mod loading;
 mod losses;
+mod many_disks;
 mod many_drives;
 mod message_loss;
 mod migrations;
