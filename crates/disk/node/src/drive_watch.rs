@@ -34,6 +34,8 @@ pub(crate) struct DriveWatch {
     probing_since: Rc<Cell<Option<Instant>>>,
     /// The last look, if it was the first to find a stall.
     doubted_at: Cell<Option<Instant>>,
+    /// Has a permit if the keeper's files are to be reread and mended now.
+    pub read_failed: tokio::sync::Notify,
 }
 
 async fn write_probe(folder: &dyn Folder) -> Result<(), FileError> {
@@ -84,7 +86,11 @@ impl Node {
             .holder
             .read(|there| (there.holder.store().stall(), there.holder.store().has_usable_drive()))
             .await;
-        let log_stall = self.keeper.ask(async |there| there.wal.stall()).await;
+        let (log_stall, is_cleaner_stuck) =
+            self.keeper.ask(async |there| (there.wal.stall(), there.wal.is_cleaner_stuck())).await;
+        if is_cleaner_stuck {
+            self.drive_watch.read_failed.notify_one();
+        }
         (log_stall.max(store_stall).max(probe_stall), has_usable_drive)
     }
 

@@ -43,8 +43,10 @@ impl Node {
     /// The holder's scrubber sees only to objects. Nothing else reads the rest of a quiet node's folder before a start.
     async fn scrub_folder(self: Rc<Self>) {
         loop {
-            self.rt().sleep((self.scrub_period / 2).min(REREAD_INTERVAL_MAX)).await;
-            if self.peers.view().settings.scrub_rate == Some(0) {
+            let interval = (self.scrub_period / 2).min(REREAD_INTERVAL_MAX);
+            let is_routine =
+                self.rt().timeout(interval, self.drive_watch.read_failed.notified()).await.is_err();
+            if is_routine && self.peers.view().settings.scrub_rate == Some(0) {
                 continue;
             }
             self.membership.scrub().await;

@@ -240,6 +240,11 @@ impl Wal {
         self.shared.has_met_bad_sector.get()
     }
 
+    /// Whether the cleaner can't read something that is live. It halts the node unless that is soon mended.
+    pub fn is_cleaner_stuck(&self) -> bool {
+        self.shared.state.borrow().cleaner_is_stuck
+    }
+
     /// Puts the entry again with a copy of its body, and says whether it did. It doesn't if the copy fails the entry's
     /// checksums, the entry is being changed anyway, or there is no room.
     pub fn mend(&self, key: Key, body: Bytes) -> bool {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kelpie_node_api::Health;
+use kelpie_node_api::{DiskCommand, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -116,5 +116,37 @@ fn a_keeper_reports_bad_sectors_before_it_has_found_them_all() {
         let is_said = status.problems.iter().any(|it| it.contains("is mending damage"));
         assert!(status.health != Health::Ok && is_said, "{:?}", status.problems);
         cluster.until_healthy(secs(600)).await;
+    });
+}
+
+#[test]
+fn a_bad_sector_that_the_cleaner_meets_first_is_mended_from_the_other_keepers() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        for disk in DISKS {
+            write_slots(&create(&cluster, disk, 0).await, 2, 7).await;
+        }
+        let guest = create(&cluster, "busy", 0).await;
+        cluster.sleep(3 * QUIET).await;
+        let drive = cluster.machine(0).drive();
+        let files = || Vec::from_iter(drive.files().into_iter().filter(|name| name.starts_with("wal-")));
+        let before: Vec<_> =
+            files().into_iter().map(|name| (drive.read_file(&name).unwrap(), name)).collect();
+        execute(&cluster, "idle", DiskCommand::Create { size: SIZE }).await;
+        for (old, name) in before {
+            let new = drive.read_file(&name).unwrap();
+            let pages = old.chunks(BLOCK).zip(new.chunks(BLOCK)).enumerate();
+            for (page, _) in pages.filter(|(_, (old, new))| old != new) {
+                drive.break_sector(&name, (page * BLOCK) as u64);
+            }
+        }
+        for nth in 0..3000 {
+            guest.write(nth % 64 * 8 * BLOCK as u64, block(nth).repeat(8)).await.unwrap();
+        }
+        cluster.sleep(secs(60)).await;
+        assert!(cluster.try_server(0).is_some(), "the node halted");
+        cluster.until_healthy(RECOVERY).await;
+        for disk in DISKS {
+            expect_slots(&open(&cluster, disk).await, 2, 7).await;
+        }
     });
 }
