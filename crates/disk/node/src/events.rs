@@ -3,6 +3,7 @@
 //! Each node notes how every epoch differs from the last that it saw. The voters also keep their notes in a file, and
 //! a question puts theirs together, since any of them may have been away. Nothing is decided by any of it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
@@ -13,7 +14,7 @@ use kelpie_node_api::{Event, EventKind};
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{NodeId, codec};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, Notify};
 
 use crate::Node;
 use crate::loads::REPLY_TIMEOUT;
@@ -34,6 +35,12 @@ pub(crate) struct Sighting {
     time: u64,
     kind: EventKind,
     node: Option<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct EventsFile {
+    is_behind: Cell<bool>,
+    turn: Mutex<()>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +71,7 @@ impl Node {
                 let mut sightings = self.sightings.borrow_mut();
                 for (kind, node) in changes(&old, &new) {
                     sightings.push_back(Sighting { epochs: (old.number, new.number), time, kind, node });
+                    self.events_file.is_behind.set(true);
                     is_unsaved.notify_one();
                 }
                 let excess = sightings.len().saturating_sub(EVENTS_MAX);
@@ -75,15 +83,26 @@ impl Node {
             loop {
                 is_unsaved.notified().await;
                 self.rt().sleep(SAVE_DELAY).await;
-                if self.peers.view().voters.contains(&self.peers.me()) {
-                    let bytes = codec::encode(&Stored::First(self.sightings.borrow().clone()));
-                    if let Err(error) = small_file::save(&*self.folder, FILE, &bytes).await {
-                        tracing::debug!(%error, "can't save the history of events");
-                    }
-                }
+                self.save_events().await;
             }
         };
         kelpie_env::race(watch, save).await;
+    }
+
+    async fn save_events(&self) {
+        let _turn = self.events_file.turn.lock().await;
+        if self.events_file.is_behind.take() && self.peers.view().voters.contains(&self.peers.me()) {
+            let bytes = codec::encode(&Stored::First(self.sightings.borrow().clone()));
+            if let Err(error) = small_file::save(&*self.folder, FILE, &bytes).await {
+                self.events_file.is_behind.set(true);
+                tracing::debug!(%error, "can't save the history of events");
+            }
+        }
+    }
+
+    /// For a node that is stopping, which a hung drive mustn't prevent.
+    pub(crate) async fn save_last_events(&self) {
+        let _ = self.rt().timeout(SAVE_DELAY, self.save_events()).await;
     }
 
     pub(crate) async fn list_events(self: Rc<Self>, _: NodeId, _: ListEvents) -> Sightings {

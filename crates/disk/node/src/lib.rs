@@ -117,6 +117,7 @@ pub struct Node {
     usage: Rc<usage::UsageCache>,
     reclaimer: reclaim::Reclaimer,
     sightings: RefCell<events::Sightings>,
+    events_file: events::EventsFile,
     traffic_history: RefCell<loads::TrafficHistory>,
     scrub_period: Duration,
     stopping: Cell<bool>,
@@ -235,6 +236,7 @@ impl Node {
             usage: Rc::default(),
             reclaimer: reclaim::Reclaimer::default(),
             sightings: RefCell::default(),
+            events_file: Default::default(),
             traffic_history: RefCell::default(),
             stopping: Cell::new(false),
             recovery_speed: RefCell::default(),
@@ -350,6 +352,7 @@ impl Node {
         self.rt().sleep(LINGER).await;
         self.catalog.shut_down().await;
         self.holder.ask(async |there| there.holder.store().close_stores().await).await;
+        self.save_last_events().await;
     }
 
     fn rt(&self) -> &Rt {

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use kelpie_epoch::State;
 use kelpie_node_api::{DiskLoad, Error, LoadFilter, Loads, Traffic, TrafficSample};
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{DiskId, NodeId};
@@ -45,12 +44,12 @@ impl Call for ListTraffic {
 }
 
 impl Node {
-    /// The one that is named, or else all that aren't out.
+    /// The one that is named, or else all. One that is out holds no data, but may well serve guests.
     fn nodes_to_ask(&self, name: Option<&str>) -> Result<Vec<NodeId>, Error> {
         let view = self.peers.view();
         Ok(match name {
             Some(name) => vec![id_of(&view, name)?],
-            None => view.members.iter().filter(|it| it.state != State::Out).map(|it| it.id).collect(),
+            None => view.members.iter().map(|it| it.id).collect(),
         })
     }
 

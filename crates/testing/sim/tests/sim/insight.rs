@@ -1,7 +1,7 @@
 //! Finding the slow disk, and the history of events and of traffic.
 
 use futures::future::join_all;
-use kelpie_node_api::{Control, DiskCommand, EventKind, Limits, LoadFilter, LoadOrder, Loads};
+use kelpie_node_api::{Control, DiskCommand, EventKind, Limits, LoadFilter, LoadOrder, Loads, NodeState};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -77,5 +77,37 @@ fn each_event_is_listed_once_at_every_node_and_after_a_power_cut() {
             let after = events(node).await.into_iter().take(before.len());
             assert!(after.map(|it| it.message).eq(before.iter().map(|it| it.message.clone())));
         }
+    });
+}
+
+#[test]
+fn a_clean_stop_keeps_the_latest_events() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let is_listed = async || {
+            let events = cluster.server(0).call(async |node| node.events().await).await.unwrap();
+            events.iter().any(|event| event.message == "n4 went down")
+        };
+        cluster.sleep(secs(20)).await;
+        cluster.machine(4).kill();
+        while !is_listed().await {
+            cluster.sleep(secs(1) / 10).await;
+        }
+        join_all((0..4).map(async |node| cluster.server(node).shut_down().await)).await;
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.until_healthy(RECOVERY).await;
+        assert!(is_listed().await);
+    });
+}
+
+#[test]
+fn a_disk_is_shown_although_its_gateway_is_out() {
+    Cluster::simulate(1, Layout { drives: 1, repair_after: secs(5), ..Layout::of(5) }, async |cluster| {
+        let guest = create(&cluster, "vm", 4).await;
+        cluster.machine(4).mounted(&cluster.layout.drive_paths()[0]).unwrap().die();
+        cluster.sleep(secs(90)).await;
+        write_block(&guest, 0, 1).await;
+        let nodes = cluster.server(0).status().await.unwrap().nodes;
+        assert!(nodes.iter().any(|node| node.name == "n4" && node.state == NodeState::Out));
+        assert_eq!(loads(&cluster, LoadOrder::Iops).await.open_disks, 1);
     });
 }
