@@ -126,6 +126,16 @@ impl Drop for Account {
 mod tests {
     use super::*;
 
+    // Known issue: bug 1884.
+    #[test]
+    #[should_panic(expected = "the connections' floors outgrow the budget")]
+    fn the_most_connections_that_a_node_takes_stay_near_its_budget() {
+        let budget = Budget::new(64 << 20);
+        let accounts: Vec<_> = (0..4096).map(|_| greedy(&budget)).collect();
+        let held: usize = accounts.iter().map(Account::held).sum();
+        assert!(held <= 2 * budget.total, "the connections' floors outgrow the budget: {held} bytes");
+    }
+
     fn greedy(budget: &Arc<Budget>) -> Account {
         let mut account = Account::new(budget.clone());
         while account.try_take(4096) {}

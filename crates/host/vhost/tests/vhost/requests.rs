@@ -448,3 +448,19 @@ fn a_chain_of_held_writes_fails_with_its_first() {
         }
     });
 }
+
+// Known issue: bug 2064.
+#[test]
+#[should_panic(expected = "a read waits behind writes to other blocks")]
+fn a_read_passes_writes_that_wait_for_room() {
+    run(async |node, disk| {
+        disk.claim_to_wait();
+        let mut driver = Driver::start(&node.socket_with("disk", kelpie_node_api::OutagePolicy::Wait)).await;
+        disk.hold(0..32 * MIB);
+        assert_eq!(driver.ask(IN, 48 * MIB / 512, 512).await, OK);
+        (0..16).for_each(|index| driver.submit(3 * index, OUT, u64::from(index) * MIB / 512, MIB));
+        driver.submit(48, IN, 48 * MIB / 512, 512);
+        let answer = tokio::time::timeout(std::time::Duration::from_secs(20), driver.answer()).await;
+        assert!(answer.is_ok(), "a read waits behind writes to other blocks");
+    });
+}

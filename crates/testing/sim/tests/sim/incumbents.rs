@@ -249,3 +249,23 @@ fn a_disk_is_deleted_once_its_silent_gateway_is_removed_or_replaced() {
         });
     }
 }
+
+// Known issue: bug 1732.
+#[test]
+#[should_panic(expected = "the gateway went unheard")]
+fn a_second_client_hears_of_the_first_although_its_distant_gateway_is_marked_down() {
+    Cluster::simulate(0, Layout::of(7), async |cluster| {
+        let guest = idle_guest(&cluster).await;
+        cluster.machine(GATEWAY).set_isolated(true);
+        cluster.sleep(secs(20)).await;
+        cluster.halt_agreement(true);
+        cluster.machine(GATEWAY).set_extra_latency(Duration::from_millis(120));
+        cluster.machine(GATEWAY).set_isolated(false);
+        let keep_writing = async {
+            while guest.write(0, block(1)).await.is_ok() {}
+            std::future::pending().await
+        };
+        let opened = kelpie_env::race(cluster.server(RIVAL).open("disk"), keep_writing).await;
+        assert_eq!(opened.err(), Some(in_use()), "the gateway went unheard");
+    });
+}
