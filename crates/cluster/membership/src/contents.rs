@@ -14,11 +14,17 @@
 //! | is gone             | none         | yes             | refused; may rejoin only if there is no store      |
 //! | is gone or has none | some         | any             | refused; may rejoin the label's cluster only       |
 
-use kelpie_env::{Env, FileError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use kelpie_env::{Env, FileError, Lane, NetError};
 use kelpie_types::{ClusterId, EpochId, History, Lineage, NodeId, Provenance};
 
-use crate::StartError;
-use crate::folder::peek;
+use crate::folder::{Record, peek, peek_with_format};
+use crate::{Config, SERVICE, StartError, format_9};
+
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
 
 /// What a data folder has besides its identity.
 pub struct Contents {
@@ -60,6 +66,38 @@ impl FileLabel {
     }
 }
 
+/// The first save converts a folder of format 9, which the old release then can't open. So a node that couldn't join
+/// its cluster must find that out before. One voter that runs this release shows that the upgrade has begun.
+async fn check_old_release_has_stopped(
+    env: &Env,
+    Record { node, ledger, .. }: &Record,
+) -> Result<(), StartError> {
+    let others = ledger.members.iter().filter(|it| it.id != *node && ledger.voters.contains(&it.id));
+    let calls = others.map(async |voter| {
+        // The handshake decides, so there is nothing to ask.
+        let call = env.network.call(&voter.address, Lane::Control, Bytes::from_static(&[SERVICE]).into());
+        (&voter.address, env.rt.timeout(HANDSHAKE_LIMIT, call).await.unwrap_or(Err(NetError::Unreachable)))
+    });
+    let answers = join_all(calls).await;
+    match answers.iter().find(|(_, answer)| *answer == Err(NetError::WrongProtocol)) {
+        Some(&(address, _)) if answers.iter().all(|(_, answer)| answer.is_err()) => {
+            Err(StartError::WrongProtocol { address: address.clone() })
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Config {
+    /// The host that the folder's node is a member on, if it is one.
+    pub async fn stored_host(env: &Env) -> Result<Option<String>, StartError> {
+        let record = match peek(env).await {
+            Err(StartError::Damaged) => None,
+            record => record?,
+        };
+        Ok(record.and_then(|it| Some(it.ledger.member(it.node)?.host.clone())))
+    }
+}
+
 impl Contents {
     pub fn epochs(&self) -> Vec<FileLabel> {
         let logs = self.logs_epoch.map(|epoch| FileLabel { files: "wal*", epoch, node: None });
@@ -91,8 +129,11 @@ impl Contents {
         if let Ok(Some(cluster)) = self.cluster() {
             self.check_files(cluster)?;
         }
-        let record = peek(env).await?;
+        let (format, record) = peek_with_format(env).await?.unzip();
         if let Some(record) = &record {
+            if format == Some(format_9::FORMAT) {
+                check_old_release_has_stopped(env, record).await?;
+            }
             // An era that the identity lacks may yet be heard of.
             let history = record.history();
             let is_undone = |label: &FileLabel| label.lineage(&history) == Lineage::Undone;

@@ -108,13 +108,13 @@ async fn read_copy(rt: &Rt, folder: &dyn Folder, file: &dyn File) -> Result<Byte
     }
 }
 
-/// The newest copy and which file has it, unless none was ever saved.
+/// The newest copy, which file has it, and its format, unless none was ever saved.
 async fn read_newest(
     rt: &Rt,
     folder: &dyn Folder,
     files: &[Rc<dyn File>; 2],
     known: u32,
-) -> Result<Option<(usize, Digest, Stored)>, StartError> {
+) -> Result<Option<(usize, Digest, u32, Stored)>, StartError> {
     let mut copies = Vec::new();
     for (index, file) in files.iter().enumerate() {
         match unframe(&read_copy(rt, folder, &**file).await?) {
@@ -132,7 +132,7 @@ async fn read_newest(
                     _ => codec::decode::<Stored>(payload).ok().filter(|stored| stored.is_of_format(found)),
                 };
                 let stored = stored.filter(Stored::is_possible);
-                copies.extend(stored.map(|it| (index, Digest::of(payload), it)));
+                copies.extend(stored.map(|it| (index, Digest::of(payload), found, it)));
             }
             None => {}
         }
@@ -146,6 +146,10 @@ async fn read_newest(
 
 /// The record, if the folder has one. Unlike [`Saver::open`], this makes no files in a folder that has neither.
 pub async fn peek(env: &Env) -> Result<Option<Record>, StartError> {
+    Ok(peek_with_format(env).await?.map(|(_, record)| record))
+}
+
+pub async fn peek_with_format(env: &Env) -> Result<Option<(u32, Record)>, StartError> {
     let folder = &*env.folder;
     if !folder.list().await?.iter().any(|name| NAMES.contains(&name.as_str())) {
         return Ok(None);
@@ -153,7 +157,7 @@ pub async fn peek(env: &Env) -> Result<Option<Record>, StartError> {
     let files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
     Ok(read_newest(&env.rt, folder, &files, kelpie_epoch::NEWEST_FORMAT)
         .await?
-        .map(|(.., stored)| stored.record))
+        .map(|(.., format, stored)| (format, stored.record)))
 }
 
 /// Writes the record, merging requests that arrive while it is busy.
@@ -178,7 +182,7 @@ impl Saver {
         folder.sync().await?;
         let (first, serial, found, record) =
             match read_newest(rt, folder, &files, release.newest_format).await? {
-                Some((index, digest, Stored { serial, record })) => {
+                Some((index, digest, _, Stored { serial, record })) => {
                     // After a kill the newest copy may exist only in the page cache.
                     files[index].sync().await?;
                     (1 - index, serial, Some(digest), record)
@@ -302,9 +306,11 @@ impl Saver {
 
 #[cfg(test)]
 mod tests {
+    use kelpie_env::{Lane, Local, Message, NetError, Network};
     use kelpie_epoch::{NEWEST_FORMAT as FORMAT, OLDEST_FORMAT};
 
     use super::*;
+    use crate::Contents;
 
     #[test]
     fn any_other_format_is_refused_and_left_alone() {
@@ -346,6 +352,37 @@ mod tests {
             was_halfway
         });
         assert!(interruptions.count() > 0, "no cut came between the two copies");
+    }
+
+    struct OldRelease;
+
+    impl Network for OldRelease {
+        fn call(&self, _: &Address, _: Lane, _: Message) -> Local<'static, Result<Bytes, NetError>> {
+            Box::pin(async { Err(NetError::WrongProtocol) })
+        }
+    }
+
+    #[test]
+    fn a_folder_of_format_9_is_left_alone_until_the_old_release_has_stopped() {
+        let world = kelpie_sim_env::World::new(1);
+        let machine = world.machine("a:1");
+        let old = frame(format_9::FORMAT, &format_9::tests::sample(5, &[], 6).0);
+        NAMES.iter().for_each(|name| machine.drive().write_file(name, old.to_vec()));
+        let (logs_label, store_label, logs_epoch, store_epoch) = Default::default();
+        let contents = Contents {
+            has_logs: true,
+            has_store: true,
+            label: Ok(None),
+            logs_label,
+            store_label,
+            logs_epoch,
+            store_epoch,
+        };
+        let env = machine.boot().env();
+        let refusal = world.run(contents.check(&Env { network: Rc::new(OldRelease), ..env.clone() }));
+        assert!(matches!(refusal, Err(StartError::WrongProtocol { .. })), "{refusal:?}");
+        assert_eq!(machine.drive().counters().bytes_written, 0);
+        assert!(world.run(contents.check(&env)).is_ok());
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //!
 //! A shard has its own [`Gateway`], [`Logs`] and [`Peers`], so a guest's request touches no other shard's state.
 //! Whatever may make this node a disk's writer must run [on that disk's shard](Shards::on). Anything else, such as
-//! sending a command to a disk's writer, works from any of them. A thread starts when its first disk is dealt to it,
+//! sending a command to a disk's writer, works from any of them. A shard starts when its first disk is dealt to it,
 //! and has no timers but those of its disks and connections.
 
 use std::cell::Cell;

@@ -1,5 +1,8 @@
 //! The one binary: a node, a local cluster of them, and the commands that manage a cluster.
 
+// These macros panic if the stream is full, or its reader has gone. Use `output`.
+#![cfg_attr(not(test), deny(clippy::print_stderr, clippy::print_stdout))]
+
 mod allocator;
 mod bench;
 mod cli;
@@ -18,6 +21,8 @@ mod units;
 use std::path::Path;
 use std::process::ExitCode;
 
+use kelpie_os::Log;
+
 use crate::cli::{Cli, Command};
 use crate::error::Result;
 
@@ -34,9 +39,12 @@ fn main() -> ExitCode {
         kelpie_os::prepare_to_exit();
     }
     match outcome {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => {
+            Log::flush();
+            ExitCode::SUCCESS
+        }
         Err(error) => {
-            output::note(error.report(&subject, is_json));
+            Log::last_words(error.report(&subject, is_json));
             ExitCode::from(error.exit_code())
         }
     }

@@ -1,7 +1,6 @@
 //! The event loop: one tokio thread, and a clock that counts through suspend.
 
 use std::cell::RefCell;
-use std::io::Write;
 use std::rc::Rc;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, SystemTime};
@@ -10,7 +9,7 @@ use kelpie_env::{Bound, BoundCounts, Bounds, Instant, Local, Rt, Runtime};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::{offload, polling};
+use crate::{Log, offload, polling};
 
 /// `EX_SOFTWARE`, which no ordinary refusal or usage error exits with.
 const HALT_STATUS: i32 = 70;
@@ -19,6 +18,8 @@ const HALT_STATUS: i32 = 70;
 const TASKS_PER_LOOK: u32 = 31;
 /// Tasks that other threads have woken take turns with the rest. With tokio's 31, they starved in a surge.
 const TASKS_PER_REMOTE_WAKE: u32 = 2;
+/// See [`reserve_blocking_thread`].
+const FOR_EVER: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// Runs `main` on an event loop on this thread. Tasks that are still running at its end are dropped.
 ///
@@ -37,6 +38,7 @@ pub fn run<F: Future>(main: impl FnOnce(Rt) -> F) -> F::Output {
         .on_thread_unpark(offload::note_wait_ended)
         .thread_name("kelpie-lookup")
         .max_blocking_threads(32)
+        .thread_keep_alive(FOR_EVER)
         .build_local(Default::default())
         .expect("the event loop needs a few file descriptors");
     let random = RefCell::new(blake3::Hasher::new_keyed(&entropy()).finalize_xof());
@@ -47,6 +49,24 @@ pub fn run<F: Future>(main: impl FnOnce(Rt) -> F) -> F::Output {
     // A name look-up can't be interrupted, and isn't worth waiting for.
     event_loop.shutdown_background();
     output
+}
+
+/// Runs `main` on a new thread. A node starts all of these as it starts, because the host may be out of tasks or
+/// descriptors by the time that it needs one.
+pub fn start_event_loop<F: Future<Output = ()>>(
+    name: &str,
+    main: impl FnOnce(Rt) -> F + Send + 'static,
+) -> std::io::Result<()> {
+    let main = |rt| {
+        reserve_blocking_thread();
+        main(rt)
+    };
+    std::thread::Builder::new().name(name.into()).spawn(|| run(main)).map(drop)
+}
+
+/// Tokio's `spawn_blocking` panics if its event loop has no thread for that, and can start none. With one, jobs queue.
+pub fn reserve_blocking_thread() {
+    tokio::task::spawn_blocking(|| ());
 }
 
 /// Lets the process have as many open files as it may.
@@ -146,8 +166,9 @@ impl Runtime for Host {
     fn halt(&self, reason: &str) {
         if tracing::enabled!(tracing::Level::ERROR) {
             tracing::error!("halting: {reason}");
+            Log::flush();
         } else {
-            let _ = writeln!(std::io::stderr(), "halting: {reason}");
+            Log::last_words(format_args!("halting: {reason}"));
         }
         std::process::exit(HALT_STATUS);
     }

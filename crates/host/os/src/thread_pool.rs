@@ -88,8 +88,15 @@ impl<K: Copy + Ord + Send + 'static> ThreadPool<K> {
             let pool = self.clone();
             match thread::Builder::new().name(self.name.into()).spawn(move || pool.work()) {
                 Ok(_) => (state.threads, state.waking) = (state.threads + 1, true),
-                // The job can wait for a thread that is busy, if there is one.
-                Err(error) => assert!(state.threads > 0, "can't start a thread: {error}"),
+                // The job can wait for a thread that is busy.
+                Err(_) if state.threads > 0 => {}
+                // The host is out of tasks. With no thread, the only job is the caller's, who has to do it itself.
+                Err(_) => {
+                    let (key, job) = state.take_job().expect("there was a queue with work");
+                    state.finish_job(key);
+                    drop(state);
+                    job();
+                }
             }
         }
     }

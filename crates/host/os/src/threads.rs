@@ -1,25 +1,47 @@
 //! A node's other threads, each with its own event loop, connections and ring.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::mpsc;
 
 use kelpie_env::{Files, Local, Role, Rt, Thread, Threads};
+use tokio::sync::oneshot;
 
 use crate::peer::Destination;
 use crate::{DataFolder, PeerNetwork, RunDirectory};
+
+type Work = Box<dyn FnOnce(Rt) -> Local<'static, ()> + Send>;
 
 pub struct NodeThreads {
     network: Rc<PeerNetwork>,
     folder: Rc<DataFolder>,
     run_dir: Rc<RunDirectory>,
+    unused: RefCell<BTreeMap<Role, oneshot::Sender<Work>>>,
     announce: mpsc::Sender<(Role, Destination)>,
     announced: mpsc::Receiver<(Role, Destination)>,
 }
 
 impl NodeThreads {
-    pub fn new(network: Rc<PeerNetwork>, folder: Rc<DataFolder>, run_dir: Rc<RunDirectory>) -> Rc<Self> {
+    /// Starts every thread that a node with so many gateway shards may need. Each sleeps until it is given its work.
+    pub fn start(
+        network: Rc<PeerNetwork>,
+        folder: Rc<DataFolder>,
+        run_dir: Rc<RunDirectory>,
+        shards: usize,
+    ) -> std::io::Result<Rc<Self>> {
+        let mut unused = BTreeMap::new();
+        for role in (1..shards).map(|shard| Role::Gateway(shard as u8)).chain([Role::Holder, Role::Keeper]) {
+            let (assign, assigned) = oneshot::channel::<Work>();
+            crate::start_event_loop(&thread_name(role), async |rt| {
+                if let Ok(work) = assigned.await {
+                    work(rt).await;
+                }
+            })?;
+            unused.insert(role, assign);
+        }
         let (announce, announced) = mpsc::channel();
-        Rc::new(Self { network, folder, run_dir, announce, announced })
+        Ok(Rc::new(Self { network, folder, run_dir, unused: unused.into(), announce, announced }))
     }
 
     /// Takes those of the threads that have named their services by now.
@@ -57,7 +79,7 @@ impl Threads for NodeThreads {
             main(Thread { rt, network, open_files, serve }).await;
             std::future::pending::<()>().await
         };
-        let thread = std::thread::Builder::new().name(thread_name(role));
-        thread.spawn(|| crate::run(work)).expect("the process may start a few threads");
+        let thread = self.unused.borrow_mut().remove(&role).expect("each role has one thread");
+        assert!(thread.send(Box::new(|rt| Box::pin(work(rt)))).is_ok(), "a thread waits for its work");
     }
 }

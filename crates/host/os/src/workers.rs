@@ -6,8 +6,8 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use kelpie_env::{Local, Rt};
@@ -17,11 +17,9 @@ use tokio::task::{JoinHandle, spawn_local};
 
 type Job<S> = Box<dyn FnOnce(&Worker<S>) + Send>;
 
-/// A few threads, each with its own `S`. One starts when it is first given work, so an idle node has none.
+/// A few threads, each with its own `S`.
 pub struct Workers<S> {
-    name: &'static str,
-    make_state: Arc<dyn Fn(Rt) -> S + Send + Sync>,
-    threads: Box<[OnceLock<mpsc::UnboundedSender<Job<S>>>]>,
+    threads: Box<[mpsc::UnboundedSender<Job<S>>]>,
     next_ticket: AtomicU64,
 }
 
@@ -51,8 +49,9 @@ impl<S: 'static> Workers<S> {
         count: usize,
         make_state: impl Fn(Rt) -> S + Send + Sync + 'static,
     ) -> Self {
-        let threads = (0..count).map(|_| OnceLock::new()).collect();
-        Self { name, make_state: Arc::new(make_state), threads, next_ticket: AtomicU64::new(0) }
+        let make_state = Arc::new(make_state);
+        let threads = (0..count).map(|_| Self::start(name, make_state.clone())).collect();
+        Self { threads, next_ticket: AtomicU64::new(0) }
     }
 
     /// Runs `job` on the thread that `key` chooses, after those that were sent there before.
@@ -72,22 +71,23 @@ impl<S: 'static> Workers<S> {
     }
 
     fn send(&self, key: usize, job: Job<S>) -> &mpsc::UnboundedSender<Job<S>> {
-        let thread = self.threads[key % self.threads.len()].get_or_init(|| self.start());
+        let thread = &self.threads[key % self.threads.len()];
         assert!(thread.send(job).is_ok(), "a worker runs for as long as it can be sent jobs");
         thread
     }
 
-    fn start(&self) -> mpsc::UnboundedSender<Job<S>> {
+    fn start(
+        name: &str,
+        make_state: Arc<impl Fn(Rt) -> S + Send + Sync + 'static>,
+    ) -> mpsc::UnboundedSender<Job<S>> {
         let (sender, mut jobs) = mpsc::unbounded_channel::<Job<S>>();
-        let make_state = self.make_state.clone();
         let work = async move |rt| {
             let worker = Worker { state: make_state(rt), waiting: Rc::default() };
             while let Some(job) = jobs.recv().await {
                 job(&worker);
             }
         };
-        let thread = std::thread::Builder::new().name(self.name.into());
-        thread.spawn(|| crate::run(work)).expect("the process may start a few threads");
+        crate::start_event_loop(name, work).expect("a process that is starting may start a few threads");
         sender
     }
 }

@@ -58,6 +58,13 @@ fn routes(listen: SocketAddr, join: &[String]) -> Result<BTreeSet<IpAddr>> {
         socket.connect(target).and_then(|()| socket.local_addr()).ok().map(|local| local.ip().to_canonical())
     };
     let members: Vec<_> = join.iter().map(|name| RESOLVER.refresh(name)).collect();
+    let is_ipv6 = |address: &SocketAddr| address.ip().to_canonical().is_ipv6();
+    if listen.is_ipv4() && members.iter().all(|it| !it.is_empty() && it.iter().all(is_ipv6)) {
+        return Err(Error::failed(format!(
+            "the addresses in `join` are all IPv6, but {listen} is only for IPv4; set `listen` to [::]:{}",
+            listen.port()
+        )));
+    }
     let route =
         |addresses: &Vec<SocketAddr>| addresses.iter().filter_map(source).min_by_key(IpAddr::is_loopback);
     let routes: Vec<_> = members.iter().map(route).collect();

@@ -65,6 +65,7 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
         rt.spawn(systemd::feed_watchdog(timeout, exports.clone()));
     }
     kelpie_os::shorten_time_slice();
+    kelpie_os::reserve_blocking_thread();
     kelpie_os::set_polling(settings.polling);
     rt.spawn(crate::allocator::tend(rt.clone(), settings.cache_size));
 
@@ -87,9 +88,12 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
 
     let run_dir = Rc::new(RunDirectory::open(&settings.run_dir, &settings.data));
     let network = PeerNetwork::new(rt.clone(), &keyring);
-    let threads = NodeThreads::new(network.clone(), folder.clone(), run_dir.clone());
+    let threads =
+        NodeThreads::start(network.clone(), folder.clone(), run_dir.clone(), settings.gateway_threads)
+            .doing("start a thread")?;
     let env = Env { rt: rt.clone(), network: network.clone(), folder, run_dir, threads: threads.clone() };
     let opened = async {
+        keep_members_host(&env, &mut settings).await?;
         if settings.rejoin {
             Node::prepare_to_rejoin(&env, &config(&settings, &front_ends))
                 .await
@@ -107,8 +111,8 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
     let (following, without_secret) = secrets.follow().remote_handle();
     rt.spawn(following);
     let mut without_secret = pin!(without_secret);
-    let beat = move || kelpie_os::run(|rt| heartbeats.run(rt.clone(), socket.start(rt)));
-    std::thread::Builder::new().name("heartbeats".into()).spawn(beat).doing("start a thread")?;
+    let beat = move |rt: Rt| heartbeats.run(rt.clone(), socket.start(rt));
+    kelpie_os::start_event_loop("heartbeats", beat).doing("start a thread")?;
     peers.serve(&keyring, Destination::new(&rt, opening.service()), threads.destinations());
 
     // Guests are let in only now, or the time limits of their requests would run during a slow start.
@@ -175,6 +179,24 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
     dismissed
 }
 
+/// Placement goes by hosts, and a hostname may change without anybody's meaning to move a node, even to one that
+/// other hosts have.
+async fn keep_members_host(env: &Env, settings: &mut Settings) -> Result {
+    if !settings.is_host_given
+        && let Some(host) =
+            kelpie_membership::Config::stored_host(env).await.on("start on", &settings.data)?
+        && host != settings.host
+    {
+        let hostname = std::mem::replace(&mut settings.host, host);
+        tracing::warn!(
+            host = settings.host,
+            hostname,
+            "a member keeps its host. If it has moved to another, give --host"
+        );
+    }
+    Ok(())
+}
+
 /// Serves until `ending` or a failure, and then dismisses every guest. Also returns how that went, since the node
 /// must hand its logs over either way.
 async fn serve_guests(
@@ -209,6 +231,7 @@ fn start_again<T>() -> Result<T> {
         .to_str()
         .and_then(|path| path.strip_suffix(" (deleted)"))
         .map_or(&*program, std::path::Path::new);
+    kelpie_os::Log::flush();
     Err(Command::new(program).args(std::env::args_os().skip(1)).exec()).doing("start again")
 }
 

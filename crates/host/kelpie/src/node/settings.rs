@@ -107,7 +107,7 @@ pub struct Flags {
     /// Say at each boot that this host's files have not been restored, as `kelpie cluster resume` does once
     #[arg(long)]
     trust_drives: bool,
-    /// No two copies share a host [default: the hostname]
+    /// No two copies share a host [default: the one that it is a member on, or else the hostname]
     #[arg(long, value_name = "LABEL")]
     host: Option<String>,
     /// Copies are spread over racks as far as possible
@@ -173,6 +173,8 @@ pub struct Settings {
     pub rejoin: bool,
     pub trust_drives: bool,
     pub host: String,
+    /// Otherwise `host` is only the hostname.
+    pub is_host_given: bool,
     pub rack: String,
     pub weight: u32,
     pub cache_size: u64,
@@ -235,6 +237,7 @@ impl Flags {
             bootstrap: (self.bootstrap || file.bootstrap) && !rejoin,
             rejoin,
             trust_drives: self.trust_drives || file.trust_drives,
+            is_host_given: self.host.is_some() || file.host.is_some(),
             host: self.host.or(file.host).unwrap_or_else(hostname),
             rack: self.rack.or(file.rack).unwrap_or_default(),
             weight: self.weight.or(file.weight).map_or(WEIGHT_DEFAULT, u32::from),

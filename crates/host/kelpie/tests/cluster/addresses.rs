@@ -56,6 +56,7 @@ fn a_node_advertises_no_address_that_it_guessed_or_does_not_listen_on() {
         );
         for (flags, code, complaint) in [
             ("--listen 0.0.0.0:7400 --join store2:7400", 1, "store2:7400 can't be resolved"),
+            ("--listen 0.0.0.0:7400 --join [fd00::2]:7400", 1, "set `listen` to [::]:7400"),
             ("--listen 0.0.0.0:7400 --bootstrap", 1, "at 10.1.0.1 or at 10.2.0.1"),
             ("--listen 0.0.0.0:7400 --join 10.1.0.1:7400,10.2.0.1:7400", 1, "at 10.1.0.1 or at 10.2.0.1"),
             ("--listen 0.0.0.0:7400 --advertise 0.0.0.0:7400", 2, "check --advertise"),
@@ -67,4 +68,19 @@ fn a_node_advertises_no_address_that_it_guessed_or_does_not_listen_on() {
             cluster.try_shell(&format!("{node} {flags}")).exits(code).says(complaint);
         }
     });
+}
+
+#[test]
+fn members_that_boot_under_one_hostname_keep_their_hosts() {
+    let mut cluster = Cluster::start(3);
+    let mut image = cluster.fill("vm", MIB);
+    for node in cluster.all() {
+        cluster.stop(node);
+        cluster.unset_flag(node, "host");
+        cluster.revive(&[node]);
+        assert_eq!(cluster.await_ok()["nodes"].as_array().unwrap().len(), 3);
+        assert_eq!(cluster.status_of(node)["host"], format!("n{node}"));
+    }
+    image.scribble(&mut cluster.connect(0, "vm"), 0, BLOCK);
+    cluster.assert_heals(&[("vm", &image)]);
 }

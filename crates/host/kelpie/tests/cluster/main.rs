@@ -20,6 +20,7 @@ mod founders;
 mod gateways;
 mod guests;
 mod harness;
+mod host_limits;
 mod hostile;
 mod insight;
 mod libvirt;

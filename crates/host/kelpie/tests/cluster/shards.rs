@@ -11,9 +11,8 @@ fn gateway_threads(cluster: &Cluster, node: usize) -> usize {
 }
 
 #[test]
-fn threads_start_as_disks_come_and_each_serves_and_reports_its_own() {
+fn each_thread_serves_and_reports_its_own_disks() {
     let cluster = Cluster::plan(3, &[("gateway-threads", "3")]).launch();
-    assert_eq!(gateway_threads(&cluster, 0), 0);
     let open = |nth| {
         cluster.run(&format!("disk create vm{nth} --size 16M"));
         cluster.connect(0, &format!("vm{nth}"))

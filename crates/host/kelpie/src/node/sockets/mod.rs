@@ -19,6 +19,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
+use kelpie_event_loop::share_of_descriptors;
 use kelpie_node_api::{
     GuestSocket, Leaving, LeavingDisk, Listeners, Listening, OutagePolicy, ReservedExport, is_snapshot,
 };
@@ -52,6 +53,10 @@ enum SocketError {
     InUse,
     #[error("it is a socket of node {0}")]
     OtherNode(String),
+    #[error(
+        "the node has all the {0} sockets that its limit on open files allows; raise that, or detach a disk"
+    )]
+    TooMany(usize),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -131,7 +136,12 @@ impl Sockets {
     }
 
     fn try_check(&self, wanted: &GuestSocket) -> Result<(), SocketError> {
-        self.at(&self.directories.resolve(Path::new(&wanted.path))?)?.check_free()
+        let socket = self.at(&self.directories.resolve(Path::new(&wanted.path))?)?;
+        let sockets_max = share_of_descriptors(8, usize::MAX);
+        if socket.service().is_none() && self.by_path.borrow().len() > sockets_max {
+            return Err(SocketError::TooMany(sockets_max));
+        }
+        socket.check_free()
     }
 
     fn try_open(&self, service: Service) -> Result<(), SocketError> {

@@ -57,6 +57,13 @@ fn has_stopped(process: u32) -> bool {
     })
 }
 
+/// A node's log is written by a thread that sleeps only when it has caught up.
+fn is_logging(process: u32) -> bool {
+    let threads = fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten();
+    let mut states = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
+    states.any(|it| it.contains("(kelpie-log) R") || it.contains("(kelpie-log) D"))
+}
+
 impl Cluster {
     /// A healthy cluster, in which a node that is down never goes out.
     pub fn start(size: usize) -> Self {
@@ -137,6 +144,10 @@ impl Cluster {
         self.nodes[node].flags.insert(flag, value.to_string());
     }
 
+    pub fn unset_flag(&mut self, node: usize, flag: &str) {
+        self.nodes[node].flags.remove(flag);
+    }
+
     /// Gives a node a `--drive` in the cluster's folder, and returns its path.
     pub fn plan_drive(&mut self, node: usize, name: &str) -> String {
         let path = self.path(&format!("n{node}-{name}")).display().to_string();
@@ -163,7 +174,12 @@ impl Cluster {
         wanted.map(|entry| entry.path()).collect()
     }
 
+    /// All that the node has logged by now.
     pub fn log(&self, node: usize) -> String {
+        let (process, deadline) = (self.nodes[node].process.as_ref(), Instant::now() + GIVE_UP);
+        while process.is_some_and(|it| is_logging(it.id())) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         fs::read_to_string(self.path(&format!("n{node}.log"))).unwrap_or_default()
     }
 
