@@ -1,8 +1,6 @@
 # Bug 1480: after a restore, health is ok although a snapshot has come back without some blocks
 
-Status: open.
-
-Known issue: If a snapshot was deleted between the backups of different hosts, a restore can bring it back without the blocks that were freed, while `status` says ok. Run `kelpie check --repair` after any restore: it copies what is left, and names what is lost. No wrong data is read.
+Status: fixed.
 
 ## How it showed
 
@@ -13,9 +11,9 @@ Among twelve hosts, health was ok two minutes later, and `kelpie check` then nam
 
 The lost record freed blocks and wrote none, so no copy's coverage is beyond what the disk names. Nor does the disk have a deleted snapshot any more. Those are the two signs by which the survey chooses the objects to look into (`likely_outrun` in `node/inventory.rs`).
 
-## What was tried
+## Fix
 
-Nothing was built.
+The first of these was built, since it needs no new format and so also covers stores of format 10. Its cost wasn't measured.
 
 | Option | |
 |---|---|
@@ -24,4 +22,4 @@ Nothing was built.
 
 ## Tests
 
-`space::status_names_a_disk_that_has_gone_back_past_a_snapshots_deletion` is expected to fail.
+`space::status_names_a_disk_that_has_gone_back_past_a_snapshots_deletion` was an expected failure, and passes.

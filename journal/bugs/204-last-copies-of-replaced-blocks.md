@@ -1,8 +1,6 @@
 # Bug 204: a removal is said to take last copies that the disk no longer needs
 
-Status: partly fixed.
-
-Known issue: `member remove` and `accept-loss` may say that a disk would lose its last copies when it wouldn't, if that data was written while a host was away.
+Status: fixed.
 
 ## How it showed
 
@@ -33,5 +31,7 @@ Bug 143's random write-backs were run for 584 more seeds. All 195 losses had the
 
 A review read it for a true warning that could be silenced, and found none. In 600 seeds of the random write-backs, all 200 losses had their warning, and 3 warnings were false.
 
-All three have one cause. A stand-in's patch has every block that the disk still needs of an object, and a checkpoint covers those writes. The examination asks for coverage from zero, and doesn't go by blocks.
-`stakes::the_last_copies_of_blocks_that_a_patch_has_replaced_are_not_at_stake` shows it, and is an expected failure. No fix has been tried: the holders would have to say which blocks their patches serve at each version that is named.
+All three have one cause. A stand-in's patch has every block that the disk still needs of an object, and a checkpoint covers those writes. The examination asked for coverage from zero, and didn't go by blocks.
+`stakes::the_last_copies_of_blocks_that_a_patch_has_replaced_are_not_at_stake` showed it.
+
+Now [the judge of losses](../judging-losses.md) has the last word on each object whose coverage is short, and goes by blocks. That test passes.

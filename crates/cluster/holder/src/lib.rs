@@ -20,8 +20,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use client::{
-    Fault, Inspection, Inspections, Needs, Objects, ReadError, Remains, StagedWrite, Staging, Stagings,
-    StoreError, Terms, Urgency,
+    Fault, Inspection, Inspections, Loss, Needed, Needs, Objects, ReadError, Remains, StagedWrite, Staging,
+    Stagings, StoreError, Terms, Unsure, Urgency,
 };
 use kelpie_drives::Drives;
 use kelpie_env::{Folder, Instant, Pacer, Signal};
@@ -44,6 +44,13 @@ const STAGING_NODES: usize = 5;
 pub trait Auditor {
     /// Frees whatever of these copies can be proved dead. It may do nothing if proof can't be had.
     fn audit(&self, objects: Vec<ObjectId>) -> kelpie_env::Local<'_, ()>;
+
+    /// Whether any inode may need one of these writes to the object. `None` if that can't be told yet.
+    fn needs_any(
+        &self,
+        object: ObjectId,
+        writes: Vec<(u16, Position)>,
+    ) -> kelpie_env::Local<'_, Option<bool>>;
 
     /// The checkpoint from which the disk's log was last salvaged, or zero if it never was. `None` if it can't be told,
     /// or the log may have a salvage beyond those of the first `losses_accepted` losses.

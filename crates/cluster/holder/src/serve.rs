@@ -152,15 +152,18 @@ impl Holder {
 
     pub(crate) async fn missed(self: Rc<Self>, _: NodeId, request: Missed) -> Option<Vec<BlockMask>> {
         let Missed { object, pins, counts_gone } = request;
-        match self.store.look_up(object) {
+        let is_damaged = match self.store.look_up(object) {
             Presence::Absent => return Some(pins.into_iter().map(|pin| pin.blocks).collect()),
             Presence::Unknown => return None,
-            Presence::Held(copy) if copy.damaged => {
-                (self.has_only_lost_blocks(object).await && self.is_beyond_repair(object)).then_some(())?
-            }
-            Presence::Held(_) => {}
-        }
-        self.store.missed(object, &pins, counts_gone).await.ok()
+            Presence::Held(copy) => copy.damaged,
+        };
+        let is_final =
+            !is_damaged || (self.has_only_lost_blocks(object).await && self.is_beyond_repair(object));
+        let missed = self.store.missed(object, &pins, counts_gone).await.ok()?;
+        // A power cut can tear write-back that no checkpoint names.
+        let is_damage_elsewhere =
+            async || missed.iter().all(BlockMask::is_empty) && self.store.known_damage(object).await.is_ok();
+        (is_final || is_damage_elsewhere().await).then_some(missed)
     }
 
     pub(crate) async fn unwritten(

@@ -84,6 +84,15 @@ impl Logs {
             .ok_or(Unavailable)
     }
 
+    /// Whether all the log's homes have answered, and none knows anything of it.
+    pub async fn is_nowhere(&self, log: LogId) -> bool {
+        let answers = self.poll(log, Purpose::Look).await;
+        let homes = answers.view.keepers(log.partition());
+        answers.roster.is_none()
+            && homes.iter().all(|home| answers.by_node.contains_key(home))
+            && !may_hide_a_stranded_log(log, &answers)
+    }
+
     /// Whether the log may need a salvage, or may have had one, beyond those of the first `losses_accepted` losses.
     pub async fn may_need_salvage(&self, log: LogId, losses_accepted: u64) -> bool {
         let answers = self.poll(log, Purpose::Look).await;

@@ -89,6 +89,7 @@ pub enum Kind {
     IsLeaving = 198,
     HasGrown = 199,
     ChangeSocketsByTicket = 203,
+    JudgeCopies = 183,
 }
 
 /// How the answering node treats a kind of call.

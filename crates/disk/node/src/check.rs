@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_epoch::{State, View};
-use kelpie_holder::{Fault, Inspection, Reading, Remains};
+use kelpie_holder::{Fault, Inspection, Loss, Reading, Remains, Unsure};
 use kelpie_inode::Region;
 use kelpie_membership::Request;
 use kelpie_node_api::{CheckOptions, CheckReport, Error};
@@ -15,7 +15,7 @@ use kelpie_types::{BLOCK_SIZE, COPIES, DiskId, NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::inventory::{Inventory, Named, OBJECTS_AT_ONCE};
+use crate::inventory::{Inventory, Named, OBJECTS_AT_ONCE, Search};
 
 pub(crate) const FINDINGS_MAX: usize = 20;
 /// How many stretches of lost bytes one finding lists.
@@ -126,8 +126,8 @@ impl Node {
         }
         let outrun = match (meta.branches.may_have_gone_back(), options.repair) {
             (false, _) => Vec::new(),
-            (true, false) => self.outrun(disk, region, true).await?,
-            (true, true) => self.outrun_for_good(disk, region, true).await?,
+            (true, false) => self.outrun(disk, region, Search::Check).await?,
+            (true, true) => self.outrun_for_good(disk, region, Search::Check).await?,
         };
         let (left, view) = (self.remains_of_outrun(disk, region, &outrun).await?, self.peers.view());
         let is_any_down = view.members.iter().any(|member| member.state == State::Down);
@@ -140,17 +140,22 @@ impl Node {
                 format!("{name}: object {object} has blocks that went with the end of its log{lost}")
             });
         }
-        let is_lost = faulty.values().any(|inspection| inspection.has_no_copy() && inspection.silent() == 0);
+        let loss_of = |object, inspection: &Inspection| match lost_blocks.get(&object) {
+            Some(remains) if inspection.has_no_copy() => remains.loss,
+            _ => inspection.loss(&view),
+        };
+        // Damage in every copy, or a drive that is out, is reason enough to have the disks looked over.
+        let is_lost = faulty.iter().any(|(&object, it)| {
+            matches!(loss_of(object, it), Loss::Gone | Loss::Unknown(Unsure::Drive | Unsure::Damage))
+        });
         if (is_lost || !outrun.is_empty()) && !view.losses.found {
             // So that health shows it. If the voters can't be had, health isn't ok anyway.
             let _ = self.membership.request(Request::ReportLoss).await;
         }
         for (object, inspection) in faulty {
-            count_fault(&mut report, &inspection);
-            // The operator is told to overwrite what is named, and a former home that is away may have it.
-            let is_awaited = |&node| view.member(node).is_some_and(|member| member.state != State::Out);
-            let is_gone = inspection.is_lacking_everywhere() && !inspection.unheard.iter().any(is_awaited);
-            let lost = lost_blocks.get(&object).filter(|_| is_gone);
+            count_fault(&mut report, &inspection, loss_of(object, &inspection));
+            // The operator is told to overwrite what is named.
+            let lost = lost_blocks.get(&object).filter(|_| inspection.loss(&view) == Loss::Gone);
             let lost = lost.map(|remains| describe_lost(object, remains)).unwrap_or_default();
             note(&mut report, || {
                 format!("{name}: object {object} has {}{lost}", describe(&view, &inspection))
@@ -221,7 +226,7 @@ impl Node {
         Ok(())
     }
 
-    /// Counts as good each copy that is behind only in blocks that nothing needs. Returns, of the objects that
+    /// Counts as good each copy that is behind or damaged only in blocks that nothing needs. Returns, of the objects that
     /// no home has all of, the blocks that the live disk has lost.
     async fn excuse_sufficient_patches(
         &self,
@@ -230,15 +235,18 @@ impl Node {
         faulty: &mut Faulty,
     ) -> Result<BTreeMap<ObjectId, Remains>, Error> {
         let is_partial = |inspection: &Inspection| {
-            inspection.is_lacking_everywhere() || inspection.faults.iter().any(|(_, it)| *it == Fault::Behind)
+            inspection.is_lacking_everywhere()
+                || inspection.faults.iter().any(|(_, it)| matches!(it, Fault::Behind | Fault::Damaged))
         };
         let partial = faulty.iter().filter(|(_, inspection)| is_partial(inspection));
         let remains = self.remains(disk, region, partial.map(|(&object, _)| object).collect(), false).await?;
         faulty.retain(|object, inspection| {
             let suffices =
                 |node| remains.get(object).is_some_and(|remains| remains.sufficient.contains(node));
-            let excused =
-                inspection.faults.iter().filter(|(node, it)| *it == Fault::Behind && suffices(node));
+            let excused = inspection
+                .faults
+                .iter()
+                .filter(|(node, it)| matches!(it, Fault::Behind | Fault::Damaged) && suffices(node));
             let excused: Vec<_> = excused.copied().collect();
             inspection.faults.retain(|fault| !excused.contains(fault));
             inspection.good += excused.len();
@@ -290,8 +298,9 @@ fn may_be_catching_up(inspection: &Inspection) -> bool {
     inspection.faults.iter().all(|(_, fault)| matches!(fault, Fault::Behind | Fault::Absent | Fault::Unknown))
 }
 
-fn count_fault(report: &mut CheckReport, inspection: &Inspection) {
-    if inspection.has_no_copy() {
+fn count_fault(report: &mut CheckReport, inspection: &Inspection, loss: Loss) {
+    // What can't be read now counts, though it may be back. Only the findings say which bytes are gone for good.
+    if loss != Loss::None {
         report.lost += 1;
     } else {
         report.degraded += 1;
@@ -320,8 +329,14 @@ fn describe_lost(object: ObjectId, remains: &Remains) -> String {
     if blocks.is_empty() && !remains.harms_snapshots {
         return "; each block that is needed is left on some node".into();
     }
-    if remains.is_unsure {
-        return "; which bytes are lost can't be told yet: run `kelpie check --repair`".into();
+    match remains.loss {
+        Loss::Unknown(Unsure::Tail) => {
+            return "; the disk's latest changes may have replaced what is missing".into();
+        }
+        Loss::Unknown(_) => {
+            return "; which bytes are lost can't be told yet: run `kelpie check --repair`".into();
+        }
+        Loss::None | Loss::Gone => {}
     }
     let mut runs = blocks.runs().map(|run| {
         let offset = object.slot.block(run.start) * BLOCK_SIZE as u64;

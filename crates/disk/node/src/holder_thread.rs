@@ -91,6 +91,11 @@ impl Auditor for HolderThread {
         Box::pin(node.ask(async move |node| node.audit(objects).await))
     }
 
+    fn needs_any(&self, object: ObjectId, writes: Vec<(u16, Position)>) -> Local<'_, Option<bool>> {
+        let node = self.node.get().expect("it is told of the node before it runs");
+        Box::pin(node.ask(async move |node| node.needs_any(object, &writes).await))
+    }
+
     fn salvaged_at(&self, disk: DiskId, losses_accepted: u64) -> Local<'_, Option<Position>> {
         let node = self.node.get().expect("it is told of the node before it runs");
         Box::pin(node.ask(async move |node| {

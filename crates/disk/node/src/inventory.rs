@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use kelpie_epoch::State;
 use kelpie_gateway::Settle;
-use kelpie_holder::Remains;
+use kelpie_holder::{Loss, Needed, Remains};
 use kelpie_inode::{Census, Inode, Meta, Pages, Region, Suspect, Unreadable};
 use kelpie_node_api::Error;
 use kelpie_types::{DiskId, ObjectId, Pin, Position, Slot};
@@ -14,6 +15,7 @@ use kelpie_types::{DiskId, ObjectId, Pin, Position, Slot};
 use crate::Node;
 
 pub(crate) const OBJECTS_AT_ONCE: usize = 16;
+const JUDGEMENT_PATIENCE: Duration = Duration::from_secs(5);
 const WRITE_BACK_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Objects, and the highest version that is needed of each.
@@ -29,8 +31,6 @@ pub(crate) struct Inventory {
     pub is_whole: bool,
     /// Some changes are only in the log, or in staged objects, and write-back isn't getting them out.
     pub is_behind: bool,
-    /// It is behind because the drives are full, and so not for want of anything that was lost.
-    pub lacks_room: bool,
     dirty_slots: Vec<RangeInclusive<Slot>>,
 }
 
@@ -40,16 +40,45 @@ impl Inventory {
         if !self.named.contains_key(&object) {
             return true;
         }
-        let Self { meta, as_of, dirty_slots, .. } = self;
-        let nth = dirty_slots.partition_point(|slots| *slots.end() < object.slot);
-        let is_dirty = dirty_slots.get(nth).is_some_and(|slots| slots.contains(&object.slot));
-        if object.disk != meta.disk || object.slot.is_inode() || !(is_dirty || meta.rolled_back > *as_of) {
+        if object.disk != self.meta.disk || object.slot.is_inode() || !self.is_dirty(object.slot) {
             return false;
         }
-        let snapshots = meta.snapshots.iter().map(|snapshot| Inode::stored(snapshot.root));
-        let pins = Census { meta, as_of: *as_of, pages }.pins_on(object, snapshots).await;
-        pins.unwrap_or_default().is_empty()
+        // If a snapshot's page can't be read, that is unknown too.
+        let census = Census { meta: &self.meta, as_of: self.as_of, pages };
+        !needed_of(&census, object, true).await.is_ok_and(|needed| !needed.snapshots.is_empty())
     }
+
+    fn is_dirty(&self, slot: Slot) -> bool {
+        let nth = self.dirty_slots.partition_point(|slots| *slots.end() < slot);
+        self.dirty_slots.get(nth).is_some_and(|slots| slots.contains(&slot))
+            || self.meta.rolled_back > self.as_of
+    }
+}
+
+pub(crate) async fn needed_of(
+    census: &Census<'_, impl Pages>,
+    object: ObjectId,
+    is_dirty: bool,
+) -> Result<Needed, Unreadable> {
+    let live = census.pins_on(object, [census.meta.inode.clone()].into_iter()).await?;
+    let snapshots = census.meta.snapshots.iter().map(|snapshot| Inode::stored(snapshot.root));
+    Ok(Needed { object, live, snapshots: census.pins_on(object, snapshots).await?, is_dirty })
+}
+
+/// What is needed of those `own` objects that a snapshot has more of than the live disk. The lost records may have
+/// deleted that snapshot, which frees blocks and leaves no other sign.
+async fn pins_beyond_live(
+    census: &Census<'_, impl Pages>,
+    own: Named,
+) -> Result<BTreeMap<ObjectId, Vec<Pin>>, Unreadable> {
+    let mut found = BTreeMap::new();
+    for (object, pins) in pins_on_all(census, own).await? {
+        if pins != census.pins_on(object, [census.meta.inode.clone()].into_iter()).await? {
+            found.insert(object, pins);
+        }
+        kelpie_env::yield_now().await;
+    }
+    Ok(found)
 }
 
 async fn pins_on_all(
@@ -66,7 +95,37 @@ async fn pins_on_all(
     Ok(pins)
 }
 
+/// How far a search for [outrun](Node::outrun) objects goes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Search {
+    /// All of them, on the homes that answer. A check reports the others anyway.
+    Check,
+    /// All of them, and it fails unless every home is sure.
+    Thorough,
+    /// The same for the [likely](Node::likely_outrun) ones, and for what only snapshots need.
+    Likely,
+}
+
 impl Node {
+    /// See [`kelpie_holder::Auditor::needs_any`]. Deleted snapshots count, for their clones' sake.
+    pub(crate) async fn needs_any(&self, object: ObjectId, writes: &[(u16, Position)]) -> Option<bool> {
+        // Those are written once, and needed whole until an audit frees them.
+        if object.is_staged() || object.slot.is_inode() {
+            return Some(true);
+        }
+        let judge = async {
+            let (meta, as_of) = self.gateway.committed_checkpoint(object.disk).await?;
+            let census = Census { meta: &meta, as_of, pages: &*self.gateway };
+            let Needed { live, snapshots, .. } = needed_of(&census, object, false).await.ok()?;
+            let sees_one =
+                |pin: &Pin| writes.iter().any(|&(index, at)| at <= pin.version && pin.blocks.contains(index));
+            // A clone whose snapshot went with the end of the log may need anything.
+            let is_needed = live.iter().chain(&snapshots).any(sees_one) || !meta.branches.holds.is_empty();
+            (is_needed || !meta.may_lack_holds()).then_some(is_needed)
+        };
+        self.rt().timeout(JUDGEMENT_PATIENCE + self.peers.timeout_slack(), judge).await.ok()?
+    }
+
     /// What the disk's inodes name in a region, once write-back has caught up with this moment, or has had its time.
     pub(crate) async fn inventory(&self, disk: DiskId, region: &Region) -> Result<Inventory, Error> {
         let (mut unreadable, mut due) = (None, None);
@@ -79,7 +138,6 @@ impl Node {
             if is_behind && self.rt().now() < give_up {
                 continue;
             }
-            let lacks_room = is_behind && description.is_out_of_space;
             let dirty_slots = std::mem::take(&mut description.dirty_slots);
             let has_clones = description.meta.snapshots.iter().any(|snapshot| !snapshot.holds.is_empty());
             let meta = description.stored().without_deleted_snapshots();
@@ -90,26 +148,17 @@ impl Node {
                     Err(page) if unreadable.replace(page.0) != Some(page.0) => continue,
                     Err(page) => (Named::from([(page.0, page.0.birth)]), false),
                 };
-            return Ok(Inventory {
-                meta,
-                has_clones,
-                as_of,
-                named,
-                is_whole,
-                is_behind,
-                lacks_room,
-                dirty_slots,
-            });
+            return Ok(Inventory { meta, has_clones, as_of, named, is_whole, is_behind, dirty_slots });
         }
     }
 
     /// The objects from before a branch in which records that were lost have replaced or freed blocks that the disk
-    /// names. Unless it `is_thorough`, only the [likely](Self::likely_outrun) ones are looked into.
+    /// names.
     pub(crate) async fn outrun(
         &self,
         disk: DiskId,
         region: &Region,
-        is_thorough: bool,
+        search: Search,
     ) -> Result<Vec<ObjectId>, Error> {
         let mut found = None;
         // The disk is live, so they count only if its inodes still name the same blocks afterwards.
@@ -129,16 +178,26 @@ impl Node {
                     && !object.slot.is_inode()
                     && found.as_ref().is_none_or(|found: &BTreeMap<_, _>| found.contains_key(&object))
             });
-            if !is_thorough {
+            let mut unlikely = Named::new();
+            if search == Search::Likely {
+                if !meta.snapshots.is_empty() {
+                    unlikely = named.clone();
+                }
                 named = self.likely_outrun(disk, named).await;
+                unlikely.retain(|object, _| object.disk == disk && !named.contains_key(object));
             }
             let census = Census { meta: &meta, as_of, pages: &*self.gateway };
-            let Ok(pins) = pins_on_all(&census, named).await else { continue };
+            let Ok(mut pins) = pins_on_all(&census, named).await else { continue };
+            let Ok(of_snapshots) = pins_beyond_live(&census, unlikely).await else { continue };
+            pins.extend(of_snapshots);
             if pins.is_empty() || found.as_ref() == Some(&pins) {
                 return Ok(pins.into_keys().collect());
             }
             let looks = stream::iter(pins).map(async |(object, pins)| {
-                let is_outrun = self.gateway.objects().is_outrun(object, &pins).await;
+                let is_outrun = match search {
+                    Search::Check => self.gateway.objects().is_outrun(object, &pins).await,
+                    _ => self.gateway.objects().is_surely_outrun(object, &pins).await,
+                };
                 Ok::<_, Error>(is_outrun.ok_or(Error::Unavailable)?.then_some((object, pins)))
             });
             let outrun: Vec<_> = looks.buffer_unordered(OBJECTS_AT_ONCE).try_collect().await?;
@@ -168,15 +227,15 @@ impl Node {
         &self,
         disk: DiskId,
         region: &Region,
-        is_thorough: bool,
+        search: Search,
     ) -> Result<Vec<ObjectId>, Error> {
-        let outrun = self.outrun(disk, region, is_thorough).await?;
+        let outrun = self.outrun(disk, region, search).await?;
         if outrun.is_empty() {
             return Ok(outrun);
         }
         let dispute = |object| self.gateway.objects().dispute(object);
         stream::iter(outrun).for_each_concurrent(OBJECTS_AT_ONCE, dispute).await;
-        self.outrun(disk, region, is_thorough).await
+        self.outrun(disk, region, search).await
     }
 
     /// What is left, block by block, of data objects that some home has less than all of.
@@ -194,14 +253,15 @@ impl Node {
         objects.retain(|object| !object.slot.is_inode());
         // A newer checkpoint may free a page meanwhile. One that is lost leaves the inventory short.
         while !objects.is_empty()
-            && let Inventory { meta, as_of, is_whole: true, .. } = self.inventory(disk, region).await?
+            && let inventory @ Inventory { is_whole: true, .. } = self.inventory(disk, region).await?
         {
-            let census = Census { meta: &meta, as_of, pages: &*self.gateway };
+            let census = Census { meta: &inventory.meta, as_of: inventory.as_of, pages: &*self.gateway };
+            let view = self.peers.view();
+            let out = Vec::from_iter(view.members.iter().filter(|it| it.state == State::Out).map(|it| it.id));
             let looks = stream::iter(&objects).map(async |&object| {
-                let live = census.pins_on(object, [meta.inode.clone()].into_iter()).await.ok()?;
-                let snapshots = meta.snapshots.iter().map(|snapshot| Inode::stored(snapshot.root));
-                let snapshots = census.pins_on(object, snapshots).await.ok()?;
-                Some((object, self.gateway.objects().remains(object, &live, &snapshots, counts_gone).await))
+                let is_dirty = inventory.is_behind && inventory.is_dirty(object.slot);
+                let needed = needed_of(&census, object, is_dirty).await.ok()?;
+                Some((object, self.gateway.objects().judge_loss(&needed, &out, counts_gone).await))
             });
             found.extend(
                 looks.buffer_unordered(OBJECTS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten(),
@@ -223,7 +283,9 @@ impl Node {
         let mut second = self.remains(disk, region, first.keys().copied().collect(), true).await?;
         for (object, remains) in &mut second {
             remains.lost.intersect(&first[object].lost);
-            remains.is_unsure |= first[object].is_unsure;
+            if first[object].loss != Loss::Gone {
+                remains.loss = first[object].loss;
+            }
         }
         Ok(second)
     }

@@ -9,12 +9,13 @@ use kelpie_gateway::Judgement;
 use kelpie_holder::{Garbage, Holder};
 use kelpie_node_api::CheckReport;
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{NodeId, ObjectId};
+use kelpie_types::{NodeId, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::check::{FINDINGS_MAX, note};
 use crate::holder_thread::HolderThread;
+use crate::inventory::OBJECTS_AT_ONCE;
 
 const COPIES_PER_CALL: usize = 512;
 const NODES_AT_ONCE: usize = 64;
@@ -41,6 +42,16 @@ pub(crate) struct Leaks {
     next: Option<ObjectId>,
 }
 
+/// The same, from format 11 on. The reply also says how many of the copies couldn't be judged.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct JudgeCopies(FindLeaks);
+
+impl Call for JudgeCopies {
+    const KIND: Kind = Kind::JudgeCopies;
+    const HANDLING: Handling = Handling::Cancellable;
+    type Reply = (Leaks, u64);
+}
+
 impl Node {
     pub(crate) async fn audit(&self, objects: Vec<ObjectId>) {
         self.leaks_among(&objects, true).await;
@@ -63,9 +74,16 @@ impl Node {
 
     async fn search(&self, member: &Member, repair: bool) -> CheckReport {
         let (mut report, mut after, name) = (CheckReport::default(), None, &member.name);
+        let mut unjudged = 0;
         loop {
-            let call = self.peers.call_by_any_way(member.id, FindLeaks { after, repair }, PATIENCE, SILENCE);
-            let Ok(Leaks { found, next }) = call.await else {
+            let request = FindLeaks { after, repair };
+            let reply = match self.peers.view().format {
+                11.. => self.peers.call_by_any_way(member.id, JudgeCopies(request), PATIENCE, SILENCE).await,
+                _ => {
+                    self.peers.call_by_any_way(member.id, request, PATIENCE, SILENCE).await.map(|it| (it, 0))
+                }
+            };
+            let Ok((Leaks { found, next }, more_unjudged)) = reply else {
                 note(&mut report, || format!("{name} could not be searched for leaks"));
                 return report;
             };
@@ -77,27 +95,54 @@ impl Node {
                     note(&mut report, || format!("{name} holds blocks of {object} that nothing names"));
                 }
             }
+            unjudged = more_unjudged.saturating_add(unjudged);
             if next.is_none() {
+                if unjudged > 0 {
+                    note(&mut report, || {
+                        format!(
+                            "{unjudged} copies on {name} could not be searched for leaks, since their disks can't be read"
+                        )
+                    });
+                }
                 return report;
             }
             after = next;
         }
     }
 
-    pub(crate) async fn find_leaks(self: Rc<Self>, _: NodeId, request: FindLeaks) -> Leaks {
+    pub(crate) async fn find_leaks(self: Rc<Self>, from: NodeId, request: FindLeaks) -> Leaks {
+        self.judge_copies(from, JudgeCopies(request)).await.0
+    }
+
+    pub(crate) async fn judge_copies(
+        self: Rc<Self>,
+        _: NodeId,
+        JudgeCopies(request): JudgeCopies,
+    ) -> (Leaks, u64) {
         let objects =
             self.holder.read(move |there| there.holder.copies_after(request.after, COPIES_PER_CALL)).await;
-        Leaks { found: self.leaks_among(&objects, request.repair).await, next: objects.last().copied() }
+        let (found, unjudged) = self.leaks_among(&objects, request.repair).await;
+        (Leaks { found, next: objects.last().copied() }, unjudged)
     }
 
     /// Which of this node's copies, given in id order, hold something that no inode names. With
-    /// `repair`, that is freed.
-    async fn leaks_among(&self, objects: &[ObjectId], repair: bool) -> Vec<ObjectId> {
-        let mut leaks = Vec::new();
+    /// `repair`, that is freed. Also says how many couldn't be judged.
+    async fn leaks_among(&self, objects: &[ObjectId], repair: bool) -> (Vec<ObjectId>, u64) {
+        let (mut leaks, mut unjudged) = (Vec::new(), 0);
         let mut rest = objects;
         while let Some(objects) = rest.chunk_by(|a, b| a.disk == b.disk).next() {
+            let losses_accepted = self.peers.view().losses_accepted;
             let judgement = self.gateway.judge(objects[0].disk, objects).await;
-            let judgement = judgement.unwrap_or(Judgement { judged: objects.len(), ..Judgement::default() });
+            // A salvage may have given up the checkpoint that it went by.
+            let Some(judgement) = judgement.filter(|_| self.peers.view().losses_accepted == losses_accepted)
+            else {
+                unjudged += objects.len() as u64;
+                rest = &rest[objects.len()..];
+                continue;
+            };
+            if repair {
+                self.dispute_undone_writes(&judgement).await;
+            }
             rest = &rest[judgement.judged..];
             if let Some(root) = judgement.deleted_root.filter(|_| repair) {
                 self.note_deleted_snapshot(root);
@@ -108,7 +153,36 @@ impl Node {
             };
             leaks.extend(self.holder.ask(find).await);
         }
-        leaks
+        (leaks, unjudged)
+    }
+
+    /// A drive from after a restored backup may turn up at any time, and no survey follows that. Its copies have writes
+    /// beyond what their ended branch names, and so do the others once they have been filled from them.
+    async fn dispute_undone_writes(&self, judgement: &Judgement) {
+        let of_ended_branches = judgement.garbage.iter().filter_map(|garbage| match garbage {
+            Garbage::Blocks { object, as_of: Position(u64::MAX), pins, .. } if !pins.is_empty() => {
+                Some((*object, pins.clone()))
+            }
+            _ => None,
+        });
+        let mut suspects = Vec::from_iter(of_ended_branches);
+        if suspects.is_empty() {
+            return;
+        }
+        let with_later_writes = self.holder.read(move |there| {
+            suspects.retain(|(object, pins)| {
+                let last =
+                    there.holder.store().info(*object).and_then(|it| it.coverage.spans().last().copied());
+                last.is_some_and(|(_, last)| pins.iter().all(|pin| pin.version < last))
+            });
+            suspects
+        });
+        let dispute = async |(object, pins): (ObjectId, Vec<_>)| {
+            if self.gateway.objects().is_outrun(object, &pins).await == Some(true) {
+                self.gateway.objects().dispute(object).await;
+            }
+        };
+        stream::iter(with_later_writes.await).for_each_concurrent(OBJECTS_AT_ONCE, dispute).await;
     }
 }
 

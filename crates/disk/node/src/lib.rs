@@ -126,6 +126,8 @@ pub struct Node {
     drive_watch: drive_watch::DriveWatch,
     /// If this node is the surveyor, the disks that it last found wanting.
     harmed_disks: RefCell<Vec<String>>,
+    /// And those of which it couldn't tell.
+    unsurveyed_disks: RefCell<Vec<String>>,
     /// How many of the copies that the holder has found ruined the epoch's losses account for.
     ruined_copies_reported: Cell<u64>,
     /// An epoch that shows the last of them.
@@ -241,6 +243,7 @@ impl Node {
             stopping: Cell::new(false),
             recovery_speed: RefCell::default(),
             harmed_disks: RefCell::default(),
+            unsurveyed_disks: RefCell::default(),
             drive_watch: drive_watch::DriveWatch::default(),
             ruined_copies_reported: Cell::new(0),
             damage_reported_by: Cell::new(0),
@@ -254,6 +257,7 @@ impl Node {
         peers.serve(&node, Self::report);
         peers.serve(&node, Self::check_for_peer);
         peers.serve(&node, Self::find_leaks);
+        peers.serve(&node, Self::judge_copies);
         peers.serve(&node, Self::salvage);
         peers.serve(&node, Self::survey);
         peers.serve(&node, Self::rebalance);

@@ -104,6 +104,7 @@ impl Node {
                 view.name_of(self.peers.me())
             ));
         }
+        problems.extend(self.survey_problem(&view));
         NodeReport {
             epoch: holder.epoch,
             holder: holder.report,

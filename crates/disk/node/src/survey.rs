@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_epoch::{State, View};
+use kelpie_holder::{Loss, Unsure};
 use kelpie_inode::{Action, Region};
 use kelpie_membership::Request;
 use kelpie_node_api::{Error, Health, Refusal};
@@ -18,8 +19,8 @@ use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::inventory::Inventory;
-use crate::status::Scope;
+use crate::inventory::{Inventory, Search};
+use crate::status::{Scope, list_some};
 
 const INTERVAL: Duration = Duration::from_secs(2);
 /// Disks that were found harmed are looked at again this often, for the operator may have seen to them.
@@ -45,7 +46,7 @@ impl Call for Survey {
 pub(crate) enum Verdict {
     /// Everything in it has a copy.
     Sound,
-    /// Nothing was found to be lost, but its latest changes can't be looked over until there is room for them.
+    /// Nothing was found to be lost, but not all of it could be looked over.
     Unfinished,
     Harmed,
     /// What it had may live on in a clone that is newer than the list of disks.
@@ -70,6 +71,7 @@ impl Node {
             if !is_due || findings.serial != view.losses.serial {
                 findings = Findings { serial: view.losses.serial, ..Findings::default() };
                 self.harmed_disks.take();
+                self.unsurveyed_disks.take();
             }
             if is_due && view.members.iter().all(|member| member.state != State::Down) {
                 self.try_to_clear(&view, &mut findings).await;
@@ -127,19 +129,30 @@ impl Node {
         });
         let at_once = (nodes.len() * DISKS_PER_NODE).min(DISKS_AT_ONCE_MAX);
         let mut replies = stream::iter(calls).buffer_unordered(at_once);
-        let (mut harmed, mut all_sound) = (Vec::new(), all_listed);
+        let (mut harmed, mut unsurveyed, mut all_sound) = (Vec::new(), Vec::new(), all_listed);
         while let Some((disk, verdict)) = replies.next().await {
             tracing::debug!(disk = disk.name, ?verdict, "surveyed a disk");
             all_sound &= matches!(verdict, Ok(Verdict::Sound));
             match verdict {
                 Ok(Verdict::Sound) => drop(findings.sound.insert(disk.id)),
                 Ok(Verdict::Harmed) => harmed.push(disk.name),
-                Ok(Verdict::Unfinished | Verdict::Deleted) | Err(_) => {}
+                Ok(Verdict::Unfinished) | Err(_) => unsurveyed.push(disk.name),
+                Ok(Verdict::Deleted) => {}
             }
         }
         harmed.truncate(NAMES_MAX);
         findings.all_sound = all_sound;
         self.harmed_disks.replace(harmed);
+        self.unsurveyed_disks.replace(unsurveyed);
+    }
+
+    /// What the survey waits for, if this node is the surveyor.
+    pub(crate) fn survey_problem(&self, view: &View) -> Option<String> {
+        let names = list_some(self.unsurveyed_disks.borrow().iter()).filter(|_| view.losses.is_grave())?;
+        Some(format!(
+            "these disks can't be looked over yet, since their write-back is behind, or a node or a drive \
+             doesn't answer: {names}; nothing has been found lost in them, and `kelpie check` says more"
+        ))
     }
 
     pub(crate) async fn survey(self: Rc<Self>, _: NodeId, Survey(disk): Survey) -> Verdict {
@@ -150,7 +163,9 @@ impl Node {
                 let _ = self.catalog.unlist(disk, self.deadline()).await;
                 Verdict::Deleted
             }
-            Err(_) => Verdict::Harmed,
+            Err(Error::Refused(Refusal::Stopped { .. })) => Verdict::Harmed,
+            Err(_) if self.logs.is_nowhere(disk.into()).await => Verdict::Harmed,
+            Err(_) => Verdict::Unfinished,
         }
     }
 
@@ -178,32 +193,33 @@ impl Node {
         region: &Region,
         inventory: Inventory,
     ) -> Result<Verdict, Error> {
-        let Inventory { meta, named, is_whole, is_behind, lacks_room, .. } = inventory;
+        let Inventory { meta, named, is_whole, is_behind, .. } = inventory;
         let mut missing = self.gateway.objects().missing(named, &[]).await;
         self.drop_unnamed(disk, region, &mut missing).await?;
         let remains = self.remains(disk, region, missing.keys().copied().collect(), false).await?;
         missing.retain(|object, _| remains.get(object).is_none_or(|remains| remains.sufficient.is_empty()));
-        if lacks_room && !missing.is_empty() {
-            let later = self.inventory(disk, region).await?;
-            for object in Vec::from_iter(missing.keys().copied()) {
-                if later.is_whole && later.may_have_freed(object, &*self.gateway).await {
-                    missing.remove(&object);
-                }
-            }
-        }
+        let pages = missing.iter().filter(|(object, _)| object.slot.is_inode()).map(|(&it, &at)| (it, at));
+        let (pages, view) = (self.gateway.objects().inspect(pages.collect(), None).await, self.peers.view());
+        let loss_of = |object| {
+            let of_page = || pages.faulty.get(object).map(|inspection| inspection.loss(&view));
+            remains.get(object).map(|remains| remains.loss).or_else(of_page)
+        };
         // Writes then go to new objects, which can be whole.
-        if missing.keys().any(|&object| !object.slot.is_inode() && meta.is_writable(object)) {
+        let needs_freeze = |object| loss_of(object) != Some(Loss::Unknown(Unsure::Tail));
+        if missing.keys().any(|it| !it.slot.is_inode() && meta.is_writable(*it) && needs_freeze(it)) {
             self.gateway.act(disk, 0, 0, Action::Freeze, self.deadline()).await?;
         }
-        let has_copies = is_whole && (!is_behind || lacks_room) && missing.is_empty();
+        // What only a drive that is out of service could have is at least out of reach.
+        if missing.keys().any(|it| matches!(loss_of(it), Some(Loss::Gone | Loss::Unknown(Unsure::Drive)))) {
+            return Ok(Verdict::Harmed);
+        }
         // Every power cut makes a branch, and is followed by a survey.
-        let is_thorough = meta.branches.was_salvaged || self.peers.view().losses.found;
-        let may_be_outrun = meta.branches.may_have_gone_back();
-        if !has_copies
-            || (may_be_outrun && !self.outrun_for_good(disk, region, is_thorough).await?.is_empty())
+        let is_thorough = meta.branches.was_salvaged || view.losses.found;
+        let search = if is_thorough { Search::Thorough } else { Search::Likely };
+        if meta.branches.may_have_gone_back() && !self.outrun_for_good(disk, region, search).await?.is_empty()
         {
             return Ok(Verdict::Harmed);
         }
-        Ok(if is_behind { Verdict::Unfinished } else { Verdict::Sound })
+        Ok(if is_whole && !is_behind && missing.is_empty() { Verdict::Sound } else { Verdict::Unfinished })
     }
 }

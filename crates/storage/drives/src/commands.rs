@@ -77,8 +77,11 @@ impl Drives {
         listed: Option<Rc<Drive>>,
         path: Option<String>,
     ) -> Result<(), CommandError> {
-        let is_in_use =
-            |it: &Rc<Drive>| matches!(it.state(), DriveState::Opening | DriveState::Ok | DriveState::Stalled);
+        let is_in_use = |it: &Rc<Drive>| match it.state() {
+            // Once it has been given up, another may be mounted in its place.
+            DriveState::Stalled => !it.is_given_up.get() || path.is_none(),
+            state => matches!(state, DriveState::Opening | DriveState::Ok),
+        };
         if listed.as_ref().is_some_and(is_in_use) {
             return Ok(());
         }

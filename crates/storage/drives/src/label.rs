@@ -52,6 +52,10 @@ impl Label {
         mirrored::save(folder, STEM, self).await
     }
 
+    pub async fn is_in_both_files(&self, folder: &dyn Folder) -> bool {
+        mirrored::is_in_both(folder, STEM, self).await
+    }
+
     /// Whether a folder without a label has nothing but what a crash may leave of writing one.
     pub async fn may_claim(folder: &dyn Folder) -> Result<bool, FileError> {
         Ok(folder.list().await?.iter().all(|name| name.starts_with(STEM)))

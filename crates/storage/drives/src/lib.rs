@@ -146,6 +146,7 @@ impl Drives {
         drives.rt.spawn(drives.clone().move_copies());
         drives.rt.spawn(drives.clone().watch_seen_damage());
         drives.rt.spawn(drives.clone().keep_failures_saved());
+        drives.rt.spawn(drives.clone().keep_registry_mended());
         if has_forgotten {
             drives.rt.spawn(drives.clone().save_what_is_forgotten());
         }

@@ -33,3 +33,22 @@ pub async fn save<T: Serialize>(folder: &dyn Folder, stem: &str, value: &T) -> R
     }
     Ok(())
 }
+
+pub async fn is_in_both<T: Serialize>(folder: &dyn Folder, stem: &str, value: &T) -> bool {
+    for name in names(stem) {
+        if small_file::load(folder, &name).await != Ok(Some(codec::encode(value))) {
+            return false;
+        }
+    }
+    true
+}
+
+/// Mends either file from the other. It must not overlap a save.
+pub async fn mend<T: Serialize + DeserializeOwned>(folder: &dyn Folder, stem: &str) {
+    if let Ok(Some(value)) = load::<T>(folder, stem).await
+        && !is_in_both(folder, stem, &value).await
+        && let Err(error) = save(folder, stem, &value).await
+    {
+        tracing::warn!(%error, "can't mend `{stem}-a` and `{stem}-b`");
+    }
+}

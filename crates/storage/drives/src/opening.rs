@@ -9,6 +9,7 @@ use kelpie_node_api::DriveState;
 use kelpie_store::{OpenError, Options, Unloaded};
 use kelpie_types::{ClusterId, EpochId};
 
+use crate::Drives;
 use crate::drive::{Drive, Volume};
 use crate::health::HANGS;
 use crate::label::{self, Label};
@@ -17,8 +18,8 @@ use crate::progress::Tracked;
 use crate::registry::Entry;
 use crate::scope::Scope;
 use crate::seen_damage::SeenDamage;
-use crate::timeouts::{OPEN_INTERVAL, START_TIMEOUT};
-use crate::{Drives, unread};
+use crate::timeouts::{OPEN_INTERVAL, REREAD_INTERVAL, START_TIMEOUT};
+use crate::unread::Untouched;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Unusable {
@@ -54,7 +55,7 @@ pub struct Claimed {
 /// A folder whose store is yet to be loaded.
 pub struct Opened {
     pub store: Unloaded,
-    is_untouched: bool,
+    untouched: Option<Untouched>,
     folder: Rc<Tracked<dyn Folder>>,
     scope: Rc<Scope>,
 }
@@ -62,8 +63,8 @@ pub struct Opened {
 impl Opened {
     async fn new(rt: Rt, folder: Rc<dyn Folder>, scope: Rc<Scope>) -> Result<Self, OpenError> {
         let folder = Tracked::new(folder);
-        let is_untouched = unread::is_untouched(&*folder).await;
-        Ok(Self { store: Unloaded::open(rt, folder.clone()).await?, is_untouched, folder, scope })
+        let untouched = Untouched::load(&*folder).await;
+        Ok(Self { store: Unloaded::open(rt, folder.clone()).await?, untouched, folder, scope })
     }
 }
 
@@ -74,8 +75,9 @@ impl Drives {
     }
 
     pub(crate) async fn load(&self, drive: &Drive, opened: Opened) -> Result<Rc<Volume>, OpenError> {
-        let Opened { store, is_untouched, folder, scope } = opened;
+        let Opened { store, untouched, folder, scope } = opened;
         let store = store.load(self.options()).await?;
+        let is_untouched = untouched.is_some_and(|note| note.describes(&store));
         let seen_damage = SeenDamage::load(folder.clone(), &store, self.new_finding()).await;
         let volume = Volume::new(store, seen_damage, is_untouched, folder, scope);
         drive.load(volume.clone());
@@ -194,7 +196,12 @@ impl Drives {
     async fn keep_label(&self, volume: &Volume, mut label: Label) {
         loop {
             let current = || Label { cluster: self.cluster.get(), ..label };
-            let next = self.changed.until(|| Some(current()).filter(|&current| current != label)).await;
+            if current() == label && label.is_in_both_files(&*volume.folder).await {
+                let changed = self.changed.until(|| (current() != label).then_some(()));
+                self.rt.timeout(REREAD_INTERVAL, changed).await.ok();
+                continue;
+            }
+            let next = current();
             if let Err(error) = next.save(&*volume.folder).await {
                 tracing::warn!(%error, "can't bring a drive's label up to date");
                 self.rt.sleep(OPEN_INTERVAL).await;

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use kelpie_env::{FileError, Folder};
 use serde::{Deserialize, Serialize};
 
+use crate::timeouts::REREAD_INTERVAL;
 use crate::{CommandError, Config, Drives, mirrored};
 
 const STEM: &str = "drives";
@@ -97,6 +98,16 @@ impl Drives {
             }
             Err(FileError::Full) => Err(CommandError::DataFull),
             outcome => Ok(outcome?),
+        }
+    }
+
+    pub(crate) async fn keep_registry_mended(self: Rc<Self>) {
+        self.until_wanted().await;
+        loop {
+            let command = self.commands.lock().await;
+            mirrored::mend::<Vec<Entry>>(&*self.data_folder, STEM).await;
+            drop(command);
+            self.rt.sleep(REREAD_INTERVAL).await;
         }
     }
 

@@ -50,7 +50,7 @@ impl Rig {
         let process = self.machine.boot();
         let (env, mounts) = (process.env(), Rc::new(Paths(process, self.is_bare.clone())));
         let paths = paths.iter().map(|&path| path.into()).collect();
-        let config = Config { data_path: "/data".into(), paths, repair_after: Duration::MAX };
+        let config = Config { data_path: "/data".into(), paths, repair_after: Duration::from_secs(20) };
         let drives = Drives::open(env.rt, env.folder, mounts, config, Default::default()).await.unwrap();
         drives.serve_for_test().await;
         self.sleep(1).await;
@@ -156,5 +156,31 @@ fn a_new_drive_at_the_path_of_one_that_was_forgotten_is_used() {
         rig.start(&["/a"]).await;
         rig.machine.mount_new("/b");
         assert_eq!(status(&*rig.start(&["/a", "/b"]).await, "/b").state, DriveState::Ok);
+    });
+}
+
+#[test]
+fn a_stalled_drive_can_be_replaced_once_it_has_been_given_up() {
+    Rig::run(async |rig| {
+        let drives = rig.start(&["/a", "/b"]).await;
+        rig.machine.mounted("/b").unwrap().freeze();
+        rig.sleep(40).await;
+        assert!(status(&drives, "/b").given_up);
+        rig.machine.mount_new("/b");
+        rig.command(&drives, "/b", ADD).await.unwrap();
+        assert_eq!(status(&drives, "/b").state, DriveState::Ok);
+    });
+}
+
+#[test]
+fn a_label_and_the_list_of_drives_outlast_rot_in_one_file_after_the_other() {
+    Rig::run(async |rig| {
+        rig.command(&rig.start(&["/a"]).await, "/b", ADD).await.unwrap();
+        for mirror in ["a", "b"] {
+            rig.machine.mounted("/b").unwrap().flip_bit_at(&format!("label-{mirror}"), 0);
+            rig.machine.drive().flip_bit_at(&format!("drives-{mirror}"), 0);
+            rig.sleep(70).await;
+        }
+        assert_eq!(status(&*rig.start(&["/a"]).await, "/b").state, DriveState::Ok);
     });
 }

@@ -30,6 +30,8 @@ pub const FULL_MEMORY: Duration = Duration::from_secs(5);
 pub const REST: Duration = Duration::from_secs(1);
 /// How long a node that stops waits for a store to close.
 pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Between readings of the small files that are kept twice. Otherwise only the next start would find them rotten.
+pub const REREAD_INTERVAL: Duration = Duration::from_secs(60);
 /// Between tries at opening a drive.
 pub const OPEN_INTERVAL: Duration = Duration::from_secs(5);
 /// Once one drive is loaded, a start waits as long again for the others, and at least this.

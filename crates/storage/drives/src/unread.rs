@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_env::{Folder, Pacer, small_file};
-use kelpie_store::FILE_PREFIX;
+use kelpie_store::{FILE_PREFIX, Store};
 use kelpie_types::{ObjectId, codec};
 
 use crate::Drives;
@@ -31,18 +31,35 @@ async fn change_times(folder: &dyn Folder) -> Option<Vec<u8>> {
     Some(codec::encode(&folder.change_times(FILE_PREFIX).await.ok()?).into())
 }
 
-/// Whether the folder's store is just as a process left it that knew it to be whole. Ask before it is opened.
-pub(crate) async fn is_untouched(folder: &dyn Folder) -> bool {
-    let Ok(Some(noted)) = small_file::load(folder, NOTE).await else { return false };
-    change_times(folder).await.is_some_and(|times| times == noted)
+/// The note of a store whose files are just as a process left them that knew it to be whole.
+pub(crate) struct Untouched {
+    /// Release 0.2.0 didn't note it.
+    log_end: Option<u64>,
+}
+
+impl Untouched {
+    /// Ask before the store is opened.
+    pub async fn load(folder: &dyn Folder) -> Option<Self> {
+        let noted = small_file::load(folder, NOTE).await.ok()??;
+        match noted.strip_prefix(&change_times(folder).await?[..])? {
+            [] => Some(Self { log_end: None }),
+            rest => Some(Self { log_end: Some(u64::from_le_bytes(rest.try_into().ok()?)) }),
+        }
+    }
+
+    /// Rot can cut a log short, and its older roots name pages that have been overwritten since.
+    pub fn describes(&self, store: &Store) -> bool {
+        self.log_end.is_none_or(|end| end == store.log_end_at_open())
+    }
 }
 
 impl Volume {
     /// Says whether the note is saved. A failure only costs the next start a reading.
     async fn note_times(&self, times: &[u8]) -> bool {
         let _noting = self.noting.lock().await;
+        let note = [times, &self.store.log_end().to_le_bytes()].concat();
         // What the reading has found, and had no room to mark, would be forgotten otherwise.
-        self.seen_damage.save().await && small_file::save(&*self.folder, NOTE, times).await.is_ok()
+        self.seen_damage.save().await && small_file::save(&*self.folder, NOTE, &note).await.is_ok()
     }
 }
 

@@ -76,6 +76,16 @@ impl Store {
         background::finish(shared).await;
     }
 
+    /// The page at which its log ends.
+    pub fn log_end(&self) -> u64 {
+        self.shared.log.extent().end()
+    }
+
+    /// The same when it was opened. A page that is bad in both mirrors passes for the end.
+    pub fn log_end_at_open(&self) -> u64 {
+        self.shared.log.end_at_open.get()
+    }
+
     /// The cluster whose objects it has, once it has been labelled.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.shared.log.cluster()

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
@@ -19,6 +20,9 @@ use crate::{CopyInfo, ReadError, Store};
 const BLOCKS_PER_STEP: usize = MIB as usize;
 /// A guest's read may have to wait behind this many.
 const BLOCKS_PER_READ: usize = 32;
+/// A small store mends its log at once. Until a large one has, a check calls all its copies damaged.
+const MENDING_LOOKS: u32 = 100;
+const MENDING_LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Where in a copy a step begins: at an index and a position. The default is the copy's start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -135,8 +139,8 @@ impl Store {
         failed: &mut BTreeSet<(u16, Position)>,
     ) -> Result<Verified, ReadError> {
         self.info(object).ok_or(ReadError::Unknown)?;
-        let takes_in_log = on_damage == OnDamage::Mark && from == VerifyCursor::default();
-        let log_pages = if takes_in_log { self.scrub_log().await } else { 0 };
+        let takes_in_log = from == VerifyCursor::default();
+        let log_pages = if takes_in_log { self.scrub_log(on_damage).await } else { 0 };
 
         let VerifyCursor(from) = from;
         let has_cursor = |leaf: &Range<u16>| leaf.contains(&from.0);
@@ -149,7 +153,8 @@ impl Store {
             + self.count_leaf_pages(object, from.0)
             + taken.iter().filter(|entry| entry.kind.has_page()).count();
 
-        let has_unmarked_damage = self.read_entries(object, taken, on_damage, failed).await;
+        let has_unmarked_damage = self.read_entries(object, taken, on_damage, failed).await
+            || (on_damage == OnDamage::Report && self.shared.log.has_hole());
         let next_leaf = crate::root::ALL.contains(&indices.end).then_some((indices.end, Position::ZERO));
         Ok(Verified {
             bytes_read: (pages * BLOCK_SIZE) as u64,
@@ -208,13 +213,20 @@ impl Store {
         listing.and_then(|listing| listing.leaf()).map_or(0, |leaf| leaf.pages.len())
     }
 
-    /// Reads one copy's share of the log, so that a round of all copies covers it. Returns the pages.
-    async fn scrub_log(&self) -> usize {
-        let share = self.shared.log.extent().length.div_ceil(self.usage().objects.max(1)).min(MIB);
-        self.shared.log.scrub(share).await;
+    /// Reads one copy's share of the log, so that a round of all copies covers it. A flaw is mended from memory, which
+    /// changes no copy. Returns the pages.
+    async fn scrub_log(&self, on_damage: OnDamage) -> usize {
+        let (length, had_hole) = (self.shared.log.extent().length, self.shared.log.has_hole());
+        // A check leaves garbage out, and needs only to know that one mirror has each page.
+        let length = if on_damage == OnDamage::Report { length + length / 2 } else { length };
+        let share = length.div_ceil(self.usage().objects.max(1)).min(MIB);
+        let pages = self.shared.log.scrub(share, on_damage == OnDamage::Mark).await;
         if self.shared.log.is_flawed() {
             self.shared.work.notify();
         }
-        2 * share as usize
+        for _ in (0..MENDING_LOOKS).take_while(|_| !had_hole && self.shared.log.has_hole()) {
+            self.shared.rt.sleep(MENDING_LOOK_INTERVAL).await;
+        }
+        pages
     }
 }

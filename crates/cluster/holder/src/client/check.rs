@@ -11,8 +11,8 @@ use kelpie_epoch::{Member, State, View};
 use kelpie_peers::CallError;
 use kelpie_types::{COPIES, Coverage, NodeId, ObjectId, Position};
 
-use super::Objects;
 use super::inspect::Versions;
+use super::{Loss, Objects, Unsure};
 use crate::messages::{
     INSPECTIONS_PER_MESSAGE, Inspect, ProbeStore, Reading, VERIFICATIONS_PER_MESSAGE, Verified, Verify,
 };
@@ -104,6 +104,21 @@ impl Inspection {
                 .faults
                 .iter()
                 .all(|(_, fault)| matches!(fault, Fault::Absent | Fault::Behind | Fault::Damaged))
+    }
+
+    /// For an object that is needed whole, as an inode page is.
+    pub fn loss(&self, view: &View) -> Loss {
+        // A former home that is away may have it.
+        let is_awaited = |&node| view.member(node).is_some_and(|member| member.state != State::Out);
+        if !self.has_no_copy() {
+            Loss::None
+        } else if self.silent() > 0 || self.unheard.iter().any(is_awaited) {
+            Loss::Unknown(Unsure::NoAnswer)
+        } else if self.is_lacking_everywhere() {
+            Loss::Gone
+        } else {
+            Loss::Unknown(Unsure::Drive)
+        }
     }
 
     /// How many homes didn't answer.

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use kelpie_epoch::State;
 use kelpie_store::CopyInfo;
 use kelpie_types::{BlockMask, COPIES, NodeId, ObjectId, Pin, Position};
 
@@ -16,19 +15,6 @@ pub(super) const CALLS_AT_ONCE: usize = 16;
 
 /// Objects, and the version that is needed of each.
 pub(super) type Versions = BTreeMap<ObjectId, Position>;
-
-/// What the homes of an object can serve of the blocks that are needed, when none has all of the object.
-#[derive(Clone, Debug, Default)]
-pub struct Remains {
-    /// The homes that can serve them all.
-    pub sufficient: Vec<NodeId>,
-    /// The blocks that the live disk needs and no node can serve.
-    pub lost: BlockMask,
-    /// Whether the same goes for any block that a snapshot needs.
-    pub harms_snapshots: bool,
-    /// Some node that is up couldn't say, and may have those blocks.
-    pub is_unsure: bool,
-}
 
 impl Objects {
     /// Those of the objects that no home is seen to have an undamaged copy of, at the version given.
@@ -84,56 +70,28 @@ impl Objects {
         taken
     }
 
-    /// Asks the homes about each block that the live disk or a snapshot needs, and the other nodes before it
-    /// calls any lost. A block that a later one has replaced counts as lost only if it `counts_gone`.
-    pub async fn remains(
-        &self,
-        object: ObjectId,
-        live: &[Pin],
-        snapshots: &[Pin],
-        counts_gone: bool,
-    ) -> Remains {
-        let pins = [live, snapshots].concat();
-        let view = self.peers.view();
-        let homes = view.homes(object.partition()).to_vec();
-        let up = view.members.iter().filter(|member| member.state == State::Up).map(|member| member.id);
-        let others: Vec<_> = up.filter(|node| !homes.contains(node)).collect();
-        let ask = |&node| {
-            self.peers.call_while_alive(
-                node,
-                Missed { object, pins: pins.clone(), counts_gone },
-                PATIENCE,
-                SILENCE,
-            )
-        };
-        let mut lost: Vec<_> = pins.iter().map(|pin| pin.blocks.clone()).collect();
-        let mut remains = Remains::default();
-        for nodes in [&homes, &others] {
-            for (&node, reply) in nodes.iter().zip(join_all(nodes.iter().map(ask)).await) {
-                let Some(missed) = reply.ok().flatten().filter(|missed| missed.len() == pins.len()) else {
-                    remains.is_unsure = true;
-                    continue;
-                };
-                let suffices = homes.contains(&node) && missed.iter().all(BlockMask::is_empty);
-                remains.sufficient.extend(suffices.then_some(node));
-                lost.iter_mut().zip(&missed).for_each(|(lost, missed)| lost.intersect(missed));
-            }
-            if lost.iter().all(BlockMask::is_empty) {
-                break;
-            }
-        }
-        let (of_disk, of_snapshots) = lost.split_at(live.len());
-        of_disk.iter().for_each(|blocks| remains.lost.add(blocks));
-        remains.harms_snapshots = !of_snapshots.iter().all(BlockMask::is_empty);
-        remains
-    }
-
     /// Whether some home has replaced a pinned block by a later one. `None` if none answers.
     pub async fn is_outrun(&self, object: ObjectId, pins: &[Pin]) -> Option<bool> {
         let calls = self.peers.view().homes(object.partition()).into_iter().map(|home| {
             self.peers.call_while_alive(home, Outrun { object, pins: pins.to_vec() }, PATIENCE, SILENCE)
         });
         join_all(calls).await.into_iter().flatten().max()
+    }
+
+    /// The same, but a no takes every home's answer. To the plain question, one that can't read its map says no too.
+    pub async fn is_surely_outrun(&self, object: ObjectId, pins: &[Pin]) -> Option<bool> {
+        let ask = async |home| {
+            let missed = Missed { object, pins: pins.to_vec(), counts_gone: true };
+            let missed = self.peers.call_while_alive(home, missed, PATIENCE, SILENCE).await.ok()?;
+            if missed.as_ref().is_some_and(|missed| missed.iter().all(BlockMask::is_empty)) {
+                return Some(false);
+            }
+            let outrun = Outrun { object, pins: pins.to_vec() };
+            let is_outrun = self.peers.call_while_alive(home, outrun, PATIENCE, SILENCE).await.ok()?;
+            (is_outrun || missed.is_some()).then_some(is_outrun)
+        };
+        let answers = join_all(self.peers.view().homes(object.partition()).into_iter().map(ask)).await;
+        if answers.contains(&Some(true)) { Some(true) } else { answers.into_iter().min()? }
     }
 
     /// Has the nodes that are likely to have copies give the homes every block that those have replaced.

@@ -63,7 +63,14 @@ fn is_promoted(position: Position, copies: &[CopyDamage]) -> bool {
 
 impl Objects {
     /// Some of the objects that all nodes but the `absent` ones together lack a needed part of. None if there are none.
-    pub async fn lost_without(&self, mut needs: Needs, absent: &[NodeId]) -> Vec<ObjectId> {
+    ///
+    /// It goes by coverage, which is quick, and leaves the last word on each to `is_lost`.
+    pub async fn lost_without(
+        &self,
+        mut needs: Needs,
+        absent: &[NodeId],
+        is_lost: &impl AsyncFn(ObjectId) -> bool,
+    ) -> Vec<ObjectId> {
         let members = self.peers.view().members.iter().map(|member| member.id).collect::<Vec<_>>();
         let staying: Vec<_> = members.into_iter().filter(|node| !absent.contains(node)).collect();
         let mut objects = std::mem::take(&mut needs.named);
@@ -75,7 +82,8 @@ impl Objects {
                 doubtful.chunk_by(|(one, _), (next, _)| (one.disk, one.slot) == (next.disk, next.slot));
             for some in Vec::from_iter(slots).chunks(SLOTS_AT_ONCE) {
                 let looks = some.iter().map(|objects| self.lost_in_slot(&needs, objects, &staying));
-                let lost = join_all(looks).await.concat();
+                let short = stream::iter(join_all(looks).await.concat());
+                let lost: Vec<_> = short.filter(|&object| is_lost(object)).collect().await;
                 if !lost.is_empty() {
                     return lost;
                 }

@@ -1,7 +1,7 @@
 //! Telling damage that will be mended from damage that no node can mend.
 //!
 //! The first is work, and health waits for it. The second is a loss, which `check` names and an operator may dismiss.
-//! Only a proof makes it that: every member has said, of each damaged block, that it has no good copy, and has a
+//! Only a proof makes it that: an inode needs it, and every member has said, of each damaged block, that it has no good copy, and has a
 //! drive that can be believed. Mending goes on all the same, since a node may yet return with one.
 
 use std::cell::RefCell;
@@ -14,7 +14,7 @@ use kelpie_epoch::State;
 use kelpie_types::{NodeId, ObjectId, Position};
 
 use crate::messages::LacksBlocks;
-use crate::{Holder, NEAR_NODES};
+use crate::{Auditor, Holder, NEAR_NODES};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -65,14 +65,14 @@ impl Holder {
     }
 
     /// Tries for some of the damaged copies that have no proof.
-    pub(super) async fn prove_blocks_lost(&self, mut objects: Vec<ObjectId>) {
+    pub(super) async fn prove_blocks_lost(&self, mut objects: Vec<ObjectId>, auditor: &dyn Auditor) {
         objects.retain(|&object| !self.lost_blocks.explain(object));
         if objects.len() > PROOFS_PER_ROUND {
             let start = self.peers.rt().random() as usize % objects.len();
             objects.rotate_left(start);
         }
         for object in objects.into_iter().take(PROOFS_PER_ROUND) {
-            if let Some(proof) = self.proof_of_loss(object).await {
+            if let Some(proof) = self.proof_of_loss(object, auditor).await {
                 tracing::warn!(%object, blocks = proof.blocks.len(), "no node has a good copy of damaged blocks");
                 self.lost_blocks.0.borrow_mut().insert(object, proof);
                 // The three homes' reports have the disks looked over, even after an earlier loss was dismissed.
@@ -81,14 +81,16 @@ impl Holder {
         }
     }
 
-    async fn proof_of_loss(&self, object: ObjectId) -> Option<Proof> {
+    async fn proof_of_loss(&self, object: ObjectId, auditor: &dyn Auditor) -> Option<Proof> {
         let (view, finding) = (self.peers.view(), self.store.finding(object));
         view.members.iter().all(|member| member.state != State::Down).then_some(())?;
         let mut blocks = BTreeSet::from_iter(self.store.damaged_blocks(object).await);
         if finding.is_some() {
             blocks = self.store.find_damage(object).await.ok()?.blocks;
         }
-        (!blocks.is_empty()).then_some(())?;
+        // A power cut can tear write-back that no checkpoint names, in every copy. An audit frees that in the end.
+        (!blocks.is_empty() && auditor.needs_any(object, blocks.iter().copied().collect()).await?)
+            .then_some(())?;
         let lacks = async |&node: &NodeId| {
             let request = LacksBlocks { object, blocks: blocks.iter().copied().collect() };
             self.peers.call_while_alive(node, request, CALL_TIMEOUT, SILENCE_TIMEOUT).await == Ok(true)

@@ -56,7 +56,7 @@ impl Holder {
                 // Nobody can complete a copy of something that has been freed.
                 stubborn.sort();
                 auditor.audit(stubborn.clone()).await;
-                self.prove_blocks_lost(damaged).await;
+                self.prove_blocks_lost(damaged, &*auditor).await;
                 // Asking for one that was just dropped would only fetch it back from a home that has yet to.
                 stubborn
                     .retain(|&object| self.store.info(object).is_some() && !self.is_beyond_repair(object));

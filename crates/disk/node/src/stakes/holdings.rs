@@ -1,13 +1,14 @@
 //! One node's answers to somebody who is working out what is at stake.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_gateway::Gateway;
-use kelpie_holder::{Needs, StagedWrite};
-use kelpie_inode::{Census, Checkpoint, Inode, Op, Region, Step, Unreadable, slot_runs};
+use kelpie_holder::{Loss, Needs, StagedWrite, Unsure};
+use kelpie_inode::{Census, Checkpoint, Op, Region, Step, Unreadable, slot_runs};
 use kelpie_log::{Keeper, KeptLog, KnownRoster, Mark};
 use kelpie_node_api::DiskRef;
 use kelpie_peers::{Call, CallError, Handling, Kind};
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::SILENCE;
 use crate::Node;
 use crate::holder_thread::{HolderState, HolderThread};
+use crate::inventory::needed_of;
 
 /// A busy disk frees objects while it is looked at, so a copy counts as missing only if it is so twice running.
 const LOOKS_MAX: usize = 4;
@@ -213,14 +215,15 @@ impl Node {
         Verdict::Unknown
     }
 
-    /// Some of the objects that would have no copy. `None` if the checkpoint can't be read just now.
+    /// Some of the objects that would have no copy. `None` if that can't be told just now.
     async fn look_for_copies(&self, request: &Examine) -> Option<Vec<ObjectId>> {
         let disk = request.disk;
         let mark = self.logs.read_mark_from(self.peers.me(), disk.into()).await?;
         let (through, state) =
             self.logs.newest_checkpoint(disk.into(), mark.clone(), &request.keepers).await?;
         let meta = match codec::decode::<Checkpoint>(&state).ok()?.load(&*self.gateway).await {
-            Ok(meta) => meta,
+            // Their clones name what is left of those.
+            Ok(meta) => meta.without_deleted_snapshots(),
             Err(Unreadable(list)) => return Some(vec![list]),
         };
         let census = Census { meta: &meta, as_of: through, pages: &*self.gateway };
@@ -231,11 +234,25 @@ impl Node {
         let is_unspent =
             |write: &StagedWrite| write.position > through && write.object.birth >= meta.staging_horizon;
         let staged: Vec<_> = request.staged.iter().copied().filter(is_unspent).collect();
+        let has_no_answer = Cell::new(false);
+        // Coverage from zero is lacking, but a patch may have every block that is needed.
+        let is_lost = async |object: ObjectId| {
+            if object.is_staged() || object.slot.is_inode() {
+                return true;
+            }
+            let loss = match needed_of(&census, object, false).await {
+                Ok(needed) => self.gateway.objects().judge_loss(&needed, &request.absent, true).await.loss,
+                Err(_) => Loss::Unknown(Unsure::NoAnswer),
+            };
+            has_no_answer.update(|before| before || loss == Loss::Unknown(Unsure::NoAnswer));
+            loss != Loss::None
+        };
         let lost_among = async |named| {
             let needs = Needs { disk, through, named, staged: staged.clone() };
-            self.gateway.objects().lost_without(needs, &request.absent).await
+            let lost = self.gateway.objects().lost_without(needs, &request.absent, &is_lost).await;
+            (!has_no_answer.take()).then_some(lost)
         };
-        let lost = lost_among(named.clone()).await;
+        let lost = lost_among(named.clone()).await?;
         if lost.is_empty() {
             return Some(lost);
         }
@@ -249,7 +266,7 @@ impl Node {
                 named.remove(&object);
             }
         }
-        Some(if named.len() < count { lost_among(named).await } else { lost })
+        if named.len() < count { lost_among(named).await } else { Some(lost) }
     }
 
     /// The records after the checkpoint that the next writer is sure to have, up to the first command. That might be a
@@ -290,8 +307,6 @@ async fn needs_only(
     object: ObjectId,
     blocks: &BlockMask,
 ) -> Result<bool, Unreadable> {
-    let live = census.pins_on(object, [census.meta.inode.clone()].into_iter()).await?;
-    let snapshots = census.meta.snapshots.iter().map(|snapshot| Inode::stored(snapshot.root));
-    Ok(live.iter().all(|pin| blocks.includes(&pin.blocks))
-        && census.pins_on(object, snapshots).await?.is_empty())
+    let needed = needed_of(census, object, true).await?;
+    Ok(needed.live.iter().all(|pin| blocks.includes(&pin.blocks)) && needed.snapshots.is_empty())
 }

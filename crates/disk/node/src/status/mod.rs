@@ -17,6 +17,7 @@ use kelpie_membership::Awaited;
 use kelpie_node_api::{Health, Status};
 use kelpie_types::{LogId, NodeId};
 
+pub(crate) use self::problems::list_some;
 use crate::Node;
 use crate::report::{NodeReport, SECOND_PATIENCE, STOPPED_MAX};
 

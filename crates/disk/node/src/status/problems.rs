@@ -420,7 +420,7 @@ fn name_some<'a>(members: impl Iterator<Item = &'a Member>) -> Option<String> {
     list_some(members.map(|member| &member.name))
 }
 
-fn list_some<'a>(names: impl Iterator<Item = &'a String>) -> Option<String> {
+pub(crate) fn list_some<'a>(names: impl Iterator<Item = &'a String>) -> Option<String> {
     let mut names: Vec<_> = names.map(String::as_str).collect();
     names.sort_unstable();
     match names.len() {

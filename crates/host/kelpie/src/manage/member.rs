@@ -127,7 +127,18 @@ async fn await_drained(client: &Client, name: &str) -> Result {
         seen_draining = node.draining;
         let left = node.objects + node.logs;
         if node.reporting && left == 0 {
-            return Ok(());
+            // A store that is loading or out of service counts none of its objects.
+            let Some(drive) = node.drives.iter().find(|drive| drive.state.hides_copies()) else {
+                return Ok(());
+            };
+            if drive.given_up {
+                return Err(Error::failed(format!(
+                    "{name} is drained but for {0}, which is out of service and may hold copies; bring it back, or \
+                     give it up with `kelpie drive remove {name} {0}`",
+                    drive.path
+                )));
+            }
+            bar.set_message(format!("waiting for {}", drive.path));
         } else if node.reporting {
             most = left.max(most);
             bar.set_length(most);

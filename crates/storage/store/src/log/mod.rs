@@ -56,6 +56,8 @@ pub struct Log {
     mirrors: [Pages; 2],
     start: Cell<u64>,
     end: Cell<u64>,
+    /// Where the replay found it.
+    pub end_at_open: Cell<u64>,
     reserved_end: Cell<u64>,
     /// The end of the longest commit that room has been made for.
     promised_end: Cell<u64>,
@@ -70,6 +72,8 @@ pub struct Log {
     record_bytes: Cell<u64>,
     /// The last page found bad in either mirror.
     flaw: Cell<Option<u64>>,
+    /// And in both.
+    hole: Cell<Option<u64>>,
     next_scrubbed: Cell<u64>,
 }
 
@@ -96,6 +100,7 @@ impl Log {
             head,
             mirrors,
             end: start.clone(),
+            end_at_open: start.clone(),
             reserved_end: start.clone(),
             promised_end: start.clone(),
             resizing: Mutex::default(),
@@ -106,6 +111,7 @@ impl Log {
             last_checksum: Cell::new(0),
             record_bytes: Cell::new(0),
             flaw: Cell::new(None),
+            hole: Cell::new(None),
             next_scrubbed: Cell::new(0),
         })
     }
@@ -162,6 +168,11 @@ impl Log {
         self.flaw.get() >= Some(self.start.get())
     }
 
+    /// Whether one is known to be bad in both, so that a restart would lose all that follows it.
+    pub fn has_hole(&self) -> bool {
+        self.hole.get() >= Some(self.start.get())
+    }
+
     /// To be asked between a bad read and the one that is to confirm it.
     pub async fn check_drive(&self) -> Result<(), Unreadable> {
         if self.head.is_readable().await { Ok(()) } else { Err(Unreadable::Drive) }
@@ -202,17 +213,30 @@ impl Log {
 
     /// Reads the next `count` pages of both mirrors, going round and round. Nothing else reads them until the
     /// next start, which would be too late to mend them from memory.
-    pub async fn scrub(&self, count: u64) {
+    ///
+    /// Unless it `reads_both`, the second is read only if the first has a bad page. Returns how many pages it read.
+    pub async fn scrub(&self, count: u64, reads_both: bool) -> usize {
         let extent = self.extent();
         let first = Some(self.next_scrubbed.get()).filter(|next| extent.pages().contains(next));
         let first = first.unwrap_or(extent.start);
         self.next_scrubbed.set(first + count);
-        for (mirror, end) in self.mirrors.iter().zip([extent.end(), self.mirrored_end.get()]) {
+        let (mut bad, mut read) = ([Vec::new(), Vec::new()], 0);
+        for ((mirror, end), bad) in
+            self.mirrors.iter().zip([extent.end(), self.mirrored_end.get()]).zip(&mut bad)
+        {
             let numbers: Vec<u64> = (first..end.min(first + count)).collect();
             let pages = numbers.iter().zip(mirror.read(&numbers, Via::Drive).await);
-            let last_bad = pages.rev().find(|(number, bytes)| Page::decode(**number, bytes).is_none());
-            self.flaw.set(self.flaw.get().max(last_bad.map(|(&number, _)| number)));
+            bad.extend(
+                pages.filter(|(number, bytes)| Page::decode(**number, bytes).is_none()).map(|it| *it.0),
+            );
+            self.flaw.set(self.flaw.get().max(bad.last().copied()));
+            read += numbers.len();
+            if bad.is_empty() && !reads_both {
+                break;
+            }
         }
+        self.hole.set(self.hole.get().max(bad[0].iter().copied().rfind(|number| bad[1].contains(number))));
+        read
     }
 
     /// Writes a commit that room has been made for.

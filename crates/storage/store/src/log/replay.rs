@@ -64,6 +64,7 @@ impl Log {
             mirror.drop_from(self.end.get()).await.map_err(|Full| FileError::Full)?;
             mirror.drop_before(self.start.get()).await.ok();
         }
+        self.end_at_open.set(self.end.get());
         self.reserved_end.set(self.end.get());
         if StoreSync::LogAtStart.is_made() {
             join_all(self.mirrors.iter().map(Pages::sync)).await;

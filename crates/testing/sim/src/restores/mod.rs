@@ -329,8 +329,7 @@ impl Site {
         let is_drive = only.is_some_and(|volume| volume > 0);
         self.count(|tally| *(if is_drive { &mut tally.stray_drives } else { &mut tally.stray_folders }) += 1);
         if undone.restored_epoch.is_some_and(|restored| copy.epoch <= restored) {
-            // Nothing tells these from the files that were restored, and they may have overwritten old blocks.
-            self.customers.ledger.put_at_risk();
+            // Nothing tells these from the files that were restored. They excuse no error, since others have the old blocks.
             self.may_have_losses = true;
         }
         if !self.customers.strays.contains(&node) {

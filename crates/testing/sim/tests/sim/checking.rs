@@ -48,6 +48,11 @@ fn read_and_sent(cluster: &Cluster) -> (u64, u64) {
     (read, machines().map(|machine| machine.sent().total_bytes()).sum())
 }
 
+fn log_bytes(cluster: &Cluster) -> u64 {
+    let logs = cluster.nodes().map(|node| cluster.machine(node).drive().read_file("store-log-a-0").unwrap());
+    logs.map(|log| (log.chunks(BLOCK).filter(|page| *page != [0; BLOCK]).count() * BLOCK) as u64).sum()
+}
+
 #[test]
 fn what_clones_share_is_read_once_and_where_it_lies() {
     for is_image_deleted in [false, true] {
@@ -63,8 +68,10 @@ fn what_clones_share_is_read_once_and_where_it_lies() {
                 let report = check_all(&cluster, options).await;
                 let (read, sent) = read_and_sent(&cluster);
                 assert_eq!(report.degraded + report.lost + report.unchecked, 0, "{report:?}");
+                // A check that reads copies also reads the stores' logs, with half as much again to be sure of all.
+                let most = expected + held / 20 + if options.quick { 0 } else { log_bytes(&cluster) * 3 / 2 };
                 for read in [read - before.0, report.bytes_read] {
-                    assert!((expected..expected + held / 20).contains(&read), "{read} read for {options:?}");
+                    assert!((expected..most).contains(&read), "{read} read for {options:?}");
                 }
                 assert!(sent - before.1 < held / 50, "{} sent", sent - before.1);
             }

@@ -14,6 +14,7 @@ mod drives;
 mod emptied;
 mod eras;
 mod failover;
+mod false_losses;
 mod few_hosts;
 mod filling;
 mod fleet;

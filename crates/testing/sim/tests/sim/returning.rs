@@ -151,3 +151,33 @@ fn health_is_not_ok_until_a_drive_that_had_failed_is_read() {
         });
     }
 }
+
+/// Nothing tells it from a drive that was restored with its cluster, and undone writes have replaced its blocks.
+#[test]
+fn a_later_drive_of_a_restored_epoch_gets_back_the_blocks_that_it_has_replaced() {
+    Cluster::simulate(1, Layout { drives: 1, ..Layout::of(5) }, async |cluster| {
+        fill(&cluster).await;
+        let drives = Vec::from_iter(cluster.nodes().flat_map(|node| cluster.machine(node).drives()));
+        let backups = Vec::from_iter(drives.iter().map(Drive::copy));
+        write_slots(&open(&cluster, "disk").await, SLOTS, 2).await;
+        cluster.sleep(4 * QUIET).await;
+        let later = [0, 1].map(|node| cluster.machine(node).mounted(PATH).unwrap().copy());
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        drives.iter().zip(&backups).for_each(|(drive, backup)| drive.restore(backup));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.until_healthy(RECOVERY).await;
+        for node in cluster.nodes() {
+            cluster.machine(node).kill();
+            match later.get(node) {
+                Some(image) => cluster.machine(node).mounted(PATH).unwrap().restore(image),
+                None => drop(cluster.machine(node).mount_new(PATH)),
+            }
+            cluster.start(node);
+            cluster.sleep(QUIET).await;
+            cluster.until_healthy(RECOVERY).await;
+            cluster.sleep(QUIET).await;
+            expect_three_copies(&cluster, "disk").await;
+        }
+        expect_nothing_lost(&cluster, 4).await;
+    });
+}

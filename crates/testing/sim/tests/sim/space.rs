@@ -312,9 +312,8 @@ fn a_freed_block_that_a_restored_clone_needs_has_three_copies_before_health_is_o
     });
 }
 
-// Known issue: bug 1480.
+/// Bug 1480.
 #[test]
-#[should_panic(expected = "health is ok, though blocks are lost")]
 fn status_names_a_disk_that_has_gone_back_past_a_snapshots_deletion() {
     Cluster::simulate(0, Layout::of(12), async |cluster| {
         snapshot_a_base(&cluster).await;

@@ -598,9 +598,7 @@ fn a_block_that_the_log_has_replaced_is_at_stake_if_a_snapshot_has_it() {
 }
 
 /// A stand-in has the later write to a slot's only block, and a checkpoint covers that. All the slot's homes leave.
-// Known issue: bug 204.
 #[test]
-#[should_panic(expected = "a disk that a patch serves whole was listed")]
 fn the_last_copies_of_blocks_that_a_patch_has_replaced_are_not_at_stake() {
     Cluster::simulate(1, Layout::of(9), async |cluster| {
         let guest = create(&cluster, "disk", 0).await;
@@ -620,5 +618,22 @@ fn the_last_copies_of_blocks_that_a_patch_has_replaced_are_not_at_stake() {
         administer(&cluster, ClusterCommand::AcceptLoss { lost: names(&cluster, &homes) }).await;
         assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 2);
         assert!(!is_listed, "a disk that a patch serves whole was listed");
+    });
+}
+
+#[test]
+fn what_a_deleted_parent_has_rightly_freed_is_not_at_stake() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        write_slots(&create(&cluster, "base", 0).await, 2, 1).await;
+        snapshot(&cluster, "base", "s").await;
+        execute(&cluster, "disk", DiskCommand::Clone { parent: "base".into(), snapshot: "s".into() }).await;
+        execute(&cluster, "base", DiskCommand::Delete { with_snapshots: true }).await;
+        write_block(&open(&cluster, "disk").await, 0, 2).await;
+        cluster.sleep(RECOVERY).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        (0..4).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10)).await;
+        let stakes = stakes(&cluster, &[4]).await;
+        assert!(stakes.last_copies.is_empty() && stakes.unexamined.is_empty(), "{stakes:?}");
     });
 }

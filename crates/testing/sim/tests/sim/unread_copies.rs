@@ -232,3 +232,48 @@ fn no_crash_during_a_start_makes_a_restored_store_pass_for_whole() {
         });
     }
 }
+
+fn log_pages(store: &Drive) -> u64 {
+    store.read_file("store-log-a-0").unwrap().chunks(BLOCK).rposition(|page| page != [0; BLOCK]).unwrap()
+        as u64
+}
+
+/// Rots both mirrors of the first commit after which blocks were overwritten in place.
+async fn rot_the_log(cluster: &Cluster) {
+    administer(cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+    let (guest, store) = (create(cluster, "disk", 0).await, store_of(cluster));
+    write_slots(&guest, SLOTS, 1).await;
+    snapshot(cluster, "disk", "old").await;
+    cluster.sleep(2 * QUIET).await;
+    let page = log_pages(&store) + 1;
+    write_slots(&guest, SLOTS, 2).await;
+    drop(guest);
+    cluster.sleep(2 * QUIET).await;
+    ["store-log-a-0", "store-log-b-0"].iter().for_each(|file| store.flip_bit_at(file, page * BLOCK as u64));
+}
+
+#[test]
+fn a_store_whose_log_was_cut_short_by_rot_is_read() {
+    Cluster::simulate(1, with_a_drive(), async |cluster| {
+        rot_the_log(&cluster).await;
+        cluster.server(NODE).shut_down().await;
+        crate::returning::rot(&store_of(&cluster));
+        expect_three_good_copies_once_healthy(&cluster).await;
+    });
+}
+
+#[test]
+fn a_check_that_passes_leaves_no_rot_in_a_stores_log() {
+    Cluster::simulate(1, with_a_drive(), async |cluster| {
+        rot_the_log(&cluster).await;
+        expect_three_copies(&cluster, "disk").await;
+        for node in cluster.nodes() {
+            cluster.machine(node).kill();
+            if node != NODE {
+                cluster.machine(node).mount_new("/drives/0");
+            }
+        }
+        cluster.nodes().for_each(|node| cluster.start(node));
+        expect_slots(&open(&cluster, "disk").await, SLOTS, 2).await;
+    });
+}

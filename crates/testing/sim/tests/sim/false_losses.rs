@@ -1,0 +1,71 @@
+//! Nothing is called lost that isn't needed, or that merely can't be looked at.
+
+use kelpie_node_api::{ClusterCommand, Control};
+use kelpie_peers::Kind;
+use kelpie_sim::{Cluster, Layout};
+
+use crate::rig::*;
+
+/// All that the status says in that time.
+async fn problems_during(cluster: &Cluster, seconds: u64) -> String {
+    let mut said = std::collections::BTreeSet::new();
+    for _ in 0..seconds {
+        cluster.sleep(secs(1)).await;
+        said.extend(cluster.any_server().await.status().await.unwrap().problems);
+    }
+    Vec::from_iter(said).join("\n")
+}
+
+/// Nothing frees the torn block while the catalog can't be searched for the disk's clones.
+#[test]
+fn write_back_that_is_torn_on_every_holder_is_not_called_a_loss() {
+    Cluster::simulate(1, Layout::of(6), async |cluster| {
+        administer(&cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+        create(&cluster, "disk", 0).await.write(0, block(1).repeat(2)).await.unwrap();
+        cluster.sleep(2 * QUIET).await;
+        let (keepers, holders) = locate(&cluster, "disk").await;
+        let gateway = cluster.nodes().find(|node| !keepers.contains(node)).unwrap();
+        let guest = cluster.server(gateway).open("disk").await.unwrap();
+        write_block(&guest, 2 * BLOCK as u64, 2).await;
+        // The checkpoint's record never commits.
+        cluster.world.lose_calls_to(Some(Kind::Append as u8));
+        cluster.sleep(QUIET).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        for &node in &holders {
+            rot_block(&cluster, node, 2);
+            cluster.machine(node).drive().remove_file("change-times");
+        }
+        cluster.world.lose_calls_to(Some(Kind::Catalog as u8));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        let said = problems_during(&cluster, 120).await;
+        assert!(!said.contains("no node has intact"), "a false alarm: {said}");
+        assert!(problems_during(&cluster, 1).await.contains("damaged blocks"), "it was freed too early");
+        let leaving = [cluster.member(gateway).name.clone()];
+        let stakes =
+            cluster.server(0).call(async move |node| node.stakes(&leaving).await).await.unwrap().unwrap();
+        assert!(stakes.last_copies.is_empty() && stakes.unexamined.is_empty(), "{stakes:?}");
+
+        cluster.world.lose_calls_to(None);
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.until_healthy(RECOVERY).await;
+        let guest = open(&cluster, "disk").await;
+        assert!(guest.read(0, 3 * BLOCK).await.unwrap() == [block(1), block(1), block(2)].concat());
+    });
+}
+
+#[test]
+fn write_back_that_is_slow_is_not_called_a_loss() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        write_slots(&guest, 4, 1).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.world.delay_calls_to(Some((Kind::Merge as u8, secs(100))));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        let said = problems_during(&cluster, 90).await;
+        assert!(!said.contains("data is lost"), "a false alarm: {said}");
+        assert!(said.contains("can't be looked over yet") && said.contains(": disk;"), "{said}");
+        cluster.world.delay_calls_to(None);
+        cluster.until_healthy(2 * RECOVERY).await;
+        expect_slots(&open(&cluster, "disk").await, 4, 1).await;
+    });
+}

@@ -1,0 +1,19 @@
+# Bug 1857: `member drain` says "holds nothing" of a node that is loading its store
+
+Status: fixed.
+
+## How it showed
+
+In an outside test of operations, with some 40 objects still there.
+
+## Cause
+
+A store that is loading, or whose drive is out of service, counts none of its objects.
+
+## Fix
+
+The command waits until every drive serves or is removed. If one has been given up, it fails, and names `kelpie drive remove`.
+
+## Tests
+
+Only the outside test. The project has none for it yet.
