@@ -235,7 +235,7 @@ fn a_mirror_keeps_its_last_copy_of_a_lost_site_and_of_a_history_that_was_undone(
 fn a_mirror_keeps_its_last_copy_of_a_disk_whose_name_changes_hands_during_a_transfer() {
     let (first, second) = (Cluster::start(3), Cluster::start(3));
     let mut image = first.fill("vm", BLOCK);
-    for moment in (2..18).step_by(3) {
+    for moment in 1..8 {
         first.run(&mirror(&second));
         let next = first.fill("next", BLOCK);
         let swap = |piece| {
