@@ -66,6 +66,7 @@ pub enum Kind {
     UpdateSocket = 58,
     IsThrottled = 59,
     ReadSnapshot = 65,
+    NoteReader = 66,
     MakeUrl = 99,
     MakeUrlForToken = 202,
     ChangeSnapshotSockets = 110,

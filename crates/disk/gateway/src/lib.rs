@@ -136,6 +136,7 @@ impl Gateway {
             |it: &disk::tail_snapshot::ReadSnapshot| Some(it.disk),
             Self::read_snapshot_for,
         );
+        peers.serve_by_disk(&gateway, |it: &disk::readers::NoteReader| Some(it.disk), Self::note_reader);
         gateway.serve_reservations();
         gateway
     }

@@ -114,7 +114,10 @@ impl Gateway {
         let (description, snapshot) =
             self.await_snapshot(disk, name, deadline, |it| it.is_out_of_space).await?;
         let is_stored = snapshot.position <= description.settled;
-        Ok(OpenSnapshot::new(disk, snapshot, is_stored))
+        let is_of_mirror = description.meta.mirror.is_some();
+        let lease =
+            if is_of_mirror { Box::pin(self.lease(disk, snapshot.position, deadline)).await } else { None };
+        Ok(OpenSnapshot::new(disk, snapshot, is_stored, lease))
     }
 
     /// Waits until a snapshot is in objects, or the disk's description `ends_wait` without that.

@@ -11,6 +11,7 @@ use kelpie_inode::{Inode, Snapshot};
 use kelpie_node_api::{IoError, Refusal};
 use kelpie_types::{BLOCK_SIZE, DiskId, ObjectId};
 
+use crate::disk::readers::Lease;
 use crate::disk::tail_snapshot::{ReadSnapshot, SnapshotReply, Wanted};
 use crate::image::{Gathered, Mapped};
 use crate::{Gateway, Settle};
@@ -23,19 +24,21 @@ const READ_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) struct OpenSnapshot {
     disk: DiskId,
-    snapshot: Snapshot,
+    snapshot: Box<Snapshot>,
     /// Its root, once it is in objects. Until then a branch may give it another.
     stored: Cell<Option<Option<ObjectId>>>,
     deleted: Cell<bool>,
+    _lease: Option<Lease>,
 }
 
 impl OpenSnapshot {
-    pub fn new(disk: DiskId, snapshot: Snapshot, is_stored: bool) -> Self {
+    pub fn new(disk: DiskId, snapshot: Snapshot, is_stored: bool, lease: Option<Lease>) -> Self {
         Self {
             disk,
             stored: Cell::new(is_stored.then_some(snapshot.root)),
-            snapshot,
+            snapshot: snapshot.into(),
             deleted: Cell::new(false),
+            _lease: lease,
         }
     }
 
@@ -104,7 +107,7 @@ impl OpenSnapshot {
         wanted: Wanted,
     ) -> Option<SnapshotReply> {
         let blocks = blocks.start..blocks.end.min(blocks.start + wanted.blocks_max());
-        let Snapshot { position, created, .. } = self.snapshot;
+        let Snapshot { position, created, .. } = *self.snapshot;
         let request = ReadSnapshot { disk: self.disk, position, created, blocks, wanted };
         let deadline = gateway.rt().now() + READ_PATIENCE;
         let reply = gateway.logs.call_owner(self.disk.into(), &request, deadline).await.ok()?;

@@ -141,14 +141,21 @@ impl<'a> Mirroring<'a> {
 
         let is_outdated =
             |it: &&CopyName| it.history == copy.history || led_to_new.iter().any(|old| it.is_of(old));
-        let outdated = copies.iter().filter(is_outdated).map(|it| (&mirror, it.to_string()));
-        let mut notes = Vec::new();
-        // Each original is the proof that its copy may go, so those come last.
-        for (disk, name) in outdated.chain(copied.iter().map(|it| (&original, it.name.clone()))) {
-            if let Err(error) = disk.delete_snapshot(&name).await {
-                notes.push(format!("{}@{name} is left for the next transfer to delete: {error}", self.disk));
-                break;
+        let (mut notes, mut left) = (Vec::new(), Vec::new());
+        let mut delete = async |disk: &Disk<'_>, name: &str| {
+            let note = |error| {
+                notes.push(format!("{}@{name} is left for a later transfer to delete: {error}", disk.name))
+            };
+            disk.delete_snapshot(name).await.map_err(note).is_ok()
+        };
+        for old in copies.iter().filter(is_outdated) {
+            if !delete(&mirror, &old.to_string()).await && old.history != copy.history {
+                left.push(old);
             }
+        }
+        // Only its original shows that a copy from before a power cut may go.
+        for old in copied.iter().filter(|it| !left.iter().any(|copy| copy.is_of(it))) {
+            delete(&original, &old.name).await;
         }
         Ok(Mirrored { snapshot, created: *created, bytes_read, notes })
     }

@@ -206,6 +206,7 @@ impl Disk {
         }
         if objection.is_none() && is_due {
             objection = self.object_to_detach(session, &action).await;
+            objection = objection.or(session.object_for_readers(&self.gateway, &action).await);
         }
         // A refusal is logged too, and that of a delete can be repeated without end.
         let is_in_use = needs_vacancy && (self.has_client() || cut_off.is_some());

@@ -34,6 +34,7 @@ mod patches;
 mod prefetch;
 mod provisional;
 mod read;
+pub(crate) mod readers;
 mod reserved;
 mod rollback;
 mod session;

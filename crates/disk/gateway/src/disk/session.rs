@@ -15,6 +15,7 @@ use super::checkpoint::Checkpointer;
 use super::chores::Told;
 use super::merge::Merger;
 use super::provisional::Provisional;
+use super::readers::Readers;
 use super::shortage::Shortage;
 use super::staging::Stager;
 use super::stopped::Contents;
@@ -54,6 +55,7 @@ pub(super) struct Session {
     pub sweeper: Sweeper,
     pub merger: Merger,
     pub told: Told,
+    pub readers: Readers,
 }
 
 impl Session {
@@ -76,6 +78,7 @@ impl Session {
             throttle: Throttle::new(gateway),
             sweeper: Sweeper::default(),
             told: Told::default(),
+            readers: Readers::default(),
             rt,
         };
         let mut budget = YieldBudget::default();

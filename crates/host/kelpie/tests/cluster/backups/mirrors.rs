@@ -47,7 +47,7 @@ fn a_mirror_follows_its_disk_refuses_writers_and_takes_over_and_back() {
     let transfer = |image: &Image, bytes_read: usize| {
         assert_eq!(number(&first.run(&mirror(&second))["bytes_read"]), bytes_read);
         second.assert_holds(1, "vm", image);
-        assert_eq!(second.names("snapshot list vm").len(), 1);
+        await_copies(&first, &second, 1);
     };
     transfer(&small, MIB + SECTOR);
     let mut image = small.clone();
@@ -182,6 +182,15 @@ fn a_timer_keeps_the_copy_and_its_metric_up_to_date_until_the_copy_is_promoted()
     second.assert_holds(0, "vm", &image);
     let metrics = std::fs::read_to_string(first.path("lag.prom")).unwrap();
     assert!(metrics.contains("\nkelpie_mirror_snapshot_timestamp_seconds{disk=\"vm\"} "), "{metrics}");
+}
+
+/// A reader's leaving takes a moment to be known, and its copy then goes with the next transfer.
+#[track_caller]
+fn await_copies(from: &Cluster, to: &Cluster, count: usize) {
+    eventually("outdated copies to be deleted", || match to.names("snapshot list vm") {
+        copies if copies.len() == count => Ok(()),
+        copies => Err((copies, from.run(&mirror(to)))),
+    });
 }
 
 #[track_caller]
@@ -353,16 +362,20 @@ fn a_mirror_whose_site_has_lost_blocks_is_sent_again() {
     second.assert_holds(second.other_than(&[]), "vm", &image);
 }
 
-// Known issue: bug 1759.
 #[test]
-#[should_panic(expected = "the next transfer has cut off a reader")]
-fn a_reader_of_a_mirror_outlasts_the_next_transfer() {
+fn a_copy_outlasts_later_transfers_for_as_long_as_it_has_a_reader() {
     let (first, second) = (Cluster::start(3), Cluster::start(3));
-    first.fill("vm", BLOCK);
+    let opened = first.fill("vm", BLOCK);
     first.run(&mirror(&second));
-    let export = second.export(0, "vm");
-    let connect = || nbd::Client::connect(second.flag(0, "nbd"), &export);
-    let _reader = connect().unwrap();
-    first.run(&mirror(&second));
-    assert!(connect().is_ok(), "the next transfer has cut off a reader");
+    let (mut reader, mut image) = (second.connect(1, "vm"), opened.clone());
+    let mut guest = first.connect_reserved(0, "vm");
+    for _ in 0..2 {
+        image.scribble(&mut guest, 0, BLOCK);
+        first.run(&mirror(&second));
+        assert_eq!(second.names("snapshot list vm").len(), 2);
+    }
+    assert_same(&reader.read_all(), &opened, "the copy that was opened");
+    drop(reader);
+    await_copies(&first, &second, 1);
+    assert_eq!(first.names("snapshot list vm").len(), 1);
 }
