@@ -23,6 +23,7 @@ Its manual of hooks and the calls' places in its source were read. Each row was 
 | **Ask the source's node, which asks its libvirt** | Built. The answer is both the source's consent and the ids. The node that a name points to is asked first, and then all. |
 
 The call stores nothing, so it goes to any node whose release has it, before `cluster upgrade` too. A VM that began under bc661c56, with both protocols and a snapshot, migrated seven times through an upgrade: with the new hook at either end, the new node at either end, both, and format 11.
+Nodes without root also migrated a domain, and one that has only a snapshot. That was with no polkit, whose default lets any user look.
 
 ## A restore
 

@@ -1,6 +1,10 @@
 # Bug 1801: `virsh migrate --copy-storage-all` undoes answered writes, and the running VM loses its disk
 
-Status: fixed.
+Status: partly fixed.
+
+Harm: data.
+
+Known issue: Without libvirt's hook, a migration that copies a Kelpie NBD disk's storage copies it onto itself, and undoes writes. Copy only local disks.
 
 ## How it showed
 
@@ -19,4 +23,4 @@ Costs: the usual error is QEMU's own, which names no cause. With no libvirt ther
 
 ## Tests
 
-`a_copy_of_storage_never_writes_to_a_kelpie_disk` fails without the fix. The script that first showed the bug no longer does.
+`a_copy_of_storage_never_writes_to_a_kelpie_disk` fails without the fix. The script that first showed the bug no longer does. `a_copy_of_a_disk_onto_itself_undoes_no_write` is expected to fail.

@@ -1,6 +1,10 @@
 # Bug 1815: a vhost-user guest isn't told of growth while it was saved
 
-Status: fixed.
+Status: partly fixed.
+
+Harm: error.
+
+Known issue: A vhost-user guest that isn't a PC isn't told that its disk grew while it was saved. Grow it a little more. No test repeats it.
 
 ## How it showed
 

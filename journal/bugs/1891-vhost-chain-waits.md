@@ -1,6 +1,10 @@
 # Bug 1891: over vhost-user, overlapping requests wait 50 s, 75 s and longer in one outage
 
-Status: fixed.
+Status: partly fixed.
+
+Harm: stop.
+
+Known issue: A vhost-user write that is held behind an overlapping one which succeeds late has its own 25 s, so two outages in a row can keep it for 50 s. No test repeats it.
 
 ## How it showed
 

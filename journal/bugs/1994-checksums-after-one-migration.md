@@ -20,4 +20,4 @@ None. Every check of a guest's files now reads a bad one again past the guest's 
 
 ## Tests
 
-`scripts/migrations`.
+`scripts/migrations`. With that check, 20 migrations over each protocol and 6 saves were right under QEMU 7.2.22, which is far too few to tell.

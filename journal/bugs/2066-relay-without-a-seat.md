@@ -16,4 +16,4 @@ A relay's link needs no place. Each socket has one relay, so the bound on socket
 
 ## Tests
 
-All the relay's tests now run on a server with no places. The script that first showed the bug no longer does.
+All the relay's tests now run on a server with no places. The script that first showed the bug now ends early, since URLs get only a share of the places. A copy that fills the rest with reserved exports shows it under 0.2.0, and no longer.

@@ -225,14 +225,30 @@ fn an_nbd_guest_is_told_of_growth_only_after_its_migration_even_if_it_is_idle() 
     cluster.connect(DESTINATION, &export).write(7 * MIB, &pattern(BLOCK)).unwrap();
 }
 
+fn connect_at_both_nodes() -> (Cluster, [Client; 2]) {
+    let cluster = Cluster::start(3);
+    cluster.run("disk create vm --size 4M");
+    let source = cluster.connect(SOURCE, &cluster.attach("vm", SOURCE, ""));
+    let destination = cluster.connect(DESTINATION, &cluster.migrate("vm", DESTINATION, ""));
+    (cluster, [source, destination])
+}
+
+// Known issue: bug 1801.
+#[test]
+#[should_panic(expected = "the copy has undone a write")]
+fn a_copy_of_a_disk_onto_itself_undoes_no_write() {
+    let (_cluster, [mut source, mut destination]) = connect_at_both_nodes();
+    let (copied, written) = (source.read(0, BLOCK).unwrap(), pattern(BLOCK));
+    source.write(0, &written).unwrap();
+    let _ = destination.write(0, &copied);
+    assert!(destination.read(0, BLOCK).unwrap() == written, "the copy has undone a write");
+}
+
 // Known issue: bug 1727.
 #[test]
 #[should_panic(expected = "a guest with a stale cache was served")]
 fn an_nbd_destination_is_refused_once_its_source_has_run_on_and_written() {
-    let cluster = Cluster::start(3);
-    cluster.run("disk create vm --size 4M");
-    let mut source = cluster.connect(SOURCE, &cluster.attach("vm", SOURCE, ""));
-    let mut destination = cluster.connect(DESTINATION, &cluster.migrate("vm", DESTINATION, ""));
+    let (_cluster, [mut source, mut destination]) = connect_at_both_nodes();
     // This is all that either QEMU sends as the guest moves.
     source.flush().unwrap();
     source.write(0, &pattern(SECTOR)).unwrap();
