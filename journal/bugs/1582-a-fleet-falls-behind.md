@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: In an overloaded cluster, some gateways' guests wait several times as long as the rest, and can get I/O errors. `--outage wait` avoids the errors.
+Known issue: In an overloaded cluster, some gateways' guests wait several times as long as the rest, and can get I/O errors. A host that is seconds slower than the others is marked down. `--outage wait` avoids the errors.
 
 ## How it showed
 
@@ -26,10 +26,10 @@ Four nodes of one machine were also marked down for 7 to 11 s between two loads.
 
 ## Fix
 
-Silence counts from when a new answer *came*, if that took under 10 s. Only the first answer to a later ping is new, so a replay still proves nothing. A dead node is found later by the round trip that it had.
+Silence counts from when a new answer *came*, if that took under 2.5 s and [the slack that the watcher's calls have](2056-late-hosts-are-never-replaced.md). Only the first answer to a later ping is new, so a replay still proves nothing. A dead node is found later by the round trip that it had.
 A round trip that jumps by over 2.5 s at once is still silence, as is a link that drops five pings in a row.
 
 ## Tests
 
-`overload::hosts_whose_answers_keep_coming_late_are_not_marked_down` failed before the fix. `heartbeats::tests::answers_that_queue_count_until_they_are_too_old` has the limit.
+`overload::in_a_congested_cluster_hosts_whose_answers_keep_coming_late_stay_up`. Its first form, in which only the two hosts were slow, failed before the fix. `heartbeats::tests::answers_that_queue_count_for_as_long_as_calls_would_wait` has the limit.
 `overload::no_write_fails_while_the_cluster_could_serve_every_queue_in_time` is expected to fail.

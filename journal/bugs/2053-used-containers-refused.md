@@ -1,6 +1,10 @@
 # Bug 2053: whole images that have been in use are refused as ambiguous
 
-Status: fixed.
+Status: partly fixed.
+
+Harm: error.
+
+Known issue: `disk import` refuses a container with unused space at its end as ambiguous, unless the file has its format's suffix, such as `.qcow2`. Give `--format packed`.
 
 ## How it showed
 
@@ -17,4 +21,4 @@ Under other names these still need `--format packed`, as do tar archives with lo
 
 ## Tests
 
-`whole_images::a_container_whose_name_says_so_may_go_on_after_its_end_unless_it_is_an_export`, which wasn't run without the fix.
+`whole_images::a_container_whose_name_says_so_may_go_on_after_its_end_unless_it_is_an_export`, which wasn't run without the fix. `a_container_whose_guest_has_trimmed_is_imported_under_any_name` is expected to fail.

@@ -10,7 +10,7 @@ use kelpie_epoch::{Member, Sickness, State};
 use tokio::sync::mpsc;
 
 use crate::chair::WISH_HELD;
-use crate::heartbeats::{Findings, Hint};
+use crate::heartbeats::{Beats, Hint};
 use crate::ledger::Ledger;
 use crate::node::{CALL_LIMIT, Node, Rival};
 use crate::wire::{Answer, Ask, Suspects, Wish};
@@ -150,9 +150,9 @@ impl Node {
     }
 
     /// Acts on what the heartbeats saw at each beat.
-    pub async fn report_findings(self: Rc<Self>, mut inbox: mpsc::Receiver<Findings>) {
+    pub async fn report_findings(self: Rc<Self>, mut inbox: Beats) {
         let (mut serial, mut reported) = (0, Suspects::default());
-        while let Some(findings) = inbox.recv().await {
+        while let Some(findings) = inbox.next(self.timeout_slack()).await {
             serial += 1;
             let (ledger, before) = (self.ledger(), self.findings.replace(findings.clone()));
             if let Some(rival) = findings.rival.filter(|rival| rival.number == ledger.number)

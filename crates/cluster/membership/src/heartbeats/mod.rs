@@ -10,6 +10,8 @@ mod tests;
 mod watcher;
 
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -51,8 +53,22 @@ pub struct Hint {
 
 /// The main thread's end of the channels.
 pub struct Inbox {
-    pub findings: mpsc::Receiver<Findings>,
+    pub findings: Beats,
     pub hints: mpsc::Receiver<Hint>,
+}
+
+/// Takes each beat's findings, and tells the heartbeats how congested the cluster is.
+pub struct Beats {
+    findings: mpsc::Receiver<Findings>,
+    slack_beats: Arc<AtomicU64>,
+}
+
+impl Beats {
+    /// `slack` is how much longer than usual this node's calls now wait.
+    pub async fn next(&mut self, slack: Duration) -> Option<Findings> {
+        self.slack_beats.store(slack.div_duration_f32(INTERVAL) as u64, Relaxed);
+        self.findings.recv().await
+    }
 }
 
 /// The failure detector. It is `Send`, so that it can have a thread of its own.
@@ -63,6 +79,7 @@ pub struct Heartbeats {
     plans: watch::Receiver<Option<Plan>>,
     findings: mpsc::Sender<Findings>,
     hints: mpsc::Sender<Hint>,
+    slack_beats: Arc<AtomicU64>,
 }
 
 enum Event {
@@ -76,8 +93,11 @@ impl Heartbeats {
         let (plan, plans) = watch::channel(None);
         let (findings, findings_out) = mpsc::channel(1);
         let (hints, hints_out) = mpsc::channel(HINTS_QUEUED);
-        let heartbeats = Self { node: identity.node, life: identity.life, address, plans, findings, hints };
-        (heartbeats, plan, Inbox { findings: findings_out, hints: hints_out })
+        let slack_beats = Arc::<AtomicU64>::default();
+        let beats = Beats { findings: findings_out, slack_beats: slack_beats.clone() };
+        let heartbeats =
+            Self { node: identity.node, life: identity.life, address, plans, findings, hints, slack_beats };
+        (heartbeats, plan, Inbox { findings: beats, hints: hints_out })
     }
 
     /// Silent until the node has joined. Ends when the [`Membership`](crate::Membership) is gone.

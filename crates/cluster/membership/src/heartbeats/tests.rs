@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use super::watcher::{ANSWER_AGE_MAX, BEATS_STUCK, MISSES_SUSPECT};
+use super::watcher::{BEATS_STUCK, MISSES_SUSPECT};
 use super::*;
 use crate::ledger::Ledger;
 
@@ -50,9 +50,9 @@ impl Rig {
     }
 
     fn beat(&mut self, late: bool) -> Vec<NodeId> {
-        let _ = self.inbox.findings.try_recv();
+        let _ = self.inbox.findings.findings.try_recv();
         self.watcher.beat(late);
-        self.inbox.findings.try_recv().expect("every beat has findings").suspects
+        self.inbox.findings.findings.try_recv().expect("every beat has findings").suspects
     }
 }
 
@@ -98,18 +98,21 @@ fn a_node_whose_main_thread_is_stuck_stops_answering() {
 
 /// Bug 1582.
 #[test]
-fn answers_that_queue_count_until_they_are_too_old() {
-    let (mut watcher, mut one, mut slow) = (Rig::new(0, 1), Rig::new(1, 2), Rig::new(2, 3));
-    let mut queue = std::collections::VecDeque::new();
-    // The link carries half of what is sent, so each answer is a beat older than the last.
-    let first_suspected = (0..100).find(|beat| {
-        queue.push_back(watcher.tap.0.borrow().clone());
-        watcher.exchange(&mut [&mut one]);
-        if beat % 2 == 0 {
-            watcher.tap.0.replace(queue.pop_front().unwrap());
-            watcher.exchange(&mut [&mut slow]);
-        }
-        watcher.beat(false) == [NodeId(2)]
-    });
-    assert_eq!(first_suspected, Some(2 * ANSWER_AGE_MAX + MISSES_SUSPECT));
+fn answers_that_queue_count_for_as_long_as_calls_would_wait() {
+    for slack in [0, 10] {
+        let (mut watcher, mut one, mut slow) = (Rig::new(0, 1), Rig::new(1, 2), Rig::new(2, 3));
+        watcher.inbox.findings.slack_beats.store(slack, Relaxed);
+        let mut queue = std::collections::VecDeque::new();
+        // The link carries half of what is sent, so each answer is a beat older than the last.
+        let first_suspected = (0..100).find(|beat| {
+            queue.push_back(watcher.tap.0.borrow().clone());
+            watcher.exchange(&mut [&mut one]);
+            if beat % 2 == 0 {
+                watcher.tap.0.replace(queue.pop_front().unwrap());
+                watcher.exchange(&mut [&mut slow]);
+            }
+            watcher.beat(false) == [NodeId(2)]
+        });
+        assert_eq!(first_suspected, Some(2 * (MISSES_SUSPECT + slack - 1) + MISSES_SUSPECT));
+    }
 }

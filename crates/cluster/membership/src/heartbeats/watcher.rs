@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use kelpie_env::{Address, Datagrams};
 use kelpie_types::{ClusterId, EpochId, EraId, Life, Lineage, NodeId, codec};
@@ -17,8 +18,6 @@ pub(super) const MISSES_SUSPECT: u64 = 5;
 const MISSES_HEARD: u64 = 2;
 /// The node stops answering pings when its main thread has ignored this many beats.
 pub(super) const BEATS_STUCK: u64 = 20;
-/// An answer that took more beats than this is no sign of life, since no call would wait for so slow a node.
-pub(super) const ANSWER_AGE_MAX: u64 = 20;
 
 #[derive(Serialize, Deserialize)]
 struct Datagram {
@@ -121,9 +120,11 @@ impl Watcher {
             // A node whose calls are refused must be marked down.
             Body::Answer(_) if !lineage.is_same_history() => {}
             Body::Answer(Challenge { life, beat }) if life == self.link.life && beat <= self.beat => {
+                // A node that is too slow for calls is of no use, and must be replaced like a dead one.
+                let patience = MISSES_SUSPECT + self.link.slack_beats.load(Relaxed);
                 if let Some(watch) = self.watches.get_mut(&from)
                     && Some(beat) > watch.answered
-                    && self.beat - beat <= ANSWER_AGE_MAX
+                    && self.beat - beat < patience
                 {
                     (watch.answered, watch.heard) = (Some(beat), Some(self.beat));
                 }

@@ -89,6 +89,15 @@ fn a_container_whose_name_says_so_may_go_on_after_its_end_unless_it_is_an_export
     assert!(said.contains("`disk export` wrote"), "{said}");
 }
 
+// Known issue: bug 2053.
+#[test]
+#[should_panic(expected = "--format packed")]
+fn a_container_whose_guest_has_trimmed_is_imported_under_any_name() {
+    let trim = "qemu-io -f qcow2 -d unmap -c 'discard 512K 512K' image";
+    Rig::with_small_image()
+        .shell(0, &format!("qemu-img convert -O qcow2 raw image; {trim}; kelpie disk import image a"));
+}
+
 /// Bug 2054.
 #[test]
 fn a_failed_download_in_an_archive_is_not_passed_over_for_another_file() {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use kelpie_env::race;
 use kelpie_node_api::Control;
@@ -118,18 +119,43 @@ fn writes_that_wait_for_a_gateways_memory_cost_it_no_cpu() {
     });
 }
 
-/// Bug 1582. The queues on two hosts' links grow until a ping takes 3.6 s.
-#[test]
-fn hosts_whose_answers_keep_coming_late_are_not_marked_down() {
+/// The queues on two of twelve hosts' links grow until a ping takes over 3.6 s, while the others' have the `usual`
+/// delay. Says whether any is marked down.
+fn are_late_hosts_marked_down(usual: Duration) -> bool {
     Cluster::simulate(0, Layout::of(12), async |cluster| {
+        let guests =
+            join_all(cluster.nodes().map(async |it| create(&cluster, &format!("d{it}"), it).await)).await;
         let epoch = cluster.until_healthy(RECOVERY).await.epoch;
-        for step in (0..=36).chain([36; 30]).chain((0..36).rev()) {
-            (10..12)
-                .for_each(|node| cluster.machine(node).set_extra_latency(step * Duration::from_millis(50)));
-            cluster.sleep(secs(1) / 2).await;
-        }
-        assert_eq!(cluster.until_healthy(RECOVERY).await.epoch, epoch, "a running host was marked down");
-    });
+        cluster.nodes().for_each(|node| cluster.machine(node).set_extra_latency(usual));
+        let read_on = async |guest| {
+            loop {
+                read_number(guest, 0).await;
+                cluster.sleep(secs(1) / 4).await;
+            }
+        };
+        let swell = async {
+            for step in (0..=36).chain([36; 30]).chain((0..36).rev()) {
+                let delay = usual.max(step * Duration::from_millis(50));
+                (10..12).for_each(|node| cluster.machine(node).set_extra_latency(delay));
+                cluster.sleep(secs(1) / 2).await;
+            }
+        };
+        race(swell, join_all(guests[..10].iter().map(read_on)).map(|_: Vec<()>| ())).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).set_extra_latency(Duration::ZERO));
+        cluster.until_healthy(RECOVERY).await.epoch != epoch
+    })
+}
+
+/// Bug 1582.
+#[test]
+fn in_a_congested_cluster_hosts_whose_answers_keep_coming_late_stay_up() {
+    assert!(!are_late_hosts_marked_down(Duration::from_millis(150)));
+}
+
+/// Bug 2056.
+#[test]
+fn in_a_calm_cluster_hosts_that_are_too_slow_for_calls_are_marked_down() {
+    assert!(are_late_hosts_marked_down(Duration::ZERO));
 }
 
 #[test]
