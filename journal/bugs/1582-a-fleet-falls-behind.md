@@ -21,8 +21,8 @@ Four nodes of one machine were also marked down for 7 to 11 s between two loads.
 - **A late answer to a heartbeat counted as none.** Silence was counted from when the last answered ping was *sent*. So a node whose pings took over 2.5 s was always suspected, although an answer came twice a second.
   In the simulator, two of twelve hosts whose round trips grew to 3.6 s were marked down. That fits the fleet's pings of 3.6 and 4.6 s, but the fleet wasn't run again.
 - **Waiting writes woke each other,** which is [bug 1873](1873-deep-queues-collapse-a-gateway.md).
-- **Open: waits are uneven.** With full links or busy drives, the simulator's median wait is 4 to 8 s, and the longest 15 to 25. In the one run that was traced, one gateway's checkpoints took up to 11 s just after the load rose, and its neighbour's under 5.
-  Its guests waited for dirty memory meanwhile. Why its write-back gets less wasn't found.
+- **Some gateways crowded the others out,** which is [bug 2057](2057-gateways-crowd-each-other-out.md).
+- **Open: waits are still uneven.** With full links or busy drives, the simulator's longest wait is two to four times the median.
 
 ## Fix
 

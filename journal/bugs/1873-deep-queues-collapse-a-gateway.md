@@ -31,7 +31,7 @@ The case that first showed it was run three times each at bc661c56 and e4cbe3ba,
 
 The mutex was the first guess, and missed the second signal. It also made both older tests of overload fail, which I put down to overlapping writes that each joined the back of the line in turn. The last row changed both things at once.
 
-Those two tests are close to their limit with or without the line. Over six seeds of each, the longest wait was 15.8 to 25 s before, with failures in one run, and 15.3 to 25 s after, with failures in two. Rates were the same. That is [bug 1582](1582-a-fleet-falls-behind.md).
+Those two tests were close to their limit with or without the line. Over six seeds of each, the longest wait was 15.8 to 25 s before, with failures in one run, and 15.3 to 25 s after, with failures in two. Rates were the same. That was [bug 2057](2057-gateways-crowd-each-other-out.md).
 
 ## Tests
 

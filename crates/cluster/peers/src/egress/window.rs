@@ -7,6 +7,9 @@ use std::time::Duration;
 
 /// The window widens while a transfer takes less than this many times its base delay. Otherwise it narrows.
 const DELAY_FACTOR: u32 = 2;
+/// Longer than this is a queue, whatever the base delay. A node that has taken others' queues for its base would
+/// otherwise widen at their expense, until their guests' requests failed.
+const DELAY_MAX: Duration = Duration::from_millis(250);
 const SMOOTHING: u32 = 8;
 /// A long transfer is slower than a short one without any queue, so each power of two has its own base delay.
 const SIZE_CLASSES: usize = 8;
@@ -61,11 +64,30 @@ impl Window {
             *base = took * DELAY_FACTOR;
         }
         let was_in_use = 2 * (ahead + bytes) >= self.width;
-        let width = match took <= *base * DELAY_FACTOR {
+        let width = match took <= (*base * DELAY_FACTOR).min(DELAY_MAX) {
             true if was_in_use => self.width + bytes / 2,
             true => self.width,
             false => self.width.saturating_sub(bytes / 2),
         };
         self.width = width.clamp(self.min, self.max);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2057.
+    #[test]
+    fn a_window_that_has_only_met_long_queues_stays_narrow() {
+        let mut window = Window::new(1 << 20, 24 << 20, 1);
+        for _ in 0..1000 {
+            window.adapt(Sample {
+                bytes: 256 << 10,
+                ahead: window.width(),
+                took: Duration::from_millis(600),
+            });
+        }
+        assert_eq!(window.width(), window.min());
     }
 }
