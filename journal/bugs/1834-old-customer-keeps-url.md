@@ -14,7 +14,7 @@ Nothing tied a URL or a transfer to the token that had asked for it.
 
 Each has a `Grantee`. It is checked against the epoch's tokens, and the disk's present name, before and after each opening. Open connections are closed when the node has the revocation's epoch, or within a second or so of a rename. [The choices](../what-a-token-holds.md) have a page.
 
-Opening costs a token with a prefix two more questions to the catalog. Asking one node for another's URL needs a call of format 11. Until `cluster upgrade`, a token with a prefix is refused that, and told to ask the node itself, and any other token's URL from another node outlasts it as before.
+Opening costs a token with a prefix two more questions to the catalog. Asking one node for another's URL needs a call of format 11. Until `cluster upgrade`, a token with a prefix is refused that, and told to ask the node itself. [Bug 2022](2022-url-from-before-the-upgrade.md) has what becomes of other tokens' URLs.
 
 ## Tests
 

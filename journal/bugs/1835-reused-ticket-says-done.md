@@ -14,7 +14,7 @@ A command was taken for a repeat if its ticket's id and its subject were those o
 
 The node that is asked replaces the id by a hash of the whole ticket and the command. So another command with that ticket is superseded, and a true repeat is still known. Nothing stored or sent changes its layout.
 
-While 0.2.0 and 0.3.0 run together, one ticket that is sent through a node of each counts as two commands, of which the second is refused.
+It holds [once no member runs 0.2.0](2023-repeat-across-releases.md).
 
 ## Tests
 

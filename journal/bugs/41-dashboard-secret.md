@@ -18,6 +18,7 @@ The page now asks for what `kelpie dashboard-key` prints. That is derived one wa
 
 The package's ports are now 340 to 342, which no ordinary user may bind, and the unit gives the node `CAP_NET_BIND_SERVICE`. They are unassigned, and below those that NFS clients pick.
 A socket unit would have started a stopped node at the next heartbeat, and hidden a dead one from its peers. A higher port is still open to anyone while its node is away, since nothing holds it then.
+Starting without the API's port was weighed, and not built. The same user can take the peers' port instead, and browsers would go on reaching that user while the node looked healthy.
 
 ## Cost
 

@@ -186,9 +186,13 @@ impl Histogram {
         self.total_micros += micros;
     }
 
+    /// The other may have come from a peer.
     pub fn add(&mut self, other: &Self) {
-        self.buckets.iter_mut().zip(other.buckets).for_each(|(mine, other)| *mine += other);
-        self.total_micros += other.total_micros;
+        self.buckets
+            .iter_mut()
+            .zip(other.buckets)
+            .for_each(|(mine, other)| *mine = mine.saturating_add(other));
+        self.total_micros = self.total_micros.saturating_add(other.total_micros);
     }
 
     fn since(&self, earlier: &Self) -> Self {
@@ -226,9 +230,9 @@ impl Traffic {
         self.reads.add(&other.reads);
         self.writes.add(&other.writes);
         self.flushes.add(&other.flushes);
-        self.bytes_read += other.bytes_read;
-        self.bytes_written += other.bytes_written;
-        self.errors += other.errors;
+        self.bytes_read = self.bytes_read.saturating_add(other.bytes_read);
+        self.bytes_written = self.bytes_written.saturating_add(other.bytes_written);
+        self.errors = self.errors.saturating_add(other.errors);
     }
 }
 
@@ -328,4 +332,24 @@ pub struct NodeMetrics {
     pub slow_requests: u64,
     /// By how much a regular timer has run late.
     pub event_loop_delays: Histogram,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_traffic_that_a_peer_reports_overflows_a_sum() {
+        let reads = Histogram { buckets: [u64::MAX; 22], total_micros: u64::MAX };
+        let huge = Traffic {
+            reads,
+            bytes_read: u64::MAX,
+            bytes_written: u64::MAX,
+            errors: u64::MAX,
+            ..Traffic::default()
+        };
+        let mut sum = huge.clone();
+        sum.add(&huge);
+        assert_eq!(sum, huge);
+    }
 }

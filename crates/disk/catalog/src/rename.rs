@@ -129,9 +129,7 @@ impl Catalog {
         ticket: Ticket,
         deadline: Instant,
     ) -> Result<Option<PreparedRename>, Error> {
-        let (seen, room) = (ticket.catalog_seen, self.room());
-        // No two renames may share a link, and the caller chooses the id. But of those that saw one count, only one begins.
-        let link = Link { disk, ticket: ticket.id << u32::BITS | u64::from(seen as u32) };
+        let (link, seen, room) = (Link { disk, ticket: ticket.id }, ticket.catalog_seen, self.room());
         let failure = loop {
             let (rival, removals_seen) = self.settle(to, Some(link), deadline).await?;
             if rival.is_some() {

@@ -48,7 +48,7 @@ impl Control for Node {
     }
 
     async fn open_for(&self, name: &str, to: Grantee) -> Result<Handle, Error> {
-        self.open_once(name, Some(to.into())).await
+        self.open_once(name, Some(crate::grants::Recipient::Token(to).into())).await
     }
 
     fn has_writing_guests(&self) -> bool {
@@ -68,7 +68,7 @@ impl Control for Node {
     async fn execute(&self, name: &str, command: DiskCommand, ticket: Ticket) -> Result<(), Error> {
         check_name(name)?;
         ticket.check_is_for(name)?;
-        let ticket = ticket.bound_to(&command);
+        let ticket = self.bind(ticket, &command);
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk), self.deadline());
         let named = |snapshot: String| check_name(&snapshot).map(|()| snapshot);
         let action = match command {
@@ -117,7 +117,7 @@ impl Control for Node {
         command: ReservationCommand,
         ticket: Ticket,
     ) -> Result<Option<Grant>, Error> {
-        let ticket = ticket.bound_to(&(name, &command));
+        let ticket = self.bind(ticket, &(name, &command));
         self.change_reservation(name, command, ticket).await
     }
 

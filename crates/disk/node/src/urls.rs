@@ -17,6 +17,7 @@ use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::id_of;
+use crate::grants::Recipient;
 use crate::{Handle, Node};
 
 /// Each takes about 500 bytes.
@@ -44,14 +45,14 @@ struct Entry {
     /// It has had no connection since the first sweep after this.
     seen_in_use: Instant,
     /// Unset if it was asked for with the cluster's secret.
-    grantee: Option<Rc<Grantee>>,
+    grantee: Option<Rc<Recipient>>,
     _place: Share,
 }
 
 struct Found {
     token: u128,
     url: Arc<Url>,
-    grantee: Option<Rc<Grantee>>,
+    grantee: Option<Rc<Recipient>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -78,7 +79,7 @@ impl Urls {
         Self { template, entries: RefCell::default(), last_used: RefCell::default(), places, connections }
     }
 
-    pub fn retain_for(&self, is_in_force: impl Fn(&Grantee) -> bool) {
+    pub fn retain_for(&self, is_in_force: impl Fn(&Recipient) -> bool) {
         self.entries.borrow_mut().retain(|_, entry| entry.grantee.as_deref().is_none_or(&is_in_force));
     }
 
@@ -134,7 +135,7 @@ impl Node {
         let view = self.peers.view();
         let node = node.map(|node| id_of(&view, node)).transpose()?;
         let Some(node) = node.filter(|&node| node != self.peers.me()) else {
-            return self.issue_url(name, grantee).await;
+            return self.issue_url(name, grantee.map(Recipient::Token)).await;
         };
         let reply = match grantee {
             Some(grantee) if view.format >= GRANTEE_FORMAT => {
@@ -156,7 +157,9 @@ impl Node {
         _: NodeId,
         request: MakeUrl,
     ) -> Result<DiskUrl, Error> {
-        self.issue_url(&request.0, None).await
+        let view = self.peers.view();
+        let unnamed = Recipient::Unnamed { tokens: view.tokens.clone(), time: self.rt().unix_time() };
+        self.issue_url(&request.0, (view.format < GRANTEE_FORMAT).then_some(unnamed)).await
     }
 
     pub(crate) async fn issue_url_for_peers_token(
@@ -164,14 +167,14 @@ impl Node {
         _: NodeId,
         MakeUrlForToken(name, grantee): MakeUrlForToken,
     ) -> Result<DiskUrl, Error> {
-        self.issue_url(&name, Some(grantee)).await
+        self.issue_url(&name, Some(Recipient::Token(grantee))).await
     }
 
-    async fn issue_url(&self, name: &str, grantee: Option<Grantee>) -> Result<DiskUrl, Error> {
+    async fn issue_url(&self, name: &str, grantee: Option<Recipient>) -> Result<DiskUrl, Error> {
         let node = || self.peers.view().name_of(self.peers.me());
         let template = self.urls.template.as_ref().ok_or_else(|| Refusal::NoNbdAddress { node: node() })?;
         let url = self.resolve(name, self.deadline()).await?;
-        let (places, tenant) = (&self.urls.places, grantee.as_ref().and_then(|it| it.tenant));
+        let (places, tenant) = (&self.urls.places, grantee.as_ref().and_then(|it| it.tenant()));
         let Some(place) = places.take(tenant) else {
             let limit = tenant.map_or(URLS_MAX, |tenant| places.held_by(tenant)) as u64;
             return Err(Refusal::TooManyUrls { node: node(), limit }.into());
@@ -208,7 +211,7 @@ impl Node {
     async fn open_granted(
         &self,
         url: Arc<Url>,
-        grantee: Option<Rc<Grantee>>,
+        grantee: Option<Rc<Recipient>>,
         deadline: Instant,
     ) -> Result<Handle, Error> {
         let disk = url.disk;
@@ -220,7 +223,11 @@ impl Node {
     }
 
     /// By a URL that nobody is told, so that it is used once.
-    pub(crate) async fn open_once(&self, name: &str, grantee: Option<Rc<Grantee>>) -> Result<Handle, Error> {
+    pub(crate) async fn open_once(
+        &self,
+        name: &str,
+        grantee: Option<Rc<Recipient>>,
+    ) -> Result<Handle, Error> {
         let deadline = self.deadline();
         loop {
             let url = self.resolve_for_transfer(name, deadline).await?;
@@ -258,7 +265,7 @@ impl Node {
 
     pub(crate) async fn open_url(&self, export: &str) -> Result<Handle, Error> {
         let Found { token, url, grantee } = self.urls.find(export, self.rt().now())?;
-        let share = self.urls.connections.borrow().take(grantee.as_ref().and_then(|it| it.tenant));
+        let share = self.urls.connections.borrow().take(grantee.as_ref().and_then(|it| it.tenant()));
         let share = share.ok_or_else(|| Refusal::TooManyConnections {
             node: self.peers.view().name_of(self.peers.me()),
         })?;

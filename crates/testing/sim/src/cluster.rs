@@ -35,6 +35,8 @@ pub struct Layout {
     pub repair_after: Duration,
     pub scrub_period: Duration,
     pub trust_drives: bool,
+    /// The newest format that the nodes' release claims.
+    pub newest_format: u32,
     pub bounds: Bounds,
     /// The longest that a message between a node's threads is now and then held up.
     pub thread_stall_max: Duration,
@@ -56,6 +58,7 @@ impl Layout {
             repair_after: Duration::from_secs(600),
             scrub_period: kelpie_node::SCRUB_PERIOD_DEFAULT,
             trust_drives: false,
+            newest_format: kelpie_membership::Release::this().newest_format,
             bounds: Bounds::STANDARD,
             thread_stall_max: Duration::ZERO,
             drive_sizes: Vec::new(),
@@ -286,7 +289,10 @@ impl Cluster {
             join,
             bootstrap,
             trust_drives: self.layout.trust_drives,
-            release: kelpie_membership::Release::this(),
+            release: kelpie_membership::Release {
+                newest_format: self.layout.newest_format,
+                ..kelpie_membership::Release::this()
+            },
             repair_after: self.layout.repair_after,
         };
         Config {

@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use kelpie_node::URLS_MAX;
-use kelpie_node_api::{Control, DiskCommand, Grantee, KnownToken, Role, TokenInfo};
+use kelpie_node_api::{Control, DiskCommand, Exports, Grantee, KnownToken, Refusal, Role, TokenInfo};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -52,6 +52,30 @@ fn a_tenant_gets_half_of_the_urls_and_its_revocation_frees_them() {
                 assert_eq!(count, URLS_MAX / 2);
                 node.revoke_token(&grantee.name, epoch).await.unwrap();
             }
+        });
+        script.await.unwrap();
+    });
+}
+
+#[test]
+fn in_format_10_a_url_from_another_node_ends_with_its_token_too() {
+    Cluster::simulate(1, Layout { newest_format: 10, ..Layout::of(5) }, async |cluster| {
+        execute(&cluster, "a", DiskCommand::Create { size: SIZE }).await;
+        let [asked, serving] = [0, 1].map(|node| cluster.server(node));
+        let KnownToken { digest, info } = token(0);
+        serving.call(async |node| node.create_token(token(0), u64::MAX).await).await.unwrap().unwrap();
+        let grantee =
+            Grantee { name: info.name, digest, epoch: 0, prefix: None, expires: None, tenant: None };
+        let export = asked
+            .call(async |node| node.url_for("a", Some("n1"), grantee).await)
+            .await
+            .unwrap()
+            .unwrap()
+            .export;
+        let script = serving.call(async move |node| {
+            node.describe(&export).await.unwrap();
+            node.revoke_token("t0", u64::MAX).await.unwrap();
+            assert_eq!(node.describe(&export).await, Err(Refusal::UrlEnded.into()));
         });
         script.await.unwrap();
     });
