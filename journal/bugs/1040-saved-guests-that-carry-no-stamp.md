@@ -28,12 +28,8 @@ Now each run of a domain has a random id in its XML, which a saved image keeps. 
 
 libvirt 9.0 refuses an internal snapshot that leaves a writable disk out, and can't revert to an external one; both were tried. For later releases, a QEMU that is to load memory with no `restore` or `migrate` before it is refused if it writes an NBD disk. That was tested only by hiding the call.
 
-The cost is that an NBD domain which was saved under 0.2.0, or in a long outage, must be booted. Under libvirt these are left, by reasoning:
-
-- A suspended PC that is restored with no record, on another disk.
-- The memory file of an external snapshot, given to `virsh restore` after the same run was also saved.
-- Two saves of runs that both began under 0.2.0 can't be told apart.
+The cost is that an NBD domain which was saved under 0.2.0, or in a long outage, must be booted. Under libvirt, [bug 1995](1995-older-image-passes.md) is left, and by reasoning a suspended PC that is restored with no record, on another disk.
 
 ## Tests
 
-The three tests in `libvirt/saves.rs` fail without the fix. `a_suspended_guest_that_is_no_pc_is_refused_once_another_has_written` is expected to fail.
+The first three tests in `libvirt/saves.rs` fail without the fix. `a_suspended_guest_that_is_no_pc_is_refused_once_another_has_written` is expected to fail.

@@ -12,7 +12,7 @@ The hook checked only the owner's UUID, which both VMs have.
 
 ## Fix
 
-[The destination asks the source](../arrivals-and-restores.md) for the token that its QEMU has, and gets a part only if that is still good. It costs two calls of `virsh` at the source, whose node must be running when a migration begins.
+[The destination asks the source](../arrivals-and-restores.md) for the token that its QEMU has, and gets a part only if that is still good. It costs two calls of `virsh` at the source, and [a manager's command](1997-dead-node-pins-its-vms.md) if its node is down as a migration begins.
 A node of 0.2.0 can't be asked, which is [bug 1993](1993-migration-beside-an-old-node.md).
 
 ## Tests

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: data.
 
-Known issue: Until both hosts' nodes run 0.3.0, `virsh migrate` can give a replaced VM its disk back, or give a VM a later snapshot of the same name. Don't migrate such VMs during the upgrade. No test repeats it.
+Known issue: Until every node runs 0.3.0, `virsh migrate` can give a replaced VM its disk back, or give a VM a later snapshot of the same name. Don't migrate such VMs during the upgrade. No test repeats it.
 
 ## How it showed
 

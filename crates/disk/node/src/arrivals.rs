@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use kelpie_epoch::State;
 use kelpie_gateway::Settle;
 use kelpie_node_api::{
     Arrival, ArrivingDisk, Error, LeavingDisk, Refusal, ReservationCommand, ReservedExport, SocketExport,
@@ -24,7 +25,9 @@ use crate::Node;
 
 /// A release that has this format answers [`IsLeaving`]. That stores nothing, so the cluster needn't be using it yet.
 const FORMAT_MIN: u32 = 11;
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A peer-to-peer migration holds one of its source libvirtd's workers, and the answer needs another. If all are held,
+/// the first to give up frees one for the rest. So each call waits for up to three times this, at random.
+const ANSWER_TIMEOUT_MIN: Duration = Duration::from_secs(7);
 const SILENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -107,29 +110,37 @@ impl Node {
         let named = BTreeSet::from_iter(found.into_iter().flatten().flat_map(|disk| disk.reserved_at));
         let view = self.peers.view();
         let (likely, rest): (Vec<_>, Vec<_>) = (view.members.iter())
-            .filter(|it| it.id != self.peers.me() && (view.is_up(it.id) || named.contains(&it.name)))
+            .filter(|it| it.id != self.peers.me() && (it.state != State::Out || named.contains(&it.name)))
             .partition(|it| named.contains(&it.name));
         let is_old = |node| !view.has_release_with(node, FORMAT_MIN);
 
         let question = IsLeaving { domain: arrival.domain.clone(), run: arrival.run.clone() };
-        let mut denials = String::new();
-        for members in [&likely, &rest] {
+        let (mut denials, mut silent) = (String::new(), None);
+        let spread = ANSWER_TIMEOUT_MIN * (self.rt().random() % 2000) as u32 / 1000;
+        for (members, patience) in [(&likely, ANSWER_TIMEOUT_MIN + spread), (&rest, ANSWER_TIMEOUT_MIN)] {
             let calls = members.iter().filter(|it| !is_old(it.id)).map(async |member| {
-                let call = self.peers.call_by_any_way(member.id, question.clone(), ANSWER_TIMEOUT, SILENCE);
-                (&member.name, call.await.unwrap_or_else(|error| Err(format!("it can't be asked: {error}"))))
+                (
+                    &member.name,
+                    self.peers.call_by_any_way(member.id, question.clone(), patience, SILENCE).await,
+                )
             });
             let mut answers = FuturesUnordered::from_iter(calls);
             while let Some((name, answer)) = answers.next().await {
                 match answer {
-                    Ok(leaving) => return Ok(leaving),
-                    Err(why) if named.contains(name) => {
+                    Ok(Ok(leaving)) => return Ok(leaving),
+                    Ok(Err(why)) if named.contains(name) => {
                         denials += &format!("; it is reserved at {name}, and {why}")
                     }
-                    Err(_) => {}
+                    Ok(Err(_)) => {}
+                    Err(_) => silent = silent.or(Some(name)),
                 }
             }
         }
-        let suspects = if likely.is_empty() { rest } else { likely };
+        // That one may be the source, even if the disks are reserved at another.
+        if let Some(node) = silent.filter(|_| denials.is_empty()) {
+            return Err(Refusal::NodeSilent { node: node.clone() }.into());
+        }
+        let suspects = if likely.is_empty() { &rest } else { &likely };
         if let Some(old) = suspects.iter().find(|it| is_old(it.id)) {
             let why =
                 format!("{} runs a release that can't say whether it is sending a domain away", old.name);

@@ -1,11 +1,13 @@
 //! Getting a migrating domain's disks at its destination. The node asks the source what they are.
 
 use kelpie_http_api::{Client, ClientError, Fault};
-use kelpie_node_api::{Arrival, ArrivingDisk, DiskDetails, Refusal, ReservationCommand, is_snapshot};
+use kelpie_node_api::{
+    Arrival, ArrivingDisk, DiskDetails, Protocol, Refusal, ReservationCommand, is_snapshot,
+};
 
 use super::domain::{Disk, Domain, name_at};
 use super::virsh::Status;
-use super::{parts_owned_by, reserve};
+use super::{parts_owned_by, reserve, save};
 use crate::error::{Context, Error, Result};
 
 pub async fn receive(client: &Client, domain: &Domain<'_>, run: Option<String>, node: &str) -> Result {
@@ -20,8 +22,30 @@ pub async fn receive(client: &Client, domain: &Domain<'_>, run: Option<String>, 
             }
             Ok(())
         }
+        Err(ClientError::Fault(Fault::Refused(Refusal::NodeSilent { node: silent }))) => {
+            check_given_by_hand(client, domain, node, &silent).await
+        }
         outcome => outcome.doing(format_args!("move the disks of {} to {node}", domain.name)),
     }
+}
+
+/// A manager's word stands in for that of a source which can't be asked.
+async fn check_given_by_hand(client: &Client, domain: &Domain<'_>, node: &str, silent: &str) -> Result {
+    let mut missing = Vec::new();
+    for disk @ Disk { name, socket, .. } in &domain.disks {
+        if save::contents_of(client, domain, disk).await?.is_none() {
+            let flag = if socket.protocol == Protocol::Nbd { "socket" } else { "vhost" };
+            missing.push(format!("`kelpie disk migrate {name} --to {node} --{flag} {}`", socket.path));
+        }
+    }
+    if missing.is_empty() {
+        return Ok(());
+    }
+    Err(Error::failed(format!(
+        "node {silent} may be this migration's source, and it or its libvirtd doesn't answer. Try again, with fewer \
+         migrations at once. Or, if `kelpie disk show` has this VM's disks on the host that it is leaving, first run {}",
+        missing.join(" and ")
+    )))
 }
 
 async fn receive_by_name(client: &Client, domain: &Domain<'_>, disk: &Disk, node: &str) -> Result {

@@ -75,6 +75,14 @@ async fn hook(target: &Target, operation: &str, xml: &str) -> Result {
         }
         return release::release(&own_node::client(target).await?, &domain, sockets).await;
     }
+    if operation == "reconnect" && xml.contains(SUFFIX) {
+        // For a run that began under 0.2.0, or with no Kelpie disk. Without an id it only can't be restored.
+        if let Some(domain) = Domain::parse(xml).ok().filter(|it| !it.disks.is_empty() && it.run().is_none())
+        {
+            let _ = run::new_id().and_then(|id| virsh::name_run_soon(&domain, &id));
+        }
+        return Ok(());
+    }
     if !(["migrate", "restore", "start", "started", "stopped"].contains(&operation) && xml.contains(SUFFIX)) {
         return Ok(());
     }

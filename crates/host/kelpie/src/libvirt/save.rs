@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use kelpie_http_api::Client;
-use kelpie_node_api::Protocol;
+use kelpie_node_api::{Protocol, is_snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::domain::{Disk, Domain};
@@ -31,13 +31,13 @@ impl Note for Saved {
 }
 
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
-enum Contents {
+pub enum Contents {
     Disk { id: u64, version: String },
     Snapshot { disk: u64, id: u64 },
 }
 
 /// What the domain has at the socket now, if anything.
-async fn contents_of(client: &Client, domain: &Domain<'_>, disk: &Disk) -> Result<Option<Contents>> {
+pub async fn contents_of(client: &Client, domain: &Domain<'_>, disk: &Disk) -> Result<Option<Contents>> {
     let path = Path::new(&disk.socket.path);
     let Some(export) = noted(path).on("look at", path)?.export else { return Ok(None) };
     let id = export.reserved.disk.0;
@@ -67,8 +67,10 @@ pub async fn record(client: &Client, domain: &Domain<'_>) -> Result {
 
 /// The disks must have been reserved, so that nobody can write them after this.
 pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<String>) -> Result {
-    let saved =
-        Saved::load(domain)?.filter(|saved| saved.run == run).map(|saved| saved.disks).unwrap_or_default();
+    let saved = Saved::load(domain)?
+        .filter(|saved| run.is_some() && saved.run == run)
+        .map(|saved| saved.disks)
+        .unwrap_or_default();
     for disk @ Disk { name, place, .. } in &domain.disks {
         match saved.get(place) {
             Some(then) if contents_of(client, domain, disk).await?.as_ref() != Some(then) => {
@@ -93,9 +95,14 @@ pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<String>) ->
 pub fn check_unannounced(domain: &Domain, pid: &str) -> Result {
     let path = Path::new("/proc").join(pid).join("cmdline");
     let line = std::fs::read(&path).on("read", &path)?;
-    let loads_memory = line.split(|&byte| byte == 0).any(|word| word == b"-incoming");
-    match domain.disks.iter().find(|disk| disk.is_written_directly() && !is_stamped(domain, disk)) {
-        Some(Disk { name, .. }) if loads_memory => Err(Error::failed(format!(
+    let has_flag = |flag: &str| line.split(|&byte| byte == 0).any(|word| word == flag.as_bytes());
+    // An internal snapshot takes every writable disk back with it.
+    let may_differ = |disk: &Disk| match is_snapshot(&disk.name) {
+        true => has_flag("-incoming") || has_flag("-loadvm"),
+        false => has_flag("-incoming") && disk.is_written_directly(),
+    };
+    match domain.disks.iter().find(|disk| may_differ(disk) && !is_stamped(domain, disk)) {
+        Some(Disk { name, .. }) => Err(Error::failed(format!(
             "nothing shows that {name} is as it was when this guest's memory was saved; boot the domain instead"
         ))),
         _ => Ok(()),

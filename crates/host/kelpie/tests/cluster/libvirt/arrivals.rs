@@ -125,3 +125,26 @@ fn a_hosts_token_gets_a_disk_only_if_its_source_or_a_manager_agrees() {
     }
     as_host("disk migrate other --to n1").exits(0);
 }
+
+/// Bug 1997.
+#[test]
+fn a_vm_leaves_a_host_whose_node_is_dead_on_a_managers_word() {
+    let Some(mut hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    hosts.shell(0, "virsh detach-disk web1 vdb --config; virsh detach-disk web1 vdc --config");
+    assert!(hosts.boot(0).try_write("vda", "before"));
+    hosts.cluster.kill(&[0]);
+    // It would only wait for that node.
+    hosts.skip_hook(0, "release");
+    let refusal =
+        hosts.try_virsh(0, &hosts.migration_to(1)).exits(1).says("n0 may be this migration's source");
+    let advice = refusal.stderr.split('`').find(|part| part.starts_with("kelpie disk migrate")).unwrap();
+    hosts.shell(1, advice);
+    hosts.virsh(0, &hosts.migration_to(1));
+    let mut guest = hosts.console(1);
+    assert_eq!(
+        guest.try_run("dd if=/dev/vda bs=4k count=1 iflag=direct status=none | strings").unwrap(),
+        "before\n"
+    );
+    assert!(guest.try_write("vda", "after"));
+}

@@ -8,6 +8,10 @@ impl Hosts {
         self.path(0, &format!("incoming/{name}")).display().to_string()
     }
 
+    fn await_run_id(&self) {
+        until("the run's id", || self.virsh(0, "dumpxml web1"), |xml| xml.contains("kelpie:run"));
+    }
+
     fn save(&self, name: &str) {
         self.virsh(0, &format!("save web1 {}", self.image(name)));
     }
@@ -22,6 +26,7 @@ fn a_restore_is_refused_once_a_disk_has_been_written_or_a_snapshot_remade() {
     let Some(hosts) = Hosts::start() else { return };
     hosts.define(0, "web1", 1);
     let assert_refused_after = |name: &str, change: &dyn Fn()| {
+        hosts.await_run_id();
         hosts.virsh(0, "managedsave web1");
         change();
         hosts.try_virsh(0, "start web1").exits(1).says(&format!("{name} has been changed or replaced"));
@@ -69,4 +74,54 @@ fn memory_that_is_loaded_unannounced_is_refused() {
     hosts.skip_hook(0, "restore");
     hosts.restore(0, "memory").exits(1).says("boot the domain instead");
     hosts.assert_reserved_at(&[]);
+}
+
+/// Bug 1995.
+#[test]
+fn a_run_with_no_id_is_not_restored_unless_a_restart_of_libvirtd_has_given_it_one() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.skip_hook(0, "started");
+    hosts.define(0, "web1", 1);
+    hosts.virsh(0, "start web1 --paused");
+    hosts.save("nameless");
+    hosts.restore(0, "nameless").exits(1).says("nothing shows that data is as it was");
+
+    hosts.virsh(0, "start web1 --paused");
+    hosts.shell(0, "virsh dumpxml web1 | /etc/libvirt/hooks/qemu.d/kelpie web1 reconnect begin -");
+    hosts.await_run_id();
+    hosts.save("named");
+    hosts.restore(0, "named").exits(0);
+}
+
+/// Bug 1996.
+#[test]
+fn a_stopped_domain_is_not_reverted_beside_a_snapshot_that_may_have_been_remade() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    hosts.shell(
+        0,
+        "virsh detach-disk web1 vda --config; virsh detach-disk web1 vdb --config
+         qemu-img create -f qcow2 /var/lib/root 1M; virsh attach-disk web1 /var/lib/root vda --subdriver qcow2 --config
+         virsh start web1 --paused; virsh snapshot-create-as web1 then; virsh destroy web1",
+    );
+    hosts.try_virsh(0, "snapshot-revert web1 then").exits(1).says("nothing shows that image@v1");
+    hosts.virsh(0, "start web1 --paused");
+}
+
+// Known issue: bug 1995.
+#[test]
+#[should_panic(expected = "an older image was restored")]
+fn an_earlier_image_of_the_same_run_is_refused() {
+    let hosts = Hosts::start().expect("it takes root to see that an older image was restored");
+    hosts.define(0, "web1", 1);
+    let mut guest = hosts.boot(0);
+    let without_disks = "--diskspec vda,snapshot=no --diskspec vdb,snapshot=no";
+    hosts.virsh(
+        0,
+        &format!("snapshot-create-as web1 --no-metadata --memspec {} {without_disks}", hosts.image("older")),
+    );
+    guest.write("newer");
+    hosts.save("later");
+    hosts.restore(0, "older");
+    assert_eq!(hosts.virsh(0, "domstate web1"), "shut off", "an older image was restored");
 }

@@ -1,0 +1,23 @@
+# Bug 1998: of 20 or more peer-to-peer migrations from one host, some fail
+
+Status: partly fixed.
+
+Harm: error.
+
+Known issue: Of 20 or more `virsh migrate --p2p` from one host at once, some fail, and their VMs run on. Repeat those, or raise libvirtd's `max_workers`. No test repeats it.
+
+## How it showed
+
+An outside test of the fixes for VMs found it. Of 22 at once, 76 of 88 failed, and their sources ran on. The fix of [bug 1802](1802-replaced-vm-migrates.md) had caused it.
+
+## Cause
+
+By the threshold: each holds one of the source libvirtd's 20 workers while it waits for its destination's hook, and the node's question to that libvirtd needs another.
+
+## Fix
+
+The questions give up at different times, so that the first few free workers for the rest. Then 7 of 44 failed. The error says to try fewer at once.
+
+## Tests
+
+Only the outside script shows it.
