@@ -113,6 +113,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [upgrades](upgrades.md) | one format in the epoch, a record of its layouts, and a stand-in for the next release |
 | [released-folders](released-folders.md) | keeping a release's bytes for every later one |
 | [backups](backups.md) | chains of increments, resuming, and pruning without a lock |
+| [pruning on proof](pruning-on-proof.md) | why a prune trusts no listing, name or clock, and the seeded test of that |
 | [mirrors](mirrors.md) | a copy at a second site that is always whole |
 | [snapshot-diff](snapshot-diff.md) | changed ranges from the inodes and the holders' block maps |
 | [import](import.md) | a name never stands for part of an image |

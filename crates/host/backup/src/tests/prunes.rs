@@ -117,9 +117,8 @@ async fn the_last_backup_that_restores_is_kept_though_rotten_ones_follow_it() {
     assert_eq!(site.whole().await, ["afresh"]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_late_manifest_of_a_backup_that_was_given_up_neither_counts_nor_stops_a_prune() {
-    let site = Site::new();
+/// Makes three backups. The manifest of the last arrives after its increment has been freed.
+async fn leave_a_phantom(site: &Site) -> MemoryDisk<'_> {
     let disk = MemoryDisk::new(&site.truth);
     for name in ["old", "good", "phantom"] {
         site.back_up(&disk, name, 8, false).await;
@@ -127,6 +126,26 @@ async fn the_late_manifest_of_a_backup_that_was_given_up_neither_counts_nor_stop
     let phantom = site.repository.backup("phantom").await.unwrap();
     prune(&site.repository, named(&["phantom"]), false).await.unwrap();
     site.repository.write(File::Manifest("phantom".into()), phantom).await.unwrap();
+    disk
+}
+
+// Known issue: bug 1744.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a backup that was given up is listed")]
+async fn a_backup_that_was_given_up_is_never_listed() {
+    let site = Site::new();
+    leave_a_phantom(&site).await;
+    assert_eq!(
+        site.repository.backups().await.unwrap().backups.len(),
+        2,
+        "a backup that was given up is listed"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_late_manifest_of_a_backup_that_was_given_up_neither_counts_nor_stops_a_prune() {
+    let site = Site::new();
+    let disk = leave_a_phantom(&site).await;
     let pruned = prune(&site.repository, all_but(1), false).await.unwrap();
     assert!(pruned.deleted == ["old"] && pruned.bytes_freed > 0);
     assert_eq!(site.whole().await, ["good"]);

@@ -90,3 +90,16 @@ fn a_backup_in_s3_restores_on_a_new_cluster_with_its_size_and_settings() {
     run(&cluster, "prune tuesday --from");
     assert_eq!(files_under(&s3.folder.path().join("bucket")).len(), 0);
 }
+
+// Known issue: bug 1962.
+#[test]
+#[should_panic(expected = "another program's key has failed the listing")]
+fn an_odd_key_among_the_backups_stops_nothing() {
+    let (s3, cluster) = (S3Server::start(), Cluster::plan(1, &[]));
+    let folder = s3.folder.path().join("bucket/backups");
+    std::fs::create_dir(&folder).unwrap();
+    std::fs::write(folder.join("odd\tname"), "").unwrap();
+    let listed = s3.run(&cluster, CREDENTIALS, "backup list --from s3://bucket");
+    assert!(!listed.stderr.contains("backups/odd"), "another program's key has failed the listing");
+    listed.exits(0);
+}

@@ -1,0 +1,24 @@
+# Bug 1965: backing up a huge, fragmented disk takes gigabytes of memory
+
+Status: open.
+
+Harm: stop.
+
+Known issue: `backup` and `mirror` take about 56 bytes of memory for each changed range, which can be gigabytes for a huge, fragmented disk; run those on a host without guests. No test repeats it.
+
+## How it showed
+
+A review found it by reading. It hasn't been measured.
+
+## Cause
+
+The command holds the whole diff, its index and its packs' runs: about 56 bytes for each changed range. With every other block changed, that is 7 GiB for each TiB.
+Checking a chain now keeps all its indexes too, at 16 bytes a range.
+
+## Fix
+
+None. Format 1 has one index for each increment, so a bound needs a new format, or several increments for one snapshot.
+
+## Tests
+
+None.
