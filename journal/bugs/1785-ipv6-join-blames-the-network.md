@@ -16,4 +16,4 @@ The error names that cause, and the setting that works. A node doesn't listen on
 
 ## Tests
 
-A row of `a_node_advertises_no_address_that_it_guessed_or_does_not_listen_on`, which failed before.
+A row of `a_node_advertises_no_address_that_it_guessed_or_does_not_listen_on`, which failed before. The script that first showed it no longer does.

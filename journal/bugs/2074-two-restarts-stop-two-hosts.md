@@ -18,4 +18,4 @@ A node that is in maintenance already is now waited for, with the command that e
 
 ## Tests
 
-`a_node_that_somebody_else_has_in_maintenance_is_restarted_only_once_that_has_ended`, which failed before.
+`a_node_that_somebody_else_has_in_maintenance_is_restarted_only_once_that_has_ended`, which failed before. The script that first showed it no longer does.

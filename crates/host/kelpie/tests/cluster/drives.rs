@@ -372,3 +372,32 @@ fn a_file_system_without_holes_has_its_freed_space_used_again() {
     assert!(taken < 4 * DISK, "{} MiB are taken, and nothing that was deleted is of use again", taken / MIB);
     cluster.assert_holds(VICTIM, "vm", &image);
 }
+
+#[test]
+#[ignore = "needs root, FUSE and loop devices: run `scripts/test devices`"]
+fn a_file_on_a_hung_fuse_drive_does_not_block_its_event_loop() {
+    use kelpie_env::Folder;
+
+    let cluster = Cluster::plan(1, &[]);
+    let device = Device::new(&cluster, "device");
+    cluster.shell("mkdir folder && ln -s ../device.fuse/disk folder/file");
+    let (turned, has_turned) = std::sync::mpsc::channel();
+    let work = async |rt: kelpie_env::Rt| {
+        let folder = kelpie_os::DataFolder::open(rt.clone(), cluster.path("folder")).unwrap();
+        let file = folder.open("file").await.unwrap();
+        device.hang();
+        // This FUSE server takes writes asynchronously, so something else must hang with the file's lock.
+        let _punch = file.punch(0, MIB as u64);
+        rt.sleep(Duration::from_millis(500)).await;
+        let write = file.write(0, vec![vec![0; MIB].into()]);
+        rt.sleep(Duration::from_millis(500)).await;
+        turned.send(()).unwrap();
+        write.await.unwrap();
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| kelpie_os::run(work));
+        let outcome = has_turned.recv_timeout(Duration::from_secs(60));
+        device.resume();
+        assert!(outcome.is_ok(), "the event loop waited for the drive");
+    });
+}

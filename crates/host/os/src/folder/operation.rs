@@ -54,7 +54,7 @@ impl Operation {
     /// It points into the operation, which must stay alive until the kernel is done.
     pub fn entry(&mut self) -> squeue::Entry {
         let file = types::Fd(self.descriptor());
-        match &mut self.step {
+        let entry = match &mut self.step {
             Step::Read(transfer) => {
                 let (address, length, offset) = transfer.rest();
                 opcode::Read::new(file, address, length).offset(offset).build()
@@ -65,7 +65,8 @@ impl Operation {
                 opcode::Write::new(file, address, length).offset(offset).rw_flags(flags).build()
             }
             Step::Sync => opcode::Fsync::new(file).flags(types::FsyncFlags::DATASYNC).build(),
-        }
+        };
+        if self.file.is_on_fuse { entry.flags(squeue::Flags::ASYNC) } else { entry }
     }
 
     /// Takes the kernel's result, and either answers the caller or returns what is left to do.

@@ -27,12 +27,15 @@ const FOLIO_SIZE_MAX: u64 = 2 << 20;
 /// tmpfs takes and frees space page by page, and keeps the file's writes waiting meanwhile.
 const IN_MEMORY_ALLOCATION_STEP: u64 = 128 << 10;
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
+const FUSE_MAGIC: FsWord = 0x6573_5546;
 
 pub struct Stored {
     file: fs::File,
     pub direct: bool,
     /// Whether it is on tmpfs, where no call waits for a drive.
     pub is_in_memory: bool,
+    /// io_uring takes a FUSE file never to block, and so begins its reads and writes on the thread that submits them.
+    pub is_on_fuse: bool,
     pub birth_time: Option<u64>,
     /// If it isn't direct, the same file opened for direct reads, unless its file system refuses those.
     bypass: Option<fs::File>,
@@ -77,11 +80,12 @@ impl Stored {
         rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         let metadata = file.metadata()?;
         let birth = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let is_in_memory = rustix::fs::fstatfs(&file)?.f_type == TMPFS_MAGIC;
+        let file_system = rustix::fs::fstatfs(&file)?.f_type;
         Ok(Self {
             file,
             direct,
-            is_in_memory,
+            is_in_memory: file_system == TMPFS_MAGIC,
+            is_on_fuse: file_system == FUSE_MAGIC,
             // Some file systems say zero for a time that they don't know.
             birth_time: birth.map(|since| since.as_nanos() as u64).filter(|&time| time > 0),
             bypass,
