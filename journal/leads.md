@@ -57,3 +57,8 @@ None of these was run to a result.
 - A second salvage that missed the first has only unit tests.
 - Nobody has tried: NBD over TLS under faults, or a real systemd. QEMU 10.0 has run only a dozen of the vhost-user tests.
 - On starved cores, an `ambush` trial at idle priority had drives given up as stalled, and 86 requests failed. The same seed passed at normal priority. It wasn't traced.
+
+## From the work on dropping copies
+
+- In one of 556 seeds of `--restores`, a write that was saved to a clone couldn't be read through another gateway. The clone and its parent had been deleted between two hosts' backups, and its reads had already failed. A lost inode page that the first gateway still had in its cache would explain it. It wasn't traced, and seeds have since shifted.
+- While the scrubber read twice as much of the log, which only changed timing, seed 19 of the store's `a_full_drive_loses_nothing` was left with 23 pages more than an empty store should have. It wasn't traced.

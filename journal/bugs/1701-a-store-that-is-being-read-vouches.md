@@ -14,7 +14,7 @@ A home answered an offer from its store's index: it covers as much, and no damag
 
 A copy is dropped only on a `Redundant`: proof that the copies which stay have just read its blocks from their own drives. [The decision](../dropping-copies.md) has the options and the cost. No format changed.
 
-While the format is 10, a home may run 0.2.0, which compares without reading, so it is first asked to read its whole copy. And a source that runs 0.2.0 is told that the copy is damaged, which makes it ask for a fetch, and that reads. Between two nodes of 0.2.0 the bug remains.
+A home that runs 0.2.0 compares without reading, so it is first asked to read its whole copy. At first every home was, until `cluster upgrade`, and an outside test saw 610 MiB read for 100 small writes. And a source that runs 0.2.0 is told that the copy is damaged, which makes it ask for a fetch, and that reads. Neither reading is paced. Between two nodes of 0.2.0 the bug remains.
 
 ## Tests
 

@@ -16,6 +16,8 @@ Nothing is [dropped](../dropping-copies.md) on such a copy's word. And an audit 
 
 Health doesn't wait for the audit, so it can be `ok` before that has ended: by about a second in a small cluster. A block that no other copy has any more is still an error.
 
+At first the audit did that even for a block that every home had lost. Each comparison handed garbage back, and so caused another audit, without end. The random salvages caught that.
+
 ## Tests
 
 `returning::a_later_drive_of_a_restored_epoch_gets_back_the_blocks_that_it_has_replaced`.

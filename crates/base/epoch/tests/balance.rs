@@ -15,6 +15,8 @@ struct Fleet {
     /// The first this many partitions have `bytes_each`, and the others nothing.
     partitions: u32,
     bytes_each: u64,
+    /// One of them, and how much more it has.
+    heavy: (usize, u64),
     balancer: Balancer,
     /// How often the last plan was polled. It yields after each fixed amount of work.
     polls: u32,
@@ -37,6 +39,7 @@ impl Fleet {
             capacities,
             partitions,
             bytes_each: data / u64::from(partitions),
+            heavy: (0, 0),
             balancer: Balancer::default(),
             polls: 0,
         }
@@ -48,9 +51,12 @@ impl Fleet {
     }
 
     fn usages(&self) -> Vec<Usage> {
-        let loads = loads(&self.layout(), self.capacities.len() as u64);
+        let layout = self.layout();
+        let loads = loads(&layout, self.capacities.len() as u64);
         let usage = |(&load, &capacity)| Usage { used: load as u64 * self.bytes_each, capacity };
-        loads.iter().zip(&self.capacities).map(usage).collect()
+        let mut usages: Vec<_> = loads.iter().zip(&self.capacities).map(usage).collect();
+        layout[self.heavy.0].iter().for_each(|home| usages[home.0 as usize].used += self.heavy.1);
+        usages
     }
 
     /// The points of fullness between the fullest and the emptiest of the chosen hosts.
@@ -174,4 +180,12 @@ fn weights_are_seldom_fitted_to_targets_that_none_can_meet_until_the_epoch_chang
     assert_eq!(fits_in(0, 15), 15);
     assert_eq!(fits_in(0, 20), 1);
     assert_eq!(fits_in(1, 1), 1);
+}
+
+#[test]
+fn the_weights_rest_although_one_slot_has_many_versions() {
+    for partition in 0..12 {
+        let mut fleet = Fleet { heavy: (partition, 128 << 20), ..Fleet::new(&[1; 5], 1, 20) };
+        assert!((0..12).any(|_| !fleet.reweigh(true)), "partition {partition} is moved to and fro");
+    }
 }

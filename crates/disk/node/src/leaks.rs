@@ -178,8 +178,12 @@ impl Node {
             suspects
         });
         let dispute = async |(object, pins): (ObjectId, Vec<_>)| {
-            if self.gateway.objects().is_outrun(object, &pins).await == Some(true) {
-                self.gateway.objects().dispute(object).await;
+            let objects = self.gateway.objects();
+            // A dispute also hands garbage back, which has it audited. For a block that all have lost, that would never end.
+            if objects.is_outrun(object, &pins).await == Some(true)
+                && objects.homes_differ(object, &pins).await
+            {
+                objects.dispute(object).await;
             }
         };
         stream::iter(with_later_writes.await).for_each_concurrent(OBJECTS_AT_ONCE, dispute).await;

@@ -28,6 +28,7 @@ const HARMED_INTERVAL: Duration = Duration::from_secs(10);
 const DISKS_PER_NODE: usize = 2;
 const DISKS_AT_ONCE_MAX: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(600);
+const DOUBLINGS_MAX: u32 = 8;
 const SILENCE: Duration = Duration::from_secs(2);
 const NAMES_MAX: usize = 1000;
 
@@ -60,6 +61,8 @@ struct Findings {
     sound: BTreeSet<u64>,
     /// One list of the disks has been gone through, and none of them was harmed or deleted.
     all_sound: bool,
+    /// How many passes have given up on some disk. Each doubles the patience, so that a disk of any size gets through.
+    timeouts: u32,
 }
 
 impl Node {
@@ -123,9 +126,10 @@ impl Node {
         let Ok(mut disks) = self.catalog.list(self.deadline()).await else { return };
         disks.retain(|disk| !findings.sound.contains(&disk.id));
         let nodes: Vec<_> = view.members.iter().filter(|member| member.state == State::Up).collect();
+        let (patience, began) = (PATIENCE * (1 << findings.timeouts.min(DOUBLINGS_MAX)), self.rt().now());
         let calls = disks.into_iter().zip(nodes.iter().cycle()).map(async |(disk, node)| {
             let survey = Survey(DiskId(disk.id));
-            (disk, self.peers.call_while_alive(node.id, survey, PATIENCE, SILENCE).await)
+            (disk, self.peers.call_while_alive(node.id, survey, patience, SILENCE).await)
         });
         let at_once = (nodes.len() * DISKS_PER_NODE).min(DISKS_AT_ONCE_MAX);
         let mut replies = stream::iter(calls).buffer_unordered(at_once);
@@ -140,6 +144,7 @@ impl Node {
                 Ok(Verdict::Deleted) => {}
             }
         }
+        findings.timeouts += u32::from(!unsurveyed.is_empty() && self.rt().now() - began >= patience);
         harmed.truncate(NAMES_MAX);
         findings.all_sound = all_sound;
         self.harmed_disks.replace(harmed);

@@ -15,6 +15,8 @@ use crate::{Epoch, Member, State, View};
 const TOLERANCE: f64 = 0.02;
 /// Data moves in whole objects, so aiming closer than a few of them would never end.
 const TOLERANCE_BYTES_MIN: f64 = (3 * BLOCKS_PER_OBJECT * BLOCK_SIZE) as f64;
+/// For the same data on the same nodes. Each further plan doubles those bytes.
+const PLANS_EXPECTED: u32 = 2;
 /// A fit goes on until every node is within this part of its tolerance, so that the next is long in coming.
 const FIT_PRECISION: f64 = 0.25;
 const FIT_ROUNDS_MAX: usize = 24;
@@ -86,6 +88,9 @@ pub struct Balancer {
     /// How many fits have been called for since the last that gave a plan, and the epoch of the last that was tried.
     futile_fits: u32,
     fitted_in: u64,
+    /// The nodes at the first of a run of plans that only moved the same data about, and how many those are.
+    run_began_with: Map<NodeId, (Usage, u64)>,
+    plans_in_run: u32,
 }
 
 /// What is wanted of one node, in shares of all partitions.
@@ -120,10 +125,16 @@ impl Balancer {
         }
         // What a node would hold if it had every partition.
         let all_data = known().map(|(.., usage)| usage.used as f64).sum::<f64>() / known_share;
+        let nodes = known().map(|(member, _, &usage)| (member.id, (usage, member.weight.into()))).collect();
+        if is_settled && !is_same_task(&self.run_began_with, &nodes) {
+            (self.run_began_with, self.plans_in_run) = (nodes, 0);
+        }
+        // A slot's versions share a partition, so that may be of any size. Plans that undo each other show a large one.
+        let lump = TOLERANCE_BYTES_MIN * f64::from(self.plans_in_run.saturating_sub(PLANS_EXPECTED)).exp2();
         self.densities.retain(|&node, _| view.member(node).is_some());
         if is_settled {
             let densities =
-                known().map(|(member, share, usage)| (member.id, density(usage, share * all_data)));
+                known().map(|(member, share, usage)| (member.id, density(usage, share * all_data, lump)));
             self.densities = densities.collect();
         }
         let density = |member: &Member| self.densities.get(&member.id).copied().unwrap_or(1.0);
@@ -145,7 +156,8 @@ impl Balancer {
                 continue;
             };
             let (capacity, bytes_per_share) = (usage.capacity as f64, all_data * density(member));
-            let by_fullness = (TOLERANCE * capacity).max(TOLERANCE_BYTES_MIN) / bytes_per_share;
+            let by_fullness = (TOLERANCE * capacity).max(if is_settled { lump } else { TOLERANCE_BYTES_MIN })
+                / bytes_per_share;
             // Shares are also shares of the guests' load, so even empty nodes may not be far off.
             let by_load = (target / 2.0).max(mean_share / 4.0);
             let goal = Goal { target, tolerance: by_fullness.min(by_load) };
@@ -166,14 +178,27 @@ impl Balancer {
         let plan = fit(view, shares, &goals).await;
         if !plan.is_empty() {
             self.futile_fits = 0;
+            self.plans_in_run += u32::from(is_settled);
         }
         plan
     }
 }
 
+/// Whether the nodes, their operators' weights and sizes, and the sum of their data are much the same.
+fn is_same_task(before: &Map<NodeId, (Usage, u64)>, now: &Map<NodeId, (Usage, u64)>) -> bool {
+    let is_close = |one: u128, other: u128| one.abs_diff(other) <= one / 16;
+    let used = |nodes: &Map<_, (Usage, _)>| nodes.values().map(|(usage, _)| u128::from(usage.used)).sum();
+    let is_alike = |(node, (usage, weight)): (&NodeId, &(Usage, u64))| {
+        before
+            .get(node)
+            .is_some_and(|old| old.1 == *weight && is_close(old.0.capacity.into(), usage.capacity.into()))
+    };
+    before.len() == now.len() && now.iter().all(is_alike) && is_close(used(before), used(now))
+}
+
 /// A few objects say little, so this leans towards 1 while there are no more.
-fn density(usage: &Usage, expected: f64) -> f64 {
-    let ratio = (usage.used as f64 + TOLERANCE_BYTES_MIN) / (expected + TOLERANCE_BYTES_MIN);
+fn density(usage: &Usage, expected: f64, lump: f64) -> f64 {
+    let ratio = (usage.used as f64 + lump) / (expected + lump);
     ratio.clamp(1.0 / DENSITY_MAX, DENSITY_MAX)
 }
 

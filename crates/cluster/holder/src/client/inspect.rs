@@ -94,6 +94,16 @@ impl Objects {
         if answers.contains(&Some(true)) { Some(true) } else { answers.into_iter().min()? }
     }
 
+    /// Whether some home is seen to serve a pinned block that another doesn't.
+    pub async fn homes_differ(&self, object: ObjectId, pins: &[Pin]) -> bool {
+        let calls = self.peers.view().homes(object.partition()).into_iter().map(|home| {
+            let missed = Missed { object, pins: pins.to_vec(), counts_gone: true };
+            self.peers.call_while_alive(home, missed, PATIENCE, SILENCE)
+        });
+        let answers: Vec<_> = join_all(calls).await.into_iter().flatten().flatten().collect();
+        answers.iter().any(|missed| *missed != answers[0])
+    }
+
     /// Has the nodes that are likely to have copies give the homes every block that those have replaced.
     pub async fn dispute(&self, object: ObjectId) {
         let nodes = self.peers.view().first_up(object.partition(), NEAR_NODES);

@@ -121,7 +121,7 @@ impl Holder {
     ) -> Option<BTreeSet<(u16, Position)>> {
         let ask = async |&target: &NodeId| {
             let mut lacking = BTreeSet::new();
-            if view.format < READS_TO_RECONCILE {
+            if self.drops_on_a_claim(target) {
                 let call =
                     self.peers.call_while_alive(target, FindDamage(object), CALL_TIMEOUT, SILENCE_TIMEOUT);
                 lacking = call.await.ok()??.blocks;
@@ -141,7 +141,8 @@ impl Holder {
         Some(replies?.into_iter().flatten().collect())
     }
 
-    /// Whether the node runs a release that drops its copy as soon as the homes say that they cover it.
+    /// Whether the node runs a release that drops its copy as soon as the homes say that they cover it. That one
+    /// also reconciles without reading.
     pub(super) fn drops_on_a_claim(&self, node: NodeId) -> bool {
         let view = self.peers.view();
         view.format < READS_TO_RECONCILE

@@ -69,3 +69,22 @@ fn write_back_that_is_slow_is_not_called_a_loss() {
         expect_slots(&open(&cluster, "disk").await, 4, 1).await;
     });
 }
+
+/// Slow answers stand in for thousands of snapshots, whose roots are read for each region of the disk.
+#[test]
+fn a_survey_that_takes_over_ten_minutes_for_one_disk_ends() {
+    const REGION: u64 = 256 << 30;
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        execute(&cluster, "disk", kelpie_node_api::DiskCommand::Create { size: 128 * REGION }).await;
+        let guest = open(&cluster, "disk").await;
+        for region in 0..128 {
+            write_block(&guest, region * REGION, 1).await;
+        }
+        cluster.sleep(2 * QUIET).await;
+        cluster.world.delay_calls_to(Some((Kind::Inspect as u8, secs(8))));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(620)).await;
+        assert!(problems_during(&cluster, 1).await.contains("looked over"), "it was quick");
+        cluster.until_healthy(secs(4000)).await;
+    });
+}

@@ -43,6 +43,13 @@ async fn expect_nothing_lost(cluster: &Cluster, restarted: usize) {
 pub fn hosts_return(damage: fn(&Drive)) {
     Cluster::simulate(1, Layout { repair_after: secs(20), ..Layout::of(6) }, async |cluster| {
         fill(&cluster).await;
+        // It keeps the stores' reading busy.
+        let ballast = create(&cluster, "ballast", 0).await;
+        for slot in 0..64 {
+            ballast.write(slot * SLOT, block(2).repeat(256)).await.unwrap();
+        }
+        drop(ballast);
+        cluster.sleep(2 * QUIET).await;
         let (_, homes) = locate(&cluster, "disk").await;
         for &home in &homes {
             cluster.server(home).shut_down().await;
@@ -53,7 +60,7 @@ pub fn hosts_return(damage: fn(&Drive)) {
         for &home in &homes {
             let drive = cluster.machine(home).drive();
             damage(&drive);
-            drive.set_latency(SLOW..=SLOW);
+            drive.set_bandwidth(2 << 20);
             cluster.start(home);
         }
         expect_nothing_lost(&cluster, homes[0]).await;
@@ -179,5 +186,26 @@ fn a_later_drive_of_a_restored_epoch_gets_back_the_blocks_that_it_has_replaced()
             expect_three_copies(&cluster, "disk").await;
         }
         expect_nothing_lost(&cluster, 4).await;
+    });
+}
+
+// Known issue: bug 1903.
+#[test]
+#[should_panic(expected = "the drain waits for room")]
+fn a_drain_of_outdated_copies_ends_beside_a_full_home() {
+    Cluster::simulate(1, Layout { drives: 1, ..Layout::of(4) }, async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        fill_mebibytes(&cluster, &guest, 32, 1).await;
+        cluster.server(3).shut_down().await;
+        administer(&cluster, ClusterCommand::Drain { node: "n3".into(), on: true }).await;
+        fill_mebibytes(&cluster, &guest, 32, 2).await;
+        cluster.sleep(secs(30)).await;
+        expect_three_copies(&cluster, "disk").await;
+        let drive = cluster.machine(1).mounted(PATH).unwrap();
+        drive.set_capacity(drive.used_space());
+        cluster.start(3);
+        cluster.sleep(secs(20)).await;
+        let left = cluster.server(3).call(async |node| node.metrics().await.objects).await.unwrap();
+        assert_eq!(left, 0, "the drain waits for room");
     });
 }
