@@ -16,4 +16,4 @@ If that call fails, other than by a timeout, the node is asked in 13 parts, by t
 
 ## Tests
 
-`a_dead_host_is_removed_unforced_although_no_message_can_list_a_nodes_logs`, with 600 disks and messages of 64 KiB. It failed before.
+`a_dead_host_is_removed_unforced_although_no_message_can_list_a_nodes_logs`, with 600 disks and messages of 64 KiB. It failed before. The script that first showed it no longer does.

@@ -16,4 +16,4 @@ A new socket is refused beyond an eighth of the limit. The package's limit is fa
 
 ## Tests
 
-`sockets_take_only_a_share_of_a_low_limit_on_open_files`, which failed before.
+`sockets_take_only_a_share_of_a_low_limit_on_open_files`, which failed before. The script that first showed it ends early at the refusal. A copy that goes on got 128 sockets, and the node ran on.
