@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: A vhost-user guest that isn't a PC isn't told that its disk grew while it was saved. Grow it a little more. No test repeats it.
+Known issue: A vhost-user guest that isn't a PC isn't told that its disk grew while it was saved. Grow it a little more.
 
 ## How it showed
 
@@ -21,3 +21,4 @@ The size that the guest knows goes with its stamp. QEMU 7.2 passes on only a siz
 ## Tests
 
 `a_restored_guests_qemu_sees_the_size_change_if_the_disk_grew_meanwhile` fails without the fix. The script that first showed the bug no longer does.
+`a_restored_guest_that_is_no_pc_is_told_that_its_disk_grew_meanwhile` is an expected failure, for what is left.

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: A vhost-user write that is held behind an overlapping one which succeeds late has its own 25 s, so two outages in a row can keep it for 50 s. No test repeats it.
+Known issue: A vhost-user write that is held behind an overlapping one which succeeds late has its own 25 s, so two outages in a row can keep it for 50 s.
 
 ## How it showed
 
@@ -22,3 +22,4 @@ A write that is held behind one that succeeds still has its own 25 s, so two out
 ## Tests
 
 `a_chain_of_held_writes_fails_with_its_first` fails without the fix. The script that first showed the bug no longer does.
+`a_write_that_is_held_behind_a_late_success_fails_in_time` is an expected failure, for what is left. Its zeroing waits 5 s in line and then its own 25 s. A slow machine only lengthens that.

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: data.
 
-Known issue: Until every node runs 0.3.0, `virsh migrate` can give a replaced VM its disk back, or give a VM a later snapshot of the same name. Don't migrate such VMs during the upgrade. No test repeats it.
+Known issue: Until every node runs 0.3.0, `virsh migrate` can give a replaced VM its disk back, or give a VM a later snapshot of the same name. Don't migrate such VMs during the upgrade.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ None is possible in that node. Refusing would stop the upgrade, since NBD guests
 
 ## Tests
 
-CI has no binary of 0.2.0.
+`a_replaced_vm_cannot_migrate_to_its_disk_at_an_old_node` is an expected failure. CI has no binary of 0.2.0, so a stub node tells the real hook that the source can't be asked, and the hook takes the disk anyway. To the hook that looks just like a rightful migration, so a fix that tells them apart needs more of the stub. The snapshot's case has no test.

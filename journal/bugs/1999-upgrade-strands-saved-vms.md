@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: libvirt's hook refuses to restore an NBD domain that was saved before its host's node and libvirtd were restarted into 0.3.0. Start such domains before upgrading, or boot them with `virsh start --force-boot`. No test repeats it.
+Known issue: libvirt's hook refuses to restore an NBD domain that was saved before its host's node and libvirtd were restarted into 0.3.0. Start such domains before upgrading, or boot them with `virsh start --force-boot`.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ None, since accepting such a save would let stale ones through too. The guide to
 
 ## Tests
 
-CI has no binary of 0.2.0. `a_run_with_no_id_is_not_restored_unless_a_restart_of_libvirtd_has_given_it_one` has the same refusal.
+`a_domain_that_was_saved_before_the_upgrade_is_restored` is an expected failure. CI has no binary of 0.2.0, so the save is made with a hook that ignores `started` and `stopped`, as that release's did.

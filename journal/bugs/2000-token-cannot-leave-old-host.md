@@ -4,7 +4,7 @@ Status: open.
 
 Harm: error.
 
-Known issue: During the upgrade, a libvirt hook that has been given a `vm-host` token can't receive a VM from a node of 0.2.0. First run `kelpie disk migrate` for each disk, as a disk manager. No test repeats it.
+Known issue: During the upgrade, a libvirt hook that has been given a `vm-host` token can't receive a VM from a node of 0.2.0. First run `kelpie disk migrate` for each disk, as a disk manager.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ None, since letting the token through would let it take any disk of such a node.
 
 ## Tests
 
-CI has no binary of 0.2.0.
+`a_hosts_token_receives_a_vm_from_an_old_node` is an expected failure. CI has no binary of 0.2.0, so a stub node behind the real API says that the source can't be asked. The real hook then gets the disk with the secret, and is refused with a token.

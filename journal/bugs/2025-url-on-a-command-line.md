@@ -4,11 +4,11 @@ Status: open.
 
 Harm: security.
 
-Known issue: A URL on a tool's command line can be seen and used by the host's other users. Mount `/proc` with `hidepid`, or use `--nbd-tls-psk`. No test repeats it.
+Known issue: A URL on a tool's command line can be seen and used by the host's other users. Mount `/proc` with `hidepid`, or use `--nbd-tls-psk`.
 
 ## How it showed
 
-The manual says so, and a review of the stated limits listed it. It wasn't tried.
+The manual says so, and a review of the stated limits listed it.
 
 ## Cause
 
@@ -20,4 +20,4 @@ None has been tried. A URL now ends with [its token](1834-old-customer-keeps-url
 
 ## Tests
 
-None.
+`a_url_on_a_tools_command_line_is_of_no_use_to_another_user` is an expected failure. A second user finds the URL among a running `qemu-io`'s arguments, and reads what that wrote.

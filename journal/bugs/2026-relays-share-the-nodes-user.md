@@ -4,11 +4,11 @@ Status: open.
 
 Harm: security.
 
-Known issue: A node that isn't root, and has no `--relay-service`, runs relays as its own user, so a guest that broke into its relay could read the secret. Use the package's units. No test repeats it.
+Known issue: A node that isn't root, and has no `--relay-service`, runs relays as its own user, so a guest that broke into its relay could read the secret. Use the package's units.
 
 ## How it showed
 
-The manual says so, and a review of the stated limits listed it. It wasn't tried.
+The manual says so, and a review of the stated limits listed it.
 
 ## Cause
 
@@ -20,4 +20,4 @@ None has been tried. The package's `--relay-service` avoids it.
 
 ## Tests
 
-None.
+`a_node_that_is_not_root_keeps_its_own_rights_from_its_relays` is an expected failure. It shows only that a relay has its node's user ids.

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: A relay that can't see QEMU's mappings, as when its node is in a container, or is another user's with no `--relay-service`, still saves zeros for writes from memory that isn't shared. Give every memory backend `share=on`. No test repeats it.
+Known issue: A relay that can't see QEMU's mappings, as when its node is in a container, or is another user's with no `--relay-service`, still saves zeros for writes from memory that isn't shared. Give every memory backend `share=on`.
 
 ## How it showed
 
@@ -21,3 +21,4 @@ The relay opens QEMU's list of mappings while it is still root, and leaves out e
 ## Tests
 
 `a_write_from_memory_that_qemu_does_not_share_fails` fails without the fix. The script that first showed the bug no longer does.
+`a_node_in_a_container_saves_no_zeros_for_memory_that_qemu_does_not_share` is an expected failure, for what is left. Its node has a PID namespace of its own, and a real guest reads back what it wrote.

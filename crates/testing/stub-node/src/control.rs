@@ -48,12 +48,16 @@ impl Control for Pretend {
     }
 
     /// It has no gateways to keep a reservation. Those are tested on real nodes.
-    async fn reserve(&self, _: &str, _: ReservationCommand, _: Ticket) -> Result<Option<Grant>, Error> {
-        Err(Refusal::NoSuchNode.into())
+    async fn reserve(&self, _: &str, command: ReservationCommand, _: Ticket) -> Result<Option<Grant>, Error> {
+        self.state().reservation_at_old_node.as_ref().ok_or(Refusal::NoSuchNode)?;
+        self.state().reserved.push(command);
+        Ok(None)
     }
 
     async fn receive(&self, _: kelpie_node_api::Arrival, _: Option<&str>) -> Result<(), Error> {
-        Err(Refusal::NoSuchNode.into())
+        self.state().reservation_at_old_node.as_ref().ok_or(Refusal::NoSuchNode)?;
+        Err(Refusal::NotReady { why: "the source can't say whether it is sending a domain away".into() }
+            .into())
     }
 
     async fn create_token(&self, token: KnownToken, _: u64) -> Result<(), Error> {
@@ -125,6 +129,7 @@ impl Control for Pretend {
             return Err(Error::Unavailable);
         }
         let shared = self.state().shared_bytes;
+        let reservation = self.state().reservation_at_old_node.clone();
         self.with(disk, |disk| {
             let DiskSummary { name, id, size, parent, labels, .. } = disk.summary.clone();
             DiskDetails {
@@ -139,7 +144,7 @@ impl Control for Pretend {
                 labels,
                 snapshot_bytes: Some(0),
                 attached_to: (disk.clients > 0).then(|| "n0".into()),
-                reservation: None,
+                reservation,
                 snapshots: disk.snapshots.len() as u64,
                 limits: disk.limits,
                 version: None,

@@ -382,7 +382,7 @@ const HIDING_PROCESSES: [&str; 6] = [
     "mount -t proc -o hidepid=2,gid=4242 proc /proc && exec setpriv --bounding-set -sys_ptrace \"$@\"",
     "-",
 ];
-const IN_A_CONTAINER: [&str; 5] = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"];
+pub const IN_A_CONTAINER: [&str; 5] = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"];
 
 fn kill_with_wrapper(cluster: &mut Cluster) {
     let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", cluster.pid(0))).unwrap();

@@ -200,3 +200,19 @@ fn a_tool_that_is_killed_amid_writes_leaves_the_disk_to_the_next_and_none_of_its
         cluster.assert_holds(2, "vm", &image);
     }
 }
+
+// Known issue: bug 2025.
+#[test]
+#[should_panic(expected = "another user has read the disk")]
+fn a_url_on_a_tools_command_line_is_of_no_use_to_another_user() {
+    need_root_to_show("another user has read the disk");
+    let cluster = Cluster::start(3);
+    cluster.run("disk create vm --size 1M");
+    let mut tool = QemuIo::open(&["-f", "raw", cluster.run("disk url vm")["url"].as_str().unwrap()]);
+    assert!(tool.is_served("write -P 7 0 4k"));
+    let as_other = "setpriv --reuid 4242 --regid 4242 --clear-groups";
+    let seen = cluster.shell(&format!("{as_other} cat /proc/{}/cmdline", tool.process.id())).stdout;
+    let url = seen.split('\0').find(|word| word.starts_with("nbd://")).unwrap();
+    let read = cluster.try_shell(&format!("{as_other} qemu-io -r -f raw '{url}' -c 'read -P 7 0 4k'"));
+    assert_ne!(read.code, Some(0), "another user has read the disk");
+}

@@ -1,6 +1,6 @@
 //! Good requests, and malformed ones.
 
-use kelpie_node_api::IoError;
+use kelpie_node_api::{IoError, PATIENCE};
 use kelpie_ramdisk::Call;
 use proptest::prelude::*;
 use proptest::strategy::ValueTree;
@@ -446,6 +446,31 @@ fn a_chain_of_held_writes_fails_with_its_first() {
         for head in [0, 3, 6] {
             assert_eq!(driver.answer().await, (head, IOERR, 1), "it began a wait of its own");
         }
+    });
+}
+
+// Known issue: bug 1891.
+#[test]
+#[should_panic(expected = "its time in line didn't count")]
+fn a_write_that_is_held_behind_a_late_success_fails_in_time() {
+    run(async |node, disk| {
+        let mut driver = Driver::start(&node.socket("disk")).await;
+        disk.hold(0..8192);
+        // A zeroing, since two plain writes would go to the node together.
+        driver.put(DATA, &range(8, 8, 0));
+        driver.submit(0, OUT, 0, 8192);
+        driver.submit(3, ZEROES, 0, 16);
+        driver.submit(6, IN, 4096, 512);
+        assert_eq!(driver.answer().await.0, 6);
+        disk.until_calls(|calls| calls.contains(&Call::Write { offset: 0, length: 8192 })).await;
+        let (began, first_outage) = (std::time::Instant::now(), PATIENCE / 5);
+        tokio::time::sleep(first_outage).await;
+        // Only now, so that no delay can make the first write time out.
+        disk.behave_like_a_gateway(std::time::Duration::ZERO);
+        disk.hold(4096..8192);
+        assert_eq!(driver.answer().await, (0, OK, 1));
+        assert_eq!(driver.answer().await, (3, IOERR, 1));
+        assert!(began.elapsed() < PATIENCE + first_outage, "its time in line didn't count");
     });
 }
 

@@ -344,12 +344,11 @@ fn another_machine_whose_failed_write_has_landed_is_restored() {
     restore_after_a_failed_write_has_landed(false);
 }
 
-/// Bug 1815. QEMU passes a size on only if it differs from the last that it read.
-#[test]
-fn a_restored_guests_qemu_sees_the_size_change_if_the_disk_grew_meanwhile() {
+/// QEMU passes a size on only if it differs from the last that it read.
+fn restore_after_growth(is_pc: bool) {
     run(async |node, disk| {
         let socket = node.socket("disk");
-        let mut guest = Driver::boot_pc(&socket).await;
+        let mut guest = if is_pc { Driver::boot_pc(&socket).await } else { Driver::boot(&socket).await };
         for expected in [[SIZE, 2 * SIZE], [2 * SIZE; 2]] {
             assert_served(&mut guest).await;
             guest.stop_ring().await;
@@ -357,10 +356,27 @@ fn a_restored_guests_qemu_sees_the_size_change_if_the_disk_grew_meanwhile() {
             disk.resize(2 * SIZE);
             guest.plug_in(&socket).await;
             for size in expected {
-                assert_eq!(ask_capacity(guest.socket()).await, Some(size / 512));
+                assert_eq!(
+                    ask_capacity(guest.socket()).await,
+                    Some(size / 512),
+                    "QEMU sees no change to pass on"
+                );
             }
         }
     });
+}
+
+/// Bug 1815.
+#[test]
+fn a_restored_guests_qemu_sees_the_size_change_if_the_disk_grew_meanwhile() {
+    restore_after_growth(true);
+}
+
+// Known issue: bug 1815.
+#[test]
+#[should_panic(expected = "QEMU sees no change to pass on")]
+fn a_restored_guest_that_is_no_pc_is_told_that_its_disk_grew_meanwhile() {
+    restore_after_growth(false);
 }
 
 // Known issue: bug 1040.

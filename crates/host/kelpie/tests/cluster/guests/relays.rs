@@ -9,8 +9,9 @@ use serde_json::json;
 use super::FrontEnd::Vhost;
 use super::random_faults::{CHECK, MAKE_SAMPLES, START_READERS};
 use super::vm::Vm;
-use super::{await_fault, files, start};
+use super::{await_fault, files, plan, socket_path, start};
 use crate::harness::*;
+use crate::sockets::IN_A_CONTAINER;
 
 /// Several times as long as the rest of a migration takes.
 const WATCH_FOR: Duration = Duration::from_secs(6);
@@ -188,17 +189,59 @@ fn disks_whose_names_begin_alike_have_different_serial_numbers() {
     assert!(first != second && first.starts_with("custom"), "{first} and {second}");
 }
 
+const WRITE: &str = "yes | dd of=/dev/vda bs=1M count=16 iflag=fullblock oflag=direct";
+
+/// The guest has written once, and its next buffers will be in memory that QEMU doesn't share.
+fn boot_with_private_memory(cluster: &Cluster, folder: &Path) -> Vm {
+    let dimm = format!(
+        "-m 262136K,slots=1,maxmem=1G -object memory-backend-file,id=more,size=256M,mem-path={} -device pc-dimm,memdev=more",
+        folder.display()
+    );
+    let vm = Vm::boot(&format!("{} {dimm}", Vhost.attach(cluster, 0, "")));
+    vm.run(WRITE);
+    vm.run("for block in $(grep -l offline /sys/devices/system/memory/*/state); do echo online_movable >$block; done");
+    vm
+}
+
 /// Bug 2063.
 #[test]
 fn a_write_from_memory_that_qemu_does_not_share_fails() {
     let (cluster, sockets) = start();
-    let dimm = format!(
-        "-m 262136K,slots=1,maxmem=1G -object memory-backend-file,id=more,size=256M,mem-path={} -device pc-dimm,memdev=more",
-        sockets.path().display()
-    );
-    let vm = Vm::boot(&format!("{} {dimm}", Vhost.attach(&cluster, 0, "")));
-    let write = "yes | dd of=/dev/vda bs=1M count=16 iflag=fullblock oflag=direct";
-    vm.run(write);
-    vm.run("for block in $(grep -l offline /sys/devices/system/memory/*/state); do echo online_movable >$block; done");
-    vm.run(&format!("! {write}"));
+    boot_with_private_memory(&cluster, sockets.path()).run(&format!("! {WRITE}"));
+}
+
+// Known issue: bug 2063.
+#[test]
+#[should_panic(expected = "a write has succeeded and saved other bytes")]
+fn a_node_in_a_container_saves_no_zeros_for_memory_that_qemu_does_not_share() {
+    need_root_to_show("a write has succeeded and saved other bytes");
+    let (mut cluster, sockets) = plan(&[]);
+    cluster.wrapper = IN_A_CONTAINER.map(String::from).into();
+    let cluster = cluster.launch();
+    files::create_disk(&cluster);
+    let vm = boot_with_private_memory(&cluster, sockets.path());
+    let count_others = r"dd if=/dev/vda bs=1M count=16 iflag=direct status=none | tr -d 'y\n' | wc -c";
+    let others = vm.run(&format!("if {WRITE} 2>/dev/null; then {count_others}; else echo 0; fi"));
+    assert_eq!(others.trim().parse::<usize>().unwrap(), 0, "a write has succeeded and saved other bytes");
+}
+
+// Known issue: bug 2026.
+#[test]
+#[should_panic(expected = "a relay runs as its node's user")]
+fn a_node_that_is_not_root_keeps_its_own_rights_from_its_relays() {
+    need_root_to_show("a relay runs as its node's user");
+    let (mut cluster, _sockets) = plan(&[]);
+    // The one capability lets it reach the test's folders.
+    let as_user = "setpriv --reuid 4242 --regid 4242 --clear-groups --pdeathsig KILL \
+                   --inh-caps +dac_override --ambient-caps +dac_override";
+    cluster.wrapper = as_user.split(' ').map(String::from).collect();
+    let cluster = cluster.launch();
+    cluster.run("disk create vm --size 1M");
+    Vhost.attach(&cluster, 0, "");
+    let _qemu = std::os::unix::net::UnixStream::connect(socket_path(&cluster, 0)).unwrap();
+    let user_of = |pid: u32| cluster.shell(&format!("grep ^Uid: /proc/{pid}/status")).stdout;
+    // Whichever two are found, the child was made after the relay had given up all that it would.
+    let [worker, _] = processes(&cluster, 0);
+    let (relay, node) = (user_of(worker.as_raw_nonzero().get() as u32), user_of(cluster.pid(0)));
+    assert_ne!(relay, node, "a relay runs as its node's user");
 }

@@ -52,3 +52,8 @@ pub fn until<T: Debug>(what: &str, mut look: impl FnMut() -> T, wanted: impl Fn(
         if wanted(&seen) { Ok(seen) } else { Err(seen) }
     })
 }
+
+/// Skips an expected failure unless this is root. One that returned early would count as failed.
+pub fn need_root_to_show(failure: &str) {
+    assert!(rustix::process::getuid().is_root(), "SKIPPED: it takes root to show that {failure}");
+}

@@ -148,3 +148,29 @@ fn a_vm_leaves_a_host_whose_node_is_dead_on_a_managers_word() {
     );
     assert!(guest.try_write("vda", "after"));
 }
+
+// Known issue: bug 1998.
+#[test]
+#[should_panic(expected = "it failed for want of a spare worker")]
+fn as_many_peer_to_peer_migrations_as_libvirtd_has_workers_succeed() {
+    need_root_to_show("it failed for want of a spare worker");
+    let hosts = Hosts::start().unwrap();
+    hosts.define(0, "web1", 1);
+    hosts.virsh(0, "start web1 --paused");
+    hosts.await_run_id();
+    let migrate_with = |workers: usize| {
+        let admin = |line: &str| {
+            hosts.shell(0, &format!("virt-admin -c libvirtd:///system server-threadpool-{line}"))
+        };
+        admin(&format!("set libvirtd --min-workers {workers} --max-workers {workers}"));
+        let count = format!("\nnWorkers:{workers}\n");
+        until("the workers", || admin("info libvirtd").replace(' ', ""), |pool| pool.contains(&count));
+        hosts.try_virsh(0, &format!("{} --p2p", hosts.migration_to(1)))
+    };
+    let outcome = migrate_with(1);
+    if outcome.code != Some(0) {
+        outcome.says("fewer migrations at once");
+        migrate_with(5).exits(0);
+        panic!("it failed for want of a spare worker");
+    }
+}

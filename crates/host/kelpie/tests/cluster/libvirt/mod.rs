@@ -3,6 +3,7 @@
 mod arrivals;
 mod growth;
 mod hook;
+mod old_nodes;
 mod saves;
 
 use std::io::{BufRead, BufReader, Write};

@@ -8,7 +8,7 @@ impl Hosts {
         self.path(0, &format!("incoming/{name}")).display().to_string()
     }
 
-    fn await_run_id(&self) {
+    pub(super) fn await_run_id(&self) {
         until("the run's id", || self.virsh(0, "dumpxml web1"), |xml| xml.contains("kelpie:run"));
     }
 
@@ -124,4 +124,20 @@ fn an_earlier_image_of_the_same_run_is_refused() {
     hosts.save("later");
     hosts.restore(0, "older");
     assert_eq!(hosts.virsh(0, "domstate web1"), "shut off", "an older image was restored");
+}
+
+// Known issue: bug 1999.
+#[test]
+#[should_panic(expected = "nothing shows that data is as it was")]
+fn a_domain_that_was_saved_before_the_upgrade_is_restored() {
+    need_root_to_show("nothing shows that data is as it was");
+    let hosts = Hosts::start().unwrap();
+    // The hook of 0.2.0 neither named a run nor recorded a save.
+    hosts.skip_hook(0, "started");
+    hosts.skip_hook(0, "stopped");
+    hosts.define(0, "web1", 1);
+    hosts.virsh(0, "start web1 --paused");
+    hosts.virsh(0, "managedsave web1");
+    hosts.shell(0, &format!("install {ROOT}/packaging/libvirt-hook /etc/libvirt/hooks/qemu.d/kelpie"));
+    hosts.virsh(0, "start web1");
 }
