@@ -16,4 +16,4 @@ The command waits until every drive serves or is removed. If one has been given 
 
 ## Tests
 
-Only the outside test. The project has none for it yet.
+`a_drain_is_not_done_while_a_drive_may_hide_copies` has a missing drive. The outside test has the loading store, and no longer shows the bug.

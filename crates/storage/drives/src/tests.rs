@@ -92,7 +92,8 @@ fn the_folder_under_a_drive_that_is_not_mounted_is_never_added() {
 
 #[test]
 fn a_drive_that_hangs_at_any_moment_of_being_added_can_be_replaced() {
-    for micros in (0..100).map(|step| 100 * step) {
+    let has_hung_while_loaded = Cell::new(false);
+    for micros in (0..200).map(|step| 100 * step) {
         Rig::run(async |rig| {
             let drives = rig.start(&["/a"]).await;
             let hang = async {
@@ -102,12 +103,14 @@ fn a_drive_that_hangs_at_any_moment_of_being_added_can_be_replaced() {
             let _ = futures::join!(rig.command(&drives, "/b", ADD), hang);
             rig.sleep(40).await;
             if drives.describe().drives.iter().any(|drive| drive.state == DriveState::Missing) {
+                has_hung_while_loaded.update(|before| before || drives.listed()[1].volume().is_some());
                 rig.machine.mount_new("/b");
                 rig.command(&drives, "/b", ADD).await.unwrap();
                 assert_eq!(status(&drives, "/b").state, DriveState::Ok);
             }
         });
     }
+    assert!(has_hung_while_loaded.get(), "every hang missed the second saving of the label");
 }
 
 #[test]

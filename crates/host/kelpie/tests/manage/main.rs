@@ -488,3 +488,18 @@ fn a_note_that_cannot_be_printed_ends_no_command() {
     let unheard = rig.command("drive list").stderr(fs::File::create("/dev/full").unwrap()).output().unwrap();
     assert_eq!(unheard.status, heard.status);
 }
+
+#[test]
+fn a_drain_is_not_done_while_a_drive_may_hide_copies() {
+    let rig = Rig::new();
+    let with_drive = |state, given_up| {
+        let drive = json!({"path": "/a", "state": state, "given_up": given_up, "draining": false, "objects": 0,
+            "used_bytes": 0, "free_bytes": 0, "damaged_objects": 0, "write_micros": 0, "moved_bytes": 0});
+        let drives = vec![serde_json::from_value(drive).unwrap()];
+        rig.node.state().status.nodes = vec![NodeStatus { drives, ..node("a", NodeState::Up, true) }];
+    };
+    with_drive("missing", true);
+    assert!(rig.run(3, "member drain a").contains("kelpie drive remove a /a"));
+    with_drive("removed", true);
+    assert!(rig.run(0, "member drain a").contains("holds nothing"));
+}

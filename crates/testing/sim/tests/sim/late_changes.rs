@@ -6,7 +6,8 @@ use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
 
-const SLOTS: u64 = 16;
+/// Only about one in six has no keeper among its homes, and so has the change on its way to every copy.
+const SLOTS: u64 = 96;
 const DELAY: std::time::Duration = secs(120);
 
 fn salvage_while_delayed(kind: Kind, change: impl AsyncFnOnce(&Guest)) {
