@@ -399,6 +399,9 @@ mod tests {
             let blocks = drives.export_blocks(object, &writes).await.unwrap();
             assert_eq!(Vec::from_iter(blocks.iter().map(|block| (block.index, block.position))), writes);
             assert_eq!(drives.pieces(object).len(), 2);
+            let evidence = drives.best(object).unwrap().0.store.evidence(object).await.unwrap();
+            let reconciled = drives.reconcile(object, &evidence, async |_: &[_]| Vec::new()).await;
+            assert_eq!(reconciled.expect("no other node could drop its copy").lacking, []);
             assert_eq!(drives.has_any_write_intact(object, &[(1, Position(1))].into()).await, Ok(false));
         });
     }

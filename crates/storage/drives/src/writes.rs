@@ -94,19 +94,19 @@ impl Drives {
         objects.take().into_iter().collect()
     }
 
-    /// It fails while the node has several copies, since the mover could drop the very one that has gained.
+    /// With the best copy. If the node has others, the mover drops that one only once another has all that it has gained.
     pub async fn reconcile(
         &self,
         object: ObjectId,
         evidence: &Evidence,
         fetch: impl AsyncFn(&[(u16, Position)]) -> Vec<Block>,
     ) -> Option<Reconciled> {
-        let [volume] = &self.holding(object)[..] else { return None };
+        let (volume, _) = self.best(object)?;
         let outcome = volume.attempt(volume.store.reconcile(object, evidence, fetch)).await??;
         if outcome.has_gained {
             self.filled.add(object);
         }
-        matches!(&self.holding(object)[..], [only] if Rc::ptr_eq(only, volume)).then_some(outcome)
+        Some(outcome)
     }
 
     async fn write(
