@@ -47,7 +47,7 @@ The failure was a `Stall`: a vhost-user guest reconnected to its restarted node 
 Every counter of a fast path was above zero in every round.
 
 Probes by hand, which aren't in the repository, found bugs in every round before `6bce5f9`, all with deep queues. The journal has
-[a dead client's writes](nbd-backlog.md), [long waits](queued-requests.md) and [a stall in write-back](large-writes.md#write-back-that-choked-itself), and the [known issues](../docs/known-issues.md) say what is left.
+[a dead client's writes](nbd-backlog.md), [long waits](queued-requests.md) and [a stall in write-back](large-writes.md#write-back-that-choked-itself), and the [known issues](../README.md#known-issues) say what is left.
 Once, at `6137d64`, a node closed a live TLS connection that was caught in such a hang, and logged nothing. That wasn't explained, and hasn't recurred.
 
 The auditor of `6bce5f9` listed 94 promises from these documents. With its probes it checked 61 fully, 26 in part and 7 not at all.
