@@ -25,7 +25,8 @@ async def resume(fleet: Fleet, absent: set[int]) -> bool:
     problems = (await fleet.status())["problems"]
     say("status:", *(f"\n    {problem[:600]}" for problem in problems[:12]))
     words = set(re.findall(r"cluster resume|\w+", " ".join(problems)))
-    status, output, errors = await fleet.command("cluster", "resume")
+    # With two hosts missing, some disks have no margin, and every disk is to be served.
+    status, output, errors = await fleet.command("cluster", "resume", *["--yes"] * (len(absent) > 1))
     say(f"`cluster resume` exits {status}:", " ".join((output + errors).split())[:400])
     members = len((await fleet.status())["nodes"])
     return words >= {"cluster resume", *(f"n{node}" for node in absent)} and not status and members == fleet.size
@@ -36,7 +37,7 @@ async def power_cut(fleet: Fleet, nodes: int, disks: int, missing: int = 0, trus
     await fleet.found(nodes)
     tally, absent = Tally(), set(random.sample(range(1, nodes), missing))
     guests = [Guest(number, number % nodes, 2, tally) for number in range(disks)]
-    needs_operator = bool(absent) and not trust_drives
+    needs_operator = len(absent) > 1 or (bool(absent) and not trust_drives)
     patience = WATCHED_FOR + needs_operator * OPERATOR_DELAY
     # Or each process would copy all the others' guests, as its collector visits them.
     gc.freeze()

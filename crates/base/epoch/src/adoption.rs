@@ -18,6 +18,40 @@ pub fn witnesses_needed(voters: usize) -> usize {
     COPIES.min(voters.saturating_sub(1))
 }
 
+/// How many of so many voters, or keepers of a log, may go on without the rest although one was rolled back unseen.
+///
+/// Any four of five include two of the three that stored something. Of four, only two store a decision that gives up the
+/// others, so it takes them all. So it does of three, which are a bare quorum.
+pub fn quorum_with_margin(seats: usize) -> usize {
+    seats.clamp(COPIES, COPIES + 1)
+}
+
+/// What a node has learnt about a history that neither leads to its own nor follows from it.
+///
+/// Only hosts that answer with that history count, and not those that the node's own has given up, or has running. A
+/// drill is made of copies of members, so it counts for nothing beside their originals.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rivalry {
+    /// Since the two parted, the node's voters have gone on without proof of their memory. If not, it is no ghost.
+    pub has_own_era: bool,
+    /// The other has removed or replaced one of the node's voters.
+    pub gave_up_own_voter: bool,
+    /// Its hosts that the node's history has never heard of.
+    pub strangers: usize,
+    /// Its hosts that are members of the node's history, and take no part in it.
+    pub absentees: usize,
+    /// Its voters that are running in the node's history.
+    pub their_voters_here: usize,
+}
+
+impl Rivalry {
+    /// Whether the node must serve nothing. It needn't if the other has lost three voters to it, which stops that one.
+    pub fn is_superseded(self) -> bool {
+        let witnesses = self.strangers + if self.gave_up_own_voter { self.absentees } else { 0 };
+        self.has_own_era && witnesses >= COPIES && self.their_voters_here < COPIES
+    }
+}
+
 /// What a node has learnt about an epoch that descends from its own: one of another era, or any that it meets while it
 /// can't prove its memory.
 #[derive(Clone, Copy, Debug, Default)]

@@ -114,13 +114,16 @@ pub enum ClusterCommand {
     ConfirmVoter,
     /// The same, and that the folder of the node which takes it is neither a drill's nor later than a restored backup.
     ConfirmHistory,
-    /// The operator's word that no running host's files have been restored. Any three keepers of a log, or three
+    /// The operator's word that no running host's files have been restored. Four of a log's five keepers, or of the
     /// voters, then go on without the rest. It removes nobody, and covers each host until that is next rebooted.
     Resume,
     /// Starts using the newest format that the nodes' releases have. No node can go back to an older release afterwards.
     Upgrade,
     /// Has every node refuse all secrets but its newest. It is refused unless all that are up have the same.
     ChangeSecret,
+    /// A `Resume` after which any three of the running nodes go on. One that was restored after all may then undo saved
+    /// writes. It covers each node until that is next started.
+    ResumeWithoutMargin,
 }
 
 /// What a disk's name stood for at one moment.

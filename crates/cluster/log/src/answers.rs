@@ -10,7 +10,7 @@ use kelpie_types::{COPIES, LogId, NodeId};
 
 use crate::ancestry::{self, BranchId};
 use crate::messages::{Held, Holdings, Standing};
-use crate::resume::{self, Claim};
+use crate::resume::{self, Claim, Worth};
 use crate::roster::{Roster, Seat, quorum_size};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +41,7 @@ pub(crate) enum Verdict {
     Strong,
     /// Everybody has answered who may know more, and no set has lost more than two.
     Weak,
-    /// Every set has a quorum that has forgotten nothing, if an operator's word is true.
+    /// Every set has a quorum that has forgotten nothing, if an operator's word is true, and a margin or a waiver.
     Attested,
     TooFew,
 }
@@ -87,6 +87,8 @@ pub(crate) struct Answers {
     /// The poll was a fence, which a willing keeper has accepted.
     is_fence: bool,
     pub by_node: BTreeMap<NodeId, Standing>,
+    /// Those of them that an operator has let go on without a margin.
+    pub waived: BTreeSet<NodeId>,
     /// The one to go on from. What nodes hold of any other counts for nothing.
     pub branch: BranchId,
     /// The highest roster heard in that branch.
@@ -95,7 +97,15 @@ pub(crate) struct Answers {
 
 impl Answers {
     pub fn new(log: LogId, view: Rc<View>, is_fence: bool) -> Self {
-        Self { log, view, is_fence, by_node: BTreeMap::new(), branch: BranchId::default(), roster: None }
+        Self {
+            log,
+            view,
+            is_fence,
+            by_node: BTreeMap::new(),
+            waived: BTreeSet::new(),
+            branch: BranchId::default(),
+            roster: None,
+        }
     }
 
     /// Adds an answer, and gives the nodes that it leads to.
@@ -203,10 +213,30 @@ impl Answers {
     pub fn has_attested_quorum(&self) -> bool {
         let is_any_attested = self.by_node.values().any(|standing| standing.is_attested);
         let Some(roster) = self.roster.as_ref().filter(|_| is_any_attested) else { return false };
-        roster.has_quorum(|seat| self.has_forgotten_nothing(seat))
+        roster.sets().all(|set| resume::may_go_on(&Vec::from_iter(set.iter().map(|&seat| self.worth(seat)))))
             && self.hosts() >= COPIES
             && !roster.is_known_to_be_old(&self.view)
             && !self.has_latecomers()
+    }
+
+    fn worth(&self, seat: Seat) -> Worth {
+        let (Some(claim), Some(standing)) = (self.claim_to(seat), self.standing_of(seat)) else {
+            return Worth::Nothing;
+        };
+        let is_provisional = self.roster.as_ref().is_some_and(|roster| roster.provisional);
+        let counts_if = |is_attested| Claim { is_attested, ..claim }.has_forgotten_nothing(is_provisional);
+        // An epoch that lists it is either the real cluster's, which knows an old roster, or of an era that the real
+        // cluster refuses. A branch that began before that would be taken for the newer one when the two met.
+        let is_waived = self.waived.contains(&seat.node) && !standing.is_unlisted;
+        if counts_if(claim.is_attested && is_waived) {
+            Worth::Sure
+        } else if counts_if(claim.is_attested) {
+            Worth::Attested
+        } else if counts_if(!standing.started_on_copy) {
+            Worth::Heard
+        } else {
+            Worth::Nothing
+        }
     }
 
     pub fn has_forgotten_nothing(&self, seat: Seat) -> bool {
@@ -623,7 +653,28 @@ mod tests {
 
     fn attest(mut answers: Answers) -> Answers {
         answers.by_node.values_mut().for_each(|standing| standing.is_attested = true);
+        answers.waived = answers.by_node.keys().copied().collect();
         answers
+    }
+
+    #[test]
+    fn an_operators_word_needs_a_margin_or_a_waiver_for_keepers_that_an_epoch_lists() {
+        let cases: [(&[Trust], Verdict); 5] = [
+            (&[Unproven, Unproven, Unproven, Unproven, Silent], Verdict::Attested),
+            (&[Unproven, Unproven, Unproven, Silent, Silent], TooFew),
+            (&[Trusted, Trusted, Unproven, Silent, Silent], TooFew),
+            (&[Unproven, Unproven, Unproven, Lost, Silent], TooFew),
+            (&[Unproven, Unproven, Unproven, Silent], TooFew),
+        ];
+        for (trusts, verdict) in cases {
+            let mut answers = attest(fence(trusts, epoch_of(5)));
+            assert_eq!(answers.verdict(), Verdict::Attested, "{trusts:?}");
+            answers.by_node.get_mut(&NodeId(2)).unwrap().is_unlisted = true;
+            assert_eq!(answers.verdict(), verdict, "{trusts:?}");
+            answers.by_node.get_mut(&NodeId(2)).unwrap().is_unlisted = false;
+            answers.waived.clear();
+            assert_eq!(answers.verdict(), verdict, "{trusts:?}");
+        }
     }
 
     #[test]

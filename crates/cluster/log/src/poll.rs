@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kelpie_epoch::{Sickness, State};
+use kelpie_epoch::{Member, Sickness, State};
 use kelpie_types::{KEEPERS, LogId, NodeId, Set};
 
 use crate::answers::{Answers, Verdict};
@@ -141,6 +141,10 @@ impl Logs {
             standing.roster.as_ref().inspect(|roster| self.saw(roster.stamp.generation));
             let is_refused = fence.is_some_and(|generation| standing.promised > generation);
             answers.view = self.peers().view();
+            let is_waived = |member: &Member| self.peers().waived_life(node) == Some(member.life);
+            if standing.is_attested && answers.view.member(node).is_some_and(is_waived) {
+                answers.waived.insert(node);
+            }
             to_ask.extend(answers.hear(node, standing));
             // That ends the takeover whatever the rest say, and one of them may be the dead writer.
             if is_refused {

@@ -2,6 +2,9 @@
 //!
 //! These rules have no I/O, and `crates/testing/model` runs them as they are.
 
+use kelpie_epoch::quorum_with_margin;
+use kelpie_types::COPIES;
+
 use crate::ancestry::Ancestry;
 
 /// How a keeper's answer compares with a seat of the roster that a takeover goes on from.
@@ -27,6 +30,26 @@ impl Claim {
         let is_proven = self.is_same_incarnation && !is_roster_provisional;
         self.is_same_node && self.is_same_tenure && self.is_same_history && (is_proven || self.is_attested)
     }
+}
+
+/// How far a seat counts towards going on without the silent ones. Each is worth more than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Worth {
+    /// It is silent, or has evidently lost something.
+    Nothing,
+    /// It answers with the log, but no word covers it, as when the power cut tore its last write.
+    Heard,
+    /// It [has forgotten nothing](Claim::has_forgotten_nothing), if the word is true.
+    Attested,
+    /// It proves that, or an operator bears the risk that the word is false.
+    Sure,
+}
+
+/// Whether a set of seats may go on: a quorum has forgotten nothing, and is sure or has a margin.
+pub fn may_go_on(set: &[Worth]) -> bool {
+    let count = |least| set.iter().filter(|&&worth| worth >= least).count();
+    let has_margin = count(Worth::Heard) >= quorum_with_margin(set.len());
+    count(Worth::Sure) >= COPIES || (count(Worth::Attested) >= COPIES && has_margin)
 }
 
 /// Whether the keepers that were absent when the `chosen` branch began are no loss, although they aren't on it.

@@ -1,14 +1,17 @@
 //! The operator's word that a host's files have not been restored: `kelpie cluster resume`, and `--trust-drives`.
 //!
 //! A rebooted host can't prove that it has forgotten nothing, so by default a recovery hears every voter, or every
-//! keeper. An **attested** incarnation is taken to have forgotten nothing, so any three will do. It still proves
-//! nothing: eras and branches begin as after any reboot, in case the word is false.
+//! keeper. An **attested** incarnation is taken to have forgotten nothing, so fewer will do. The word may be
+//! false of a host without anybody's knowing, so it takes a [margin](kelpie_epoch::quorum_with_margin), unless the
+//! operator **waives** that. It still proves nothing: eras and branches begin as after any reboot.
 //!
 //! The word is kept in the run directory. So it outlasts the process, but not a reboot, and no backup has it.
+//! A waiver names the processes that were running when it was given, and ends with them.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures::future::join_all;
 use kelpie_env::{Env, Marker};
@@ -19,6 +22,19 @@ use crate::RequestError;
 use crate::node::Node;
 use crate::quorum::QUORUM;
 use crate::wire::{Answer, Ask, Envelope, Sender};
+
+/// Releases that lack this format ask for no margin, and know of no waiver.
+const FIRST_FORMAT_WITH_WAIVERS: u32 = 11;
+
+/// The processes that may go on without a margin.
+pub type Waivers = BTreeMap<NodeId, Life>;
+
+/// Whether a resume must bear one host of which the word is false.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Margin {
+    Kept,
+    Waived,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum Note {
@@ -31,13 +47,14 @@ enum Note {
 pub struct Attestation {
     marker: Box<dyn Marker>,
     note: Cell<Option<Note>>,
+    pub waivers: RefCell<Arc<Waivers>>,
 }
 
 impl Attestation {
     pub fn open(env: &Env, node: NodeId, voter: Incarnation, is_evidently_restored: bool) -> Self {
         let marker = env.run_dir.marker(&format!("attestation-{node}"));
         let note = Cell::new(marker.load().and_then(|bytes| codec::decode(&bytes).ok()));
-        let attestation = Self { marker, note };
+        let attestation = Self { marker, note, waivers: RefCell::default() };
         if is_evidently_restored {
             attestation.store(Note::Refuted { voter });
         }
@@ -61,7 +78,7 @@ impl Node {
     pub fn may_be_attested(&self) -> bool {
         let is_refuted =
             self.attestation.note.get() == Some(Note::Refuted { voter: self.saver.incarnation() });
-        !is_refuted && self.encounters.borrow().contender_address().is_none()
+        !is_refuted && !self.is_contested()
     }
 
     fn present_attestation(&self) -> Note {
@@ -85,8 +102,17 @@ impl Node {
         Answer::Attest { is_eligible }
     }
 
+    pub fn take_waivers(&self, lives: Waivers) -> Answer {
+        self.attestation.waivers.replace(lives.into());
+        self.post_bulletin();
+        Answer::Noted
+    }
+
     /// Attests every member that answers and may be attested. It needs no agreement, and changes no epoch.
-    pub async fn resume(self: &Rc<Self>) -> Result<(), RequestError> {
+    pub async fn resume(self: &Rc<Self>, margin: Margin) -> Result<(), RequestError> {
+        if let Some(problem) = self.rival_problem().filter(|_| self.is_superseded()) {
+            return Err(RequestError::Refused(problem));
+        }
         if let Some(complaint) = self.running_contender().await {
             return Err(RequestError::Refused(complaint));
         }
@@ -95,12 +121,24 @@ impl Node {
         if eligible.len() < QUORUM {
             return Err(too_few(eligible.len(), &refuted));
         }
+        let lives = Waivers::from_iter(eligible.iter().map(|reply| (reply.from.node, reply.from.life)));
         let attest = async |Reply { from, .. }: &Reply| {
             let reply = self.ask_to_attest(from.node, Some(from.life)).await;
             reply.is_some_and(|reply| reply.is_eligible && reply.from.life == from.life)
+                && (margin == Margin::Kept || self.send_waivers(from, &lives).await)
         };
         let all_are_attested = !join_all(eligible.iter().map(attest)).await.contains(&false);
         all_are_attested.then_some(()).ok_or(RequestError::Unknown)
+    }
+
+    /// Says whether the process has them now, or needs none.
+    async fn send_waivers(self: &Rc<Self>, to: &Sender, lives: &Waivers) -> bool {
+        if to.node == self.identity.node {
+            return matches!(self.take_waivers(lives.clone()), Answer::Noted);
+        }
+        let has_noted = |it: Envelope<Answer>| it.from.life == to.life && matches!(it.body, Answer::Noted);
+        to.release.newest_format < FIRST_FORMAT_WITH_WAIVERS
+            || self.ask_repeatedly(&to.address, Ask::WaiveMargin(lives.clone())).await.is_some_and(has_noted)
     }
 
     /// Their answers may bring a newer epoch, whose newcomers are then asked too.

@@ -12,6 +12,7 @@ use kelpie_types::{EpochId, NodeId};
 use tokio::sync::watch;
 
 use crate::Membership;
+use crate::attestation::Waivers;
 use crate::eras::is_disputed_with;
 use crate::node::Node;
 
@@ -24,6 +25,7 @@ pub struct Bulletin {
     pub file_label: Option<EpochId>,
     pub is_contested: bool,
     pub is_attested: bool,
+    pub waivers: Arc<Waivers>,
     pub moved: BTreeMap<NodeId, Address>,
     contenders: Vec<EpochId>,
 }
@@ -57,7 +59,8 @@ impl Node {
                 bulletin.epoch = Arc::new(Epoch::clone(&view));
             }
             is_new_epoch
-                | update(&mut bulletin.is_contested, encounters.contender_address().is_some())
+                | update(&mut bulletin.is_contested, self.is_contested())
+                | update(&mut bulletin.waivers, self.attestation.waivers.borrow().clone())
                 | update(&mut bulletin.is_attested, self.is_attested())
                 | update(&mut bulletin.moved, self.moved.borrow().clone())
                 | update(&mut bulletin.contenders, encounters.contending_epochs().collect())

@@ -6,6 +6,8 @@
 //! | unknown                           | an ancestor                 | adopted, once it is vouched for (`vouching`)    |
 //! | unknown                           | undone, and it was given up | the same, so that it can rejoin with its copies |
 //! | undone or unknown                 | undone or unknown           | refused; it stops if three of its voters differ |
+//!
+//! In the last case it also serves nothing if the other history supersedes its own (`rivals`).
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -28,7 +30,7 @@ use crate::wire::{Answer, Ask, Envelope, Sender};
 /// Far more than there can be rival proposals between an invitation and its decision.
 const INVITATIONS_KEPT: usize = 16;
 /// How often a stray's era is looked at again.
-const STRAY_REVIEW: Duration = Duration::from_secs(2);
+pub const STRAY_REVIEW: Duration = Duration::from_secs(2);
 
 /// What a node remembers of the epochs that it has met and not taken on.
 #[derive(Default)]
@@ -81,6 +83,10 @@ impl Node {
     pub fn is_proven(&self) -> bool {
         let is_seated = |me: &Member| me.voter_incarnation == self.saver.incarnation();
         self.ledger().member(self.identity.node).is_some_and(is_seated)
+    }
+
+    pub fn is_contested(&self) -> bool {
+        self.encounters.borrow().contender_address().is_some() || self.is_superseded()
     }
 
     pub fn lineage(&self, other: EpochId) -> Lineage {
@@ -145,11 +151,18 @@ impl Node {
 
     /// `theirs` is `peer`'s ledger, and of another era than this node's.
     pub async fn meet_era(self: &Rc<Self>, theirs: Rc<Ledger>, peer: &Sender, is_confirmed: bool) {
-        if !self.may_follow(&theirs) {
-            self.keep_apart(peer).await
+        if !self.may_follow(&theirs) || self.is_drill(&theirs, peer).await {
+            futures::join!(self.keep_apart(peer), self.weigh_rival(&theirs, peer));
         } else if self.is_believable(&theirs, peer, is_confirmed).await && self.may_follow(&theirs) {
             self.adopt_era(theirs)
         }
+    }
+
+    /// Whether those that gave this node up are only copies: three of them have gone on in this node's history too.
+    async fn is_drill(self: &Rc<Self>, theirs: &Ledger, peer: &Sender) -> bool {
+        let members = || self.sample_of(theirs, peer.node).into_iter().map(|it| it.id).collect();
+        theirs.lineage(self.ledger().id()) == Lineage::Undone
+            && self.running_apart_from(theirs, members()).await.len() >= QUORUM
     }
 
     /// Notes that `peer` has an epoch which this node can't take on.
@@ -196,11 +209,17 @@ impl Node {
 
     /// A real member may have reached only one of the old folders, and the others must hear of its era too.
     pub fn share_doubt(self: &Rc<Self>, peer: &Sender) {
-        let Some(address) = peer.contender.clone().filter(|_| !self.is_proven()) else { return };
+        let Some(address) = peer.contender.clone() else { return };
         let (mut encounters, now) = (self.encounters.borrow_mut(), self.now());
         if encounters.contenders.is_empty() && encounters.take_turn(peer.era, now, now + STRAY_REVIEW) {
             let node = self.clone();
-            self.env.rt.spawn(async move { node.fetch(&address).await });
+            self.env.rt.spawn(async move {
+                if node.is_proven() {
+                    node.look_at_rival(&address).await;
+                } else {
+                    node.fetch(&address).await;
+                }
+            });
         }
     }
 

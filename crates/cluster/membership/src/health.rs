@@ -34,6 +34,7 @@ impl Node {
             problems.push(format!("{me} hasn't yet stored the epoch that lists it"));
         }
         problems.extend(self.era_problems());
+        problems.extend(self.rival_problem());
         if !self.fit.get() {
             problems.push(format!("{me} has a failing or very slow drive"));
         }

@@ -29,9 +29,11 @@ mod refounding;
 mod rejoin;
 mod relay;
 mod releases;
+mod rivals;
 mod round;
 mod seats;
 mod secrets;
+mod signs;
 mod spread;
 mod start;
 mod verdict;
@@ -43,6 +45,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use attestation::Margin;
 pub use bulletin::Bulletin;
 use bytes::Bytes;
 pub use contents::{Contents, FileLabel};
@@ -50,7 +53,7 @@ pub use heartbeats::Heartbeats;
 use kelpie_env::{Address, Env, FileError, Local};
 use kelpie_epoch::{Identity, RetiredSecrets, Views};
 pub use kelpie_epoch::{OldSecret, Release, SecretId};
-use kelpie_types::{EpochId, History, NodeId, codec};
+use kelpie_types::{EpochId, History, Life, NodeId, codec};
 use node::Node;
 pub use operator::{Request, RequestError};
 pub use rejoin::OldLogs;
@@ -170,9 +173,9 @@ impl Membership {
         !self.0.is_proven()
     }
 
-    /// Whether it can't prove its memory, and has met an epoch that may have replaced its own. It must serve nothing.
+    /// Whether it has met an epoch that may have replaced its own. It must serve nothing.
     pub fn is_contested(&self) -> bool {
-        self.0.encounters.borrow().contender_address().is_some()
+        self.0.is_contested()
     }
 
     /// Whether this node has met that epoch, and can't take it on.
@@ -196,8 +199,13 @@ impl Membership {
     }
 
     /// Gives that word for every member that answers.
-    pub async fn resume(&self) -> Result<(), RequestError> {
-        self.0.resume().await
+    pub async fn resume(&self, margin: Margin) -> Result<(), RequestError> {
+        self.0.resume(margin).await
+    }
+
+    /// That node's process which an operator has let go on without a margin, if any.
+    pub fn waived_life(&self, node: NodeId) -> Option<Life> {
+        self.0.attestation.waivers.borrow().get(&node).copied()
     }
 
     /// What a power cut would leave this node with.

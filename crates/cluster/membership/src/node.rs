@@ -22,6 +22,7 @@ use crate::ledger::{Delta, Ledger};
 use crate::probes::Links;
 use crate::relay::{Relaying, Unanswered};
 use crate::releases::Refusals;
+use crate::rivals::Rivals;
 use crate::wire::{Answer, Ask, Envelope, Sender};
 use crate::{Config, FileLabel, SERVICE};
 
@@ -53,6 +54,7 @@ pub struct Node {
     /// The name that it was started under, if that isn't the member's.
     pub unused_name: Option<String>,
     pub started_on_copy: bool,
+    pub started_rolled_back: bool,
     pub attestation: Attestation,
     pub phase: Cell<Phase>,
     pub keeper_incarnation: Cell<kelpie_types::Incarnation>,
@@ -88,6 +90,7 @@ pub struct Node {
     /// How many that news has started are under way.
     pub fetches: Cell<u32>,
     pub encounters: RefCell<Encounters>,
+    pub rivals: RefCell<Rivals>,
     /// Members met at an address that isn't in the epoch yet. Voters that have all moved need this.
     pub moved: RefCell<BTreeMap<NodeId, Address>>,
     /// The last node of another, established cluster that called.
@@ -186,7 +189,7 @@ impl Node {
             is_established: ledger.is_established,
             stamp: ledger.stamp(),
             era: ledger.eras.current(),
-            contender: self.encounters.borrow().contender_address(),
+            contender: self.encounters.borrow().contender_address().or_else(|| self.superseder_address()),
             node: self.identity.node,
             life: self.identity.life,
             name: self.config.name.clone(),
@@ -341,6 +344,7 @@ impl Node {
             Ask::Force(delta) => self.choose_forced_epoch(&from, delta).await,
             Ask::Witness(era) => self.witness(era).await,
             Ask::Attest(life) => self.take_attestation(life),
+            Ask::WaiveMargin(lives) => self.take_waivers(lives),
             Ask::Secrets => Answer::Secrets(self.held_secrets().await),
             Ask::IsSaving => Answer::Saving(self.saver.is_busy()),
             Ask::Relay { to, request } => self.relay(&to, request).await,

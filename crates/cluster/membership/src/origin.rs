@@ -13,6 +13,7 @@ use kelpie_env::{Folder, birthmark};
 
 use crate::ledger::Ledger;
 use crate::node::Node;
+use crate::signs;
 
 const NAME: &str = "origin";
 
@@ -36,6 +37,10 @@ impl Node {
             // The sign must go even if the drive has no room for another file.
             if self.started_on_copy && noted == 0 && folder.remove(NAME).await.is_ok() {
                 let _ = folder.sync().await;
+            }
+            if self.started_rolled_back && noted == 0 {
+                // A sign that stays only makes the next boot count for less.
+                let _ = signs::remove(folder, signs::ROLLED_BACK).await;
             }
             if let Err(error) = birthmark::renew(folder, NAME).await {
                 tracing::debug!(%error, "can't note the folder's origin");

@@ -4,15 +4,15 @@
 //! each other, because there are five voters at most. And any three include one that isn't lost, which a
 //! quorum of everybody has to hear. No lapse of time makes a quorum.
 //!
-//! An operator may say that a rebooted voter has forgotten nothing. It then counts towards the three. Two of three
-//! voters still aren't enough, since the third may have decided alone while empty folders stood in for them.
+//! An operator may say that a rebooted voter has forgotten nothing. Four such voters bear one of which that is false,
+//! and three will do if the operator waives that margin. Two of three voters still aren't enough, since the third may have decided alone while empty folders stood in for them.
 //!
 //! With fewer than five voters, a decision that gives some up is stored by fewer than three, who may all be lost
 //! once the cluster has grown again. Those that were given up know nothing of it. So there a quorum of everybody
 //! may need an operator's word too. So it does among any number, if three are evidently copies or gone: those may
 //! be the very three that stored a decision.
 
-use kelpie_epoch::may_be_superseded;
+use kelpie_epoch::{may_be_superseded, quorum_with_margin};
 use kelpie_types::COPIES;
 
 pub const QUORUM: usize = COPIES;
@@ -26,6 +26,8 @@ pub enum Vote {
     Unproven,
     /// The same, but an operator says that it wasn't.
     Attested,
+    /// The same, and the operator bears the risk that this is false.
+    Waived,
     /// Unproven, on a folder that is evidently a copy.
     Copied,
     /// The same, and it has met an epoch that may have replaced this one.
@@ -58,7 +60,9 @@ pub fn is_quorum(votes: &[Vote], is_confirmed: bool) -> bool {
         && (is_disputed
             || is_beyond_two_losses(votes)
             || may_be_superseded(votes.len(), votes.len() - seated));
-    seated + count(votes, Vote::Attested) >= QUORUM || (everybody_answered && !is_in_doubt)
+    let sure = seated + count(votes, Vote::Waived);
+    let has_margin = sure + count(votes, Vote::Attested) >= quorum_with_margin(votes.len());
+    sure >= QUORUM || has_margin || (everybody_answered && !is_in_doubt)
 }
 
 #[cfg(test)]
@@ -88,12 +92,15 @@ mod tests {
     }
 
     #[test]
-    fn attested_voters_count_towards_three_and_never_as_a_mere_majority() {
-        assert!(is_quorum(&[Attested, Attested, Seated, Silent, Silent], false));
+    fn attested_voters_need_a_margin_or_a_waiver_and_are_never_a_mere_majority() {
+        assert!(is_quorum(&[Attested, Attested, Attested, Seated, Silent], false));
+        assert!(!is_quorum(&[Attested, Seated, Seated, Silent, Silent], true));
+        assert!(!is_quorum(&[Attested, Attested, Attested, Silent], true));
+        assert!(is_quorum(&[Waived, Waived, Seated, Silent, Silent], false));
         assert!(is_quorum(&[Attested; 3], false));
-        assert!(!is_quorum(&[Attested, Attested, Silent], true));
+        assert!(!is_quorum(&[Waived, Waived, Silent], true));
         for third in [Unproven, Copied, Contested, Gone] {
-            assert!(!is_quorum(&[Attested, Attested, third, third, Silent], true), "{third:?}");
+            assert!(!is_quorum(&[Waived, Waived, third, third, Silent], true), "{third:?}");
         }
     }
 

@@ -1,8 +1,8 @@
 //! Letting a data directory that can't be its old self join as a new node.
 //!
-//! The cluster has gone on without a removed or replaced node's promises, so its votes must never count again, nor
-//! a removed one's logs. A replaced one's count as a keeper's that can't prove its memory. Its
-//! objects may count: they hold only committed writes, and each is asked for by version.
+//! The cluster has gone on without a removed or replaced node's promises, so its votes must never count again. A replaced
+//! one's logs count as a keeper's that can't prove its memory. A removed one's count towards no quorum, but a takeover or
+//! a salvage reads their records. Its objects may count: they hold only committed writes, and each is asked for by version.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -26,8 +26,9 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 /// What becomes of a folder's logs as it takes a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OldLogs {
+    /// They are of a cluster that never held data.
     Erase,
-    /// No operator gave them up: the empty folder that replaced this one may only have been its bare mount point.
+    /// They may have the last copies of saved writes. Each is dropped once its log is seen to have gone on without it.
     Keep,
 }
 
@@ -46,9 +47,9 @@ pub async fn take_new_id(
     Record { node, ledger, given_up_in, .. }: Record,
     give_up_logs: impl AsyncFnOnce(OldLogs) -> Result<(), FileError>,
 ) -> Result<(), FileError> {
-    give_up_logs(if ledger.is_replaced(node) { OldLogs::Keep } else { OldLogs::Erase }).await?;
+    give_up_logs(OldLogs::Keep).await?;
     saver.write(Record { ledger, given_up_in, ..Record::blank(&env.rt) }).await?;
-    tracing::warn!(old = %node, "this node was removed or replaced; it rejoins as a new one, with its objects only");
+    tracing::warn!(old = %node, "this node was removed or replaced; it rejoins as a new one, with its objects and logs");
     Ok(())
 }
 
@@ -138,10 +139,10 @@ async fn replace_lost_identity(
         None if contents.has_store => return Err(StartError::Unlabelled),
         None => {}
     }
-    give_up_logs(OldLogs::Erase).await?;
+    give_up_logs(OldLogs::Keep).await?;
     Saver::erase(&*env.folder).await?;
     Saver::open(env, &config.release).await?.0.write(record).await?;
-    tracing::warn!("this node's identity is lost; it rejoins as a new one, with its objects only");
+    tracing::warn!("this node's identity is lost; it rejoins as a new one, with its objects and logs");
     Ok(())
 }
 

@@ -383,9 +383,11 @@ impl Node {
             {
                 let state = Acceptor { promised, accepted };
                 let is_sound = state.is_possible(ledger) && step.ballot() <= Some(promised);
+                let is_waived = self.attestation.waivers.borrow().get(&from.node) == Some(&from.life);
                 let unseated = match (is_on_copy, from.contender.is_some()) {
                     (_, true) => Vote::Contested,
                     (true, false) => Vote::Copied,
+                    (false, false) if is_attested && is_waived => Vote::Waived,
                     (false, false) if is_attested => Vote::Attested,
                     (false, false) => Vote::Unproven,
                 };

@@ -19,10 +19,10 @@ use crate::folder::Record;
 use crate::heartbeats::Heartbeats;
 use crate::ledger::Ledger;
 use crate::node::{CALL_LIMIT, Node, Phase};
-use crate::origin;
 use crate::refounding::open_folder;
+use crate::rivals::Rivals;
 use crate::wire::{Answer, Ask, Sender, Wish};
-use crate::{Config, OldLogs, WrongRelease};
+use crate::{Config, OldLogs, WrongRelease, origin, signs};
 
 pub const RETRY: Duration = Duration::from_millis(250);
 /// How long a founder waits for join addresses that don't answer, in case they are starting too.
@@ -197,7 +197,13 @@ impl Node {
                 "the data folder is a copy, so it counts as a loss until an epoch lists this start"
             );
         }
-        let is_evidently_restored = started_on_copy || saver.found_rollback();
+        // Before the first save, which leaves the marker with nothing to show.
+        if saver.found_rollback() {
+            signs::put(&*env.folder, signs::ROLLED_BACK).await?;
+        }
+        let started_rolled_back = signs::is_put(&*env.folder, signs::ROLLED_BACK).await?;
+        let rivals = RefCell::new(Rivals::open(&*env.folder).await?);
+        let is_evidently_restored = started_on_copy || started_rolled_back;
         let attestation = Attestation::open(&env, node, saver.incarnation(), is_evidently_restored);
         let life = Life(env.rt.random());
         let identity = Identity { node, life };
@@ -210,6 +216,8 @@ impl Node {
             identity,
             unused_name,
             started_on_copy,
+            started_rolled_back,
+            rivals,
             attestation,
             phase: Cell::new(Phase::Joining),
             keeper_incarnation: Cell::default(),

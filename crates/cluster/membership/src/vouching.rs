@@ -226,7 +226,7 @@ impl Node {
     }
 
     /// Its voters, and a few others: two of the voters may have been lost, and the rest seated before they had heard of it.
-    fn sample_of<'a>(&self, ledger: &'a Ledger, first: NodeId) -> Vec<&'a Member> {
+    pub fn sample_of<'a>(&self, ledger: &'a Ledger, first: NodeId) -> Vec<&'a Member> {
         let (me, own_voters) = (self.identity.node, &self.ledger().voters);
         let others = ledger.members.iter().filter(|it| !ledger.voters.contains(&it.id) && it.id != me);
         let mut others = Vec::from_iter(others);
@@ -245,7 +245,15 @@ impl Node {
             return Err(RequestError::Refused(complaint));
         }
         let (ledger, me) = (self.ledger(), self.identity.node);
-        let others = self.sample_of(&ledger, me).into_iter().filter(|member| member.id != me);
+        let mut told = self.sample_of(&ledger, me);
+        if let Some(problem) = self.rival_problem().filter(|_| self.is_superseded()) {
+            if self.is_rival_running().await {
+                return Err(RequestError::Refused(problem));
+            }
+            self.reinstate().await.map_err(RequestError::Refused)?;
+            told = ledger.members.iter().collect();
+        }
+        let others = told.into_iter().filter(|member| member.id != me);
         let tell = async |at| self.ask(&at, Ask::Confirm, CONFIRM_TIMEOUT).await;
         let replies = join_all(others.flat_map(|member| self.addresses_of(member)).map(tell)).await;
         replies.into_iter().flatten().try_for_each(|reply| match reply.body {
@@ -260,7 +268,7 @@ impl Node {
             self.fetch_confirmed(&from.address).await;
         }
         if !self.is_news(from.epoch()) {
-            return Answer::Noted;
+            return self.reinstate().await.map_or_else(Answer::Refused, |()| Answer::Noted);
         }
         Answer::Refused(format!(
             "{0} doesn't take on the history of {1}. Either a node that was removed in it is running, or {0} has gone \

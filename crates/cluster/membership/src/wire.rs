@@ -9,6 +9,7 @@ use kelpie_types::{ClusterId, EpochId, EraId, Incarnation, Life, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::acceptor::{Ballot, Proposal, Step};
+use crate::attestation::Waivers;
 use crate::ledger::{Delta, Ledger, Stamp};
 use crate::vouching::Testimony;
 use crate::{HeldSecrets, Request};
@@ -95,6 +96,9 @@ pub enum Ask {
     Force(Rc<Delta>),
     /// Which secrets do you have?
     Secrets,
+    /// An operator lets these attested processes go on without a margin. It is stored nowhere, so it is sent in any
+    /// format, but only to a release that has format 11.
+    WaiveMargin(Waivers),
 }
 
 impl Ask {

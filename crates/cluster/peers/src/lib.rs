@@ -66,6 +66,10 @@ pub trait Membership {
     fn is_contested(&self) -> bool {
         false
     }
+    /// That node's process which an operator has let go on without a margin, if any.
+    fn waived_life(&self, _node: NodeId) -> Option<kelpie_types::Life> {
+        None
+    }
     /// Whether this node has met that later epoch, and can't take it on. Those that have it count as silent.
     fn disputes(&self, _epoch: EpochId) -> bool {
         false
@@ -163,6 +167,12 @@ impl Peers {
     pub fn is_contested(&self) -> bool {
         self.catch_up();
         self.0.membership.is_contested()
+    }
+
+    /// See [`Membership::waived_life`].
+    pub fn waived_life(&self, node: NodeId) -> Option<kelpie_types::Life> {
+        self.catch_up();
+        self.0.membership.waived_life(node)
     }
 
     pub fn rt(&self) -> &Rt {

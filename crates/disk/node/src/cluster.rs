@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_epoch::{Member, State, View};
-use kelpie_membership::{Awaited, Request, RequestError};
+use kelpie_membership::{Awaited, Margin, Request, RequestError};
 use kelpie_node_api::{ClusterCommand, Error, Refusal};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{COPIES, LogId, NodeId};
@@ -112,7 +112,10 @@ impl Node {
                 }
                 Request::Remove { nodes }
             }
-            ClusterCommand::Resume => return self.membership.resume().await.map_err(error_of),
+            ClusterCommand::Resume => return self.membership.resume(Margin::Kept).await.map_err(error_of),
+            ClusterCommand::ResumeWithoutMargin => {
+                return self.membership.resume(Margin::Waived).await.map_err(error_of);
+            }
             ClusterCommand::Upgrade => match view.format_on_offer() {
                 format if format == view.format => return Ok(()),
                 format => {

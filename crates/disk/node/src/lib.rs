@@ -406,6 +406,10 @@ impl kelpie_peers::Membership for Members {
         self.0.is_contested()
     }
 
+    fn waived_life(&self, node: NodeId) -> Option<kelpie_types::Life> {
+        self.0.waived_life(node)
+    }
+
     fn disputes(&self, epoch: EpochId) -> bool {
         self.0.disputes(epoch)
     }

@@ -115,6 +115,10 @@ impl kelpie_peers::Membership for Members {
         self.0.bulletin.borrow().is_contested
     }
 
+    fn waived_life(&self, node: NodeId) -> Option<kelpie_types::Life> {
+        self.0.bulletin.borrow().waivers.get(&node).copied()
+    }
+
     fn disputes(&self, epoch: EpochId) -> bool {
         self.0.bulletin.borrow().disputes(epoch)
     }

@@ -59,6 +59,16 @@ pub const OBJECTS: Suite<objects::scenarios::Scenario, objects::Rule> = Suite {
     explore: objects::explore,
 };
 
+pub const RIVALS: Suite<epochs::rivals::Scenario, epochs::rivals::Rule> = Suite {
+    quick: epochs::rivals::QUICK,
+    deep: &[],
+    needed: epochs::rivals::NEEDED,
+    harmless: &[],
+    hunt: Search::BreadthFirst,
+    name: epochs::rivals::Scenario::name,
+    explore: epochs::rivals::explore,
+};
+
 pub const READS: Suite<reads::scenarios::Scenario, reads::Rule> = Suite {
     quick: reads::scenarios::QUICK,
     deep: reads::scenarios::DEEP,

@@ -4,7 +4,8 @@ use std::fmt::Debug;
 
 use kelpie_model::Search;
 use kelpie_model::suite::{
-    BRANCHES, EPOCHS, ERAS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, SALVAGES, STAGING, Suite,
+    BRANCHES, EPOCHS, ERAS, HISTORIES, LOG, OBJECTS, POINTERS, READS, RESERVATIONS, RIVALS, SALVAGES,
+    STAGING, Suite,
 };
 
 /// Every quick scenario is safe and reaches what it is for, and stays so without a harmless rule.
@@ -156,4 +157,14 @@ fn eras_are_safe() {
 #[test]
 fn eras_need_their_rules() {
     needs_its_rules(ERAS);
+}
+
+#[test]
+fn ghosts_yield_and_the_real_cluster_does_not() {
+    holds(RIVALS);
+}
+
+#[test]
+fn rivals_need_their_rules() {
+    needs_its_rules(RIVALS);
 }

@@ -4,7 +4,7 @@ use kelpie_http_api::{Client, LossPreview};
 use kelpie_node_api::{ClusterCommand, Health, Stakes, Status};
 use serde_json::json;
 
-use super::{restart, stakes};
+use super::{restart, resume, stakes};
 use crate::error::{Error, Result};
 use crate::output::Output;
 
@@ -25,9 +25,13 @@ pub enum Command {
     ChangeSecret,
     /// After a power cut, go on without the hosts that are missing: say that no running host's files have been restored
     ///
-    /// Every disk that has three keepers running is then served. Nobody is removed, and the missing hosts may return at
-    /// any time. If a running host was restored from a backup or a snapshot after all, saved writes may be lost.
-    Resume,
+    /// Every disk that has four of its five keepers running is then served, and loses nothing even if one of those was
+    /// restored after all. It names the rest. Nobody is removed, and the missing hosts may return at any time.
+    Resume {
+        /// Go on with three keepers or voters too, although one restored or damaged host may then undo saved writes
+        #[arg(long)]
+        yes: bool,
+    },
     /// Remove the nodes that don't answer and carry on, although saved writes may be lost
     AcceptLoss {
         /// The nodes that are gone for good; it is refused if any other is silent [default: those just previewed]
@@ -72,10 +76,7 @@ impl Command {
                     valid_tokens(client).await
                 ))
             }
-            Self::Resume => {
-                client.administer(ClusterCommand::Resume).await?;
-                output.done("Disks with three keepers running are resuming, and nobody was removed. See `kelpie status`.")
-            }
+            Self::Resume { yes } => resume::run(client, yes, output).await,
             Self::DismissLoss => {
                 client.administer(ClusterCommand::DismissLoss).await?;
                 output.done("Health no longer counts lost data, until a check finds it again.")

@@ -14,6 +14,7 @@ mod mirror;
 mod removed;
 mod reserve;
 mod restart;
+mod resume;
 mod snapshot;
 mod space;
 mod stakes;

@@ -10,7 +10,7 @@ fn assert_serves(cluster: &Cluster, image: &mut Image) {
 }
 
 #[test]
-fn one_command_goes_on_without_the_missing_hosts_and_removes_nobody() {
+fn three_hosts_go_on_without_the_missing_ones_only_if_told_and_remove_nobody() {
     let mut cluster = Cluster::start(5);
     let mut image = cluster.fill("vm", MIB);
     cluster.await_five_keepers("vm");
@@ -24,7 +24,9 @@ fn one_command_goes_on_without_the_missing_hosts_and_removes_nobody() {
         let problems = status["problems"].to_string();
         problems.contains("missing: n0, n1.") && problems.contains("`kelpie cluster resume`")
     });
-    cluster.run("cluster resume");
+    let said = cluster.try_via(2, "cluster resume").exits(0).stdout;
+    assert!(said.contains("Still stopped: catalog shard 0") && said.contains("resume --yes"), "{said}");
+    cluster.run("cluster resume --yes");
     assert_serves(&cluster, &mut image);
     cluster.revive(&[0, 1]);
     cluster.assert_heals(&[("vm", &image)]);
@@ -41,8 +43,8 @@ fn hosts_that_trust_their_drives_need_no_command() {
     cluster.await_five_keepers("vm");
     cluster.await_ok();
     cluster.cut_power(&cluster.all());
-    cluster.revive(&[2, 3, 4]);
+    cluster.revive(&[1, 2, 3, 4]);
     assert_serves(&cluster, &mut image);
-    cluster.revive(&[0, 1]);
+    cluster.revive(&[0]);
     cluster.assert_heals(&[("vm", &image)]);
 }

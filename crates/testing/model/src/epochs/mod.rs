@@ -12,6 +12,7 @@
 //! hears them at different times, but only those that last until it has ended can go on to vote.
 
 pub mod eras;
+pub mod rivals;
 mod rules;
 pub mod scenarios;
 mod steps;
@@ -285,10 +286,11 @@ impl Model for Epochs {
             }),
             Property::sometimes("attested voters decide without the rest", |model: &Self, state: &State| {
                 let count = |test: fn(&Host) -> bool| state.hosts.iter().filter(|it| test(it)).count();
+                let enough = 3 + usize::from(model.scenario.margin);
                 !model.scenario.attestations
                     || (state.decided[0].is_some()
-                        && count(|it| it.promised.is_some()) == 3
-                        && count(|it| it.promised.is_some() && it.is_attested) == 3)
+                        && count(|it| it.promised.is_some()) == enough
+                        && count(|it| it.promised.is_some() && it.is_attested) == enough)
             }),
             Property::sometimes("a proposal is made with two voters gone", |model: &Self, state: &State| {
                 !model.scenario.departures || model.is_deciding(state, |tally| tally.gone == 2)

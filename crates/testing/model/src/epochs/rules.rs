@@ -24,6 +24,8 @@ pub enum Rule {
     WordCoversNoCopy,
     /// With that word, two of three voters are a quorum.
     WordNeedsThree,
+    /// Three of five are, although nobody has waived the margin.
+    WordNeedsAMargin,
     /// Any number of voters may be excused for being emptied or removed.
     AtMostTwoGone,
     /// Answers count from incarnations, and empty data directories, that began after the round did.

@@ -22,6 +22,8 @@ pub struct Scenario {
     pub copies: bool,
     /// Whether an operator may say of a rebooted host that it wasn't restored. Quorums are then judged by the shipping rule.
     pub attestations: bool,
+    /// Whether that word needs a margin, and so may be given of a host that was rolled back too. If not, it is waived.
+    pub margin: bool,
 }
 
 const THREE: Scenario = Scenario {
@@ -35,6 +37,7 @@ const THREE: Scenario = Scenario {
     retirements: 0,
     copies: false,
     attestations: false,
+    margin: false,
 };
 const FOUR: Scenario = Scenario { name: "four_voters", voters: [0b1111, 0], ..THREE };
 const FIVE: Scenario = Scenario { name: "five_voters", voters: [0b11111, 0], ..THREE };
@@ -89,6 +92,13 @@ const FOUR_ATTESTED: Scenario =
     Scenario { name: "four_voters_attested", attestations: true, departures: false, ..FOUR };
 const FIVE_ATTESTED: Scenario =
     Scenario { name: "five_voters_attested", attestations: true, rollbacks: false, ..FIVE_ROLLED_BACK };
+const FIVE_WITH_MARGIN: Scenario = Scenario {
+    name: "five_voters_one_false_word",
+    attestations: true,
+    margin: true,
+    losses: 1,
+    ..FIVE_ROLLED_BACK
+};
 
 /// Checked by the tests.
 pub const QUICK: &[Scenario] = &[
@@ -104,6 +114,7 @@ pub const QUICK: &[Scenario] = &[
     FIVE_COPIED,
     THREE_ATTESTED,
     FIVE_ATTESTED,
+    FIVE_WITH_MARGIN,
 ];
 
 pub const DEEP: &[Scenario] = &[
@@ -136,6 +147,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::WordEndsWithTheIncarnation, FOUR_ATTESTED),
     (Rule::WordCoversNoCopy, FOUR_ATTESTED),
     (Rule::WordNeedsThree, THREE_ATTESTED),
+    (Rule::WordNeedsAMargin, FIVE_WITH_MARGIN),
     (Rule::AtMostTwoGone, THREE_GONE),
     (Rule::OnlyProbedIncarnations, THREE),
     (Rule::VoteOnlyInOwnEpoch, THREE),

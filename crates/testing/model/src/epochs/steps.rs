@@ -53,7 +53,8 @@ impl Epochs {
                 let host = &mut state.hosts[host];
                 host.end_incarnation();
                 // As with `--trust-drives`. A word that came later would only allow less.
-                host.is_attested = self.scenario.attestations && !host.is_rolled_back;
+                host.is_attested =
+                    self.scenario.attestations && (self.scenario.margin || !host.is_rolled_back);
             }
             Action::RollBack { host, epoch, accepted } => {
                 let host = &mut state.hosts[host];
@@ -183,8 +184,10 @@ impl Epochs {
     fn is_shipping_quorum(&self, state: &State, round: usize) -> bool {
         let Tally { seated, attested, copied, gone } = state.tallies[round];
         let mut votes = vec![Vote::Silent; self.silent(state, round)];
+        let has_margin = self.scenario.margin && self.keeps(Rule::WordNeedsAMargin);
+        let on_word = if has_margin { Vote::Attested } else { Vote::Waived };
         for (vote, count) in
-            [(Vote::Seated, seated), (Vote::Attested, attested), (Vote::Copied, copied), (Vote::Gone, gone)]
+            [(Vote::Seated, seated), (on_word, attested), (Vote::Copied, copied), (Vote::Gone, gone)]
         {
             votes.extend(std::iter::repeat_n(vote, count.into()));
         }

@@ -4,11 +4,11 @@
 //! cluster it is false.
 
 use kelpie_log::ancestry::BranchId;
-use kelpie_log::resume::{Claim, are_absentees_only_late};
+use kelpie_log::resume::{Claim, Worth, are_absentees_only_late, may_go_on};
 
 use super::takeover::{Plan, choose, rosters};
 use super::writer::MoveEnd;
-use super::{Cluster, Histories, Nodes, QUORUM, Roster, Rule, Seat, State, each, those};
+use super::{Cluster, Histories, Nodes, Roster, Rule, Seat, State, each, those};
 
 /// The incarnation of a seat that a takeover went on without. No node has it.
 const EXCUSED: u8 = u8::MAX;
@@ -49,7 +49,9 @@ impl Histories {
     pub(super) fn plan_on_word(&self, state: &State, heard: Nodes) -> Option<Plan> {
         let cluster = &state.now;
         let (branch, found) = choose(cluster, heard)?;
-        let attested = if self.keeps(Rule::WordEndsWithTheFolder) { !state.swapped } else { Nodes::MAX };
+        let is_word_true = self.keeps(Rule::WordEndsWithTheFolder) && !self.scenario.has_margin;
+        let is_waived = !self.scenario.has_margin || !self.keeps(Rule::WordNeedsAMargin);
+        let attested = if is_word_true { !state.swapped } else { Nodes::MAX };
         let claim = |node: usize, seat: Seat| Claim {
             is_same_node: state.renamed >> node & 1 == 0 || !self.keeps(Rule::WordNeedsTheSameNode),
             is_same_tenure: seat.tenure.is_some()
@@ -61,7 +63,22 @@ impl Histories {
         let is_provisional = found.provisional && self.keeps(Rule::ProvisionalSeatsNeedTheWord);
         let counts =
             |node, seat| heard >> node & 1 == 1 && claim(node, seat).has_forgotten_nothing(is_provisional);
-        (found.count(counts).0 >= QUORUM && !cluster.has_latecomers(heard, branch)).then_some(())?;
+        let is_heard = |node, seat| {
+            heard >> node & 1 == 1
+                && Claim { is_attested: true, ..claim(node, seat) }.has_forgotten_nothing(false)
+        };
+        let worth = |(node, seat): (usize, &Option<Seat>)| {
+            seat.map(|seat| match counts(node, seat) {
+                true if is_waived => Worth::Sure,
+                true => Worth::Attested,
+                false if is_heard(node, seat) => Worth::Heard,
+                false => Worth::Nothing,
+            })
+        };
+        let mut sets = std::iter::once(&found.seats).chain(&found.next);
+        (sets.all(|set| may_go_on(&Vec::from_iter(set.iter().enumerate().filter_map(worth))))
+            && !cluster.has_latecomers(heard, branch))
+        .then_some(())?;
         let roster = found.reseated(|node, seat| {
             let Claim { is_same_tenure, is_same_history, .. } = claim(node, seat);
             let incarnation = match heard >> node & 1 == 1 {

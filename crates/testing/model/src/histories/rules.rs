@@ -18,6 +18,8 @@ pub enum Rule {
     NoteStranding,
     /// An operator's word covers a folder that is evidently a copy, or was put in place since the word was given.
     WordEndsWithTheFolder,
+    /// It lets three of five go on, although nobody has waived the margin.
+    WordNeedsAMargin,
     /// It covers a keeper that was emptied, or has found damage.
     WordNeedsTheSameTenure,
     /// It covers a real folder that is back after an empty one stood in.

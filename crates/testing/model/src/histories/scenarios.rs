@@ -36,6 +36,8 @@ pub struct Scenario {
     pub(super) may_be_lost: Nodes,
     /// The sets of nodes that may be all that run when an operator gives the word.
     pub(super) resuming: &'static [Nodes],
+    /// The word needs a margin, and covers a folder that was swapped too. If not, the margin is waived.
+    pub(super) has_margin: bool,
     pub(super) may_salvage: bool,
     /// Otherwise a write goes to the lowest or the highest quorum.
     pub(super) tries_all_subsets: bool,
@@ -65,6 +67,7 @@ const RESTORE: Scenario = Scenario {
     losses: &[Loss::Undone],
     may_be_lost: HOMES,
     resuming: &[],
+    has_margin: false,
     may_salvage: false,
     tries_all_subsets: false,
 };
@@ -144,6 +147,16 @@ const RESUME_MOVES: Scenario = Scenario {
     may_salvage: true,
     ..RESUME
 };
+/// One host goes back with no sign, at any time, so the word is false of that one.
+const RESUME_WITH_MARGIN: Scenario = Scenario {
+    name: "histories_resume_with_margin",
+    stages: [NOTHING, NOTHING, budget(1, 0, 3, 1)],
+    interruptions: &[Briefed(3), Begun, Appended(1)],
+    may_be_lost: 0b10101,
+    resuming: &[0b11100, 0b01111, 0b11110],
+    has_margin: true,
+    ..RESUME
+};
 /// Hosts were restored after all. Two later folders turn up afterwards.
 const FALSE_WORD: Scenario = Scenario {
     name: "histories_false_word",
@@ -188,6 +201,7 @@ pub const QUICK: &[Scenario] = &[
     RESUME_INTERRUPTED,
     RESUME_INTERRUPTED_LOSSES,
     RESUME_MOVES,
+    RESUME_WITH_MARGIN,
     FALSE_WORD_TWICE,
     FALSE_WORD_INTERRUPTED,
 ];
@@ -230,6 +244,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::HearThreeRosters, MOVES),
     (Rule::SalvageNeverChooses, DRILL),
     (Rule::NoteStranding, HOST_BY_HOST),
+    (Rule::WordNeedsAMargin, RESUME_WITH_MARGIN),
     (Rule::WordEndsWithTheFolder, RESUME),
     (Rule::WordNeedsTheSameTenure, RESUME),
     (Rule::WordNeedsTheSameNode, RESUME_MOVES),

@@ -27,7 +27,7 @@ fn questions_about_a_silent_hosts_many_logs_leave_room_in_the_control_lanes() {
                 cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
                 (0..SILENT).for_each(|node| cluster.start(node));
                 cluster.sleep(secs(20)).await;
-                administer(&cluster, ClusterCommand::Resume).await;
+                administer(&cluster, ClusterCommand::ResumeWithoutMargin).await;
             }
             let take_over = async |(nth, name): (usize, &String)| {
                 assert_eq!(read_number(&cluster.server(nth % SILENT).open(name).await.unwrap(), 0).await, 1);

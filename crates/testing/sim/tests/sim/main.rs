@@ -60,6 +60,7 @@ mod restores;
 mod resuming;
 mod returning;
 mod rig;
+mod rivals;
 mod rotting_folders;
 #[cfg(feature = "sabotage")]
 mod sabotage;

@@ -180,7 +180,7 @@ impl Run {
     /// At several nodes, so that both sides of a partition get the word.
     fn resume(&self) {
         if self.extra.allows_resume() {
-            (0..4).for_each(|_| self.begin(ClusterCommand::Resume));
+            (0..4).for_each(|_| self.begin(ClusterCommand::ResumeWithoutMargin));
         }
     }
 

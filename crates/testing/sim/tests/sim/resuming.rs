@@ -11,12 +11,12 @@ use crate::rig::*;
 const SLOTS: u64 = 4;
 const RESUME_LIMIT: Duration = secs(60);
 
-fn cut_power(cluster: &Cluster) {
+pub fn cut_power(cluster: &Cluster) {
     cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
 }
 
 /// Starts these nodes. Those that aren't running fall silent, as a host without power does.
-async fn start(cluster: &Cluster, nodes: &[usize]) {
+pub async fn start(cluster: &Cluster, nodes: &[usize]) {
     nodes.iter().for_each(|&node| cluster.start(node));
     for machine in cluster.nodes().map(|node| cluster.machine(node)) {
         machine.set_isolated(machine.process().is_none());
@@ -24,15 +24,23 @@ async fn start(cluster: &Cluster, nodes: &[usize]) {
     cluster.sleep(secs(5)).await;
 }
 
-async fn resume(cluster: &Cluster, via: usize) -> Result<(), Error> {
+pub async fn resume(cluster: &Cluster, via: usize) -> Result<(), Error> {
     cluster.server(via).administer(ClusterCommand::Resume).await.expect("the node runs on")
 }
 
-async fn status(cluster: &Cluster, via: usize) -> Status {
+pub async fn resume_without_margin(cluster: &Cluster, via: usize) -> Result<(), Error> {
+    cluster.server(via).administer(ClusterCommand::ResumeWithoutMargin).await.expect("the node runs on")
+}
+
+async fn is_waiver_advised(cluster: &Cluster, via: usize) -> bool {
+    status(cluster, via).await.problems.iter().any(|it| it.contains("`kelpie cluster resume --yes`"))
+}
+
+pub async fn status(cluster: &Cluster, via: usize) -> Status {
     cluster.server(via).status().await.expect("the node runs on")
 }
 
-async fn open_in_time(cluster: &Cluster, disk: &str, via: usize) -> Option<Guest> {
+pub async fn open_in_time(cluster: &Cluster, disk: &str, via: usize) -> Option<Guest> {
     let opening = async {
         loop {
             match cluster.server(via).open(disk).await {
@@ -93,7 +101,9 @@ fn one_command_serves_a_disk_with_three_keepers_and_the_others_may_return() {
         assert!(problems.iter().any(is_advice), "{problems:?}");
 
         assert_eq!(resume(&cluster, 4).await, Ok(()));
-        assert!(!cluster.server(3).is_resume_advised().await);
+        expect_no_service(&cluster, 3).await;
+        assert!(!cluster.server(3).is_resume_advised().await && is_waiver_advised(&cluster, 3).await);
+        assert_eq!(resume_without_margin(&cluster, 4).await, Ok(()));
         expect_service(&cluster, "disk", 3, 2).await;
         start(&cluster, &[1, 2]).await;
         expect_health(&cluster, 3).await;
@@ -124,9 +134,7 @@ fn the_catalog_and_repair_go_on_without_the_missing_hosts() {
             assert_eq!(cluster.server(running[0]).is_resume_advised().await, !trust_drives);
 
             let began = cluster.rt().now();
-            if !trust_drives {
-                assert_eq!(resume(&cluster, running[7]).await, Ok(()));
-            }
+            assert_eq!(resume_without_margin(&cluster, running[7]).await, Ok(()));
             futures::future::join_all(cluster.nodes().map(async |node| {
                 expect_service(&cluster, &name(node), running[node % running.len()], 2).await;
                 execute(&cluster, &format!("new{node}"), DiskCommand::Create { size: SIZE }).await;
@@ -150,7 +158,7 @@ fn the_word_outlasts_a_restart_but_not_a_reboot() {
         write_on_three(&cluster).await;
         for reboots in [true, false] {
             cut_power(&cluster);
-            start(&cluster, &[0, 3, 4]).await;
+            start(&cluster, &[0, 2, 3, 4]).await;
             // So that nothing is stored on the strength of the word before the restart.
             let machine = cluster.machine(0);
             machine.drive().freeze();
@@ -161,12 +169,15 @@ fn the_word_outlasts_a_restart_but_not_a_reboot() {
                 machine.kill()
             }
             machine.drive().mend();
-            start(&cluster, &[0]).await;
             if reboots {
+                // Three that still had the word would have their margin in n0.
+                cluster.machine(2).power_cut_losing_all();
+                start(&cluster, &[0, 2]).await;
                 expect_no_service(&cluster, 3).await;
                 assert!(cluster.server(3).is_resume_advised().await);
             }
         }
+        start(&cluster, &[0, 2]).await;
         expect_service(&cluster, "disk", 3, 2).await;
     });
 }
@@ -174,7 +185,7 @@ fn the_word_outlasts_a_restart_but_not_a_reboot() {
 #[test]
 fn the_word_does_not_cover_a_host_that_starts_afterwards() {
     Cluster::simulate(0, Layout::of(5), async |cluster| {
-        assert_eq!(resume(&cluster, 3).await, Ok(()));
+        assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));
         let before = write_on_three(&cluster).await;
         cluster.machine(0).power_cut();
         cluster.machine(0).drive().restore(&before[0]);
@@ -196,12 +207,12 @@ fn expect_no_cover_for(harm: impl Fn(&Cluster, &DriveImage)) {
             // The sign must outlast the process that saw it.
             start(&cluster, &[0]).await;
             assert!(!cluster.server(3).is_resume_advised().await);
-            let outcome = resume(&cluster, 3).await;
+            let outcome = resume_without_margin(&cluster, 3).await;
             assert!(matches!(outcome, Err(Error::Refused(_))), "{outcome:?}");
             expect_no_service(&cluster, 3).await;
 
             start(&cluster, &[1]).await;
-            assert_eq!(resume(&cluster, 3).await, Ok(()));
+            assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));
             expect_service(&cluster, "disk", 3, 2).await;
             start(&cluster, &[2]).await;
             expect_health(&cluster, 3).await;
@@ -234,11 +245,13 @@ fn the_word_does_not_cover_a_damaged_log() {
         cut_power(&cluster);
         damage_first_record_of(&cluster.machine(0).drive(), 2);
         start(&cluster, &[0, 3, 4]).await;
+        assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));
         assert!(
             open_in_time(&cluster, "disk", 3).await.is_none(),
             "wrong answer: served without a saved write"
         );
         start(&cluster, &[1]).await;
+        assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));
         expect_service(&cluster, "disk", 3, 2).await;
     });
 }
@@ -261,7 +274,7 @@ fn the_word_does_not_cover_a_log_whose_last_frame_was_dropped() {
             start(&cluster, &[0]).await;
             cut_power(&cluster);
             start(&cluster, &[0, 3, 4]).await;
-            assert_eq!(resume(&cluster, 3).await, Ok(()));
+            assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));
             expect_service(&cluster, "idle", 3, 5).await;
             if let Some(guest) = open_in_time(&cluster, "disk", 3).await {
                 panic!("wrong answer: the disk is served, with write {}", read_number(&guest, 0).await);
@@ -277,7 +290,7 @@ fn the_word_does_not_cover_a_log_whose_last_frame_was_dropped() {
             // Once n0 has been seated again, the word covers it.
             cluster.nodes().for_each(|node| cluster.machine(node).power_cut_losing_all());
             start(&cluster, &[0, 3, 4]).await;
-            assert_eq!(resume(&cluster, 3).await, Ok(()));
+            assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));
             expect_service(&cluster, "disk", 3, 3).await;
         });
     }
@@ -290,7 +303,7 @@ fn three_hosts_resume_only_all_together() {
             write_on_three(&cluster).await;
             cut_power(&cluster);
             start(&cluster, &[0, 1]).await;
-            assert!(matches!(resume(&cluster, 0).await, Err(Error::Refused(_))));
+            assert!(matches!(resume_without_margin(&cluster, 0).await, Err(Error::Refused(_))));
             expect_no_service(&cluster, 0).await;
             start(&cluster, &[2]).await;
             if !trust_drives {
@@ -316,7 +329,7 @@ fn keepers_that_were_absent_count_again_when_two_others_are() {
             let (second, first, via) = (&keepers[..2], &keepers[2..4], keepers[4]);
             cut_power(&cluster);
             start(&cluster, &all_but(first)).await;
-            assert_eq!(resume(&cluster, via).await, Ok(()));
+            assert_eq!(resume_without_margin(&cluster, via).await, Ok(()));
             expect_service(&cluster, "disk", via, 1).await;
             cluster.sleep(secs(30)).await;
 
@@ -325,7 +338,7 @@ fn keepers_that_were_absent_count_again_when_two_others_are() {
                 second.iter().for_each(|&node| cluster.destroy(node));
             } else {
                 start(&cluster, &all_but(second)).await;
-                assert_eq!(resume(&cluster, via).await, Ok(()));
+                assert_eq!(resume_without_margin(&cluster, via).await, Ok(()));
                 expect_service(&cluster, "disk", via, 2).await;
             }
             start(&cluster, &all_but(&[])).await;
@@ -358,14 +371,14 @@ fn a_false_word_undoes_writes_but_mixes_no_histories() {
             cut_power(&cluster);
             restored.iter().zip(&backups).for_each(|(&node, it)| cluster.machine(node).drive().restore(it));
             start(&cluster, &restored).await;
-            assert_eq!(resume(&cluster, via).await, Ok(()));
+            assert_eq!(resume_without_margin(&cluster, via).await, Ok(()));
             expect_service(&cluster, "disk", via, 1).await;
             cluster.sleep(secs(30)).await;
             if resumes_again {
                 cut_power(&cluster);
                 start(&cluster, &Vec::from_iter(cluster.nodes().filter(|it| !keepers[3..].contains(it))))
                     .await;
-                assert_eq!(resume(&cluster, via).await, Ok(()));
+                assert_eq!(resume_without_margin(&cluster, via).await, Ok(()));
                 expect_slots(&open_in_time(&cluster, "disk", later[0]).await.unwrap(), SLOTS, 2).await;
             }
             start(&cluster, if resumes_again { &keepers[3..] } else { later }).await;
@@ -392,6 +405,7 @@ fn four_of_five_hosts_go_on_although_two_missed_the_last_resume() {
         write_on_three(&cluster).await;
         cut_power(&cluster);
         start(&cluster, &[0, 2, 3]).await;
+        assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));
         expect_service(&cluster, "disk", 3, 2).await;
         cut_power(&cluster);
         start(&cluster, &[1, 2, 3, 4]).await;
@@ -412,6 +426,7 @@ fn expect_no_cover_after_a_reboot_for(harm: impl Fn(&Cluster, &DriveImage)) {
         harm(&cluster, &before[0]);
         for boot in ["first", "second"] {
             start(&cluster, &[0, 3, 4]).await;
+            drop(resume_without_margin(&cluster, 3).await);
             if let Some(guest) = open_in_time(&cluster, "disk", 3).await {
                 assert_eq!(read_number(&guest, 0).await, 2, "wrong answer: stale in the {boot} boot");
             }
@@ -433,6 +448,103 @@ fn a_copy_is_not_trusted_after_another_reboot() {
 #[test]
 fn a_folder_that_was_behind_its_marker_is_not_trusted_after_a_reboot() {
     expect_no_cover_after_a_reboot_for(|cluster, before| cluster.machine(0).drive().restore(before));
+}
+
+/// Bug 1723. The three would begin an era, and then refuse the two that have the write.
+#[test]
+fn a_rollback_that_was_noticed_is_remembered_until_the_host_has_caught_up() {
+    Cluster::simulate(0, Layout { trust_drives: true, ..Layout::of(5) }, async |cluster| {
+        let before = write_on_three(&cluster).await;
+        cluster.machine(0).drive().restore(&before[0]);
+        start(&cluster, &[0]).await;
+        for _ in 0..2 {
+            cut_power(&cluster);
+            start(&cluster, &[0, 3, 4]).await;
+            let outcome = resume_without_margin(&cluster, 3).await;
+            assert!(matches!(outcome, Err(Error::Refused(_))), "the rollback is forgotten: {outcome:?}");
+            expect_no_service(&cluster, 3).await;
+        }
+        start(&cluster, &[1, 2]).await;
+        expect_health(&cluster, 2).await;
+
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut_losing_all());
+        start(&cluster, &[0, 3, 4]).await;
+        assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));
+        expect_service(&cluster, "disk", 3, 2).await;
+    });
+}
+
+/// Bug 1722. Of the write's three keepers, one is away and one has forgotten it.
+#[test]
+fn four_of_five_go_on_and_bear_a_rollback_that_left_no_sign() {
+    for trust_drives in [false, true] {
+        Cluster::simulate(0, Layout { trust_drives, ..Layout::of(5) }, async |cluster| {
+            let before = write_on_three(&cluster).await;
+            cut_power(&cluster);
+            cluster.machine(0).drive().restore(&before[0]);
+            start(&cluster, &[0, 3, 4]).await;
+            assert_eq!(resume(&cluster, 3).await, Ok(()));
+            expect_no_service(&cluster, 3).await;
+
+            start(&cluster, &[2]).await;
+            if !trust_drives {
+                assert_eq!(resume(&cluster, 3).await, Ok(()));
+            }
+            expect_service(&cluster, "disk", 3, 2).await;
+            start(&cluster, &[1]).await;
+            expect_health(&cluster, 3).await;
+        });
+    }
+}
+
+#[test]
+fn three_of_four_hosts_have_no_margin() {
+    Cluster::simulate(0, Layout { trust_drives: true, ..Layout::of(4) }, async |cluster| {
+        write_on_three(&cluster).await;
+        cut_power(&cluster);
+        start(&cluster, &[0, 1, 2, 3]).await;
+        expect_service(&cluster, "disk", 3, 2).await;
+        expect_health(&cluster, 3).await;
+
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut_losing_all());
+        start(&cluster, &[0, 2, 3]).await;
+        expect_no_service(&cluster, 3).await;
+        assert!(is_waiver_advised(&cluster, 3).await);
+        assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));
+        expect_service(&cluster, "disk", 3, 3).await;
+    });
+}
+
+/// Bug 1729. The write's third keeper is emptied, so the two that were removed have its last copies.
+#[test]
+fn hosts_that_rejoin_keep_the_last_copies_of_a_saved_write() {
+    Cluster::simulate(0, Layout::of(9), async |cluster| {
+        let guest = create(&cluster, "disk", 8).await;
+        let (voters, mut keepers) =
+            (status(&cluster, 0).await.voters, draw_log(&cluster, "disk", &guest, 0).await);
+        keepers.sort_by_key(|&node| (node != 8, voters.contains(&cluster.member(node).name)));
+        write_slots(&guest, SLOTS, 1).await;
+        cluster.sleep(QUIET).await;
+        keepers[3..].iter().for_each(|&node| cluster.machine(node).kill());
+        write_slots(&guest, SLOTS, 2).await;
+        keepers[..3].iter().for_each(|&node| cluster.machine(node).kill());
+        start(&cluster, &keepers[3..]).await;
+        cluster.sleep(secs(10)).await;
+        let nodes = keepers[1..3].iter().map(|&node| cluster.member(node).name.clone()).collect();
+        administer(&cluster, ClusterCommand::Remove { nodes, yes: true }).await;
+        cluster.destroy(8);
+        start(&cluster, &keepers[..3]).await;
+        cluster.sleep(secs(20)).await;
+
+        for &node in &keepers[1..3] {
+            cluster.prepare_to_rejoin(node).await;
+        }
+        start(&cluster, &keepers[1..3]).await;
+        cluster.sleep(secs(60)).await;
+        administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        expect_service(&cluster, "disk", keepers[3], 2).await;
+        expect_health(&cluster, 3).await;
+    });
 }
 
 #[test]
@@ -462,7 +574,7 @@ fn a_log_behind_its_marker_is_not_trusted_after_a_restart() {
         cluster.machine(0).kill();
         cluster.machine(0).drive().restore(&before);
         start(&cluster, &[0, 3, 4]).await;
-        let outcome = resume(&cluster, 3).await;
+        let outcome = resume_without_margin(&cluster, 3).await;
         if let Some(guest) = open_in_time(&cluster, "disk", 3).await {
             assert_eq!(read_number(&guest, 0).await, 2, "wrong answer: stale after the resume: {outcome:?}");
         }
@@ -480,7 +592,7 @@ fn waits_after_an_interrupted_resume(delay: Duration) -> bool {
         start(&cluster, &[0, 3, 4]).await;
         let sync = Duration::from_millis(100);
         cluster.nodes().for_each(|node| cluster.machine(node).drive().set_latency(sync..=sync));
-        assert_eq!(resume(&cluster, 3).await, Ok(()));
+        assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));
         drop(cluster.rt().timeout(delay, open_in_time(&cluster, "disk", 3)).await);
         cluster.nodes().for_each(|node| cluster.machine(node).power_cut_losing_all());
         cluster.destroy(4);
@@ -504,4 +616,95 @@ fn a_disk_bears_one_loss_after_a_resume_that_was_cut_short() {
     // A takeover is open to this for four syncs, so steps of two can't miss it.
     let mut delays = (1..40).map(|step| step * Duration::from_millis(200));
     assert!(!delays.any(waits_after_an_interrupted_resume), "one loss takes `accept-loss`");
+}
+
+/// Saves 1, and then 2 on n0, n1 and n2 alone, as the last frame of each, and cuts the power. Gives the pages of those frames.
+async fn write_a_last_frame(cluster: &Cluster) -> Vec<Vec<(String, u64)>> {
+    let guest = create(cluster, "disk", 1).await;
+    write_block(&guest, 0, 1).await;
+    cluster.sleep(QUIET).await;
+    (3..5).for_each(|node| cluster.machine(node).kill());
+    let pages = |node: usize| {
+        let drive = cluster.machine(node).drive();
+        let mut pages = std::collections::BTreeMap::new();
+        for name in drive.files().into_iter().filter(|name| name.starts_with("wal-")) {
+            let bytes = drive.read_file(&name).unwrap();
+            let written =
+                bytes.chunks(BLOCK).enumerate().filter(|(_, page)| page.iter().any(|&byte| byte != 0));
+            pages.extend(written.map(|(nth, page)| ((name.clone(), (nth * BLOCK) as u64), page.to_vec())));
+        }
+        pages
+    };
+    let before = [0, 1, 2].map(pages);
+    write_block(&guest, 0, 2).await;
+    cut_power(cluster);
+    let changed = |node: usize| {
+        pages(node)
+            .into_iter()
+            .filter(|(at, page)| before[node].get(at) != Some(page))
+            .map(|it| it.0)
+            .collect()
+    };
+    (0..3).map(changed).collect()
+}
+
+/// n0's last frame is erased, and the hosts that are `running` resume.
+fn read_after_an_erased_frame(running: &[usize], command: ClusterCommand) -> Option<u64> {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        for (file, offset) in &write_a_last_frame(&cluster).await[0] {
+            cluster.machine(0).drive().zero_pages(file, *offset, BLOCK);
+        }
+        start(&cluster, running).await;
+        assert_eq!(cluster.server(3).administer(command).await, Some(Ok(())));
+        Some(read_number(&open_in_time(&cluster, "disk", 3).await?, 0).await)
+    })
+}
+
+#[test]
+fn a_resume_with_a_margin_bears_a_last_frame_that_was_wholly_erased() {
+    assert_eq!(read_after_an_erased_frame(&[0, 3, 4], ClusterCommand::Resume), None);
+    assert_eq!(read_after_an_erased_frame(&[0, 2, 3, 4], ClusterCommand::Resume), Some(2));
+}
+
+// Known issue: bug 1603.
+#[test]
+#[should_panic(expected = "an erased frame is taken for an unwritten one")]
+fn a_resume_without_a_margin_notices_a_last_frame_that_was_wholly_erased() {
+    let found = read_after_an_erased_frame(&[0, 3, 4], ClusterCommand::ResumeWithoutMargin);
+    assert_ne!(found, Some(1), "an erased frame is taken for an unwritten one");
+}
+
+// Known issue: bug 1422.
+#[test]
+#[should_panic(expected = "a torn frame is taken for a damaged one")]
+fn three_keepers_resume_although_the_cut_tore_a_write_on_one() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        // These are the bits of a write that was never answered, and whose last page never reached n0's drive.
+        let frames = write_a_last_frame(&cluster).await;
+        let (file, offset) = frames[0].last().unwrap();
+        cluster.machine(0).drive().zero_pages(file, *offset, BLOCK);
+        start(&cluster, &[0, 3, 4]).await;
+        assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));
+        assert!(open_in_time(&cluster, "disk", 3).await.is_some(), "a torn frame is taken for a damaged one");
+    });
+}
+
+// Known issue: bug 1713.
+#[test]
+#[should_panic(expected = "a power cut alone takes `accept-loss`")]
+fn disks_return_after_a_cut_that_leaves_the_sectors_in_mid_write_unreadable() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        write_block(&create(&cluster, "idle", 1).await, 0, 5).await;
+        for (node, frame) in write_a_last_frame(&cluster).await.iter().enumerate() {
+            frame.iter().for_each(|(file, offset)| cluster.machine(node).drive().break_sector(file, *offset));
+        }
+        start(&cluster, &[0, 1, 2, 3, 4]).await;
+        cluster.sleep(RECOVERY).await;
+        let waits = open_in_time(&cluster, "idle", 3).await.is_none();
+        if waits {
+            administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        }
+        assert_eq!(read_number(&open(&cluster, "idle").await, 0).await, 5);
+        assert!(!waits, "a power cut alone takes `accept-loss`");
+    });
 }

@@ -134,7 +134,7 @@ fn removed_nodes_bring_back_their_objects_and_nothing_that_has_been_overwritten_
         cluster.sleep(secs(5)).await;
         assert!(cluster.member(homes[0]).exit_reason().unwrap().contains("--rejoin"));
         cluster.prepare_to_rejoin(homes[0]).await;
-        assert!(cluster.machine(homes[0]).drive().files().iter().all(|name| !name.starts_with("wal")));
+        assert!(cluster.machine(homes[0]).drive().files().iter().any(|name| name.starts_with("wal")));
         cluster.start(homes[0]);
         cluster.until_healthy(RECOVERY).await;
         expect_three_copies(&cluster, "disk").await;

@@ -38,7 +38,9 @@ impl Nemesis {
         cluster.nodes().filter(|index| !missing.contains(index)).for_each(|index| self.start(index));
         cluster.sleep(BOOT_TIME).await;
 
-        let outcome = cluster.any_server().await.administer(ClusterCommand::Resume).await;
+        let has_margin = was_healthy && (missing.is_empty() || (missing.len() == 1 && spare == 2));
+        let command = if has_margin { ClusterCommand::Resume } else { ClusterCommand::ResumeWithoutMargin };
+        let outcome = cluster.any_server().await.administer(command).await;
         tracing::info!("resuming ended with {outcome:?}");
         stage.work.borrow_mut().resumes += u64::from(outcome == Some(Ok(())));
         // Lost messages can leave a log with four keepers. In the other half, faults strike the takeovers.

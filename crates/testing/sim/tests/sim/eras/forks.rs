@@ -70,6 +70,15 @@ fn the_folder_of_a_drill_that_made_no_epoch_costs_no_saved_write() {
     });
 }
 
+// Known issue: bug 1602.
+#[test]
+#[should_panic(expected = "one stray stops a log")]
+fn the_folder_of_a_drill_that_made_no_epoch_stops_no_log() {
+    meet_a_drill_that_made_no_epoch(12, async |cluster, keepers| {
+        assert_eq!(sides(cluster, keepers[0]).await, None, "one stray stops a log");
+    });
+}
+
 #[test]
 fn a_salvage_goes_on_from_the_parent_of_a_drills_branch_if_it_is_told_to() {
     meet_a_drill_that_made_no_epoch(2, async |cluster, keepers| {

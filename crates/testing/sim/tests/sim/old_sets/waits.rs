@@ -12,7 +12,7 @@ fn lose_a_host_in_a_power_cut(trouble: impl Fn(&Cluster, &[usize]) -> usize, com
         cluster.sleep(RECOVERY).await;
         let Ok(guest) = cluster.server(keepers[1]).open("disk").await else {
             expect_wait(&cluster, &[down], keepers[1]).await;
-            administer(&cluster, ClusterCommand::Resume).await;
+            administer(&cluster, ClusterCommand::ResumeWithoutMargin).await;
             cluster.sleep(secs(30)).await;
             assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 1, "wrong answer");
             panic!("{complaint}");

@@ -96,6 +96,14 @@ async fn expect_nothing_destroyed(cluster: &Cluster, survivor: usize, saved: &Sa
     expect_three_copies(cluster, "disk").await;
 }
 
+/// Bug 1729: those that rejoin bring their logs.
+async fn expect_every_saved_write(cluster: &Cluster, survivor: usize, saved: &Saved) {
+    let expected = Vec::from_iter(saved.values().copied().map(Some));
+    assert_eq!(slots(cluster, survivor, saved).await, expected, "saved writes were lost");
+    cluster.until_healthy(RECOVERY).await;
+    expect_three_copies(cluster, "disk").await;
+}
+
 #[test]
 fn hosts_that_rejoin_before_the_loss_is_accepted_destroy_no_block() {
     for drives in [0, 1] {
@@ -111,7 +119,7 @@ fn hosts_that_rejoin_before_the_loss_is_accepted_destroy_no_block() {
             cluster.sleep(RECOVERY).await;
             let problems = cluster.server(survivor).status().await.unwrap().problems;
             administer(&cluster, accept_loss(&cluster, &[])).await;
-            expect_nothing_destroyed(&cluster, survivor, &saved).await;
+            expect_every_saved_write(&cluster, survivor, &saved).await;
             assert!(problems.iter().any(|it| it.contains("accept-loss")), "{problems:?}");
         });
     }
@@ -258,6 +266,6 @@ fn hosts_that_rejoin_out_of_reach_of_the_last_keepers_destroy_no_block() {
         cluster.world.heal();
         cluster.sleep(RECOVERY).await;
         administer(&cluster, accept_loss(&cluster, &[])).await;
-        expect_nothing_destroyed(&cluster, survivor, &saved).await;
+        expect_every_saved_write(&cluster, survivor, &saved).await;
     });
 }

@@ -1,0 +1,24 @@
+//! Empty files in the data folder, each of which records something that no reboot may make the node forget.
+//!
+//! Only the name counts, so a sign can't be torn or damaged, and a release that doesn't know it leaves it alone.
+
+use kelpie_env::{FileError, Folder};
+
+/// The folder was found to be behind its marker, and no epoch has listed a start since.
+pub const ROLLED_BACK: &str = "rolled-back";
+
+pub async fn is_put(folder: &dyn Folder, sign: &str) -> Result<bool, FileError> {
+    Ok(folder.list().await?.iter().any(|name| name == sign))
+}
+
+pub async fn put(folder: &dyn Folder, sign: &str) -> Result<(), FileError> {
+    folder.open(sign).await?;
+    folder.sync().await
+}
+
+pub async fn remove(folder: &dyn Folder, sign: &str) -> Result<(), FileError> {
+    if is_put(folder, sign).await? {
+        folder.remove(sign).await?;
+    }
+    folder.sync().await
+}

@@ -1,0 +1,63 @@
+//! `kelpie cluster resume`: going on without missing hosts, and telling what that leaves stopped.
+
+use std::time::Duration;
+
+use kelpie_http_api::Client;
+use kelpie_node_api::ClusterCommand;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::error::Result;
+use crate::output::Output;
+
+/// The command reports once no further log has resumed for this long. Nothing but its report depends on that.
+const LULL: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const NAMES_MAX: usize = 100;
+
+pub async fn run(client: &Client, yes: bool, output: Output) -> Result {
+    client.administer(if yes { ClusterCommand::ResumeWithoutMargin } else { ClusterCommand::Resume }).await?;
+    if yes {
+        return output.done(
+            "Disks with three keepers running are resuming, and nobody was removed. See `kelpie status`.",
+        );
+    }
+    let Some(stopped) = left_stopped(client).await else {
+        return output.done(
+            "All that has a margin is resuming, and nobody was removed. `kelpie status` names the rest.",
+        );
+    };
+    let message = describe(&stopped);
+    output.show_changed(&json!({"done": true, "message": message, "stopped": stopped}), |_| message.clone())
+}
+
+/// `None` if no status can be had. The command has taken effect all the same.
+async fn left_stopped(client: &Client) -> Option<Vec<String>> {
+    let (mut fewest, mut since) = (usize::MAX, Instant::now());
+    loop {
+        let stopped = client.status().await.ok()?.stranded;
+        if stopped.len() < fewest {
+            (fewest, since) = (stopped.len(), Instant::now());
+        }
+        if stopped.is_empty() || since.elapsed() >= LULL {
+            return Some(stopped);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn describe(stopped: &[String]) -> String {
+    if stopped.is_empty() {
+        return "No disk waits for a missing host, and nobody was removed. See `kelpie status`.".into();
+    }
+    let mut names = stopped[..stopped.len().min(NAMES_MAX)].join(", ");
+    if stopped.len() > NAMES_MAX {
+        names += &format!(" and {} more", stopped.len() - NAMES_MAX);
+    }
+    format!(
+        "All that has a margin is resuming, and nobody was removed. Still stopped: {names}.\n\
+         Start a missing host if you can; `kelpie status` names them. Failing that, `kelpie cluster resume --yes` serves \
+         those that have three keepers running. Just one of the three may have their latest saved writes. If that host is \
+         on older files than it last had, or its drive has lost its last write, those writes are undone for good."
+    )
+}

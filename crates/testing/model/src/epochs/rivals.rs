@@ -1,0 +1,204 @@
+//! Two histories that meet, as `docs/epochs.md` has it. This model calls the shipping rule, `Rivalry`.
+//!
+//! Both go on from one backup of six hosts, of which five vote. Each may stop and start its members, remove those that
+//! are stopped, take in new hosts and lose its power. They may meet in any state.
+
+use kelpie_epoch::Rivalry;
+use kelpie_types::COPIES;
+use stateright::{Model, Property};
+
+use crate::check::{Narrate, check};
+use crate::{Report, Search};
+
+/// A bit for each host.
+type Hosts = u16;
+const HOSTS: u16 = 9;
+const IN_BACKUP: Hosts = 0b111_111;
+const VOTERS: usize = 5;
+const REAL: usize = 0;
+const OTHER: usize = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// No history supersedes another.
+    GhostsYield,
+    /// Two hosts are enough to show a history.
+    ThreeMustShow,
+    /// A copy of a member counts, though the member is running.
+    CopiesCountForNothing,
+    /// A history yields although its voters have proved their memory ever since the two parted.
+    OnlyANewEraYields,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scenario {
+    /// The other history runs on the very hosts, rolled back or given up.
+    Ghosts,
+    /// It runs on copies of any number of them.
+    Drill,
+    /// It has done anything at all, and two of its hosts turn up.
+    Strays,
+}
+
+impl Scenario {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Ghosts => "rival_ghosts",
+            Self::Drill => "rival_drill",
+            Self::Strays => "rival_strays",
+        }
+    }
+}
+
+pub const QUICK: &[Scenario] = &[Scenario::Ghosts, Scenario::Drill, Scenario::Strays];
+pub const NEEDED: &[(Rule, Scenario)] = &[
+    (Rule::GhostsYield, Scenario::Ghosts),
+    (Rule::ThreeMustShow, Scenario::Strays),
+    (Rule::CopiesCountForNothing, Scenario::Drill),
+    (Rule::OnlyANewEraYields, Scenario::Drill),
+];
+
+pub fn explore(scenario: Scenario, without: Option<Rule>, search: Search) -> Report {
+    check(Meeting { scenario, without }, search)
+}
+
+struct Meeting {
+    scenario: Scenario,
+    without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct History {
+    members: Hosts,
+    removed: Hosts,
+    running: Hosts,
+    has_own_era: bool,
+}
+
+type State = [History; 2];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    StopOrStart(Hosts),
+    Remove(Hosts),
+    Join,
+    PowerCut,
+}
+
+fn each(hosts: Hosts) -> impl Iterator<Item = Hosts> {
+    (0..HOSTS).map(|host| 1 << host).filter(move |host| hosts & host != 0)
+}
+
+fn count(hosts: Hosts) -> usize {
+    each(hosts).count()
+}
+
+impl History {
+    fn voters(self) -> Hosts {
+        each(self.members).take(VOTERS).sum()
+    }
+}
+
+impl Meeting {
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn yields(&self, mine: History, theirs: History) -> bool {
+        let here = if self.keeps(Rule::CopiesCountForNothing) { mine.running } else { 0 };
+        let rivalry = Rivalry {
+            has_own_era: mine.has_own_era || !self.keeps(Rule::OnlyANewEraYields),
+            gave_up_own_voter: theirs.removed & mine.voters() != 0,
+            strangers: count(theirs.running & !mine.members & !mine.removed)
+                + usize::from(!self.keeps(Rule::ThreeMustShow)),
+            absentees: count(theirs.running & mine.members & !here),
+            their_voters_here: count(theirs.voters() & here),
+        };
+        rivalry.is_superseded() && self.keeps(Rule::GhostsYield)
+    }
+
+    /// The side that changes its members. To keep the model small, the other only stops and starts them.
+    fn changing_side(&self) -> usize {
+        if self.scenario == Scenario::Ghosts { REAL } else { OTHER }
+    }
+
+    /// After a power cut, three copies whose originals are all away have the bits of a real cluster beside its ghosts.
+    fn real_cluster_goes_on(&self, &[real, other]: &State) -> bool {
+        let is_beyond_telling = match self.scenario {
+            Scenario::Ghosts => false,
+            Scenario::Drill => real.has_own_era && count(other.running & !real.running) >= COPIES,
+            Scenario::Strays => count(other.running) >= COPIES,
+        };
+        is_beyond_telling || !self.yields(real, other)
+    }
+
+    /// With three of its voters among the ghosts, the cluster has been restored, and its other hosts are the strays.
+    fn ghosts_stop(&self, &[real, ghosts]: &State) -> bool {
+        let is_due = self.scenario == Scenario::Ghosts
+            && count(real.running) >= COPIES
+            && (real.removed & ghosts.voters() != 0 || count(real.running & !IN_BACKUP) >= COPIES)
+            && count(real.voters() & ghosts.running) < COPIES;
+        !is_due || self.yields(ghosts, real)
+    }
+}
+
+impl Model for Meeting {
+    type State = State;
+    type Action = (usize, Step);
+
+    fn init_states(&self) -> Vec<State> {
+        let backup = History { members: IN_BACKUP, removed: 0, running: 0, has_own_era: false };
+        vec![[backup, History { has_own_era: true, ..backup }]]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
+        for (side, history) in state.iter().enumerate() {
+            let taken = if self.scenario == Scenario::Ghosts { state[1 - side].running } else { 0 };
+            actions.extend(each(history.members & !taken).map(|host| (side, Step::StopOrStart(host))));
+        }
+        let side = self.changing_side();
+        let stopped = state[side].members & !state[side].running & IN_BACKUP;
+        if count(state[side].removed) < COPIES {
+            actions.extend(each(stopped).map(|host| (side, Step::Remove(host))));
+        }
+        actions.extend([(side, Step::Join), (REAL, Step::PowerCut)]);
+    }
+
+    fn next_state(&self, state: &State, (side, step): Self::Action) -> Option<State> {
+        let mut next = *state;
+        let history = &mut next[side];
+        match step {
+            Step::StopOrStart(host) => history.running ^= host,
+            Step::Remove(host) => {
+                (history.members, history.removed) = (history.members ^ host, history.removed | host)
+            }
+            Step::Join => history.members |= each(!history.members & !history.removed).next()?,
+            Step::PowerCut => history.has_own_era = true,
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("the real cluster goes on", Self::real_cluster_goes_on),
+            Property::always("ghosts stop once they meet three real hosts", Self::ghosts_stop),
+            Property::sometimes(
+                "both sides could serve, and one has removed three hosts",
+                |model: &Self, state: &State| {
+                    state.iter().all(|it| count(it.running) >= COPIES)
+                        && count(state[model.changing_side()].removed) == COPIES
+                },
+            ),
+        ]
+    }
+}
+
+impl Narrate for Meeting {
+    fn setting(&self, _: &State) -> String {
+        format!("side {REAL} is the real cluster, and side {OTHER} its {:?}", self.scenario)
+    }
+
+    fn step(&self, _: &State, (side, step): &Self::Action) -> String {
+        format!("side {side}: {step:?}")
+    }
+}
