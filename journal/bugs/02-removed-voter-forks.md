@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: data.
+
 Known issue: Removed hosts that are started again can bring an old cluster back, in the way of bug 136.
 
 In full: removed hosts that are started again can still bring an old cluster back in one rare case, which is bug 136: three folders are lost, and one of them goes back to a snapshot of its volume.

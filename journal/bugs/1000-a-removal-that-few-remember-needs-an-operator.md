@@ -2,7 +2,9 @@
 
 Status: open.
 
-Known issue: if rollbacks leave fewer than three hosts that know of a node's removal, and the rest were rebooted, agreement and the disks of those hosts wait for `kelpie cluster confirm-history`, even with five voters. `status` says so, and nothing is lost.
+Harm: stop.
+
+Known issue: If rollbacks leave fewer than three hosts that know of a node's removal, and the rest were rebooted, agreement and the disks of those hosts wait for `kelpie cluster confirm-history`, even with five voters. `status` says so, and nothing is lost.
 
 ## How it showed
 

@@ -2,7 +2,9 @@
 
 Status: partly fixed.
 
-Known issue: a cluster whose nodes each have a twentieth of a core is slow to return from a power cut. With 600 nodes and 19,000 reserved disks, 99% were served after 84 s and all after 139 s, where the goals are 60 and 120. 25 requests got I/O errors, and two running nodes were marked down. With 180 nodes on 8 cores, a running node was marked down for a second in one power cut of eight, in which four hosts never returned. No read was wrong.
+Harm: stop.
+
+Known issue: Hundreds of nodes that are short of CPU are slow to return from a power cut. Some requests can fail, and the busiest nodes can be marked down.
 
 ## How it showed
 

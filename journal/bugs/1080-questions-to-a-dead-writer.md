@@ -2,7 +2,9 @@
 
 Status: open.
 
-Known issue: seen only in the simulator, with limits scaled down to 8 requests for each peer. When a host falls silent while it writes many logs, the questions that are relayed to it can keep the others from hearing each other for over a minute. Nothing is lost.
+Harm: stop.
+
+Known issue: With limits scaled far down, questions about a silent host's many logs once kept simulated nodes from hearing each other for a minute. It has probably ended. No test repeats it.
 
 ## How it showed
 

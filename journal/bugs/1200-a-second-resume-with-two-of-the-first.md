@@ -2,6 +2,8 @@
 
 Status: open.
 
+Harm: stop.
+
 Known issue: If a cluster has resumed without some hosts, and after another power cut only two of the hosts that went on are running, those that were away don't join them. Start a third, or run `kelpie cluster confirm-history` on one of the two, and then `cluster resume`.
 
 ## How it showed

@@ -2,7 +2,9 @@
 
 Status: open.
 
-Known issue: a removed host that starts after a power cut, while only two members have kept their folders, serves nothing but doesn't exit by itself. The others wait for `kelpie cluster confirm-history`. Stop it and wipe it, and run that. Nothing is lost.
+Harm: stop.
+
+Known issue: A removed host that starts after a power cut, while only two members have kept their folders, serves nothing but doesn't exit by itself. The others wait for `kelpie cluster confirm-history`. Stop it and wipe it, and run that. Nothing is lost.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: data.
+
 Known issue: If a host is restored and left off, and later starts with two more restored hosts and two that have been off since, while no other answers, a disk can be served as of the backups. That takes a snapshot of a volume, or a file system without birth times. Start a restored host at once, or empty it.
 
 In full: if a host is restored from a backup and left switched off, and later starts together with two more restored hosts and two that have been off since those backups, while no other host answers, a disk that those five once kept can be served as of the backups, if three of the five were voters then, and one of the three backups is a snapshot of the volume or the file system has no birth times. Restore by copying files, and start a restored host at once, or empty it.

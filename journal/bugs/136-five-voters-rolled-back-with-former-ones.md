@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: data.
+
 Known issue: If two hosts go back to old backups, and reach only the other three voters of that time, they can bring the old cluster back. One of those three must have been removed since, and start on a backup or an empty folder, and one backup must be a snapshot of a volume. Restore by copying files, on a file system with birth times, wipe removed hosts, and give new ones new names.
 
 In full: if two hosts go back to an old backup and reach only the other three voters of that time, of which one was removed later and starts on a backup too or on an empty folder, they bring the old cluster back, if one of those backups is a snapshot of the volume or the file system has no birth times. Restore by copying files, wipe removed hosts, and give new ones new names.

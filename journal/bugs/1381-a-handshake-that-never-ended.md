@@ -2,7 +2,9 @@
 
 Status: open.
 
-Known issue: once, a client that connected again over TCP just as its node was killed got no answer in 240 s, although the node was back in 4 s. The cause is unknown, and may be in the client's kernel. Nothing was lost.
+Harm: stop.
+
+Known issue: Once, a client that connected over TCP just as its node was killed got no answer in 240 s. The cause is unknown. No test repeats it.
 
 ## How it showed
 

@@ -2,7 +2,9 @@
 
 Status: open.
 
-Known issue: a node's gateway threads don't share batches or pings, so with several it sends more messages than the limits that its tests check with one. The cost at 600 hosts is unmeasured. `--gateway-threads 1` avoids it.
+Harm: error.
+
+Known issue: A node's gateway threads don't share batches or pings, so with several it sends more messages than the limits that its tests check with one. The cost at 600 hosts is unmeasured. `--gateway-threads 1` avoids it.
 
 ## How it showed
 

@@ -2,7 +2,9 @@
 
 Status: open.
 
-Known issue: once, with links of 3 Gbit/s and a machine that was badly short of CPU, a reserved disk on a healthy host got an I/O error. It had probably waited its 25 s, since no quicker way to fail was found. No read was wrong. `--outage wait` should avoid it.
+Harm: stop.
+
+Known issue: On hosts that are badly short of CPU, requests can fail, and can be answered after more than 30 s. `--outage wait` should avoid the errors.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: error.
+
 Known issue: If a long read fails midway, its client doesn't use structured replies, and `--data` has under 2 GiB free, the gateway hangs up instead of answering with an error.
 
 ## How it showed

@@ -1,8 +1,10 @@
 # Bug 1422: a busy disk can wait for absent keepers in spite of a resume
 
-Status: a limit.
+Status: open.
 
-Known issue: If a power cut tears a disk's last write on a keeper, and two of its other keepers stay away, the disk waits for one of them, even after `cluster resume` or with `--trust-drives`. `status` doesn't mention the torn write. Bring one of the two back. Nothing is lost.
+Harm: stop.
+
+Known issue: If a power cut tears a disk's last write on a keeper, and two of its other keepers stay away, the disk waits for one of them, even after `cluster resume --yes`. `status` doesn't mention the torn write. Bring one of the two back. Nothing is lost.
 
 ## How it showed
 
@@ -20,4 +22,4 @@ It is the price of [bug 1180's fix](1180-resume-covers-rot-in-a-last-frame.md). 
 
 ## Tests
 
-None of its own. `resuming::the_word_does_not_cover_a_log_whose_last_frame_was_dropped` requires the wait.
+`resuming::three_keepers_resume_although_the_cut_tore_a_write_on_one` is expected to fail. `resuming::the_word_does_not_cover_a_log_whose_last_frame_was_dropped` requires the wait.

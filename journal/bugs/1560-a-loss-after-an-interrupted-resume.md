@@ -2,6 +2,8 @@
 
 Status: open.
 
+Harm: stop.
+
 Known issue: If the power fails again in the seconds in which a cluster resumes without some hosts, and a host that had resumed loses its folder, some disks can stay stopped when all are back. `status` speaks of two histories, though nothing was restored. Empty no host, and run `kelpie cluster accept-loss --keep` with every node. A stray that turns up after a resume can likewise make the absent hosts count as lost.
 
 ## How it showed

@@ -1,8 +1,12 @@
 # Bug 1600: after a resume, the absent hosts can count as losses
 
-Status: a limit.
+Status: open.
 
-It is listed among the known issues as [bug 1560](1560-a-loss-after-an-interrupted-resume.md), which met the same stop in the simulator.
+Harm: stop.
+
+Known issue: After a resume, a folder of another history can make the absent hosts count as lost, which stops disks as in bug 1560. No test repeats it.
+
+[Bug 1560](1560-a-loss-after-an-interrupted-resume.md) met the same stop in the simulator.
 
 ## How it showed
 

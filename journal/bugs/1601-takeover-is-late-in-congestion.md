@@ -2,7 +2,9 @@
 
 Status: open.
 
-Known issue: While most calls between nodes take over 20 ms, taking a disk from a dead gateway can take 20 s longer than the promised 5 s, and longer still if calls take hundreds of milliseconds or many disks move at once. A network whose round trips are always that long has a smaller delay at all times.
+Harm: stop.
+
+Known issue: While most calls between nodes take over 20 ms, taking a disk from a dead gateway can take 20 to 40 s, and not the promised 5.
 
 ## How it showed
 

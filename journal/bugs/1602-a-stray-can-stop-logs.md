@@ -1,6 +1,8 @@
 # Bug 1602: a stray can stop the logs of which it has another history
 
-Status: a limit.
+Status: open.
+
+Harm: stop.
 
 Known issue: If a backup was started as a drill without all its voters, and one of that drill's folders later starts in the real cluster, the disks whose logs it has can stop. `status` names the host. Empty it, and they go on.
 

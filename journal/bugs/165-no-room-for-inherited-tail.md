@@ -2,6 +2,8 @@
 
 Status: open.
 
+Harm: stop.
+
 Known issue: If one of a disk's keepers dies or reboots along with its gateway, and fewer than three hosts have room for its latest writes, it can't be opened or deleted until that host is back or room is made. Nothing is lost.
 
 ## How it showed

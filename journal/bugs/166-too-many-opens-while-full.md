@@ -2,6 +2,8 @@
 
 Status: open.
 
+Harm: stop.
+
 Known issue: While drives are too full for a disk's write-back, each connection and command leaves a record in its log. After 32,768 of those, or fewer if the keepers' drives are full too, the disk can't be opened until room is made.
 
 ## How it showed

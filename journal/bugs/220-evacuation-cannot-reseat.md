@@ -2,6 +2,8 @@
 
 Status: open.
 
+Harm: stop.
+
 Known issue: While a disk's log is being moved off full keepers, a reboot or loss of the hosts that it is going to can stop the disk until room is made on the full ones. `status` says only that keeper seats are waiting.
 
 ## How it showed

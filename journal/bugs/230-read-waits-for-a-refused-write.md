@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: stop.
+
 Known issue: While drives are full, a read waits for up to 25 s behind another connection's write to the same block, and then succeeds. A migration's destination waits for as long as the source's write does.
 
 ## How it showed

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: security.
+
 Known issue: While a node restarts, any user of its host can take one of its ports that is above 1023, as those of `kelpie up` are. That keeps it from starting, and can reveal the dashboard's key. The package's ports are safe, unless you have kept an older `kelpie.toml`.
 
 ## How it showed

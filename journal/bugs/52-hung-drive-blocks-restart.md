@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: stop.
+
 Known issue: If a node is killed or crashes while a drive hangs in a flush, it can't start again until the drive answers or is detached, or the host is rebooted. Stop such a node with SIGTERM, as `systemctl restart` does.
 
 ## How it showed

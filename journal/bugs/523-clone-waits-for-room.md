@@ -2,7 +2,9 @@
 
 Status: partly fixed.
 
-Known issue: a snapshot that was taken while the drives were too full for its disk's write-back can be read, but not cloned until room is made. The command waits for about 20 s, and is then refused with that reason.
+Harm: error.
+
+Known issue: A snapshot that was taken while the drives were too full for its disk's write-back can be read, but not cloned until room is made. The command waits for about 20 s, and is then refused with that reason.
 
 ## How it showed
 

@@ -2,7 +2,9 @@
 
 Status: partly fixed.
 
-Known issue: a disk's burst is full again whenever it comes to another gateway, or its gateway restarts. So a tool that moves from node to node can exceed the caps of `disk limit`, by one burst for each node. Reserve the disk, or keep `--burst` short.
+Harm: error.
+
+Known issue: A disk's burst is full again whenever it comes to another gateway, or its gateway restarts. So a tool that moves from node to node can exceed the caps of `disk limit`, by one burst for each node. Reserve the disk, or keep `--burst` short.
 
 ## How it showed
 

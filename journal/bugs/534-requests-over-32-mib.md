@@ -2,7 +2,9 @@
 
 Status: partly fixed.
 
-Known issue: an NBD read or write of over 32 MiB is refused with `EINVAL`. QEMU and other clients that heed the size which the node announces never send one.
+Harm: error.
+
+Known issue: An NBD read or write of over 32 MiB is refused with `EINVAL`. QEMU and other clients that heed the size which the node announces never send one.
 
 ## How it showed
 

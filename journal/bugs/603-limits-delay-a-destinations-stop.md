@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: stop.
+
 Known issue: If a disk's limits are holding back writes at a migration's source, the destination's node can take 30 s to stop, and its other guests are cut off meanwhile. Raise the limits, or end the migration, first.
 
 In full: if a disk's limits are holding back writes at a migration's source, and the destination is reading the same blocks, the destination's node can take 30 s to stop, and leave that read unanswered. Its other guests are cut off meanwhile. Raise the limits, or end the migration, before you stop that node.

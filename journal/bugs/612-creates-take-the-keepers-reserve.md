@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: stop.
+
 Known issue: Some thousands of `snapshot create` or `disk create` on full `--data` drives use up the keepers' reserve. No disk can then be opened or deleted until room is made on those file systems.
 
 In full: while the drives of `--data` are full, some thousands of `snapshot create`, or of `disk create` if a few hosts still have room, use up what the keepers reserve. Then no disk can be opened or deleted until room is made on those file systems. Nothing is lost.

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: error.
+
 Known issue: A command on the cluster, such as `member remove`, that exited 3 can still take effect for 30 s, even after its repeat was refused. Look at `kelpie member list` again after a minute.
 
 ## How it showed

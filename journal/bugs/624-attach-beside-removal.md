@@ -2,7 +2,9 @@
 
 Status: open.
 
-Known issue: if a disk is attached at a drained node within moments of that node's `member remove`, both can succeed, without `--yes`. The disk is then reserved at a node that is gone, until `kelpie disk detach --force`. Nothing is lost.
+Harm: error.
+
+Known issue: If a disk is attached at a drained node within moments of that node's `member remove`, both can succeed, without `--yes`. The disk is then reserved at a node that is gone, until `kelpie disk detach --force`. Nothing is lost.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: error.
+
 Known issue: `kelpie up` doesn't confirm a small cluster's voters if one node waits to be admitted on a folder that isn't empty. Run `kelpie cluster confirm-voter` when it says so.
 
 In full: `kelpie up` doesn't confirm the voters of a small cluster by itself if one node waits to be admitted on a folder that isn't empty, as after an old backup was restored, or an `up` on an emptied folder was interrupted. It says so after 10 s. Run `kelpie cluster confirm-voter` before it gives up, at 90 s.

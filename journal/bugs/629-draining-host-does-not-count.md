@@ -2,6 +2,8 @@
 
 Status: open.
 
+Harm: stop.
+
 Known issue: While one of five hosts is draining, the loss of two others stops disks, although three are up, and `drain --cancel` can't end that. Bring one of the two back. No data is lost.
 
 ## How it showed

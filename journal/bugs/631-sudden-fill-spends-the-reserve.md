@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: stop.
+
 Known issue: If another program fills most hosts' `--data` drives at once, during a surge of writes, the keepers' reserve can be used up. No disk can then be opened or deleted until room is made.
 
 In full: if another program fills the `--data` drives of most hosts all at once, just as a surge of writes has been taken for which the logs' files have yet to grow, those writes can use up the keepers' reserve. No disk can then be opened or deleted until room is made by other means. Nothing is lost.

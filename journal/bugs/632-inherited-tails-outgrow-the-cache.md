@@ -2,6 +2,8 @@
 
 Status: open.
 
+Harm: stop.
+
 Known issue: While write-back has no room, a gateway keeps up to 64 MiB in memory for each disk that comes to it, whatever its `--cache-size`, and can exhaust its host. Make room before you move many VMs to one host.
 
 ## How it showed

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Harm: report.
+
 Known issue: If a host missed a disk's deletion, `status` may wrongly say that giving up another host can lose saved writes. Run `member remove` without `--yes`: that is refused if anything is really at stake.
 
 ## How it showed

@@ -2,6 +2,8 @@
 
 Status: partly fixed.
 
+Harm: stop.
+
 Known issue: If a cluster is restored from backups that were made host by host, and goes on before every host has started, hosts with later backups refuse to start, and disks may not open. Name them in `kelpie cluster accept-loss`, and start them with `--rejoin`.
 
 ## How it showed

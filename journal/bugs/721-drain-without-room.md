@@ -2,7 +2,9 @@
 
 Status: partly fixed.
 
-Known issue: if a node is down, `member drain` of it isn't refused when the other hosts lack room for its copies, so recovery can fill them and guests' writes can fail. Nor is any drain refused when only the node's own rack lacks the room, as with three racks, each of which keeps a copy: that rack fills, and the drain never ends. Nothing is lost. Run `drain --cancel`, and make room.
+Harm: stop.
+
+Known issue: If a node is down, `member drain` of it isn't refused when the other hosts lack room for its copies, so recovery can fill them and guests' writes can fail. Nor is any drain refused when only the node's own rack lacks the room, as with three racks, each of which keeps a copy: that rack fills, and the drain never ends. Nothing is lost. Run `drain --cancel`, and make room.
 
 ## How it showed
 

@@ -2,6 +2,8 @@
 
 Status: open.
 
+Harm: error.
+
 Known issue: A node that was removed and rejoined, and is then restored from a backup from before its removal, doesn't start with its usual command line. Start it once with `--rejoin`, as it says. Nothing is lost.
 
 ## How it showed

@@ -2,7 +2,9 @@
 
 Status: open.
 
-Known issue: while part of the catalog waits for a host after a power cut, no disk frees the blocks that it had before the cut, so overwrites take extra room. Bring the host back, or run `kelpie cluster resume`, as `status` advises. Hosts with `--trust-drives` need neither. Nothing is lost.
+Harm: stop.
+
+Known issue: While part of the catalog waits for a host after a power cut, no disk frees the blocks that it had before the cut, so overwrites take extra room. Bring the host back, or run `kelpie cluster resume`, as `status` advises. Hosts with `--trust-drives` need neither. Nothing is lost.
 
 ## How it showed
 
