@@ -1,6 +1,10 @@
-# Bug 2081: hosts that booted under one hostname stopped the cluster
+# Bug 2081: hosts that boot under one hostname stop the cluster
 
-Status: fixed.
+Status: open.
+
+Harm: stop.
+
+Known issue: Nodes without `host` that boot under the same hostname count as one host, which can stop every disk. Set `host` in `kelpie.toml`.
 
 ## How it showed
 
@@ -8,12 +12,13 @@ An outside test of situations that other systems' users have met.
 
 ## Cause
 
-A member kept its name when its hostname changed, but took the new hostname as its host. Three nodes on one host can't save a write.
+A member keeps its name when its hostname changes, but takes the new hostname as its host. Three nodes on one host can't save a write.
 
-## Fix
+## What is left to try
 
-Without `--host`, a member keeps the host that its stored epoch gives it, and logs a warning if the hostname differs. So a node that is really moved to a machine that has another must now be given `--host`.
+Having a member keep the host that its stored epoch gives it was built, and undone. An outside test renamed a machine with two nodes, and emptied one. The machine then counted as two hosts, behind `ok`, and losing two machines needed `accept-loss`. That is worse than this stop.
+Refusing to start under another hostname until `host` is given hasn't been tried.
 
 ## Tests
 
-`members_that_boot_under_one_hostname_keep_their_hosts`, which failed before.
+`addresses::members_that_boot_under_one_hostname_keep_their_hosts` is expected to fail.

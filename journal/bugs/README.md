@@ -516,6 +516,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1901](1901-the-survey-takes-silence-for-a-no.md) | after a restore, the survey can pass a disk that has lost blocks | fixed |
 | [1902](1902-unjudged-copies-count-as-clean.md) | `check` says "0 leaked" of disks that it could not judge | fixed |
 | [1903](1903-a-drain-waits-for-dead-blocks.md) | a drain of outdated copies waits while one of their homes is full | **open** |
+| [1904](1904-a-home-with-two-copies-confirms-nothing.md) | health never returns to ok while a home has an object on two drives | fixed |
 | [1960](1960-backup-built-on-a-rotten-pack.md) | a backup succeeds on top of a pack whose bytes have rotted | **open** |
 | [1961](1961-backup-under-a-bare-mount-point.md) | a backup goes to the drive beneath an unmounted store, and exits 0 | fixed |
 | [1962](1962-other-programs-files-in-a-store.md) | another program's file in a store fails `list`, `verify` and `prune` | **partly fixed** |
@@ -564,9 +565,11 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2077](2077-labels-are-never-mended.md) | a drive's damaged label is never mended | fixed |
 | [2078](2078-a-stalled-drive-cannot-be-replaced.md) | a stalled drive can't be replaced after `repair-after` | fixed |
 | [2080](2080-restart-believes-an-empty-list.md) | `cluster restart` took a node for back while the node that it asked was still joining | fixed |
-| [2081](2081-hostname-moves-a-member.md) | hosts that booted under one hostname stopped the cluster | fixed |
+| [2081](2081-hostname-moves-a-member.md) | hosts that boot under one hostname stop the cluster | **open** |
 | [2082](2082-a-note-aborts-a-command.md) | `check` and `drive list` aborted if stderr was full or closed | fixed |
 | [2101](2101-a-torn-block-is-a-last-copy.md) | a torn block that nothing needs makes `member remove` refuse | fixed |
 | [2102](2102-broken-links-mark-most-hosts-down.md) | steady broken links mark up to four hosts of five down | **open** |
+| [2112](2112-deposed-writer-refuses-a-flatten.md) | a flatten is refused as superseded by a writer that has been replaced | fixed |
+| [2113](2113-lost-snapshot-list-is-not-called-lost.md) | `status` doesn't name a disk whose list of snapshots is lost | fixed |
 
 <!-- End of the list. -->

@@ -21,8 +21,8 @@ use futures::future::join_all;
 use kelpie_env::{Env, FileError, Lane, NetError};
 use kelpie_types::{ClusterId, EpochId, History, Lineage, NodeId, Provenance};
 
-use crate::folder::{Record, peek, peek_with_format};
-use crate::{Config, SERVICE, StartError, format_9};
+use crate::folder::{Record, peek_with_format};
+use crate::{SERVICE, StartError, format_9};
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(3);
 
@@ -84,17 +84,6 @@ async fn check_old_release_has_stopped(
             Err(StartError::WrongProtocol { address: address.clone() })
         }
         _ => Ok(()),
-    }
-}
-
-impl Config {
-    /// The host that the folder's node is a member on, if it is one.
-    pub async fn stored_host(env: &Env) -> Result<Option<String>, StartError> {
-        let record = match peek(env).await {
-            Err(StartError::Damaged) => None,
-            record => record?,
-        };
-        Ok(record.and_then(|it| Some(it.ledger.member(it.node)?.host.clone())))
     }
 }
 

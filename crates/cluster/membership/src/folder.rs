@@ -144,11 +144,7 @@ async fn read_newest(
     }
 }
 
-/// The record, if the folder has one. Unlike [`Saver::open`], this makes no files in a folder that has neither.
-pub async fn peek(env: &Env) -> Result<Option<Record>, StartError> {
-    Ok(peek_with_format(env).await?.map(|(_, record)| record))
-}
-
+/// The record and its format, if the folder has one. Unlike [`Saver::open`], this makes no files in a folder that has neither.
 pub async fn peek_with_format(env: &Env) -> Result<Option<(u32, Record)>, StartError> {
     let folder = &*env.folder;
     if !folder.list().await?.iter().any(|name| NAMES.contains(&name.as_str())) {

@@ -129,6 +129,10 @@ impl Disk {
             // Its steps may come in any order, so they leave no record.
             Command::FlattenUnlessRenamed { seen } => {
                 let is_late = session.head.borrow().may_have_run_since(Errand::Flatten, seen);
+                if is_late {
+                    // A writer that has been replaced knows of fewer commands than a fresh ticket does.
+                    session.writer.confirm().await?;
+                }
                 Ok(is_late.then_some(Reply::Refused(Refusal::Superseded)))
             }
             _ => Ok(None),

@@ -93,7 +93,6 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
             .doing("start a thread")?;
     let env = Env { rt: rt.clone(), network: network.clone(), folder, run_dir, threads: threads.clone() };
     let opened = async {
-        keep_members_host(&env, &mut settings).await?;
         if settings.rejoin {
             Node::prepare_to_rejoin(&env, &config(&settings, &front_ends))
                 .await
@@ -177,24 +176,6 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
         return start_again();
     }
     dismissed
-}
-
-/// Placement goes by hosts, and a hostname may change without anybody's meaning to move a node, even to one that
-/// other hosts have.
-async fn keep_members_host(env: &Env, settings: &mut Settings) -> Result {
-    if !settings.is_host_given
-        && let Some(host) =
-            kelpie_membership::Config::stored_host(env).await.on("start on", &settings.data)?
-        && host != settings.host
-    {
-        let hostname = std::mem::replace(&mut settings.host, host);
-        tracing::warn!(
-            host = settings.host,
-            hostname,
-            "a member keeps its host. If it has moved to another, give --host"
-        );
-    }
-    Ok(())
 }
 
 /// Serves until `ending` or a failure, and then dismisses every guest. Also returns how that went, since the node

@@ -95,10 +95,10 @@ pub struct Flags {
     /// Found a cluster, unless the folder holds one or a --join address answers for one
     #[arg(long)]
     bootstrap: bool,
-    // Brings back objects that only a removed node has; there is no gain to measure. Off because it erases
-    // the node's logs, and a host that was removed as faulty would let itself back in. Turn it on for one
+    // Brings back objects that only a removed node has; there is no gain to measure. Off because
+    // a host that was removed as faulty would let itself back in. Turn it on for one
     // start, when such a host is fit to return. See `journal/removing-nodes.md`.
-    /// If this node was removed or replaced, join again as a new one: its objects come back, and its logs are erased
+    /// If this node was removed or replaced, join again as a new one: its objects and logs come back
     #[arg(long)]
     rejoin: bool,
     // Gains a recovery with no operator: after a power cut that 2% of hosts don't return from, a fifth of all disks
@@ -107,7 +107,7 @@ pub struct Flags {
     /// Say at each boot that this host's files have not been restored, as `kelpie cluster resume` does once
     #[arg(long)]
     trust_drives: bool,
-    /// No two copies share a host [default: the one that it is a member on, or else the hostname]
+    /// No two copies share a host [default: the hostname]
     #[arg(long, value_name = "LABEL")]
     host: Option<String>,
     /// Copies are spread over racks as far as possible
@@ -173,8 +173,6 @@ pub struct Settings {
     pub rejoin: bool,
     pub trust_drives: bool,
     pub host: String,
-    /// Otherwise `host` is only the hostname.
-    pub is_host_given: bool,
     pub rack: String,
     pub weight: u32,
     pub cache_size: u64,
@@ -237,7 +235,6 @@ impl Flags {
             bootstrap: (self.bootstrap || file.bootstrap) && !rejoin,
             rejoin,
             trust_drives: self.trust_drives || file.trust_drives,
-            is_host_given: self.host.is_some() || file.host.is_some(),
             host: self.host.or(file.host).unwrap_or_else(hostname),
             rack: self.rack.or(file.rack).unwrap_or_default(),
             weight: self.weight.or(file.weight).map_or(WEIGHT_DEFAULT, u32::from),

@@ -88,3 +88,22 @@ fn a_survey_that_takes_over_ten_minutes_for_one_disk_ends() {
         cluster.until_healthy(secs(4000)).await;
     });
 }
+
+/// Bug 2113.
+#[test]
+fn a_disk_whose_list_of_snapshots_is_gone_is_called_a_loss() {
+    Cluster::simulate(1, Layout { drives: 1, ..Layout::of(3) }, async |cluster| {
+        write_block(&create(&cluster, "disk", 0).await, 0, 1).await;
+        for nth in 0..300 {
+            snapshot(&cluster, "disk", &format!("s{nth}")).await;
+        }
+        cluster.sleep(4 * QUIET).await;
+        for machine in cluster.nodes().map(|node| cluster.machine(node)) {
+            machine.kill();
+            machine.mount_new("/drives/0");
+        }
+        cluster.nodes().for_each(|node| cluster.start(node));
+        let said = problems_during(&cluster, 120).await;
+        assert!(said.contains("data is lost"), "{said}");
+    });
+}

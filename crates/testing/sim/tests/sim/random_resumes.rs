@@ -76,6 +76,7 @@ impl Expected {
 struct Run {
     cluster: Rc<Cluster>,
     extra: Extra,
+    resume: ClusterCommand,
     is_over: Cell<bool>,
     sent: Cell<u64>,
     saved: Cell<u64>,
@@ -180,7 +181,7 @@ impl Run {
     /// At several nodes, so that both sides of a partition get the word.
     fn resume(&self) {
         if self.extra.allows_resume() {
-            (0..4).for_each(|_| self.begin(ClusterCommand::ResumeWithoutMargin));
+            (0..4).for_each(|_| self.begin(self.resume.clone()));
         }
     }
 
@@ -336,6 +337,11 @@ impl Run {
 
 /// Gives the number of saved writes.
 fn run(seed: u64, extra: Extra) -> u64 {
+    let with_margin = extra.allows_resume().then(|| run_with(seed, extra, ClusterCommand::Resume));
+    run_with(seed, extra, ClusterCommand::ResumeWithoutMargin).min(with_margin.unwrap_or(u64::MAX))
+}
+
+fn run_with(seed: u64, extra: Extra, resume: ClusterCommand) -> u64 {
     let layout = Layout {
         trust_drives: seed % 2 == 1 && extra.allows_resume() && extra != Extra::RepairedRollbacks,
         repair_after: secs(if seed.is_multiple_of(3) { 600 } else { 15 }),
@@ -350,7 +356,7 @@ fn run(seed: u64, extra: Extra) -> u64 {
         let first = cluster.random().below(cluster.size() as u64 - 1) as usize;
         let victims = RefCell::new(vec![(first, Vec::new()), (first + 1, Vec::new())]);
         let (is_over, sent, saved, created) = Default::default();
-        let mut run = Run { cluster: cluster.clone(), extra, is_over, sent, saved, created, victims };
+        let mut run = Run { cluster: cluster.clone(), extra, resume, is_over, sent, saved, created, victims };
         let mut expectations = DISKS.map(|_| Expected([(); PLACES].map(|()| vec![0])));
         if extra == Extra::Strays {
             run.undo_a_history(&mut expectations).await;

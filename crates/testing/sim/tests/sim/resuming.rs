@@ -196,6 +196,18 @@ fn the_word_does_not_cover_a_host_that_starts_afterwards() {
     });
 }
 
+/// Four hosts would be a margin, if the two whose files are evidently copies counted.
+#[test]
+fn hosts_that_trust_their_drives_do_not_trust_copies() {
+    Cluster::simulate(0, Layout { trust_drives: true, ..Layout::of(5) }, async |cluster| {
+        let before = write_on_three(&cluster).await;
+        cut_power(&cluster);
+        (0..2).for_each(|node| cluster.machine(node).drive().restore_files(&before[node]));
+        start(&cluster, &[0, 1, 3, 4]).await;
+        expect_no_service(&cluster, 3).await;
+    });
+}
+
 /// n0 is the only running keeper of the last write, and has visibly lost it.
 fn expect_no_cover_for(harm: impl Fn(&Cluster, &DriveImage)) {
     for trust_drives in [false, true] {

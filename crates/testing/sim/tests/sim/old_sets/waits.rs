@@ -3,7 +3,11 @@
 use super::*;
 
 /// The power fails, and `trouble` says which one host stays down, given a disk's keepers.
-fn lose_a_host_in_a_power_cut(trouble: impl Fn(&Cluster, &[usize]) -> usize, complaint: &str) {
+fn lose_a_host_in_a_power_cut(
+    trouble: impl Fn(&Cluster, &[usize]) -> usize,
+    remedy: ClusterCommand,
+    complaint: &str,
+) {
     Cluster::simulate(1, Layout::of(7), async |cluster| {
         let keepers = begin(&cluster).await;
         cluster.nodes().for_each(|index| cluster.machine(index).power_cut());
@@ -12,7 +16,7 @@ fn lose_a_host_in_a_power_cut(trouble: impl Fn(&Cluster, &[usize]) -> usize, com
         cluster.sleep(RECOVERY).await;
         let Ok(guest) = cluster.server(keepers[1]).open("disk").await else {
             expect_wait(&cluster, &[down], keepers[1]).await;
-            administer(&cluster, ClusterCommand::ResumeWithoutMargin).await;
+            administer(&cluster, remedy).await;
             cluster.sleep(secs(30)).await;
             assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 1, "wrong answer");
             panic!("{complaint}");
@@ -25,7 +29,11 @@ fn lose_a_host_in_a_power_cut(trouble: impl Fn(&Cluster, &[usize]) -> usize, com
 #[test]
 #[should_panic(expected = "a disk waits for one keeper of five")]
 fn a_disk_is_served_after_a_power_cut_with_one_keeper_down() {
-    lose_a_host_in_a_power_cut(|_, keepers| keepers[0], "a disk waits for one keeper of five");
+    lose_a_host_in_a_power_cut(
+        |_, keepers| keepers[0],
+        ClusterCommand::Resume,
+        "a disk waits for one keeper of five",
+    );
 }
 
 // Known issue: bug 284.
@@ -36,7 +44,12 @@ fn a_disk_is_served_after_a_power_cut_with_one_keeper_emptied_and_a_bystander_do
         cluster.destroy(keepers[0]);
         cluster.nodes().find(|index| !keepers.contains(index)).unwrap()
     };
-    lose_a_host_in_a_power_cut(trouble, "a disk waits for a host that never kept it");
+    // With two hosts out of the count, there is no margin here.
+    lose_a_host_in_a_power_cut(
+        trouble,
+        ClusterCommand::ResumeWithoutMargin,
+        "a disk waits for a host that never kept it",
+    );
 }
 
 /// Why the bystander is waited for: the five keepers start just as they would after that power cut.
