@@ -94,7 +94,7 @@ impl Drives {
                 }
                 continue;
             }
-            let moves = stream::iter(self.next_objects()).map(|object| self.settle(object));
+            let moves = stream::iter(self.next_objects()).map(|object| self.settle(object, false));
             let outcomes: Vec<bool> = moves.buffer_unordered(MOVES_AT_ONCE).collect().await;
             if outcomes.contains(&false) {
                 mover.is_pass_wanted.set(true);
@@ -138,14 +138,16 @@ impl Drives {
         self.holding(object).len() > 1 || !(may_stay || Rc::ptr_eq(&self.destination(object, volume), volume))
     }
 
-    /// Says whether the object is then on one drive alone, the right one.
-    async fn settle(&self, object: ObjectId) -> bool {
+    /// Says whether the object is then on one drive alone, the right one. If it `must_stay`, its copies are united
+    /// where the best one is.
+    async fn settle(&self, object: ObjectId, must_stay: bool) -> bool {
         let Some((current, best)) = self.best(object) else { return true };
         // A block that fails today may read tomorrow, but only where it is. Peers will have replaced it sooner.
-        let target = if best.damaged { current.clone() } else { self.destination(object, &current) };
+        let stays = must_stay || best.damaged;
+        let target = if stays { current.clone() } else { self.destination(object, &current) };
         let mut sources = self.holding(object);
         sources.retain(|source| !Rc::ptr_eq(source, &target));
-        let mut is_settled = !best.damaged;
+        let (mut is_settled, mut is_blocked) = (!stays, false);
         let (mut has_come_back, mut has_gained, mut pause) = (false, false, Duration::ZERO);
         let had_copy = target.store.info(object).is_some() || sources.len() > 1;
         for source in &sources {
@@ -155,6 +157,7 @@ impl Drives {
             pause += self.rt.now() - began;
             // The holder may have dropped it meanwhile, and doesn't expect to have it again.
             has_come_back |= source.store.info(object).is_none();
+            is_blocked |= proof.is_some() && target.store.info(object).is_some_and(|copy| copy.damaged);
             is_settled &= drop_source(source, &target, object, proof);
         }
         if had_copy && !sources.is_empty() {
@@ -168,6 +171,11 @@ impl Drives {
         }
         // Only now, so that the source has no time to grow between the copy and its removal.
         self.rt.sleep(pause).await;
+        // The target's damage is in blocks that the best copy has freed, and peers mend only the best. So the target's
+        // copy must go first, on a proof of its own. A later pass then moves the object.
+        if is_blocked && !Rc::ptr_eq(&target, &current) {
+            return Box::pin(self.settle(object, true)).await;
+        }
         is_settled
     }
 
@@ -243,7 +251,7 @@ fn drop_source(source: &Volume, target: &Volume, object: ObjectId, proof: Option
 mod tests {
     use kelpie_node_api::{DriveAction, DriveCommand};
     use kelpie_store::Space;
-    use kelpie_types::{BlockData, Change};
+    use kelpie_types::{BlockData, BlockMask, Change};
 
     use super::*;
     use crate::Config;
@@ -283,6 +291,51 @@ mod tests {
             let is_reported = drives.changes.take().gained.contains(&object.partition());
             assert_eq!(is_back, is_reported, "after {delay:?}: a copy came back unnoticed");
             is_back
+        })
+    }
+
+    #[test]
+    fn damage_in_a_block_that_only_the_target_has_does_not_hold_up_a_move() {
+        let world = kelpie_sim_env::World::new(0);
+        let (machine, paths) = (world.machine("a:1"), ["/a".to_owned(), "/b".to_owned()]);
+        let devices = paths.each_ref().map(|path| machine.mount_new(path));
+        let process = machine.boot();
+        let (env, mounts) = (process.env(), Rc::new(process.clone()));
+        let config = Config { data_path: "/data".into(), paths: paths.into(), repair_after: Duration::MAX };
+        world.run(async {
+            let drives =
+                Drives::open(env.rt.clone(), env.folder, mounts, config, Default::default()).await.unwrap();
+            drives.serve_for_test().await;
+            env.rt.sleep(Duration::from_secs(1)).await;
+            let (object, position) = (ObjectId::default(), Position(5));
+            let data = |index| BlockData::new(object, index, vec![1; BLOCK_SIZE].into());
+            let block =
+                |index| Block { index, position, floor: Position::ZERO, content: Content::Data(data(index)) };
+            let write = async |volume: &Volume, count: u16| {
+                let (coverage, blocks) =
+                    (Coverage::span(Position::ZERO, position), (0..count).map(block).collect());
+                volume.store.merge(vec![Change { object, coverage, blocks }], Space::Normal).await.unwrap();
+            };
+            let order = drives.order(object);
+            write(&order[0], 2).await;
+            for device in &devices {
+                if let Some(bytes) = device.read_file("store-data-0") {
+                    (0..bytes.len() as u64)
+                        .step_by(BLOCK_SIZE)
+                        .for_each(|at| device.break_sector("store-data-0", at));
+                }
+            }
+            order[0].store.verify(object).await.unwrap();
+            assert!(drives.info(object).unwrap().damaged);
+            write(&order[1], 1).await;
+
+            drives.start_pass();
+            env.rt.sleep(Duration::from_secs(30)).await;
+            assert!(order[1].store.info(object).is_none(), "the move never ended");
+            assert!(!order[0].store.info(object).unwrap().damaged);
+            let mut first = BlockMask::default();
+            first.insert(0..1);
+            assert!(drives.read(object, position, &first).await.unwrap() == [data(0)]);
         })
     }
 
