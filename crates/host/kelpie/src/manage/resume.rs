@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_http_api::Client;
-use kelpie_node_api::ClusterCommand;
+use kelpie_node_api::{ClusterCommand, Status};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -22,33 +22,36 @@ pub async fn run(client: &Client, yes: bool, output: Output) -> Result {
             "Disks with three keepers running are resuming, and nobody was removed. See `kelpie status`.",
         );
     }
-    let Some(stopped) = left_stopped(client).await else {
+    let Some(Status { stranded: stopped, problems, .. }) = settled_status(client).await else {
         return output.done(
             "All that has a margin is resuming, and nobody was removed. `kelpie status` names the rest.",
         );
     };
-    let message = describe(&stopped);
+    let message = describe(&stopped, &problems);
     output.show_changed(&json!({"done": true, "message": message, "stopped": stopped}), |_| message.clone())
 }
 
 /// `None` if no status can be had. The command has taken effect all the same.
-async fn left_stopped(client: &Client) -> Option<Vec<String>> {
+async fn settled_status(client: &Client) -> Option<Status> {
     let (mut fewest, mut since) = (usize::MAX, Instant::now());
     loop {
-        let stopped = client.status().await.ok()?.stranded;
+        let status = client.status().await.ok()?;
+        let stopped = &status.stranded;
         if stopped.len() < fewest {
             (fewest, since) = (stopped.len(), Instant::now());
         }
         if stopped.is_empty() || since.elapsed() >= LULL {
-            return Some(stopped);
+            return Some(status);
         }
         sleep(POLL_INTERVAL).await;
     }
 }
 
-fn describe(stopped: &[String]) -> String {
+fn describe(stopped: &[String], problems: &[String]) -> String {
     if stopped.is_empty() {
-        return "No disk waits for a missing host, and nobody was removed. See `kelpie status`.".into();
+        // While the voters lack a margin, no epoch says which logs wait. The problems say so instead.
+        let news = "All that has a margin is resuming, and nobody was removed. See `kelpie status`.";
+        return problems.iter().fold(news.into(), |text, problem| format!("{text}\n  {problem}"));
     }
     let mut names = stopped[..stopped.len().min(NAMES_MAX)].join(", ");
     if stopped.len() > NAMES_MAX {

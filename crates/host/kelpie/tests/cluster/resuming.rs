@@ -25,7 +25,7 @@ fn three_hosts_go_on_without_the_missing_ones_only_if_told_and_remove_nobody() {
         problems.contains("missing: n0, n1.") && problems.contains("`kelpie cluster resume`")
     });
     let said = cluster.try_via(2, "cluster resume").exits(0).stdout;
-    assert!(said.contains("Still stopped: catalog shard 0") && said.contains("resume --yes"), "{said}");
+    assert!(said.contains("resume --yes"), "{said}");
     cluster.run("cluster resume --yes");
     assert_serves(&cluster, &mut image);
     cluster.revive(&[0, 1]);

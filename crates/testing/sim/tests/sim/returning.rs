@@ -36,6 +36,13 @@ async fn expect_nothing_lost(cluster: &Cluster, restarted: usize) {
     cluster.sleep(secs(60)).await;
     // It has nothing in its cache.
     expect_slots(&cluster.server(restarted).open("disk").await.expect("unreadable"), SLOTS, 1).await;
+    if let Ok(ballast) = cluster.server(restarted).open("ballast").await {
+        for slot in 0..64 {
+            assert!(
+                ballast.read(slot * SLOT, 256 * BLOCK).await.expect("unreadable") == block(2).repeat(256)
+            );
+        }
+    }
     cluster.until_healthy(RECOVERY).await;
     expect_three_copies(cluster, "disk").await;
 }
