@@ -39,6 +39,7 @@ mod many_drives;
 mod message_loss;
 mod migrations;
 mod misaligned;
+mod mistaken_histories;
 mod newcomers;
 mod old_sets;
 mod overload;

@@ -1,0 +1,184 @@
+//! Recoveries that go on from the wrong history of a log, or see two where there is one.
+
+use kelpie_node_api::{ClusterCommand, DiskCommand};
+use kelpie_sim::{Cluster, Layout};
+use kelpie_sim_env::Filter;
+
+use crate::rig::*;
+
+/// Each bug shows on a third of all seeds or more, and a test ends at the first that shows it.
+const SEEDS: u64 = 32;
+const SLOTS: u64 = 8;
+const OLDER: u64 = 1;
+const NEWER: u64 = 2;
+
+/// Creates the disk, and has it written back. Gives its keepers, of which the first doesn't vote. So the voters need
+/// neither it to confirm a restore, nor the first three to agree.
+async fn save_older(cluster: &Cluster, slots: u64) -> Vec<usize> {
+    let voters = cluster.server(0).status().await.unwrap().voters;
+    let is_voter = |node: &usize| voters.contains(&cluster.member(*node).name);
+    loop {
+        write_slots(&create(cluster, "disk", 0).await, slots, OLDER).await;
+        cluster.sleep(secs(60)).await;
+        let mut keepers = locate(cluster, "disk").await.0;
+        keepers.sort_by_key(is_voter);
+        if !is_voter(&keepers[0]) {
+            return keepers;
+        }
+        execute(cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+    }
+}
+
+fn accept_loss(cluster: &Cluster, lost: &[usize]) -> ClusterCommand {
+    ClusterCommand::AcceptLoss { lost: lost.iter().map(|&node| cluster.member(node).name.clone()).collect() }
+}
+
+/// The number in each slot, or `None` if the read fails.
+async fn read_slots(cluster: &Cluster) -> Vec<Option<u64>> {
+    let (guest, mut numbers) = (open(cluster, "disk").await, Vec::new());
+    for slot in 0..SLOTS {
+        let bytes = guest.read(slot * SLOT, BLOCK).await.ok();
+        numbers.push(bytes.map(|it| (0..=NEWER).find(|&number| it == block(number)).expect("garbage")));
+    }
+    numbers
+}
+
+/// All hosts but one keeper are restored and confirmed. Then that one starts. Gives what the disk reads as.
+fn start_one_host_late(seed: u64, is_written_back: bool, is_restored_too: bool) -> Vec<Option<u64>> {
+    Cluster::simulate(seed, Layout::of(7), async |cluster| {
+        let late = save_older(&cluster, SLOTS).await[0];
+        let backups = Vec::from_iter(cluster.nodes().map(|node| cluster.machine(node).drive().copy()));
+        let guest = cluster.server(late).open("disk").await.unwrap();
+        write_slots(&guest, SLOTS, NEWER).await;
+        if is_written_back {
+            cluster.sleep(8 * QUIET).await;
+        }
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        for node in cluster.nodes().filter(|&node| node != late || is_restored_too) {
+            cluster.machine(node).drive().restore_files(&backups[node]);
+        }
+        cluster.nodes().filter(|&node| node != late).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10)).await;
+        administer(&cluster, ClusterCommand::ConfirmVoter).await;
+        cluster.sleep(secs(35)).await;
+        cluster.start(late);
+        cluster.sleep(secs(30)).await;
+        read_slots(&cluster).await
+    })
+}
+
+// Known issue: bug 1728.
+#[test]
+#[should_panic(expected = "undone writes are back")]
+fn a_later_folder_that_starts_after_the_confirmation_brings_no_undone_write_back() {
+    for seed in 0..SEEDS {
+        let read = start_one_host_late(seed, false, false);
+        assert!(!read.contains(&Some(NEWER)), "undone writes are back: {read:?}");
+        assert_eq!(read, [Some(OLDER); SLOTS as usize]);
+    }
+}
+
+// Known issue: bug 1728.
+#[test]
+#[should_panic(expected = "restored blocks are unreadable")]
+fn a_later_folder_that_starts_after_the_confirmation_destroys_no_restored_block() {
+    for seed in 0..SEEDS {
+        let read = start_one_host_late(seed, true, false);
+        assert!(!read.contains(&None), "restored blocks are unreadable: {read:?}");
+    }
+}
+
+#[test]
+fn a_host_that_is_restored_and_starts_after_the_confirmation_leaves_the_backup_whole() {
+    assert_eq!(start_one_host_late(0, true, true), [Some(OLDER); SLOTS as usize]);
+}
+
+/// Three keepers alone have the last writes as the power fails. One is dead, and only that one is given up. The other
+/// two boot without their file systems, which are mounted afterwards. Gives what the disk then reads as.
+fn accept_a_loss_before_mounting(seed: u64, do_nodes_start: bool) -> Vec<Option<u64>> {
+    Cluster::simulate(seed, Layout::of(9), async |cluster| {
+        let keepers = save_older(&cluster, SLOTS).await;
+        let (unmounted, dead, spared) = (&keepers[..2], &keepers[2..3], &keepers[3..]);
+        let guest = cluster.server(unmounted[0]).open("disk").await.unwrap();
+        spared.iter().for_each(|&node| cluster.machine(node).power_cut());
+        write_slots(&guest, SLOTS, NEWER).await;
+        keepers[..3].iter().for_each(|&node| cluster.machine(node).power_cut());
+        spared.iter().for_each(|&node| cluster.start(node));
+
+        let folders = Vec::from_iter(unmounted.iter().map(|&node| cluster.machine(node).drive().copy()));
+        // A simulated data folder has no mount point, so this is all that a node sees of a bare one.
+        unmounted.iter().for_each(|&node| cluster.destroy(node));
+        if do_nodes_start {
+            unmounted.iter().for_each(|&node| cluster.start(node));
+        }
+        cluster.sleep(secs(30)).await;
+        let outcome = cluster.server(spared[0]).administer(accept_loss(&cluster, dead)).await;
+
+        for (&node, folder) in unmounted.iter().zip(&folders) {
+            cluster.machine(node).kill();
+            cluster.machine(node).drive().restore(folder);
+        }
+        // A folder that was replaced gives up its identity, and has to be started again.
+        for _ in 0..2 {
+            let stopped = unmounted.iter().filter(|&&node| cluster.try_server(node).is_none());
+            stopped.for_each(|&node| cluster.start(node));
+            cluster.sleep(secs(30)).await;
+        }
+        if outcome != Some(Ok(())) {
+            administer(&cluster, accept_loss(&cluster, dead)).await;
+        }
+        read_slots(&cluster).await
+    })
+}
+
+// Known issue: bug 1931.
+#[test]
+#[should_panic(expected = "intact writes were given up")]
+fn accepting_the_loss_of_a_dead_host_gives_up_no_writes_of_unmounted_ones() {
+    for seed in 0..SEEDS {
+        let read = accept_a_loss_before_mounting(seed, true);
+        assert!(!read.contains(&Some(OLDER)), "intact writes were given up: {read:?}");
+        assert_eq!(read, [Some(NEWER); SLOTS as usize]);
+    }
+}
+
+#[test]
+fn unmounted_hosts_whose_nodes_do_not_start_keep_their_writes_through_a_loss() {
+    assert_eq!(accept_a_loss_before_mounting(0, false), [Some(NEWER); SLOTS as usize]);
+}
+
+/// Three keepers die, and their loss is accepted while the gateway can send nothing large. Nothing is ever restored.
+/// Gives the problems that are left once the network is mended.
+fn accept_a_loss_beside_a_gateway(seed: u64) -> Vec<String> {
+    Cluster::simulate(seed, Layout::of(9), async |cluster| {
+        let keepers = save_older(&cluster, 20).await;
+        let (dead, spared) = keepers.split_at(3);
+        let voters = cluster.server(0).status().await.unwrap().voters;
+        let mut others = Vec::from_iter(cluster.nodes().filter(|node| !keepers.contains(node)));
+        others.sort_by_key(|&node| voters.contains(&cluster.member(node).name));
+        let (gateway, asked) = (others[0], cluster.server(others[1]));
+        let guest = cluster.server(gateway).open("disk").await.unwrap();
+        spared.iter().for_each(|&node| cluster.machine(node).kill());
+        write_slots(&guest, SLOTS, NEWER).await;
+        dead.iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.machine(gateway).set_filter(Some(Filter::OutgoingLarge));
+        spared.iter().for_each(|&node| cluster.start(node));
+        cluster.sleep(secs(4)).await;
+        asked.administer(accept_loss(&cluster, dead)).await;
+        cluster.world.heal();
+        drop(guest);
+        cluster.sleep(secs(30)).await;
+        asked.status().await.unwrap().problems
+    })
+}
+
+// Known issue: bug 1730.
+#[test]
+#[should_panic(expected = "accepting the loss has forked the log")]
+fn accepting_a_loss_while_the_gateway_loses_large_messages_leaves_one_history() {
+    for seed in 0..SEEDS {
+        let problems = accept_a_loss_beside_a_gateway(seed);
+        let is_forked = problems.iter().any(|it| it.contains("two histories"));
+        assert!(!is_forked, "accepting the loss has forked the log: {problems:?}");
+    }
+}
