@@ -28,6 +28,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [write-back-by-host](write-back-by-host.md) | lightly used disks checkpoint once a minute, together; why there are no cells |
 | [patch-reads](patch-reads.md) | a stand-in's copy is a true third copy |
 | [dropping-copies](dropping-copies.md) | a copy is read before another goes in its favour; everything that deletes, and its proof |
+| [cost-of-0.3.0](cost-of-0.3.0.md) | what its fixes cost in speed, memory and availability |
 | [judging-losses](judging-losses.md) | needed and gone, not needed, or unknown |
 | [recovery](recovery.md) | pushed by whoever has the data |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |

@@ -12,7 +12,7 @@ Three attested voters or keepers were a quorum. Three of five share only one wit
 
 ## Fix
 
-Going on takes four of five (`quorum_with_margin`), and all of a set of three or four. `resume --yes` waives that for the processes that are running, and is stored nowhere. The models of histories and epochs have the rule.
+Going on takes four of five (`quorum_with_margin`), and all of a set of three or four. `resume --yes` waives that for the processes that are running, and is stored nowhere. The models of histories and epochs have the rule, though they were written after the code.
 [Bug 1726](1726-ghosts-outlast-the-real-cluster.md)'s fix ends the two clusters.
 
 It costs availability: a disk with two keepers away now waits for the operator even with `--trust-drives`, and so does a cluster of four with one away. A node that still runs 0.2.0 asks for no margin.

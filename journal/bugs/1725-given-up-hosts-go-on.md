@@ -1,6 +1,10 @@
 # Bug 1725: hosts that were given up serve an ended export
 
-Status: fixed.
+Status: partly fixed.
+
+Harm: data.
+
+Known issue: Four voters with `--trust-drives` that were given up together serve old data if they start out of the cluster's reach. Two sides that have given each other up both go on serving. Keep such hosts stopped. No test repeats it.
 
 ## How it showed
 

@@ -1,0 +1,37 @@
+# What the fixes of 0.3.0 cost
+
+## The main job
+
+Six hosts on one otherwise idle 32-core AMD EPYC VM, over NBD at 10 Gbit/s, with one host frozen. The two commits took turns, with two seeds in each. No run had an error or a wrong answer.
+
+    scripts/compare --kelpie OLD_OR_NEW --bench NEW --systems kelpie --rows six-hosts:tmpfs \
+        --scale 0.4 --small-span-mib 4 --seed N --repeats 2
+
+| Seeds 1 to 6 | bc661c56 | 9bbde4dd |
+|---|---|---|
+| Durable write's p99 before the freeze, ms | 12.9, 12.7, 20.4, 16.7, 19.3, 15.4 | 15.2, 13.1, 19.5, 23.7, 15.7, 18.8 |
+| p99 after it | 14.3, 21.3, 15.0, 11.1, 17.1, 11.0 | 17.2, 12.8, 23.1, 14.3, 21.9, 12.4 |
+| p99.9 after it | 27 to 38 | 26 to 36 |
+| Back to three copies, s | 13.8 to 16.3 | 13.8 to 16.3 |
+| CPU for an I/O, µs | 440 to 490 | 444 to 486 |
+| A node's memory beyond its cache, MiB | 122 to 148 | 178 to 201 |
+
+The p99 is higher on five seeds of six, so a cost of about 2 ms isn't ruled out. The memory is a real cost, whose cause wasn't found.
+9bbde4dd lacks the later fixes of resumes, of hung FUSE drives and of background work.
+
+## Availability
+
+- [The margin](bugs/1722-resume-after-a-rollback.md): after a power cut, a disk that lacks two keepers waits for `resume --yes`, even with `--trust-drives`.
+- [Reading before a drop](dropping-copies.md): drains and rebalancing read each byte on three hosts first, and drop nothing while recovery is paused.
+- A host that goes back to 0.2.0 reads its stores once.
+
+## Tests that became looser
+
+A reader who wrote none of the changes compared every changed test with bc661c56's. These remain:
+
+| Test | What it no longer shows |
+|---|---|
+| `scripts/starve power-cut --trust-drives`, with two or more hosts missing | That no operator is needed. Its limit is 120 s, where it was 60. |
+| The simulator's resume of ten hosts, and the real processes' `resuming::` | That `--trust-drives` alone, or a plain resume, goes on with three of five. No real process is tested with a plain resume of four. |
+| The first test of `backups::mirrors` | That the old copy goes at the very next transfer. It now repeats the transfer. |
+| `checking::what_clones_share_is_read_once_and_where_it_lies` | Its bound now allows for reading the stores' logs. |
