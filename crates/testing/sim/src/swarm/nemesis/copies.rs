@@ -106,7 +106,7 @@ impl Nemesis {
 }
 
 /// A check waits for copies that are on their way, unless it has also found damage. Rot that is excused mustn't take
-/// that wait from the other objects, so those that have their copies after it are dropped from the findings.
+/// that wait from the other copies, so objects that have theirs after it are dropped from the findings.
 async fn check_disk(
     rt: &Rt,
     node: &Node,
@@ -114,18 +114,29 @@ async fn check_disk(
     rotten: &BTreeSet<String>,
 ) -> Result<CheckReport, Error> {
     let mut report = node.check_disk(disk, CheckOptions::PLAIN).await?;
-    let has_excused_rot = report.findings.iter().any(|it| it.contains("damaged") && is_excused(it, rotten));
-    if has_excused_rot && report.lost == 0 && !has_every_copy(&report, rotten) {
+    if has_rot_cost_the_wait(&report.findings, rotten) && report.lost == 0 && !has_every_copy(&report, rotten)
+    {
         rt.sleep(CATCH_UP_WAIT).await;
         let later = node.check_disk(disk, CheckOptions::PLAIN).await?;
         let object = |finding: &str| finding.split_once(" has ").map(|(object, _)| object.to_owned());
         let still_short: BTreeSet<_> =
             later.findings.iter().filter(|it| !is_excused(it, rotten)).map(|it| object(it)).collect();
+        let found = report.findings.len();
         report.findings.retain(|it| is_excused(it, rotten) || still_short.contains(&object(it)));
+        report.degraded -= (found - report.findings.len()) as u64;
         report.lost = later.lost;
         report.unchecked += later.unchecked;
     }
     Ok(report)
+}
+
+/// The rot may be in the very object of which another copy is on its way.
+fn has_rot_cost_the_wait(findings: &[String], rotten: &BTreeSet<String>) -> bool {
+    let is_rot = |(node, fault): (&str, &str)| rotten.contains(node) && fault.contains("damaged");
+    let is_awaited = |(_, fault): (&str, &str)| fault == "is behind" || fault.starts_with("has no copy");
+    let all = || findings.iter().flat_map(|it| faults(it));
+    findings.iter().any(|it| it.contains("damaged") && is_excused(it, rotten))
+        || (all().any(is_rot) && all().all(|it| is_rot(it) || is_awaited(it)))
 }
 
 fn has_every_copy(report: &CheckReport, rotten: &BTreeSet<String>) -> bool {
@@ -135,7 +146,28 @@ fn has_every_copy(report: &CheckReport, rotten: &BTreeSet<String>) -> bool {
 
 /// Health can't know of rot that nothing has read. That excuses copies on the nodes that have it, and no others.
 fn is_excused(finding: &str, rotten: &BTreeSet<String>) -> bool {
-    let is_on_rotten_node =
-        |fault: &str| fault.split_once(' ').is_some_and(|(node, _)| rotten.contains(node));
-    finding.split_once(GOOD_COPIES).is_none_or(|(_, faults)| faults.split(", ").all(is_on_rotten_node))
+    faults(finding).all(|(node, _)| rotten.contains(node))
+}
+
+/// Each home that a finding names, and what is wrong there.
+fn faults(finding: &str) -> impl Iterator<Item = (&str, &str)> {
+    let faults = finding.split_once(GOOD_COPIES).into_iter().flat_map(|(_, faults)| faults.split(", "));
+    faults.map(|fault| fault.split_once(' ').unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_copy_is_awaited_beside_excused_rot_in_the_same_object() {
+        let waits = |faults: &str| {
+            has_rot_cost_the_wait(&[format!("d: object o has 1{GOOD_COPIES}{faults}")], &["n6".into()].into())
+        };
+        assert!(waits("n6 has damaged blocks, n1 is behind"));
+        assert!(!waits("n5 has damaged blocks, n1 is behind"));
+        assert!(!waits("n6 has damaged blocks, n1 has damaged blocks"));
+        assert!(!waits("n6 has damaged blocks, n1 doesn't answer"));
+        assert!(!waits("n6 is behind, n1 is behind"));
+    }
 }
