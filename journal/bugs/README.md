@@ -408,10 +408,12 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1721](1721-late-write-back-after-a-salvage.md) | a late write-back destroys blocks that were read after `accept-loss` | fixed |
 | [1722](1722-resume-after-a-rollback.md) | one rolled-back host and a resume give stale reads, and two clusters | fixed |
 | [1723](1723-noticed-rollback-is-forgotten.md) | a rollback that was noticed is trusted after a reboot | fixed |
-| [1725](1725-given-up-hosts-go-on.md) | hosts that were given up serve an ended export | fixed |
-| [1726](1726-ghosts-outlast-the-real-cluster.md) | ghosts go on serving beside the real members | fixed |
+| [1725](1725-given-up-hosts-go-on.md) | hosts that were given up serve an ended export | **partly fixed** |
+| [1726](1726-ghosts-outlast-the-real-cluster.md) | ghosts go on serving beside the real members | **partly fixed** |
 | [1727](1727-stale-guest-is-served.md) | a guest with a stale cache is served, and overwrites a saved write | **partly fixed** |
+| [1728](1728-later-folder-is-taken-up.md) | one later folder brings undone writes back, and turns restored blocks into errors | **open** |
 | [1729](1729-rejoin-erases-last-copies.md) | `--rejoin` erases the last copies of a saved write | fixed |
+| [1730](1730-accept-loss-makes-two-histories.md) | `accept-loss` leaves a disk stopped with "two histories", though nothing was restored | **open** |
 | [1731](1731-bad-sector-under-the-cleaner.md) | one bad sector under a keeper's files halted the node | fixed |
 | [1732](1732-distant-gateway-goes-unheard.md) | a second client of a distant gateway that is marked down isn't told of the first | **open** |
 | [1741](1741-prune-trusts-a-listing.md) | a failed `stat` or an empty listing makes a prune destroy good backups | fixed |
@@ -517,6 +519,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1902](1902-unjudged-copies-count-as-clean.md) | `check` says "0 leaked" of disks that it could not judge | fixed |
 | [1903](1903-a-drain-waits-for-dead-blocks.md) | a drain of outdated copies waits while one of their homes is full | **open** |
 | [1904](1904-a-home-with-two-copies-confirms-nothing.md) | health never returns to ok while a home has an object on two drives | fixed |
+| [1931](1931-bare-mount-point-is-taken-for-empty.md) | an unmounted `--data` is taken for an empty folder, so `accept-loss` gives up intact writes | **open** |
 | [1960](1960-backup-built-on-a-rotten-pack.md) | a backup succeeds on top of a pack whose bytes have rotted | **open** |
 | [1961](1961-backup-under-a-bare-mount-point.md) | a backup goes to the drive beneath an unmounted store, and exits 0 | fixed |
 | [1962](1962-other-programs-files-in-a-store.md) | another program's file in a store fails `list`, `verify` and `prune` | **partly fixed** |
@@ -569,7 +572,13 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2082](2082-a-note-aborts-a-command.md) | `check` and `drive list` aborted if stderr was full or closed | fixed |
 | [2101](2101-a-torn-block-is-a-last-copy.md) | a torn block that nothing needs makes `member remove` refuse | fixed |
 | [2102](2102-broken-links-mark-most-hosts-down.md) | steady broken links mark up to four hosts of five down | **open** |
+| [2110](2110-a-damaged-second-copy-stays.md) | a damaged second copy stays on a drive that is back, while health is ok | fixed |
+| [2111](2111-dead-copies-circle-without-a-salvage.md) | health stays degraded while homes pass dead copies round, with no salvage | **open** |
 | [2112](2112-deposed-writer-refuses-a-flatten.md) | a flatten is refused as superseded by a writer that has been replaced | fixed |
 | [2113](2113-lost-snapshot-list-is-not-called-lost.md) | `status` doesn't name a disk whose list of snapshots is lost | fixed |
+| [2114](2114-rot-takes-the-wait-for-a-late-copy.md) | the simulator doesn't wait for a late copy of an object that also has rot | fixed |
+| [2115](2115-rolled-back-voter-declines-in-silence.md) | a rolled-back voter declines the newest epoch, and status gives no way out | **open** |
+| [2116](2116-busy-gateway-delays-a-refusal.md) | a gateway with no room for a call leaves a second attach unanswered | **open** |
+| [2117](2117-a-copy-lags-while-health-is-ok.md) | a home's copies are behind just after health was ok | **open** |
 
 <!-- End of the list. -->

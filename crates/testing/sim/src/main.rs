@@ -1,5 +1,7 @@
 //! Runs many seeds, or replays one with its logs.
 
+mod expected_failures;
+
 use std::ops::Range;
 use std::process::{Command, ExitCode};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,6 +10,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use tracing::Level;
+
+use crate::expected_failures::EXPECTED_FAILURES;
 
 /// The system's allocator took a fifth of a seed's time.
 #[global_allocator]
@@ -139,19 +143,32 @@ fn run_all(
 ) -> ExitCode {
     let program = std::env::current_exe().expect("this program has a path");
     let (next, failed, began) = (AtomicU64::new(seeds.start), AtomicU64::new(0), Instant::now());
+    let flags = [
+        (fill, "--fill"),
+        (chores, "--chores"),
+        (resumes, "--resumes"),
+        (restores, "--restores"),
+        (runs, "--runs"),
+    ];
+    let addition = flags.into_iter().find_map(|(is_given, flag)| is_given.then_some(flag));
     let work = || {
         while let seed = next.fetch_add(1, Ordering::Relaxed)
             && seed < seeds.end
         {
             let mut child = Command::new(&program);
             child.args(["--log", "error", "--seed", &seed.to_string()]).env("RUST_BACKTRACE", "0");
-            child.args(fill.then_some("--fill")).args(chores.then_some("--chores"));
-            child.args(resumes.then_some("--resumes")).args(restores.then_some("--restores"));
-            child.args(runs.then_some("--runs"));
-            let output = child.output().expect("this program can be run again");
-            if !output.status.success() {
+            let output = child.args(addition).output().expect("this program can be run again");
+            let complaint = String::from_utf8_lossy(&output.stderr);
+            let expected = EXPECTED_FAILURES.iter().find(|it| (it.seed, it.addition) == (seed, addition));
+            if output.status.success() {
+                if expected.is_some() {
+                    failed.fetch_add(1, Ordering::Relaxed);
+                    println!("seed {seed}: passed, but expected_failures.rs lists it");
+                }
+            } else if let Some(expected) = expected.filter(|it| complaint.contains(it.complaint)) {
+                println!("seed {seed}: failed as expected, with a known bug: {}", expected.complaint);
+            } else {
                 failed.fetch_add(1, Ordering::Relaxed);
-                let complaint = String::from_utf8_lossy(&output.stderr);
                 let lines = complaint.lines().filter(|line| !line.is_empty() && !line.starts_with("note:"));
                 let lines: Vec<_> =
                     lines.map(|line| line.split("panicked at ").last().unwrap_or(line)).collect();
@@ -161,6 +178,6 @@ fn run_all(
     };
     std::thread::scope(|scope| (0..jobs).for_each(|_| _ = scope.spawn(work)));
     let failed = failed.into_inner();
-    println!("{failed} of {} seeds failed, in {:.0?}", seeds.end - seeds.start, began.elapsed());
+    println!("{failed} of {} seeds failed unexpectedly, in {:.0?}", seeds.end - seeds.start, began.elapsed());
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
