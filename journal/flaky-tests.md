@@ -101,3 +101,5 @@ The audit's 43 trials passed once, and the 11 property tests with random seeds p
 Each of the six then passed 20 runs.
 
 `throughput_grows_with_drives` can fail only when the code changes. Four runs gave the same figures: 19 and 100 MB/s written, and 39 and 210 read, where it needs four times.
+
+`damage::status_warns_of_a_file_system_that_other_files_have_nearly_filled` once ended with "a node crashed". It cleaned up by unmounting a running node's folder, and the node rightly halted in time. It now kills the node first.

@@ -144,13 +144,15 @@ fn status_warns_of_a_file_system_that_other_files_have_nearly_filled() {
     network::in_namespaces(|| {
         let cluster = Cluster::plan(3, &[]);
         cluster.shell("ip link set lo up && mkdir n1 && mount -t tmpfs -o size=256M,mode=700 drive n1");
-        let cluster = cluster.launch();
+        let mut cluster = cluster.launch();
         let is_warned =
             |status: &serde_json::Value| status["warnings"].to_string().contains("file system of n1's");
         cluster.shell("fallocate -l $(($(stat -f -c '%a * %S' n1) * 9 / 10)) n1/foreign");
         cluster.await_status("a warning", is_warned);
         cluster.shell("rm n1/foreign");
         cluster.await_status("the warning to go", |status| !is_warned(status));
+        // A node that saw its folder go would halt, which counts as a crash.
+        cluster.kill(&[1]);
         cluster.shell("umount --lazy n1");
     });
 }

@@ -191,7 +191,11 @@ fn move_drops_grown_copy() {
 fn confirm_unread() {
     use crate::returning::{Retry, blank, drives_return, hosts_return, rot};
     for damage in [blank, rot] {
-        script_catches(Rule::ConfirmUnread, UNREADABLE, move || hosts_return(damage));
-        script_catches(Rule::ConfirmUnread, UNREADABLE, move || drives_return(damage, Retry::Restart));
+        let of_hosts = complaint(Rule::ConfirmUnread, move || hosts_return(damage));
+        let of_drives = complaint(Rule::ConfirmUnread, move || drives_return(damage, Retry::Restart));
+        for said in [of_hosts, of_drives] {
+            // Whether some object loses all of its good copies, or only one or two, depends on the schedule.
+            assert!(said.contains(UNREADABLE) || said.contains(MISSING), "ConfirmUnread gave {said:?}");
+        }
     }
 }
