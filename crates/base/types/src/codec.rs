@@ -95,6 +95,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     postcard::from_bytes(bytes).map_err(Malformed)
 }
 
+/// Whether decoding failed for want of more bytes. Serde shows a field's own decoder nothing of an error but its text.
+pub fn is_end_of_input(error: &impl serde::de::Error) -> bool {
+    error.to_string() == postcard::Error::DeserializeUnexpectedEnd.to_string()
+}
+
 /// Decodes a value from the front of `bytes`, and returns the rest.
 pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
     postcard::take_from_bytes(bytes).map_err(Malformed)

@@ -73,7 +73,10 @@ pub struct Meta {
 fn absent_in_format_9<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
     from: D,
 ) -> Result<T, D::Error> {
-    Ok(T::deserialize(from).unwrap_or_default())
+    match T::deserialize(from) {
+        Err(error) if kelpie_types::codec::is_end_of_input(&error) => Ok(T::default()),
+        decoded => decoded,
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -508,5 +511,22 @@ impl Meta {
             .chain([&mut self.ancestry]);
         all.for_each(|it| *it = *places.get(&it.parent).unwrap_or(it));
         ended
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kelpie_types::codec;
+
+    use super::*;
+
+    #[test]
+    fn a_last_field_that_cannot_be_decoded_is_not_taken_for_an_absent_one() {
+        let meta = Meta::new(DiskId(256), 1 << 30);
+        let mut bytes = codec::encode(&meta).to_vec();
+        assert_eq!(bytes.pop(), Some(0), "it ends with no mirror");
+        assert_eq!(codec::decode(&bytes), Ok(meta));
+        bytes.push(2);
+        assert!(codec::decode::<Meta>(&bytes).is_err());
     }
 }
