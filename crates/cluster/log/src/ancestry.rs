@@ -18,6 +18,10 @@ pub struct BranchId {
 }
 
 impl BranchId {
+    /// No branch has these ids.
+    const OF_COPIES: Self = Self { salvages: u16::MAX, random: 0 };
+    const OF_UNSTOPPED: Self = Self { random: 1, ..Self::OF_COPIES };
+
     /// Whether this may be the real history, though `chosen` ranks above it. Even an ancestor may be, if `chosen` is a
     /// drill's. Only one that an operator has given up can't.
     pub fn may_rival(self, chosen: Self) -> bool {
@@ -27,6 +31,8 @@ impl BranchId {
 
 /// A keeper's note that every member was heard, and too few had the log. That was the log's first recovery, so whatever
 /// turns up beyond `end` may be of a history that a restore has undone.
+///
+/// Until then, a keeper that started on a copy of its folder has a note [of that](Self::of_copy) in its place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stranding<End> {
     pub branch: BranchId,
@@ -35,6 +41,30 @@ pub struct Stranding<End> {
 }
 
 impl<End: Ord> Stranding<End> {
+    /// For a log that came from a copy of a folder. It is a note of no branch, so a release that doesn't know it stores
+    /// it, passes it on, and takes it for void.
+    pub fn of_copy(end: End) -> Self {
+        Self { branch: BranchId::OF_COPIES, end }
+    }
+
+    /// What a keeper with no note answers, if it has run ever since a writer last called on it. It is never stored.
+    pub fn of_unstopped(end: End) -> Self {
+        Self { branch: BranchId::OF_UNSTOPPED, end }
+    }
+
+    pub fn is_of_copy(&self) -> bool {
+        self.branch == BranchId::OF_COPIES
+    }
+
+    /// How far the log went in the backup, if three keepers were restored. Any three have every commit of their time, so
+    /// another folder that has more shows either a restore that it was left out of, or three losses. Only the
+    /// second is possible while some keeper has never stopped.
+    pub fn end_of_copies(notes: impl Iterator<Item = Self>) -> Option<End> {
+        let (copies, others): (Vec<_>, Vec<_>) = notes.partition(Self::is_of_copy);
+        let all_have_stopped = others.iter().all(|note| note.branch != BranchId::OF_UNSTOPPED);
+        (copies.len() >= COPIES && all_have_stopped).then(|| copies.into_iter().map(|note| note.end).max())?
+    }
+
     /// Whatever ends a stranding begins a branch, so a note of any other is void.
     pub fn end_of(branch: BranchId, notes: impl Iterator<Item = Self>) -> Option<End> {
         notes.filter(|note| note.branch == branch).map(|note| note.end).max()

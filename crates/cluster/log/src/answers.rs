@@ -304,7 +304,7 @@ impl Answers {
 
     /// Whether three of a set are lost, or unproven and `suspect`. Those may be the three that stored a move, and then
     /// only a newer epoch or some other node can show that the roster is old.
-    fn may_all_have_forgotten_a_move(&self, is_suspect: impl Fn(&Standing) -> bool) -> bool {
+    pub fn may_all_have_forgotten_a_move(&self, is_suspect: impl Fn(&Standing) -> bool) -> bool {
         let may_have_forgotten = |seat: Seat| match self.trust(seat) {
             Trust::Unproven | Trust::OffBranch => self.standing_of(seat).is_some_and(&is_suspect),
             trust => trust == Trust::Lost,

@@ -61,10 +61,18 @@ impl Answers {
 
     fn stranded_at(&self, branch: BranchId) -> Option<LogEnd> {
         Stranding::end_of(branch, self.by_node.values().filter_map(|standing| standing.stranding))
+            .or_else(|| self.restored_to(branch))
+    }
+
+    fn restored_to(&self, branch: BranchId) -> Option<LogEnd> {
+        // Once a salvage has begun, the operator has chosen.
+        let counts = |it: &&Standing| it.is_on(branch) && it.branch().salvages == branch.salvages;
+        Stranding::end_of_copies(self.by_node.values().filter(counts).filter_map(|it| it.stranding))
+            .filter(|_| self.may_all_have_forgotten_a_move(|it| it.started_on_copy))
     }
 
     /// Whether it has records that no member had when the branch was found stranded. Its host was heard then, so it
-    /// has had its folder exchanged since.
+    /// has had its folder exchanged since. Or they are beyond the backup that the other keepers were restored to.
     fn is_latecomer(&self, branch: BranchId, standing: &Standing) -> bool {
         let has_more = self.stranded_at(branch).is_some_and(|end| standing.end > end);
         has_more && standing.is_on(branch) && !standing.may_add_to(branch)

@@ -83,7 +83,7 @@ pub(crate) struct Standing {
     pub epoch: u64,
     /// That epoch doesn't list it in its present incarnation.
     pub is_unlisted: bool,
-    /// It evidently started on a copy of its folder.
+    /// It evidently started on a copy of its folder, this time or since the log last had a writer.
     pub started_on_copy: bool,
     /// An operator has said that its files were not restored, and nothing shows otherwise.
     pub is_attested: bool,

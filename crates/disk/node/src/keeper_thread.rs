@@ -93,6 +93,7 @@ async fn run(thread: Thread, me: NodeId, opened: oneshot::Sender<Result<OpenedKe
     let peers = peers.start(rt.clone(), network, on_bulletin);
     let keeper =
         Keeper::start(peers.clone(), life, wal.clone(), recovered, is_on_copy, move || is_attested.get());
+    keeper.note_if_copied().await;
     let sibling = keeper.introduce();
     let logs = Logs::without_writers(peers.clone(), life, Permits::default());
     let this = Rc::new(KeeperThread { keeper, wal, folder, peers, logs, membership });

@@ -44,7 +44,7 @@ pub(super) struct Duty {
     /// Stretches whose records were accepted again, and under what. Noting that here spares writing
     /// them a second time, for which a full drive has no room.
     pub reaccepted: Vec<Stretch>,
-    /// Present from when the log is found stranded until it has a writer again.
+    /// Present from when the log is found stranded, or comes from a copy, until it has a writer again.
     pub stranding: Option<Stranding<LogEnd>>,
     /// Its last operations were dropped as torn, but may have been acknowledged, so no operator's word covers it.
     /// That lasts until a writer has seated it again.
@@ -85,6 +85,8 @@ pub(super) struct Kept {
     pub records: BTreeMap<Position, Stub>,
     /// When its writer was last heard of.
     pub heard_at: Instant,
+    /// Some writer has called on its seat since this process started.
+    pub has_heard_writer: bool,
     /// It has been fenced, and no writer has called on its seat since.
     pub is_only_fenced: bool,
     /// What its writer last said of a move, and when.
@@ -107,6 +109,7 @@ impl Kept {
             mark: None,
             records: BTreeMap::new(),
             heard_at: Instant::default(),
+            has_heard_writer: false,
             is_only_fenced: false,
             optional_move: None,
             orphaned_since: None,
@@ -137,7 +140,7 @@ impl Kept {
 
     /// For a message from a writer that counts this keeper in.
     pub fn hear_writer(&mut self, now: Instant) {
-        (self.heard_at, self.is_only_fenced) = (now, false);
+        (self.heard_at, self.has_heard_writer, self.is_only_fenced) = (now, true, false);
     }
 
     /// For a message that has just been heard.

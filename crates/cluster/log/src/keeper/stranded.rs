@@ -5,7 +5,9 @@ use kelpie_types::{LogId, NodeId};
 
 use super::Keeper;
 use super::kept::Kept;
+use crate::ancestry::Stranding;
 use crate::answers::{Answers, Obstacle, Trust};
+use crate::forks::LogEnd;
 use crate::poll::Purpose;
 use crate::record::Generation;
 use crate::roster::{Roster, Seat, Stamp};
@@ -52,6 +54,14 @@ impl Kept {
         self.set_aside.as_ref().is_some_and(|it| *it == self.premises(view))
     }
 
+    pub(super) fn note(&self) -> Option<Stranding<LogEnd>> {
+        self.duty.stranding.or(self.has_heard_writer.then(|| Stranding::of_unstopped(LogEnd::default())))
+    }
+
+    pub(super) fn is_from_copy(&self) -> bool {
+        self.duty.stranding.is_some_and(|note| note.is_of_copy())
+    }
+
     fn current_finding(&self) -> Option<&Finding> {
         let mine = self.duty.roster.as_ref().filter(|_| self.duty.tenure.is_some())?;
         self.finding.as_ref().filter(|it| it.own_stamp == Some(mine.stamp) && it.roster.is_at_least(mine))
@@ -95,6 +105,20 @@ impl Keeper {
     pub(super) fn obstacles(&self, absent: &[NodeId]) -> Vec<(LogId, Obstacle)> {
         let (logs, view) = (self.logs.borrow(), self.peers.view());
         logs.values().filter_map(|kept| Some((kept.log, kept.obstacle(&view, absent)?))).collect()
+    }
+
+    /// The folder stops looking like a copy once an epoch lists this start, but its logs may wait for longer than that.
+    pub async fn note_if_copied(&self) {
+        if !self.started_on_copy {
+            return;
+        }
+        for kept in self.logs.borrow_mut().values_mut() {
+            if kept.mark.is_some() && kept.duty.stranding.is_none() && !self.is_seated(kept) {
+                kept.duty.stranding = Some(Stranding::of_copy(kept.end()));
+                kept.save_duty(&self.wal);
+            }
+        }
+        self.sync().await;
     }
 
     /// Stores how far the log went, if the `answers` of a look show that it needs a salvage.

@@ -22,7 +22,9 @@ impl Folder {
 impl Cluster {
     pub(super) fn has_latecomers(&self, heard: Nodes, branch: BranchId) -> bool {
         let folders = || each(heard).map(|node| &self.folders[node]);
-        let end = Stranding::end_of(branch, folders().filter_map(|folder| folder.stranding));
+        let notes_on_branch = folders().filter(|it| it.is_on(branch)).filter_map(|it| it.stranding);
+        let end = Stranding::end_of(branch, folders().filter_map(|folder| folder.stranding))
+            .or_else(|| Stranding::end_of_copies(notes_on_branch));
         end.is_some_and(|end| folders().any(|folder| folder.is_on(branch) && folder.end() > end))
     }
 }
@@ -42,6 +44,16 @@ impl Histories {
             folder.stranding = self.keeps(Rule::NoteStranding).then_some(Stranding { branch, end });
         }
         Some(())
+    }
+
+    /// These nodes can tell that they were restored. What only the others have is undone.
+    pub(super) fn start_on_copies(&self, state: &mut State, nodes: Nodes) {
+        let folders = &mut state.now.folders;
+        state.stranded_with =
+            Some(each(nodes).flat_map(|it| folders[it].writes()).flatten().copied().collect());
+        for node in each(nodes & those(|it| folders[it].mark.is_some() && self.keeps(Rule::NoteCopies))) {
+            folders[node].stranding = Some(Stranding::of_copy(folders[node].end()));
+        }
     }
 
     /// Whether `accept-loss` would now lose a saved write or serve an undone one, though at most two folders are lost.

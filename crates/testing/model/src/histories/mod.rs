@@ -114,7 +114,7 @@ struct State {
     now: Cluster,
     backup: Option<Arc<Cluster>>,
     undone: Option<Arc<Folders>>,
-    /// The writes that the folders had, if a restore's first recovery found the log stranded.
+    /// The writes that the folders had, if a restore's first recovery found the log stranded, or that the copies had.
     stranded_with: Option<Writes>,
     left: Budget,
     lost: Nodes,
@@ -295,6 +295,9 @@ impl Histories {
                 if let Action::Restore { nodes } = action {
                     each(!nodes).for_each(|node| state.now.folders[node] = later.folders[node].clone());
                     (state.now.incarnations, state.now.writer, state.now.saved) = ([64; NODES], None, None);
+                    if self.scenario.is_by_files {
+                        self.start_on_copies(state, nodes);
+                    }
                     // A host that is absent may be only cut off, and still be the seat that it was.
                     for node in each(!nodes).filter(|_| self.scenario.has_word()) {
                         state.now.incarnations[node] = later.incarnations[node];
@@ -359,7 +362,7 @@ impl Model for Histories {
             0 => actions.push(Action::BackUp),
             1 if self.scenario.is_drill => actions.push(Action::EndDrill),
             1 => actions.extend(self.scenario.restored.iter().map(|&nodes| Action::Restore { nodes })),
-            // A later folder that is there for the first recovery is taken up, and so isn't undone.
+            // Where nothing shows the restore, a later folder that is there for the first recovery is taken up.
             _ if state.now.saved.is_none() && state.stranded_with.is_none() => {
                 actions.push(Action::FindStranded)
             }

@@ -16,6 +16,8 @@ pub enum Rule {
     SalvageNeverChooses,
     /// Keepers keep no note that their log was stranded, so later folders complete it.
     NoteStranding,
+    /// Nor that it came from a copy, so a host that was left out of a restore brings its writes back.
+    NoteCopies,
     /// An operator's word covers a folder that is evidently a copy, or was put in place since the word was given.
     WordEndsWithTheFolder,
     /// It lets three of five go on, although nobody has waived the margin.

@@ -30,6 +30,8 @@ pub struct Scenario {
     pub(super) is_drill: bool,
     /// The sets of nodes that may go back, for backups that were made host by host.
     pub(super) restored: &'static [Nodes],
+    /// Those nodes can tell that their folders are copies.
+    pub(super) is_by_files: bool,
     pub(super) destinations: &'static [Nodes],
     pub(super) interruptions: &'static [TakeoverEnd],
     pub(super) losses: &'static [Loss],
@@ -62,6 +64,7 @@ const RESTORE: Scenario = Scenario {
     stages: [NOTHING, budget(2, 0, 1, 0), budget(1, 0, 2, 2)],
     is_drill: false,
     restored: &[Nodes::MAX],
+    is_by_files: false,
     destinations: &[],
     interruptions: &[],
     losses: &[Loss::Undone],
@@ -92,6 +95,15 @@ const HOST_BY_HOST: Scenario = Scenario {
     stages: [NOTHING, budget(2, 0, 1, 0), budget(1, 0, 2, 2)],
     restored: &[0b00111, 0b01111, 0b11100],
     may_be_lost: 0b11001,
+    ..RESTORE
+};
+/// One or two hosts are left out of a restore, and are there for the log's first recovery.
+const LEFT_OUT: Scenario = Scenario {
+    name: "histories_left_out",
+    stages: [budget(1, 1, 0, 0), budget(1, 1, 1, 0), budget(1, 0, 2, 0)],
+    restored: &[!0b0_0001, !0b0_0011, !0b1_1000, !0b1001_0000],
+    is_by_files: true,
+    destinations: &[HOMES, AWAY, 0b0011_1110],
     ..RESTORE
 };
 const DRILL: Scenario = Scenario {
@@ -193,6 +205,7 @@ pub const QUICK: &[Scenario] = &[
     RESEAT,
     INTERRUPTED,
     HOST_BY_HOST,
+    LEFT_OUT,
     DRILL,
     MOVES,
     REAL_MOVES,
@@ -244,6 +257,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::HearThreeRosters, MOVES),
     (Rule::SalvageNeverChooses, DRILL),
     (Rule::NoteStranding, HOST_BY_HOST),
+    (Rule::NoteCopies, LEFT_OUT),
     (Rule::WordNeedsAMargin, RESUME_WITH_MARGIN),
     (Rule::WordEndsWithTheFolder, RESUME),
     (Rule::WordNeedsTheSameTenure, RESUME),

@@ -70,6 +70,7 @@ impl Histories {
         for node in each(nodes & cluster.obeying(&writer.roster)) {
             let folder = &mut cluster.folders[node];
             folder.records = Some((writer.roster.stamp.0, writer.log.clone()));
+            folder.stranding.take_if(|note| note.is_of_copy());
             if let Some(roster) = folder.roster.as_mut().filter(|_| self.keeps(Rule::RecordsBeginBranch))
                 && let Some(branch) = roster.ancestry.proposal()
             {

@@ -29,6 +29,7 @@ mod inodes;
 mod insight;
 mod late_changes;
 mod late_holders;
+mod left_out;
 mod limits;
 mod lineage;
 mod links;

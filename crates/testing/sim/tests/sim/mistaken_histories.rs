@@ -43,56 +43,6 @@ async fn read_slots(cluster: &Cluster) -> Vec<Option<u64>> {
     numbers
 }
 
-/// All hosts but one keeper are restored and confirmed. Then that one starts. Gives what the disk reads as.
-fn start_one_host_late(seed: u64, is_written_back: bool, is_restored_too: bool) -> Vec<Option<u64>> {
-    Cluster::simulate(seed, Layout::of(7), async |cluster| {
-        let late = save_older(&cluster, SLOTS).await[0];
-        let backups = Vec::from_iter(cluster.nodes().map(|node| cluster.machine(node).drive().copy()));
-        let guest = cluster.server(late).open("disk").await.unwrap();
-        write_slots(&guest, SLOTS, NEWER).await;
-        if is_written_back {
-            cluster.sleep(8 * QUIET).await;
-        }
-        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
-        for node in cluster.nodes().filter(|&node| node != late || is_restored_too) {
-            cluster.machine(node).drive().restore_files(&backups[node]);
-        }
-        cluster.nodes().filter(|&node| node != late).for_each(|node| cluster.start(node));
-        cluster.sleep(secs(10)).await;
-        administer(&cluster, ClusterCommand::ConfirmVoter).await;
-        cluster.sleep(secs(35)).await;
-        cluster.start(late);
-        cluster.sleep(secs(30)).await;
-        read_slots(&cluster).await
-    })
-}
-
-// Known issue: bug 1728.
-#[test]
-#[should_panic(expected = "undone writes are back")]
-fn a_later_folder_that_starts_after_the_confirmation_brings_no_undone_write_back() {
-    for seed in 0..SEEDS {
-        let read = start_one_host_late(seed, false, false);
-        assert!(!read.contains(&Some(NEWER)), "undone writes are back: {read:?}");
-        assert_eq!(read, [Some(OLDER); SLOTS as usize]);
-    }
-}
-
-// Known issue: bug 1728.
-#[test]
-#[should_panic(expected = "restored blocks are unreadable")]
-fn a_later_folder_that_starts_after_the_confirmation_destroys_no_restored_block() {
-    for seed in 0..SEEDS {
-        let read = start_one_host_late(seed, true, false);
-        assert!(!read.contains(&None), "restored blocks are unreadable: {read:?}");
-    }
-}
-
-#[test]
-fn a_host_that_is_restored_and_starts_after_the_confirmation_leaves_the_backup_whole() {
-    assert_eq!(start_one_host_late(0, true, true), [Some(OLDER); SLOTS as usize]);
-}
-
 /// Three keepers alone have the last writes as the power fails. One is dead, and only that one is given up. The other
 /// two boot without their file systems, which are mounted afterwards. Gives what the disk then reads as.
 fn accept_a_loss_before_mounting(seed: u64, do_nodes_start: bool) -> Vec<Option<u64>> {

@@ -1,0 +1,218 @@
+//! A whole cluster is restored but for one host, which starts on its later folder before any log has been recovered.
+
+use kelpie_node_api::{ClusterCommand, DiskCommand, Health};
+use kelpie_sim::{Cluster, Layout};
+use kelpie_sim_env::{Drive, DriveImage, Machine};
+
+use crate::rig::*;
+
+const SLOTS: u64 = 8;
+const OLDER: u64 = 1;
+const NEWER: u64 = 2;
+
+#[derive(Clone, Copy)]
+struct Plan {
+    is_written_back: bool,
+    /// The voters can't be confirmed without it, so it starts with the others.
+    is_voter: bool,
+    /// The restored hosts reboot while they wait for it, and so no longer look like copies.
+    do_others_reboot: bool,
+    stop: fn(&Machine),
+    put_back: fn(&Drive, &DriveImage),
+}
+
+const IN_THE_LOG: Plan = Plan {
+    is_written_back: false,
+    is_voter: false,
+    do_others_reboot: false,
+    stop: Machine::power_cut,
+    put_back: Drive::restore_files,
+};
+const WRITTEN_BACK: Plan = Plan { is_written_back: true, ..IN_THE_LOG };
+
+struct LeftOut {
+    node: usize,
+    backup: DriveImage,
+}
+
+/// Creates the disk, and has it written back. Gives one of its keepers.
+async fn save_older(cluster: &Cluster, is_voter: bool) -> usize {
+    let voters = cluster.server(0).status().await.unwrap().voters;
+    loop {
+        write_slots(&create(cluster, "disk", 0).await, SLOTS, OLDER).await;
+        cluster.sleep(secs(60)).await;
+        let mut keepers = locate(cluster, "disk").await.0.into_iter();
+        if let Some(keeper) = keepers.find(|&it| voters.contains(&cluster.member(it).name) == is_voter) {
+            return keeper;
+        }
+        execute(cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+    }
+}
+
+async fn confirm_if_asked(cluster: &Cluster) {
+    cluster.sleep(secs(10)).await;
+    if cluster.any_server().await.is_confirmation_advised().await {
+        administer(cluster, ClusterCommand::ConfirmVoter).await;
+    }
+    cluster.sleep(secs(35)).await;
+}
+
+impl LeftOut {
+    /// Ends with all the others running.
+    async fn of_a_restore(cluster: &Cluster, plan: Plan) -> Self {
+        let node = save_older(cluster, plan.is_voter).await;
+        let backups = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drive().copy()));
+        let guest = cluster.server(node).open("disk").await.unwrap();
+        write_slots(&guest, SLOTS, NEWER).await;
+        if plan.is_written_back {
+            cluster.sleep(8 * QUIET).await;
+        }
+        let others = || cluster.nodes().filter(|&it| it != node);
+        (plan.stop)(&cluster.machine(node));
+        others().for_each(|it| cluster.machine(it).power_cut());
+        others().for_each(|it| (plan.put_back)(&cluster.machine(it).drive(), &backups[it]));
+        others().for_each(|it| cluster.start(it));
+        if !plan.is_voter {
+            confirm_if_asked(cluster).await;
+        }
+        if plan.do_others_reboot {
+            others().for_each(|it| cluster.machine(it).power_cut());
+            others().for_each(|it| cluster.start(it));
+            cluster.sleep(secs(30)).await;
+        }
+        Self { node, backup: backups[node].clone() }
+    }
+
+    async fn start(&self, cluster: &Cluster) {
+        cluster.start(self.node);
+        confirm_if_asked(cluster).await;
+    }
+
+    fn restore(&self, cluster: &Cluster) {
+        cluster.machine(self.node).power_cut();
+        cluster.machine(self.node).drive().restore_files(&self.backup);
+    }
+
+    async fn expect_a_fork(&self, cluster: &Cluster) {
+        let server = cluster.any_server().await;
+        if let Ok(guest) = server.open("disk").await {
+            for slot in 0..SLOTS {
+                let read = guest.read(slot * SLOT, BLOCK).await;
+                assert!(read.is_ok(), "a restored block is unreadable");
+            }
+            assert_eq!(read_number(&guest, 0).await, OLDER, "undone writes are back");
+        }
+        let status = server.status().await.unwrap();
+        let sides = format!("two histories: one on {}, and", cluster.member(self.node).name);
+        assert!(status.problems.iter().any(|it| it.contains(&sides)), "{:?}", status.problems);
+    }
+}
+
+async fn expect_whole(cluster: &Cluster, number: u64) {
+    cluster.until_healthy(RECOVERY).await;
+    expect_slots(&open(cluster, "disk").await, SLOTS, number).await;
+    cluster.sleep(2 * QUIET).await;
+    expect_three_copies(cluster, "disk").await;
+}
+
+fn after_a_fork(plan: Plan, way_out: impl AsyncFn(&Cluster, &LeftOut)) {
+    for seed in 0..2 {
+        Cluster::simulate(seed, Layout::of(7), async |cluster| {
+            let left_out = LeftOut::of_a_restore(&cluster, plan).await;
+            left_out.start(&cluster).await;
+            left_out.expect_a_fork(&cluster).await;
+            way_out(&cluster, &left_out).await;
+        });
+    }
+}
+
+async fn empty(cluster: &Cluster, left_out: &LeftOut) {
+    cluster.destroy(left_out.node);
+    left_out.start(cluster).await;
+    expect_whole(cluster, OLDER).await;
+}
+
+async fn keep(cluster: &Cluster, nodes: impl Iterator<Item = usize>) {
+    let nodes = nodes.map(|it| cluster.member(it).name.clone()).collect();
+    administer(cluster, ClusterCommand::KeepHistory { nodes }).await;
+}
+
+#[test]
+fn a_later_folder_brings_no_undone_write_back() {
+    after_a_fork(IN_THE_LOG, empty);
+}
+
+#[test]
+fn a_later_folder_destroys_no_restored_block() {
+    after_a_fork(WRITTEN_BACK, empty);
+}
+
+#[test]
+fn a_later_folder_that_starts_before_the_confirmation_is_told_too() {
+    after_a_fork(Plan { is_voter: true, ..WRITTEN_BACK }, empty);
+}
+
+#[test]
+fn a_later_folder_is_told_after_the_restored_hosts_have_rebooted() {
+    after_a_fork(Plan { do_others_reboot: true, ..WRITTEN_BACK }, empty);
+}
+
+#[test]
+fn a_later_folder_is_told_though_its_host_has_not_rebooted() {
+    after_a_fork(Plan { stop: Machine::kill, ..IN_THE_LOG }, empty);
+}
+
+#[test]
+fn restoring_the_last_host_too_ends_the_fork() {
+    after_a_fork(WRITTEN_BACK, async |cluster, left_out| {
+        left_out.restore(cluster);
+        left_out.start(cluster).await;
+        expect_whole(cluster, OLDER).await;
+    });
+}
+
+#[test]
+fn an_operator_can_keep_the_backup_beside_the_later_folder() {
+    after_a_fork(WRITTEN_BACK, async |cluster, left_out| {
+        keep(cluster, cluster.nodes().filter(|&it| it != left_out.node)).await;
+        expect_whole(cluster, OLDER).await;
+    });
+}
+
+#[test]
+fn an_operator_can_keep_the_writes_of_the_later_folder() {
+    after_a_fork(IN_THE_LOG, async |cluster, _| {
+        keep(cluster, cluster.nodes()).await;
+        expect_whole(cluster, NEWER).await;
+    });
+}
+
+#[test]
+fn a_host_that_is_restored_and_starts_after_the_confirmation_leaves_the_backup_whole() {
+    Cluster::simulate(0, Layout::of(7), async |cluster| {
+        let late = LeftOut::of_a_restore(&cluster, WRITTEN_BACK).await;
+        late.restore(&cluster);
+        late.start(&cluster).await;
+        expect_whole(&cluster, OLDER).await;
+    });
+}
+
+const BY_VOLUMES: Plan = Plan { put_back: Drive::restore, ..WRITTEN_BACK };
+
+// Known issue: bug 1728.
+#[test]
+#[should_panic(expected = "a restored block is unreadable")]
+fn a_later_folder_destroys_no_block_that_snapshots_of_volumes_restored() {
+    after_a_fork(BY_VOLUMES, empty);
+}
+
+#[test]
+fn health_is_not_ok_if_a_later_folder_costs_blocks_that_snapshots_of_volumes_restored() {
+    Cluster::simulate(0, Layout::of(7), async |cluster| {
+        LeftOut::of_a_restore(&cluster, BY_VOLUMES).await.start(&cluster).await;
+        let guest = open(&cluster, "disk").await;
+        let reads = futures::future::join_all((0..SLOTS).map(|slot| guest.read(slot * SLOT, BLOCK))).await;
+        let health = cluster.any_server().await.status().await.unwrap().health;
+        assert_eq!(health == Health::Ok, reads.iter().all(Result::is_ok), "{health:?}");
+    });
+}
