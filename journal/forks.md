@@ -50,7 +50,7 @@ A keeper's stored state for each log grows by one byte.
 
 ## What is left
 
-- A later folder that turns up before every member has been heard is part of the log's first recovery, as for a log that isn't stranded.
+- A later folder that turns up before every member has been heard is part of the log's first recovery, as for a log that isn't stranded, unless [three keepers are on copies](bugs/1728-later-folder-is-taken-up.md).
 - A host that had no backup, and started empty, is just like one that was unmounted. Its later folder completes the log.
 - If later folders replace every keeper that had the note, theirs is the only history left. It takes `accept-loss`, but no choice.
 - A keeper that was backed up between its install and its first roster makes no note, unless some other node has a roster. That was only reasoned.

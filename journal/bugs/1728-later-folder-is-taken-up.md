@@ -1,10 +1,10 @@
 # Bug 1728: one later folder brings undone writes back, and turns restored blocks into errors
 
-Status: open.
+Status: partly fixed.
 
 Harm: data.
 
-Known issue: If a cluster is restored but for one host, which then starts on its later folder, disks can read undone writes and lose restored blocks, with health `ok`. Restore every host before it starts.
+Known issue: If a cluster is restored from snapshots of volumes, or from backups made host by host, and one host is left on its later folder, disks can read undone writes and lose restored blocks. So they can if that host's node was never stopped. Stop every node, and restore every host before any starts.
 
 ## How it showed
 
@@ -14,24 +14,35 @@ Of 8 disks, 4 or 5 read the undone writes, with health `ok` and `check` passing 
 
 ## Cause
 
-This is from reading the code, and no patch has confirmed it. After a restore, a log's first takeover waits for every member (`Answers::further_witnesses`), so no new branch has begun when the late host starts.
-Its folder then counts like any keeper's, and the takeover takes the highest mark and the records after it (`log/src/takeover.rs`). That mark names versions which the restored holders never had.
-
-The fault model says that such a folder is taken up unasked, but not that restored blocks are lost by it.
+After a restore, a log's first takeover waits for every member, so no new branch has begun when the late host starts.
+Its folder then counted like any keeper's, and the takeover took the highest mark and the records after it. That mark names versions which the restored holders never had.
 
 ## Fix
 
-No fix has been tried. These are left to try:
+A keeper that starts on a copy of its folder notes that in each of its logs, with how far the log went. The note lasts until the log has a writer again, whatever restarts come between.
+If three keepers have such notes, a folder that has more than all of them is a side of a [fork](../forks.md). The disk waits, and `status` names the host. Emptying it or restoring it ends the wait with the backup whole, and `accept-loss --keep` chooses either side.
 
-- Have the confirmation record which members had started on copies. A folder that comes afterwards, is no copy, and has more of a log than they have would be a side of a fork, for an operator to choose. The disk would then also wait where that folder is the right one.
-- Have the first takeover after a restore pass over a mark whose versions the holders lack. That would save the restored blocks, but not keep out undone records.
+| Option | |
+|---|---|
+| Drop the later folder's records unasked | Only thought through. Three hosts that were restored beside two sound ones have the same bits, and there those records are the saved writes. |
+| Have the confirmation record who was on a copy | Only thought through. It changes the epoch's format, and a later folder that votes starts before the confirmation. |
+| Go by what the running processes know of their starts | Only thought through. The sign goes once an epoch lists them, so a reboot during the wait would lose it. |
+| A note in each log | Built. It takes the place of the note of a stranded log, under an id that no branch has. 0.2.0 stores such a note and takes it for void, so no format changed. |
+
+The first draft also stopped a disk of which three keepers were restored while the other two ran on, and an older test caught that. A restore of the cluster stops every node, so a keeper that has run since the log's last writer now voids the rule.
+
+It costs an operator's choice where there was none: if every keeper of a log has restarted, three or four are on copies, and another has a record that those lack. That can be a write which was never answered, if folders were moved by copying after a power cut.
+
+## What is left
+
+**Snapshots of volumes leave no sign.** Take a write that is saved on n1, n2 and n3, a power cut, and n1 and n2 going back to snapshots from before the write. That is two losses, so the disk must serve n3's write with no operator.
+The keepers have the same bits if all hosts but n3 are restored. So undone records in a log's tail can't be kept out.
+
+That proof doesn't cover writes that were written back, since the holders then show that three have gone back. The first takeover could ask them about the highest mark, and call it a fork if they lack what it names. That wasn't built: after each power cut it would put a walk of the inode before the disk's service. Health isn't `ok` there, and `check` names the blocks.
+
+**A host that was never stopped** has the bits of the older test's sound keepers. **Backups that were made host by host** may have a log on fewer than three hosts, which is too few notes. Both were only reasoned.
 
 ## Tests
 
-They are in `sim/mistaken_histories.rs`. Each case gave the same result on all of 32 seeds.
-
-| Test | Result |
-|---|---|
-| `a_later_folder_that_starts_after_the_confirmation_brings_no_undone_write_back` | Expected to fail |
-| `a_later_folder_that_starts_after_the_confirmation_destroys_no_restored_block` | Expected to fail |
-| `a_host_that_is_restored_and_starts_after_the_confirmation_leaves_the_backup_whole` | The control, which passes |
+`left_out::` in the simulator takes each way out and reads every block. Its first two tests were expected failures, in a form that asked for the backup with no operator. `a_later_folder_destroys_no_block_that_snapshots_of_volumes_restored` is expected to fail.
+The model's `histories_left_out` holds, and serves an undone write without `NoteCopies`. `--restores` leaves a host out of some restores.
