@@ -100,7 +100,7 @@ const HOST_BY_HOST: Scenario = Scenario {
 /// One or two hosts are left out of a restore, and are there for the log's first recovery.
 const LEFT_OUT: Scenario = Scenario {
     name: "histories_left_out",
-    stages: [budget(1, 1, 0, 0), budget(1, 1, 1, 0), budget(1, 0, 2, 0)],
+    stages: [NOTHING, budget(1, 1, 1, 0), budget(1, 0, 2, 0)],
     restored: &[!0b0_0001, !0b0_0011, !0b1_1000, !0b1001_0000],
     is_by_files: true,
     destinations: &[HOMES, AWAY, 0b0011_1110],
@@ -222,6 +222,11 @@ pub const QUICK: &[Scenario] = &[
 /// Too big for the tests, or only of the design that wasn't built.
 pub const DEEP: &[Scenario] = &[
     FALSE_WORD,
+    Scenario {
+        name: "histories_left_out_during_a_move",
+        stages: [budget(1, 1, 0, 0), budget(1, 1, 1, 0), budget(1, 0, 2, 0)],
+        ..LEFT_OUT
+    },
     Scenario {
         name: "histories_resume_interrupted_twice",
         stages: [NOTHING, NOTHING, budget(1, 0, 3, 2)],
