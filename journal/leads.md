@@ -60,7 +60,6 @@ None of these was run to a result.
 
 ## From the work on dropping copies
 
-- In one of 556 seeds of `--restores`, a write that was saved to a clone couldn't be read through another gateway. The clone and its parent had been deleted between two hosts' backups, and its reads had already failed. A lost inode page that the first gateway still had in its cache would explain it. It wasn't traced, and seeds have since shifted.
 - While the scrubber read twice as much of the log, which only changed timing, seed 19 of the store's `a_full_drive_loses_nothing` was left with 23 pages more than an empty store should have. It wasn't traced.
 
 ## The margin, and rival histories

@@ -22,8 +22,12 @@ impl Gateway {
         indices: Range<u16>,
         gathered: &mut Gathered,
     ) -> Result<Layers, Unreadable> {
-        let loading = pin!(inode.layers_of(self, slot));
         let wanted = BlockMask::of_range(indices);
+        // The page may be lost, and these have been saved since through a gateway that still had it in its cache.
+        if let Some(layers) = inode.patched_layers(slot, &wanted) {
+            return Ok(layers);
+        }
+        let loading = pin!(inode.layers_of(self, slot));
         let has_all = |layer: &Layer| layer.blocks.includes(&wanted);
         let guesses = inode.layers_of(&self.cache.inodes.outlines(), slot).await.unwrap_or_default();
         let Some(guess) = guesses.into_iter().find(has_all) else { return loading.await };

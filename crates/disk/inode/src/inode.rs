@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use kelpie_node_api::DISK_SIZE_MAX;
-use kelpie_types::{BLOCK_SIZE, DiskId, ObjectId, Slot};
+use kelpie_types::{BLOCK_SIZE, BlockMask, DiskId, ObjectId, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{directory_of, is_page};
@@ -96,6 +96,14 @@ impl Inode {
             layer::apply(&mut layers, patch.layers_of(slot));
         }
         Ok(layers)
+    }
+
+    /// The layers that have the `wanted` blocks of a slot, if the patch alone says where each of them is.
+    pub fn patched_layers(&self, slot: Slot, wanted: &BlockMask) -> Option<Layers> {
+        let (mut layers, mut rest) = (self.patch(page_of(slot))?.layers_of(slot), wanted.clone());
+        layers.iter().for_each(|layer| rest.subtract(&layer.blocks));
+        layers.retain(|layer| !layer.is_hole());
+        rest.is_empty().then_some(layers)
     }
 
     /// The page with this number, with its patch applied.

@@ -151,3 +151,26 @@ fn a_disk_with_ten_thousand_snapshots_is_taken_over_within_five_seconds() {
         assert!(cluster.rt().now() - began < secs(5), "it took {:?}", cluster.rt().now() - began);
     });
 }
+
+#[test]
+fn a_write_that_is_saved_over_a_lost_page_can_be_read_through_another_gateway() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        write_block(&create(&cluster, "image", 0).await, 0, 1).await;
+        snapshot(&cluster, "image", "gold").await;
+        execute(&cluster, "vm", DiskCommand::Clone { parent: "image".into(), snapshot: "gold".into() }).await;
+        cluster.sleep(2 * QUIET).await;
+        let guest = cluster.server(0).open("vm").await.unwrap();
+        assert_eq!(read_number(&guest, 0).await, 1);
+        for drive in cluster.nodes().map(|node| cluster.machine(node).drive()) {
+            let length = drive.read_file("store-data-0").unwrap_or_default().len() as u64;
+            (0..length).step_by(BLOCK).for_each(|page| drive.flip_bit_at("store-data-0", page));
+        }
+        write_block(&guest, 0, 2).await;
+        cluster.sleep(2 * QUIET).await;
+        drop(guest);
+        cluster.server(1).shut_down().await;
+        cluster.start(1);
+        cluster.sleep(QUIET).await;
+        assert_eq!(read_number(&cluster.server(1).open("vm").await.unwrap(), 0).await, 2);
+    });
+}
