@@ -1,10 +1,6 @@
 # Bug 1903: a drain of outdated copies waits while one of their homes is full
 
-Status: open.
-
-Harm: stop.
-
-Known issue: A node whose copies were overwritten while it was away can't drop them while one of their homes has no room at all, so its drain waits. Make some room on that home, and it ends.
+Status: fixed.
 
 ## How it showed
 
@@ -16,8 +12,11 @@ A home can't tell a block that was rightly overwritten from one that an undone w
 
 ## Fix
 
-None was tried. A committed checkpoint's pins could excuse such blocks, if every home reads and serves all that those name. That is a second proof for dropping a copy, and should be modelled first.
+If a draining node can't drop a copy beside such a home, it fetches the later blocks itself, up to what all three homes have. Its ordinary audit then frees the old ones, unless a checkpoint names them, and the homes have nothing to take back.
+Letting a checkpoint's pins excuse the old blocks was only thought through: it would be a second proof for dropping a copy, and this needs none.
+
+The draining node needs room for those blocks for about a second. If it is full as well, the drain waits for room as before. A node that isn't draining keeps its copy until the home has room, and its retries still read.
 
 ## Tests
 
-`returning::a_drain_of_outdated_copies_ends_beside_a_full_home` is expected to fail.
+`returning::a_drain_of_outdated_copies_ends_beside_a_full_home` was an expected failure, and now also reads every block. The outside test wasn't run again.

@@ -230,6 +230,12 @@ impl Holder {
         answer.await.ok()?
     }
 
+    /// For a fetch that no other node has asked for.
+    pub(super) async fn fetch_unasked(&self, fetch: Fetch) {
+        let _place = self.await_turn(&fetch).await;
+        self.complete(&fetch).await;
+    }
+
     /// Waits until the fetch may begin, or has nothing left to do.
     async fn await_turn(&self, fetch: &Fetch) -> (Option<Claim<'_>>, Option<SemaphorePermit<'_>>) {
         // It may have the last copy, but most likely won't deliver, and must not hold up those that can.

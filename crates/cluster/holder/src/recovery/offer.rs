@@ -355,7 +355,7 @@ impl Holder {
         batch.doubts.set_lacking(job.claim.partition, |count| count.saturating_sub(1));
     }
 
-    async fn ask<C: Call>(&self, node: NodeId, request: C) -> Option<C::Reply> {
+    pub(super) async fn ask<C: Call>(&self, node: NodeId, request: C) -> Option<C::Reply> {
         self.peers.call_while_alive(node, request, PATIENCE, SILENCE).await.ok()
     }
 }

@@ -3,10 +3,11 @@
 use futures::{StreamExt, stream};
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_store::CopyInfo;
-use kelpie_types::{BLOCK_SIZE, COPIES};
+use kelpie_types::{BLOCK_SIZE, COPIES, Coverage};
 
 use super::offer::{Batch, FETCHES_PER_NODE, Job, copies_of};
 use crate::Holder;
+use crate::messages::{Fetch, Inspect};
 
 impl Holder {
     /// Each goes as soon as it has its proof, so that a new epoch undoes little of the reading.
@@ -25,9 +26,27 @@ impl Holder {
         let drop_one = async |(job, copy): (&Job, &CopyInfo)| {
             if !self.drop_if_redundant(batch, job, copy).await && self.store.info(copy.object).is_some() {
                 batch.fail(job);
+                self.catch_up_if_draining(batch, job, copy).await;
             }
         };
         stream::iter(copies).for_each_concurrent(FETCHES_PER_NODE, drop_one).await;
+    }
+
+    /// A home takes back any block that it has replaced before this copy may go, and a full one can't. So this copy takes
+    /// the later blocks instead. Its audit then frees the earlier ones, unless a checkpoint still names them.
+    async fn catch_up_if_draining(&self, batch: &Batch<'_>, job: &Job, copy: &CopyInfo) -> Option<()> {
+        let (homes, object) = (&job.duty.targets, copy.object);
+        let may_be_full = homes.iter().any(|home| self.deferred.in_need.borrow().contains(home));
+        (may_be_full && batch.view.member(self.peers.me())?.draining).then_some(())?;
+        let mut copies = Vec::new();
+        for &home in homes {
+            copies.push((home, self.ask(home, Inspect::look_up(object)).await?.held().next()?.coverage));
+        }
+        // With more than that, it would wait for the full home to catch up too.
+        let is_least = |it: &&(_, Coverage)| copies.iter().all(|other| other.1.includes(&it.1));
+        let (source, coverage) = copies.iter().find(is_least)?.clone();
+        self.fetch_unasked(Fetch { object, coverage, source, urgent: false }).await;
+        Some(())
     }
 
     async fn drop_if_redundant(&self, batch: &Batch<'_>, job: &Job, copy: &CopyInfo) -> bool {

@@ -1,10 +1,11 @@
 //! Hosts and drives come back with damage, after all was repaired without them, and are slow to be read.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kelpie_node_api::{ClusterCommand, Control, DriveAction, DriveState};
 use kelpie_sim::{Cluster, Layout};
-use kelpie_sim_env::Drive;
+use kelpie_sim_env::{Drive, Machine};
 
 use crate::rig::*;
 
@@ -139,6 +140,50 @@ fn no_copy_is_dropped_in_favour_of_a_failed_drive_that_has_rotted() {
     drives_return(rot, Retry::Command);
 }
 
+/// Hosts or drives go one at a time, and are repaired without, while a guest writes. Any of them come back together.
+pub fn random_returns(seed: u64) {
+    let (nodes, drives) = [(6, 0), (7, 0), (3, 2), (4, 2)][seed as usize % 4];
+    Cluster::simulate(
+        seed,
+        Layout { repair_after: secs(20), drives, ..Layout::of(nodes) },
+        async |cluster| {
+            let (random, mut away) = (cluster.random(), BTreeMap::new());
+            fill(&cluster).await;
+            for _ in 0..3 + random.below(4) {
+                let node = random.below(nodes as u64) as usize;
+                if away.contains_key(&node) || away.len() == 3 {
+                    continue;
+                } else if drives > 0 {
+                    away.insert(node, fail_drive(&cluster, node).await);
+                } else {
+                    random.pick(&[Machine::kill, Machine::power_cut])(&cluster.machine(node));
+                    away.insert(node, cluster.machine(node).drive());
+                }
+                write_slots(&open(&cluster, "disk").await, random.below(SLOTS / 4), 1).await;
+                cluster.sleep(secs(30)).await;
+                cluster.until_healthy(RECOVERY).await;
+            }
+            let damage = *random.pick(&[blank, rot]);
+            let returns = away.iter().map(async |(&node, drive)| {
+                damage(drive);
+                drive.set_latency(Duration::ZERO..=random.duration(&(SLOW / 40..=SLOW)));
+                cluster.sleep(random.duration(&(Duration::ZERO..=secs(1)))).await;
+                match drives {
+                    0 => cluster.start(node),
+                    _ => retry(&cluster, node, Retry::Restart).await,
+                }
+            });
+            futures::future::join_all(returns).await;
+            expect_nothing_lost(&cluster, *away.keys().next().unwrap()).await;
+        },
+    );
+}
+
+#[test]
+fn no_copy_is_lost_whichever_hosts_or_drives_return_damaged() {
+    (0..8).for_each(random_returns);
+}
+
 /// Nothing was copied afresh, so there is no other copy whose dropping would have these read.
 #[test]
 fn health_is_not_ok_until_a_drive_that_had_failed_is_read() {
@@ -196,9 +241,7 @@ fn a_later_drive_of_a_restored_epoch_gets_back_the_blocks_that_it_has_replaced()
     });
 }
 
-// Known issue: bug 1903.
 #[test]
-#[should_panic(expected = "the drain waits for room")]
 fn a_drain_of_outdated_copies_ends_beside_a_full_home() {
     Cluster::simulate(1, Layout { drives: 1, ..Layout::of(4) }, async |cluster| {
         let guest = create(&cluster, "disk", 0).await;
@@ -214,5 +257,11 @@ fn a_drain_of_outdated_copies_ends_beside_a_full_home() {
         cluster.sleep(secs(20)).await;
         let left = cluster.server(3).call(async |node| node.metrics().await.objects).await.unwrap();
         assert_eq!(left, 0, "the drain waits for room");
+        drop(guest);
+        let guest = cluster.server(3).open("disk").await.unwrap();
+        for nth in 0..32 {
+            assert!(guest.read(nth << 20, 1 << 20).await.unwrap() == block(2).repeat(256), "wrong answer");
+        }
+        expect_three_copies(&cluster, "disk").await;
     });
 }

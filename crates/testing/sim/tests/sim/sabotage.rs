@@ -199,3 +199,14 @@ fn confirm_unread() {
         }
     }
 }
+
+#[test]
+fn confirm_unread_in_random_schedules() {
+    for first_of_its_layout in [0, 2] {
+        let is_caught = (first_of_its_layout..SEEDS).step_by(4).any(|seed| {
+            let said = complaint(Rule::ConfirmUnread, || crate::returning::random_returns(seed));
+            said.contains(UNREADABLE) || said.contains(MISSING)
+        });
+        assert!(is_caught, "no seed caught ConfirmUnread");
+    }
+}
