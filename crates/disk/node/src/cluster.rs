@@ -1,15 +1,14 @@
 //! The operator's commands on nodes, including the one for when a majority is gone for good.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kelpie_epoch::{Member, State, View};
+use kelpie_epoch::View;
 use kelpie_membership::{Awaited, Margin, Request, RequestError};
 use kelpie_node_api::{ClusterCommand, Error, Refusal};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{COPIES, LogId, NodeId};
+use kelpie_types::{LogId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -74,15 +73,6 @@ impl crate::Opening {
     pub fn membership(&self) -> kelpie_membership::Membership {
         self.0.membership.clone()
     }
-}
-
-/// By how much hosts with this much room fall short of holding `used` bytes of copies. `None` too if they are so few that
-/// room isn't what they lack.
-pub(crate) fn mebibytes_lacking(used: u64, room_by_host: &BTreeMap<&str, u64>) -> Option<u64> {
-    // A host has at most one copy of anything, however large it is.
-    let one_copy = used.div_ceil(COPIES as u64);
-    let room: u64 = room_by_host.values().map(|&room| room.min(one_copy)).sum();
-    (room < used && room_by_host.len() >= COPIES).then(|| (used - room).div_ceil(1 << 20))
 }
 
 impl Node {
@@ -160,33 +150,6 @@ impl Node {
 
     pub(crate) async fn request(&self, request: Request, epoch_seen: u64) -> Result<(), Error> {
         self.membership.request_as_of(request, epoch_seen).await.map_err(error_of)
-    }
-
-    /// Refuses a drain that would fill the other hosts, and so stop guests' writes. It goes only by what is known:
-    /// a host that doesn't answer may have any amount of room, and a failing one must still be possible to drain.
-    async fn check_room_without(&self, view: &View, node: NodeId) -> Result<(), Refusal> {
-        let takes_data = |member: &Member| member.state != State::Out && !member.draining;
-        let reports = self.reports(view, |member| member.state == State::Up, &[]).await;
-        let (mut used, mut room_by_host) = (0, BTreeMap::<&str, u64>::new());
-        for (member, report) in view.members.iter().zip(reports) {
-            let usage = report.filter(|report| !report.holder.is_loading).map(|report| report.holder.usage());
-            used += usage.map_or(0, |usage| usage.used);
-            if member.id == node {
-                if !takes_data(member) || usage.is_none_or(|usage| usage.used == 0) {
-                    return Ok(());
-                }
-            } else if takes_data(member) {
-                let room = room_by_host.entry(&member.host).or_default();
-                *room = room.saturating_add(usage.map_or(u64::MAX, |usage| usage.recovery_limit()));
-            }
-        }
-        let Some(lacking) = mebibytes_lacking(used, &room_by_host) else { return Ok(()) };
-        let name = view.name_of(node);
-        Err(Refusal::Unsafe {
-            why: format!(
-                "the other hosts lack {lacking}M of room for the copies on {name}; first delete data or add a node"
-            ),
-        })
     }
 
     async fn removable(&self, view: &View, name: &str) -> Result<NodeId, Refusal> {

@@ -6,6 +6,7 @@
 mod adoption;
 mod arrivals;
 mod balancing;
+mod capacity;
 mod check;
 mod cluster;
 mod control;

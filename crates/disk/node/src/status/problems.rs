@@ -338,18 +338,16 @@ impl RollCall<'_> {
 
     /// Among few hosts this comes long before any is nearly full: among four, at 71%.
     fn no_room_for_repair(&self) -> Option<String> {
-        let (mut used, mut room_by_host) = (0, BTreeMap::<&str, u64>::new());
+        let (mut used, mut capacity) = (0, crate::capacity::Capacity::default());
         for (member, report) in self.all().filter(|(member, _)| member.state != State::Out) {
             let usage = report.filter(|report| !report.holder.is_loading)?.holder.usage();
             used += usage.used;
             if !member.draining {
-                let room = room_by_host.entry(&member.host).or_default();
-                *room = room.saturating_add(usage.recovery_limit());
+                capacity.add(member, usage.recovery_limit());
             }
         }
-        let (&largest, _) = room_by_host.iter().max_by_key(|&(_, &room)| room)?;
-        room_by_host.remove(largest);
-        let lacking = crate::cluster::mebibytes_lacking(used, &room_by_host)?;
+        let largest = capacity.remove_largest_host()?;
+        let lacking = capacity.mebibytes_lacking(used)?;
         Some(format!(
             "if host {largest} were lost, the others would lack {lacking}M of room to make its copies afresh; delete data or add nodes"
         ))

@@ -216,9 +216,7 @@ fn a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies() {
     }
 }
 
-// Known issue: bug 721.
 #[test]
-#[should_panic(expected = "the drain was accepted")]
 fn a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room() {
     Cluster::simulate(1, Layout { drive_sizes: vec![100 << 20; 4], ..Layout::of(4) }, async |cluster| {
         let guest = create(&cluster, "disk", 0).await;
@@ -228,13 +226,27 @@ fn a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room() {
         cluster.sleep(secs(10)).await;
         let drain = ClusterCommand::Drain { node: "n3".into(), on: true };
         let outcome = cluster.server(0).administer(drain).await.unwrap();
-        assert!(outcome.is_err(), "the drain was accepted");
+        assert!(matches!(outcome, Err(Error::Refused(Refusal::Unsafe { .. }))), "the drain was accepted");
     });
 }
 
-// Known issue: bug 721.
 #[test]
-#[should_panic(expected = "out of space: n2")]
+fn a_drain_that_fits_is_accepted_on_three_racks_and_of_a_node_that_is_down() {
+    for is_down in [false, true] {
+        let layout = Layout { racks: 3, drive_sizes: vec![100 << 20; 6], ..Layout::of(6) };
+        Cluster::simulate(1, layout, async |cluster| {
+            fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, 56, 1).await;
+            cluster.until_healthy(RECOVERY).await;
+            if is_down {
+                cluster.machine(5).kill();
+                cluster.sleep(secs(10)).await;
+            }
+            administer(&cluster, ClusterCommand::Drain { node: "n5".into(), on: true }).await;
+        });
+    }
+}
+
+#[test]
 fn a_drain_on_three_racks_is_refused_or_ends() {
     let layout = Layout { racks: 3, drive_sizes: vec![100 << 20; 6], ..Layout::of(6) };
     Cluster::simulate(1, layout, async |cluster| {

@@ -1,0 +1,89 @@
+//! Whether the hosts that would be left can hold every copy.
+
+use std::collections::BTreeMap;
+
+use kelpie_epoch::{Member, State, View};
+use kelpie_node_api::Refusal;
+use kelpie_types::{COPIES, NodeId, Partition, Set};
+
+use crate::Node;
+
+/// So many partitions tell a node's share of the data well enough, wherever that share is large enough to matter.
+const SAMPLE: u32 = 4096;
+
+/// The room for copies, by rack and then by host.
+#[derive(Default)]
+pub(crate) struct Capacity<'a>(BTreeMap<&'a str, BTreeMap<&'a str, u64>>);
+
+impl<'a> Capacity<'a> {
+    pub fn add(&mut self, member: &'a Member, bytes: u64) {
+        let room = self.0.entry(&member.rack).or_default().entry(&member.host).or_default();
+        *room = room.saturating_add(bytes);
+    }
+
+    /// Gives its name.
+    pub fn remove_largest_host(&mut self) -> Option<&'a str> {
+        let (&largest, _) = self.0.values().flatten().max_by_key(|&(host, room)| (room, host))?;
+        self.0.values_mut().for_each(|hosts| _ = hosts.remove(largest));
+        self.0.retain(|_, hosts| !hosts.is_empty());
+        Some(largest)
+    }
+
+    /// By how much it falls short of holding `used` bytes of copies. `None` too if the hosts are so few that room isn't
+    /// what they lack.
+    pub fn mebibytes_lacking(&self, used: u64) -> Option<u64> {
+        // However large they are, a host has at most one copy of anything, and a rack as few as it can.
+        let places = |per_rack: usize| self.0.values().map(|hosts| hosts.len().min(per_rack)).sum::<usize>();
+        let per_rack = (1..=COPIES).find(|&per_rack| places(per_rack) >= COPIES)? as u64;
+        let one_copy = used.div_ceil(COPIES as u64);
+        let of_rack = |hosts: &BTreeMap<_, u64>| hosts.values().map(|&room| room.min(one_copy)).sum::<u64>();
+        let room: u64 = self.0.values().map(|hosts| of_rack(hosts).min(per_rack * one_copy)).sum();
+        (room < used).then(|| (used - room).div_ceil(1 << 20))
+    }
+}
+
+/// What a node that can't be asked has, going by its share of the partitions and by what the `others` have.
+fn estimate_used(view: &View, node: NodeId, others: &Set<NodeId>, used_by_others: u64) -> u64 {
+    let (mut own, mut theirs) = (0, 0);
+    for home in (0..SAMPLE).flat_map(|partition| view.homes(Partition(partition))) {
+        own += u64::from(home == node);
+        theirs += u64::from(others.contains(&home));
+    }
+    used_by_others.checked_div(theirs).unwrap_or(0) * own
+}
+
+impl Node {
+    /// Refuses a drain that would fill the other hosts, and so stop guests' writes. Another host that doesn't answer may
+    /// have any amount of room, and a failing one must still be possible to drain.
+    pub(crate) async fn check_room_without(&self, view: &View, node: NodeId) -> Result<(), Refusal> {
+        let takes_data = |member: &Member| member.state != State::Out && !member.draining;
+        let reports = self.reports(view, |member| member.state == State::Up, &[]).await;
+        let (mut own, mut others, mut used_by_others) = (None, Set::default(), 0);
+        let mut capacity = Capacity::default();
+        for (member, report) in view.members.iter().zip(reports) {
+            let usage = report.filter(|report| !report.holder.is_loading).map(|report| report.holder.usage());
+            if member.id == node {
+                own = if takes_data(member) { usage.map(|usage| usage.used) } else { Some(0) };
+                continue;
+            }
+            if let Some(usage) = usage {
+                others.insert(member.id);
+                used_by_others += usage.used;
+            }
+            if takes_data(member) {
+                capacity.add(member, usage.map_or(u64::MAX, |usage| usage.recovery_limit()));
+            }
+        }
+        let own = own.unwrap_or_else(|| estimate_used(view, node, &others, used_by_others));
+        let Some(lacking) = capacity.mebibytes_lacking(own + used_by_others).filter(|_| own > 0) else {
+            return Ok(());
+        };
+        let name = view.name_of(node);
+        let place = if view.spans_racks() { ", in its rack if there are three or fewer" } else { "" };
+        Err(Refusal::Unsafe {
+            why: format!(
+                "the other hosts lack {lacking}M of room for the copies on {name}; first delete data or add a node{place}"
+            ),
+        })
+    }
+}
