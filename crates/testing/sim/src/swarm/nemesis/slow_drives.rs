@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use kelpie_env::Bounds;
 use kelpie_node_api::{DriveAction, Health};
 
 use super::drives::command;
@@ -56,9 +55,7 @@ impl Nemesis {
                 );
             }
         };
-        // Bug 186.
-        let meets_open_bug = cluster.layout.bounds != Bounds::STANDARD;
-        if !meets_open_bug && latency <= LASTING_LATENCY_MAX {
+        if latency <= LASTING_LATENCY_MAX {
             kelpie_env::race(service, self.attend()).await;
         }
         self.slow_drive = None;
