@@ -78,10 +78,6 @@ pub trait Folder {
     fn oldest_operation(&self) -> Duration;
     /// Bytes that can still be written to the drive, as of about a second ago at worst.
     fn free_space(&self) -> u64;
-    /// The same as of now. It may hold up the thread, so it is only for what the keeper is about to count on.
-    fn free_space_now(&self) -> u64 {
-        self.free_space()
-    }
     /// Bytes in use on its file system, by anybody, as of a moment ago. Zero if that isn't known.
     fn used_space(&self) -> u64 {
         0

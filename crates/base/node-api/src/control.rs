@@ -313,10 +313,10 @@ pub enum Error {
     #[error(transparent)]
     Refused(#[from] Refusal),
     /// Nothing was changed.
-    #[error("too few nodes answer; `kelpie status` shows which are missing")]
+    #[error("too few nodes answer, or have room for this; `kelpie status` shows which")]
     Unavailable,
     #[error(
-        "the outcome is unknown, because too few nodes answer or other commands came in between; it is safe to repeat the command"
+        "the outcome is unknown, because too few nodes answer or have room, or other commands came in between; it is safe to repeat the command"
     )]
     Unknown,
 }

@@ -7,6 +7,7 @@ pub mod ancestry;
 mod answers;
 mod appender;
 mod batcher;
+mod claim;
 mod confirmer;
 mod consent;
 mod create;
@@ -36,6 +37,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use appender::Appender;
+pub use claim::{Claim, ClaimOf};
 use confirmer::Confirmer;
 pub use create::CreateError;
 pub use forks::Fork;

@@ -7,6 +7,7 @@ use kelpie_types::{KEEPERS, LogId, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::ancestry::{BranchId, Stranding};
+use crate::claim::Claim;
 use crate::consent::Consent;
 use crate::forks::LogEnd;
 use crate::record::{Generation, Mark, Record};
@@ -361,6 +362,23 @@ pub(crate) struct ListedRecords {
     pub records: Vec<Held>,
     /// Which of those are checkpoints.
     pub checkpoints: Vec<Position>,
+}
+
+/// Asks whether the keeper has room for so many bytes with that claim. It is no promise, since logs share the room.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct AskRoom {
+    pub bytes: u32,
+    pub claim: Claim,
+}
+
+impl AskRoom {
+    /// The first format in which keepers answer it.
+    pub const FORMAT: u32 = 11;
+}
+
+impl Call for AskRoom {
+    const KIND: Kind = Kind::AskRoom;
+    type Reply = bool;
 }
 
 /// Asks how many milliseconds the keeper's drive has lately taken, if it has been slow. It is answered from memory.

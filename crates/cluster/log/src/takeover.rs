@@ -88,9 +88,9 @@ impl Abandonment {
 }
 
 /// A record of the inherited prefix, and who can supply it.
-struct Wanted {
-    held: Held,
-    sources: Nodes,
+pub(crate) struct Wanted {
+    pub held: Held,
+    pub sources: Nodes,
 }
 
 impl Logs {
@@ -239,6 +239,7 @@ impl Logs {
         let mut prefix = prefix(answers.holdings().map(|(node, it)| (node, &it.records[..])), &mark);
         if let Some(abandonment) = self.0.abandoned.take(log) {
             abandonment.apply(answers, &mut prefix);
+            writer.follows_abandonment.set(true);
         }
         // Such records may be the very ones that full keepers refused, and they would only refuse them again.
         if answers.may_lack_room()
@@ -273,7 +274,7 @@ impl Logs {
         Err(TakeoverError::Unavailable)
     }
 
-    async fn fetch_records(
+    pub(crate) async fn fetch_records(
         &self,
         log: LogId,
         prefix: &[Wanted],

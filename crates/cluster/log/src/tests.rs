@@ -106,7 +106,8 @@ impl Rig {
         let peers = Peers::new(env.rt, node, env.network, self.views.subscribe(), Static);
         process.serve(Rc::new(Serving(peers.clone())));
         self.next_epoch(|members| members[node.0 as usize].keeper_incarnation = recovered.incarnation);
-        let keeper = Keeper::start(peers.clone(), life, wal, recovered, false, || false);
+        let keeper =
+            Keeper::start(peers.clone(), life, wal, recovered, |_, _| crate::Claim::Free, false, || false);
         Node { machine, process, keeper, logs: Logs::new(peers, life) }
     }
 

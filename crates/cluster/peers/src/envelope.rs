@@ -30,6 +30,7 @@ pub enum Kind {
     ListRecords = 28,
     DriveTime = 24,
     ReadBody = 29,
+    AskRoom = 230,
 
     Read = 30,
     Merge = 31,

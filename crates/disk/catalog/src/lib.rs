@@ -19,7 +19,7 @@ use bytes::Bytes;
 use kelpie_log::Logs;
 use kelpie_peers::Peers;
 use kelpie_types::{LogId, Map};
-pub use messages::{Fate, Link, Listed, Listing};
+pub use messages::{Fate, Link, Listed, Listing, claim_of};
 pub use rename::PreparedRename;
 use shard::Shard;
 pub use shard::{Chore, Recalled, is_among};

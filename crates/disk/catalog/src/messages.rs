@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use kelpie_log::Claim;
 use kelpie_node_api::{DiskFilter, DiskSummary, Error, Parent, check_name};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{Branch, DiskId, LogId, Position, codec};
@@ -179,6 +180,35 @@ pub(crate) enum Change {
         salvage: Option<u16>,
     },
     Naming(NamingChange),
+}
+
+impl Change {
+    /// What only finishes or undoes something that was let in is never held back, since deletes wait for that.
+    pub fn claim(&self) -> Claim {
+        use NamingChange::{BeginRename, Disown, EndRename, Label, Link, Unlink, Unlinked};
+        match self {
+            Self::Reserve(_) | Self::Naming(BeginRename { .. } | Link { .. } | Label { .. }) => Claim::Grow,
+            Self::Refuse { .. } | Self::Relist { .. } | Self::Naming(EndRename { .. }) => Claim::Note,
+            Self::Publish { .. }
+            | Self::Abandon(_)
+            | Self::Doubt(_)
+            | Self::UpdateV9(..)
+            | Self::Bury(..)
+            | Self::Forget(_)
+            | Self::Unlist(_)
+            | Self::SalvagedV9 { .. }
+            | Self::Detach { .. }
+            | Self::Repeated { .. }
+            | Self::Update { .. }
+            | Self::Branched { .. }
+            | Self::Naming(Unlink { .. } | Unlinked { .. } | Disown(_)) => Claim::Free,
+        }
+    }
+}
+
+/// For a keeper, which has only the record's head.
+pub fn claim_of(head: &[u8]) -> Claim {
+    codec::decode::<Change>(head).map_or(Claim::Grow, |change| change.claim())
 }
 
 /// What the catalog stores of a disk when it is made. The layout is format 9's.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use kelpie_env::sabotage::{Rule, garbled};
 use kelpie_env::{Bound, Rt, Signal, race};
 use kelpie_epoch::{State, View};
@@ -20,6 +21,8 @@ use crate::{Catalog, SHARDS};
 const CHECKPOINT_AFTER_MIN: Duration = Duration::from_millis(20);
 const CHECKPOINT_AFTER_MAX: Duration = Duration::from_secs(2);
 const CHECKPOINT_BYTES_PER_SECOND: f64 = (64 << 10) as f64;
+/// A larger shard's checkpoints are put off while its keepers are full, until they would free as much as they take.
+const SMALL_SHARD_MAX: usize = 16 << 10;
 /// An owner that its keepers don't confirm in this time sends the caller to one of them, which may take its place.
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a request may wait for the commit.
@@ -34,6 +37,8 @@ pub(crate) struct Owned {
     shard: RefCell<Shard>,
     /// The position of that change.
     newest: Cell<Position>,
+    /// The size of the changes since the last checkpoint.
+    logged: Cell<usize>,
     changed: Signal,
 }
 
@@ -46,6 +51,9 @@ enum Claim<'a> {
 impl Owned {
     /// The writer must have been confirmed since the query arrived.
     async fn answer(&self, rt: &Rt, query: &Query) -> Result<Answer, Deposed> {
+        if let Query::Change(change) = query {
+            self.writer.admit(change.claim()).await?;
+        }
         // Decided here and not by the shard, so that its log replays whatever the limit has become since.
         let is_full = self.shard.borrow().entries() >= rt.bounds().disks_per_shard;
         if is_full && matches!(query, Query::Change(Change::Reserve(_))) {
@@ -54,11 +62,30 @@ impl Owned {
         }
         let answer = self.shard.borrow_mut().answer(query);
         if let Query::Change(change) = query {
-            self.newest.set(self.writer.append(Payload { head: codec::encode(change), body: Bytes::new() }));
+            let head = codec::encode(change);
+            self.logged.update(|logged| logged + head.len());
+            self.newest.set(self.writer.append(Payload { head, body: Bytes::new() }));
             self.changed.notify();
         }
         self.commit().await?;
         Ok(answer)
+    }
+
+    /// Waits until a record that full keepers have refused is holding up all later ones, even a deletion's.
+    async fn until_blocked(&self) -> Result<(), Deposed> {
+        loop {
+            self.writer.stalled_for_room().await?;
+            let size = self.shard.borrow().encode().len();
+            // One keeper may be full, and the others merely slow.
+            if !self.writer.has_room(kelpie_log::Claim::Grow, size).await && self.writer.lacks_room() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn can_afford_checkpoint(&self, size: usize) -> bool {
+        size <= SMALL_SHARD_MAX.max(self.logged.get())
+            || self.writer.has_room(kelpie_log::Claim::Grow, 2 * size).await
     }
 
     /// Waits until all that `shard` shows now is committed.
@@ -149,6 +176,7 @@ impl Catalog {
             let record = Payload { head: codec::encode(&change), body: Bytes::new() };
             writer.record_branch(record, &mut contents).await.ok()?;
         }
+        let logged = contents.records.iter().map(|(_, payload)| payload.head.len()).sum();
         let shard = match replay(log, contents, self.peers.rt()) {
             Ok(shard) => shard,
             Err(cause) => {
@@ -161,14 +189,22 @@ impl Catalog {
             newest: Cell::new(writer.last()),
             writer,
             shard: RefCell::new(shard),
+            logged: Cell::new(logged),
             changed: Signal::default(),
         });
         self.owned.borrow_mut().insert(log, owned.clone());
         let (this, kept) = (self.clone(), owned.clone());
         self.peers.rt().spawn(async move {
-            race(race(kept.writer.deposed(), this.keep_trimmed(&kept)), this.until_unfit_to_own()).await;
+            let ending =
+                race(race(kept.writer.deposed(), this.keep_trimmed(&kept)), this.until_unfit_to_own());
+            let is_blocked = race(ending.map(|()| false), kept.until_blocked().map(|it| it.is_ok())).await;
             this.owned.borrow_mut().retain(|_, owned| !Rc::ptr_eq(owned, &kept));
-            if !kept.writer.is_deposed() {
+            if is_blocked {
+                kept.writer.abandon();
+                kept.writer.close().await;
+                // At once, since only this node's takeover knows what can be left out.
+                Box::pin(this.adopt(log)).await;
+            } else if !kept.writer.is_deposed() {
                 kept.writer.close().await;
             }
         });
@@ -190,6 +226,11 @@ impl Catalog {
         loop {
             let (through, state) = (owned.writer.last(), owned.shard.borrow().encode());
             let pause = Duration::from_secs_f64(state.len() as f64 / CHECKPOINT_BYTES_PER_SECOND);
+            if !owned.can_afford_checkpoint(state.len()).await {
+                self.peers.rt().sleep(CHECKPOINT_AFTER_MAX).await;
+                continue;
+            }
+            owned.logged.set(0);
             // Always with chores, so that a shard has an owner ready before anybody needs one.
             if owned.writer.commit(through).await.is_err()
                 || owned

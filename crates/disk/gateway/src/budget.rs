@@ -7,9 +7,9 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 /// A takeover reads and rewrites a log's whole tail, so this bounds how long one takes.
 const TAIL_MAX: u64 = 64 << 20;
@@ -18,13 +18,21 @@ const CHECKPOINT_AT: f64 = 0.4;
 const HURRY_AT: f64 = 0.65;
 /// Writing back less than one part in this many of the memory would cost more than the room is worth.
 const SMALLEST_PART: u64 = 128;
+/// Beyond the budget, for writing back tails that didn't fit in it.
+const LOANS_MAX: u64 = 2 * TAIL_MAX;
 
 /// One for the node, so that a lone busy disk has the same room whatever the number of shards.
 pub(crate) struct Budget {
     size: u64,
     used: AtomicU64,
     pub freed: Freed,
+    loans: Semaphore,
+    /// Each disk that waits for a loan has a copy, so the copies are the count.
+    borrowers: Arc<()>,
+    last_loan_found_no_room: AtomicBool,
 }
+
+pub(crate) type Loan<'a> = SemaphorePermit<'a>;
 
 /// A condition variable for tasks on any of the gateway's threads.
 #[derive(Default)]
@@ -51,11 +59,38 @@ impl Freed {
 pub(crate) struct Share {
     budget: Arc<Budget>,
     held: Cell<u64>,
+    /// The bytes of its tail that aren't in memory.
+    shed: Cell<u64>,
 }
 
 impl Budget {
     pub fn new(size: u64) -> Self {
-        Self { size, used: AtomicU64::new(0), freed: Freed::default() }
+        Self {
+            size,
+            used: AtomicU64::new(0),
+            freed: Freed::default(),
+            loans: Semaphore::new(LOANS_MAX as usize),
+            borrowers: Arc::default(),
+            last_loan_found_no_room: AtomicBool::new(false),
+        }
+    }
+
+    pub async fn lend(&self, bytes: u64) -> Loan<'_> {
+        let _waiting = self.borrowers.clone();
+        self.loans.acquire_many(bytes.min(LOANS_MAX) as u32).await.expect("it is never closed")
+    }
+
+    pub fn has_borrowers_waiting(&self) -> bool {
+        Arc::strong_count(&self.borrowers) > 1
+    }
+
+    pub fn note_loan_outcome(&self, found_no_room: bool) {
+        self.last_loan_found_no_room.store(found_no_room, SeqCst);
+    }
+
+    /// Whether disks are waiting for loans because the drives are full.
+    pub fn do_loans_lack_room(&self) -> bool {
+        self.has_borrowers_waiting() && self.last_loan_found_no_room.load(SeqCst)
     }
 
     pub fn used(&self) -> u64 {
@@ -63,7 +98,7 @@ impl Budget {
     }
 
     pub fn share(self: &Arc<Self>) -> Share {
-        Share { budget: self.clone(), held: Cell::new(0) }
+        Share { budget: self.clone(), held: Cell::new(0), shed: Cell::new(0) }
     }
 }
 
@@ -71,7 +106,26 @@ impl Share {
     /// How much of its allowance the disk is using. At 1 it must wait.
     pub fn fullness(&self) -> f64 {
         let free = self.budget.size.saturating_sub(self.budget.used());
-        self.held.get() as f64 / (2 * free).clamp(1, TAIL_MAX) as f64
+        let of_memory = self.held.get() as f64 / (2 * free).max(1) as f64;
+        of_memory.max((self.held.get() + self.shed.get()) as f64 / TAIL_MAX as f64)
+    }
+
+    /// Whether a disk's own writes could have come to so many bytes, once its `earlier` share has been given back.
+    pub fn could_hold(&self, bytes: u64, earlier: u64) -> bool {
+        let used = self.budget.used().saturating_sub(earlier);
+        bytes <= 2 * self.budget.size.saturating_sub(used + bytes)
+    }
+
+    pub fn held(&self) -> u64 {
+        self.held.get()
+    }
+
+    pub fn shed(&self) -> u64 {
+        self.shed.get()
+    }
+
+    pub fn set_shed(&self, bytes: u64) {
+        self.shed.set(bytes);
     }
 
     /// Whether the disk holds enough to be written back.

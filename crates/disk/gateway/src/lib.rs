@@ -43,7 +43,7 @@ use std::time::Duration;
 pub use audit::{Judgement, garbage};
 pub use common::Common;
 use disk::Disk;
-pub use disk::StagingPolicy;
+pub use disk::{StagingPolicy, claim_of};
 pub use handle::Handle;
 use kelpie_catalog::Catalog;
 use kelpie_env::{Local, Pacer, Rt};

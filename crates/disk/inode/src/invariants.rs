@@ -95,6 +95,7 @@ impl Meta {
             Op::Act { action, .. } => action.is_well_formed() && self.allows(action),
             Op::UseUrl { .. } => self.attached.is_some() && self.reservation.is_none(),
             Op::Detach | Op::ClearWritesLost => true,
+            Op::Shed { .. } => false,
         }
     }
 

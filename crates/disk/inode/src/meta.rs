@@ -336,7 +336,10 @@ impl Meta {
     /// Returns the snapshots that it ends.
     pub fn apply(&mut self, position: Position, op: &Op) -> Vec<Snapshot> {
         match op {
-            Op::Write { serial, .. } | Op::Zero { serial, .. } | Op::Staged { serial, .. } => {
+            Op::Write { serial, .. }
+            | Op::Zero { serial, .. }
+            | Op::Staged { serial, .. }
+            | Op::Shed { serial, .. } => {
                 self.root = Some(self.object_born_at(Slot::ROOT, position));
                 self.written = true;
                 // A flatten's writes have no serial, and change nothing that a guest can read.

@@ -60,6 +60,12 @@ pub enum Op {
     UseWriter {
         writer: Option<u64>,
     },
+    /// Never logged. In a writer's memory it stands for an [`Op::Write`] whose body is left with the keepers.
+    Shed {
+        serial: u64,
+        block: u64,
+        count: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,7 +153,7 @@ impl Step {
     pub fn blocks(&self) -> Option<std::ops::Range<u64>> {
         match self.op {
             Op::Write { block, .. } => Some(block..block + (self.body.len() / BLOCK_SIZE) as u64),
-            Op::Zero { block, count, .. } => Some(block..block + count),
+            Op::Zero { block, count, .. } | Op::Shed { block, count, .. } => Some(block..block + count),
             Op::Staged { block, ref fingerprints, .. } => Some(block..block + fingerprints.len() as u64),
             Op::Attach { .. }
             | Op::UseUrl { .. }
@@ -158,6 +164,11 @@ impl Step {
             | Op::Flushed
             | Op::ClearWritesLost => None,
         }
+    }
+
+    /// Whether it is a write whose bytes must be fetched.
+    pub fn lacks_bytes(&self) -> bool {
+        matches!(self.op, Op::Staged { .. } | Op::Shed { .. }) && self.body.is_empty()
     }
 
     /// The staged object that has its bytes, if they are only there.
@@ -175,7 +186,10 @@ impl Op {
 
     pub fn serial(&self) -> u64 {
         match *self {
-            Self::Write { serial, .. } | Self::Zero { serial, .. } | Self::Staged { serial, .. } => serial,
+            Self::Write { serial, .. }
+            | Self::Zero { serial, .. }
+            | Self::Staged { serial, .. }
+            | Self::Shed { serial, .. } => serial,
             Self::Attach { .. }
             | Self::UseUrl { .. }
             | Self::UseWriter { .. }

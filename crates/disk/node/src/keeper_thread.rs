@@ -92,7 +92,9 @@ async fn run(thread: Thread, me: NodeId, opened: oneshot::Sender<Result<OpenedKe
     let membership = peers.membership();
     let peers = peers.start(rt.clone(), network, on_bulletin);
     let keeper =
-        Keeper::start(peers.clone(), life, wal.clone(), recovered, is_on_copy, move || is_attested.get());
+        Keeper::start(peers.clone(), life, wal.clone(), recovered, claim_of, is_on_copy, move || {
+            is_attested.get()
+        });
     keeper.note_if_copied().await;
     let sibling = keeper.introduce();
     let logs = Logs::without_writers(peers.clone(), life, Permits::default());
@@ -140,4 +142,8 @@ impl RemoteKeeper {
     {
         self.ask(|there| std::future::ready(job(&there.keeper)))
     }
+}
+
+fn claim_of(log: kelpie_types::LogId, head: &[u8]) -> kelpie_log::Claim {
+    if log.disk().is_some() { kelpie_gateway::claim_of(head) } else { kelpie_catalog::claim_of(head) }
 }

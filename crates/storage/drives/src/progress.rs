@@ -105,10 +105,6 @@ impl Folder for Tracked<dyn Folder> {
     fn free_space(&self) -> u64 {
         self.inner.free_space()
     }
-
-    fn free_space_now(&self) -> u64 {
-        self.inner.free_space_now()
-    }
 }
 
 impl File for Tracked<dyn File> {

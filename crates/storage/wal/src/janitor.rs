@@ -37,8 +37,6 @@ pub struct Janitor {
     /// Likewise.
     cluster: Option<ClusterId>,
     last_save: Instant,
-    /// The drive turned out to be full, whatever it says. Cleared at each tick.
-    was_refused: bool,
     /// Segments that the manifest has dropped, and when the next cut to them is due.
     unwanted: Vec<Segment>,
     next_cut: Instant,
@@ -66,7 +64,6 @@ impl Janitor {
             damaged,
             cluster: None,
             last_save: Instant::default(),
-            was_refused: false,
             unwanted: Vec::new(),
             next_cut: Instant::default(),
         };
@@ -92,11 +89,13 @@ impl Janitor {
         loop {
             if shared.rt.now() >= next_tick {
                 next_tick = shared.rt.now() + TICK;
-                self.was_refused = false;
+                shared.state.borrow_mut().was_refused = false;
                 shared.state.borrow_mut().demand.tick(shared.folder.free_space());
                 shared.upkeep_due.notify();
             }
-            if !shared.or_halt(self.step().await).await {
+            let had_job = shared.or_halt(self.step().await).await;
+            shared.tended.notify();
+            if !had_job {
                 let wake = self.seal_time().into_iter().chain(self.cut_time()).fold(next_tick, Instant::min);
                 let _ = shared.rt.deadline(wake, shared.upkeep_due.notified()).await;
             }
@@ -143,9 +142,10 @@ impl Janitor {
     }
 
     fn adjustment(&self) -> Option<Adjustment> {
+        let drive_free = self.shared.drive_free();
         let state = &mut *self.shared.state.borrow_mut();
         space::note_peaks(state);
-        space::adjustment(state, if self.was_refused { 0 } else { self.shared.folder.free_space() })
+        space::adjustment(state, drive_free)
     }
 
     fn is_repaired(&self) -> bool {
@@ -198,7 +198,7 @@ impl Janitor {
                 self.save(vec![(listing, file)]).await
             }
             Err(FileError::Full) => {
-                self.was_refused = true;
+                self.shared.state.borrow_mut().was_refused = true;
                 // The file may not even exist. If it stays, the next open deletes it.
                 let _ = folder.remove(&listing.file_name()).await;
                 Ok(())
@@ -240,7 +240,7 @@ impl Janitor {
 
     fn drive_is_short(&self) -> bool {
         let unwanted: u64 = self.unwanted.iter().map(|segment| segment.file.size()).sum();
-        self.was_refused || self.shared.folder.free_space() < FREE_PER_UNWANTED_MIN * unwanted
+        self.shared.drive_free() < FREE_PER_UNWANTED_MIN * unwanted
     }
 
     fn cut_time(&self) -> Option<Instant> {

@@ -29,16 +29,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_env::sabotage::{Rule, broken};
-use kelpie_env::{FileError, Folder, Marker, Rt, Task};
+use kelpie_env::{ALIGNMENT, FileError, Folder, Marker, Rt, Task};
 use kelpie_types::{ClusterId, EpochId, Incarnation, LogId, Position};
 use serde::{Deserialize, Serialize};
 
 pub use crate::dropped::Dropped;
 pub use crate::rereading::Condition;
-use crate::state::Shared;
+use crate::state::{Awaited, Shared};
 
 /// Heads stay in memory, and are written twice.
 pub const HEAD_SIZE_MAX: usize = 16 << 10;
+/// What guests' data must leave of the prepared space.
+pub const RESERVE: usize = space::SMALL_RESERVE as usize;
 const FILE_PREFIX: &str = "wal";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -214,6 +216,12 @@ impl Wal {
         reader::read(&self.shared, key).await
     }
 
+    /// The size of the entry's body, as of the last operation that is durable.
+    pub fn size_of(&self, key: Key) -> usize {
+        let state = self.shared.state.borrow();
+        state.index.look_up(key).map_or(0, |(places, _)| places.map(|it| it.part.length as usize).sum())
+    }
+
     /// What [`read`](Self::read) would give for each of a log's positions, in far fewer reads of the drive.
     pub async fn read_all(
         &self,
@@ -247,25 +255,43 @@ impl Wal {
 
     /// Puts the entry again with a copy of its body, and says whether it did. It doesn't if the copy fails the entry's
     /// checksums, the entry is being changed anyway, or there is no room.
-    pub fn mend(&self, key: Key, body: Bytes) -> bool {
+    pub async fn mend(&self, key: Key, body: Bytes) -> bool {
+        let has_room = self.make_room(HEAD_SIZE_MAX + body.len(), RESERVE).await;
         let head = rereading::head_to_go_with(&self.shared.state.borrow(), key, &body);
-        let has_room = |head: &Bytes| self.room(head.len() + body.len()) == Room::Plenty;
-        let Some(head) = head.filter(has_room) else { return false };
+        let Some(head) = head.filter(|_| has_room) else { return false };
         self.put(key, head, body);
         true
     }
 
-    /// Whether a put with this many bytes of head and body can be taken now.
+    /// Whether the files have the space, as they are, for a put with this many bytes of head and body.
     pub fn room(&self, bytes: usize) -> Room {
-        let room = |drive_free| space::room(&self.shared.state.borrow(), bytes as u64, drive_free);
-        match room(0) {
-            Room::Plenty => Room::Plenty,
-            // It counts on the files growing, and another program can fill any drive in an instant.
-            _ => room(self.shared.folder.free_space_now()),
-        }
+        space::room(&self.shared.state.borrow(), bytes as u64, 0)
     }
 
-    /// How many bytes can be put without touching the reserve, once the queue is short.
+    /// Whether such a put would leave this much of the [`RESERVE`].
+    pub fn has_room(&self, bytes: usize, to_leave: usize) -> bool {
+        self.room(bytes + to_leave) != Room::None
+    }
+
+    /// Has the files grow until [`has_room`](Self::has_room), unless the drive or the queue is too full for that.
+    /// Its answer holds until the caller next waits.
+    pub async fn make_room(&self, bytes: usize, to_leave: usize) -> bool {
+        let shared = &*self.shared;
+        let outcome = || {
+            let may_grow = || {
+                let drive_free = shared.drive_free();
+                space::room(&shared.state.borrow(), (bytes + to_leave) as u64, drive_free) != Room::None
+            };
+            Some(self.has_room(bytes, to_leave)).filter(|&has_room| has_room || !may_grow())
+        };
+        if let Some(has_room) = outcome() {
+            return has_room;
+        }
+        let _awaited = Awaited::begin(shared, (bytes + ALIGNMENT) as u64);
+        shared.tended.until(outcome).await
+    }
+
+    /// How many bytes can be put without touching the reserve, once the queue is short and if the files can grow.
     pub fn room_for_guests(&self) -> u64 {
         space::room_for_guests(&self.shared.state.borrow(), self.shared.folder.free_space())
     }

@@ -2,6 +2,7 @@
 //!
 //! Of the space in the open and spare segments, one segment's worth is kept for the cleaner, which
 //! has to copy before it can free. [`SMALL_RESERVE`] is kept on top of that, and the rest is for guests.
+//! Only that space admits a put. The drive's free space may be another program's a moment later.
 
 use std::time::Duration;
 
@@ -16,8 +17,10 @@ use crate::state::State;
 const MIB: u64 = 1 << 20;
 pub const SEGMENT_SIZE_MIN: u64 = MIB;
 const SEGMENT_SIZE_MAX: u64 = 32 * MIB;
+/// A segment of more than this many times the largest would add more to the cleaner's reserve than it brings.
+const SEGMENT_GROWTH_MAX: u64 = 8;
 /// For the puts that let logs be fenced, moved and trimmed when the drive is full.
-const SMALL_RESERVE: u64 = MIB;
+pub const SMALL_RESERVE: u64 = MIB;
 /// The bounds on how far ahead of the writer space is prepared.
 const LEAD_MIN: u64 = MIB / 2;
 const LEAD_MAX: u64 = 128 * MIB;
@@ -155,7 +158,11 @@ fn unspoken_for(state: &State, drive_free: u64) -> u64 {
         for_cleaner = padded(live).max(for_cleaner - (oldest.listing.size - live));
     }
     let available = prepared(state) + state.recycling + growth_possible(state, drive_free);
-    available.saturating_sub(state.queue.cost() + for_cleaner)
+    let available = available.saturating_sub(state.queue.cost());
+    // However large a segment is, it can't hold more than all that is live, together with what is put from now on.
+    let live = state.index.segments.iter().map(|it| it.live_cost).sum::<u64>() + state.queue.cost();
+    let while_little_is_live = available.saturating_sub(padded(live)) / (8 + padded(8)) * 8;
+    available.saturating_sub(for_cleaner).max(while_little_is_live)
 }
 
 pub fn room(state: &State, bytes: u64, drive_free: u64) -> Room {
@@ -187,7 +194,7 @@ pub fn can_close_early(state: &State) -> bool {
 
 /// Whether the writer is about to run out of segments.
 pub fn is_outrun(state: &State) -> bool {
-    state.queue.cost() > prepared(state) / 2
+    state.queue.cost() > prepared(state) / 2 || state.awaited > 0
 }
 
 /// Whether writing a new segment through would cost the drive less than the journal commits that it spares.
@@ -258,15 +265,20 @@ pub enum Adjustment {
 pub fn adjustment(state: &State, drive_free: u64) -> Option<Adjustment> {
     let fits = |segment: &Segment| !is_oversized(state, segment) && !segment.is_unsound;
     let held: u64 = unclosed(state).filter(|segment| fits(segment)).map(usable).sum();
-    let wanted = state.queue.cost() + cleaner_reserve(state, fits) + SMALL_RESERVE + state.demand.lead();
-    if held < wanted || state.index.spares() == 0 {
-        let size = (load(state).min(drive_free / 2) / 4).clamp(SEGMENT_SIZE_MIN, SEGMENT_SIZE_MAX);
+    let for_puts = SMALL_RESERVE + state.awaited + state.demand.lead();
+    let wanted = state.queue.cost() + cleaner_reserve(state, fits) + for_puts;
+    // Segments that don't fit count for nothing in `held`, but the cleaner's reserve allows for them until they have gone.
+    let unspoken = unspoken_for(state, 0);
+    if held < wanted || unspoken < for_puts || state.index.spares() == 0 {
+        let largest = state.index.segments.iter().map(|it| it.listing.size).max().unwrap_or(0);
+        let size = (load(state).min(drive_free / 2) / 4).min(SEGMENT_GROWTH_MAX * largest);
+        let size = size.clamp(SEGMENT_SIZE_MIN, SEGMENT_SIZE_MAX);
         let is_possible = drive_free >= size && state.index.segments.len() < SEGMENTS_MAX;
         return is_possible.then_some(Adjustment::Add { size: 1 << size.ilog2() });
     }
     let closed_size: u64 = closed(state).map(|segment| segment.listing.size).sum();
     // A margin, or segments would come and go as the open one fills.
-    let surplus = (held - wanted).saturating_sub(SEGMENT_SIZE_MIN / 2);
+    let surplus = (held - wanted).min(unspoken - for_puts).saturating_sub(SEGMENT_SIZE_MIN / 2);
     let surplus = surplus.saturating_sub(state.demand.closed_size.get().saturating_sub(closed_size));
     let mut spares = state.index.segments.iter().enumerate().skip(state.index.closed + 1);
     let unwanted =

@@ -31,6 +31,8 @@ pub struct Shared {
     pub committed: Signal,
     /// For the cleaner and the janitor, who need not hear of every frame.
     pub upkeep_due: Signal,
+    /// For puts that wait for the files to grow: the janitor has taken a step.
+    pub tended: Signal,
 }
 
 impl Shared {
@@ -42,7 +44,7 @@ impl Shared {
         incarnation: Incarnation,
         state: State,
     ) -> Rc<Self> {
-        let (work_queued, committed, upkeep_due) = Default::default();
+        let (work_queued, committed, upkeep_due, tended) = Default::default();
         let (nonce, state) = (rt.random(), RefCell::new(state));
         Rc::new(Self {
             rt,
@@ -56,7 +58,13 @@ impl Shared {
             work_queued,
             committed,
             upkeep_due,
+            tended,
         })
+    }
+
+    /// What the files may hope to grow into.
+    pub fn drive_free(&self) -> u64 {
+        if self.state.borrow().was_refused { 0 } else { self.folder.free_space() }
     }
 
     /// After a failed write or sync the files' contents are unknown, and a retry may lie.
@@ -65,6 +73,26 @@ impl Shared {
             Ok(value) => value,
             Err(error) => self.rt.halt(&format!("the keeper's files can't be trusted: {error}")).await,
         }
+    }
+}
+
+/// Counts in [`State::awaited`] for as long as it lives.
+pub struct Awaited<'a> {
+    shared: &'a Shared,
+    bytes: u64,
+}
+
+impl<'a> Awaited<'a> {
+    pub fn begin(shared: &'a Shared, bytes: u64) -> Self {
+        shared.state.borrow_mut().awaited += bytes;
+        shared.upkeep_due.notify();
+        Self { shared, bytes }
+    }
+}
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        self.shared.state.borrow_mut().awaited -= self.bytes;
     }
 }
 
@@ -79,6 +107,10 @@ pub struct State {
     pub demand: Demand,
     /// The size of the retired segments that will be spares once the manifest is saved.
     pub recycling: u64,
+    /// The size of the puts that wait for the files to grow.
+    pub awaited: u64,
+    /// The drive turned out to be full, whatever it says. Cleared at each tick.
+    pub was_refused: bool,
     /// Every frame before this one is durable.
     pub next_serial: u64,
     /// As the manifest has it.
@@ -126,6 +158,8 @@ impl State {
             cleaner_is_stuck: false,
             demand: Demand::default(),
             recycling: 0,
+            awaited: 0,
+            was_refused: false,
             next_serial,
             sealed_before: 0,
             cluster: None,

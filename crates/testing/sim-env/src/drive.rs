@@ -294,7 +294,7 @@ impl Drive {
         self.0.stale_free_space.take();
     }
 
-    /// Takes all that is free. Until the capacity is next set, only [`Folder::free_space_now`] shows that.
+    /// Takes all that is free. Until the capacity is next set, [`Folder::free_space`] doesn't show that.
     pub fn fill_unnoticed(&self) {
         self.0.stale_free_space.set(Some(self.0.free_space()));
         self.0.capacity.set(self.used_space());

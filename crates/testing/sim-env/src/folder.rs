@@ -211,10 +211,6 @@ impl Folder for Mount {
     fn free_space(&self) -> u64 {
         self.device.stale_free_space.get().unwrap_or_else(|| self.device.free_space())
     }
-
-    fn free_space_now(&self) -> u64 {
-        self.device.free_space()
-    }
 }
 
 struct OpenFile {

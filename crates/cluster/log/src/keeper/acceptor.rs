@@ -1,24 +1,21 @@
 //! How a keeper answers the messages that change what it holds.
 //!
-//! Each handler decides and changes memory without waiting, and only then waits for the file. So
+//! Once it has room, each handler decides and changes memory without waiting, and only then waits for the file. So
 //! requests take effect in one order, and no answer outruns its fsync.
 
 use std::rc::Rc;
 
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{LogId, NodeId};
-use kelpie_wal::Room;
 
 use super::Keeper;
 use super::kept::Kept;
+use crate::claim::Claim;
 use crate::messages::{
     Append, Ask, Authority, Brief, Confirm, Dismiss, Holdings, Install, LogRecords, Refusal, Standing,
 };
-use crate::record::{Generation, Record};
+use crate::record::Generation;
 use crate::roster::{Roster, Seat};
-
-/// What inherited writes and new logs must leave of the drive's reserve, so that logs can still be fenced, moved and deleted.
-const RESERVE_FOR_CONTROL: usize = 512 << 10;
 
 impl Keeper {
     pub(super) async fn ask(self: Rc<Self>, from: NodeId, ask: Ask) -> Standing {
@@ -67,12 +64,12 @@ impl Keeper {
     }
 
     pub(super) async fn install(self: Rc<Self>, from: NodeId, install: Install) -> Result<Seat, Refusal> {
+        let is_new = !self.logs.borrow().contains_key(&install.log);
+        if is_new && !self.make_room(0, || Claim::Grow).await {
+            return Err(Refusal::NoRoom);
+        }
         let tenure = {
             let mut logs = self.logs.borrow_mut();
-            let to_leave = if install.is_creation { RESERVE_FOR_CONTROL } else { 0 };
-            if !logs.contains_key(&install.log) && self.wal.room(to_leave) == Room::None {
-                return Err(Refusal::NoRoom);
-            }
             let kept = logs.entry(install.log).or_insert_with(|| Kept::new(install.log));
             // A shard starts again under its old id, so a pointer to its lost keepers isn't in the way.
             let exists =
@@ -130,7 +127,7 @@ impl Keeper {
 
     pub(super) async fn brief(self: Rc<Self>, from: NodeId, brief: Brief) -> Result<(), Refusal> {
         let Brief { authority, roster, mark, optional_move } = brief;
-        if self.wal.room(mark.as_ref().map_or(0, |mark| mark.state.len())) == Room::None {
+        if !self.make_room_for_brief(authority.log, mark.as_ref()).await {
             return Err(Refusal::NoRoom);
         }
         self.obey(authority, |kept| {
@@ -160,16 +157,19 @@ impl Keeper {
 
     pub(super) async fn append(self: Rc<Self>, from: NodeId, append: Append) -> Vec<Result<(), Refusal>> {
         let _permit = self.bulk_limit.admit(&append, self.peers.rt()).await;
-        let replies: Vec<_> = append.logs.into_iter().map(|log| self.accept(from, log)).collect();
+        let mut replies = Vec::with_capacity(append.logs.len());
+        for log in append.logs {
+            replies.push(self.accept(from, log).await);
+        }
         if replies.iter().any(Result::is_ok) {
             self.sync().await;
         }
         replies
     }
 
-    fn accept(&self, from: NodeId, log: LogRecords) -> Result<(), Refusal> {
+    async fn accept(&self, from: NodeId, log: LogRecords) -> Result<(), Refusal> {
         let LogRecords { authority, records, are_stubs } = log;
-        if !self.has_room_for(authority, &records) {
+        if !self.make_room_for_records(authority, &records).await {
             return Err(if self.wal.has_long_queue() { Refusal::Busy } else { Refusal::NoRoom });
         }
         let was_empty = self.obey(authority, |kept| {
@@ -181,23 +181,6 @@ impl Keeper {
             self.touch(authority.log);
         }
         Ok(())
-    }
-
-    fn has_room_for(&self, authority: Authority, records: &[Record]) -> bool {
-        let logs = self.logs.borrow();
-        let kept = logs.get(&authority.log);
-        let new =
-            records.iter().filter(|it| !kept.is_some_and(|kept| kept.can_note(it, authority.generation)));
-        // What a takeover inherited may use some of the reserve, since the disk is out of service until that commits.
-        let is_guest_data = |record: &Record| record.author == authority.generation && record.carries_bulk();
-        let (weight, has_bulk) =
-            new.fold((0, false), |(sum, any), it| (sum + it.weight(), any || it.carries_bulk()));
-        match self.wal.room(weight) {
-            Room::Plenty => true,
-            Room::ReserveOnly if records.iter().any(is_guest_data) => false,
-            Room::ReserveOnly => !has_bulk || self.wal.room(weight + RESERVE_FOR_CONTROL) != Room::None,
-            Room::None => false,
-        }
     }
 
     pub(super) async fn dismiss(self: Rc<Self>, _: NodeId, dismiss: Dismiss) {

@@ -61,7 +61,7 @@ impl Keeper {
                 return;
             }
             if let Ok(Some(body)) = reply
-                && self.wal.mend(key, body)
+                && self.wal.mend(key, body).await
             {
                 return;
             }

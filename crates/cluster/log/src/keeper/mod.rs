@@ -11,6 +11,7 @@ mod orphans;
 mod pointers;
 mod recall;
 mod report;
+mod room;
 mod stranded;
 
 use std::cell::{Cell, RefCell};
@@ -28,6 +29,7 @@ use kept::Kept;
 use loading::Loaded;
 pub use report::KeeperReport;
 
+use crate::claim::ClaimOf;
 use crate::messages::{Append, AskDriveTime, Confirm};
 use crate::record::{Mark, MarkHead};
 use crate::roster::{Roster, Seat, Stamp};
@@ -44,6 +46,7 @@ pub struct Keeper {
     /// Part of every seat's tenure. Drawing a new one says of all logs at once that some of each may be lost.
     damage_id: u64,
     wal: Wal,
+    claim_of_head: ClaimOf,
     /// The last reread that came to an end found the file damaged.
     has_rot: Cell<bool>,
     reread_failed: Cell<bool>,
@@ -63,6 +66,7 @@ impl Keeper {
         life: Life,
         wal: Wal,
         recovered: Recovered,
+        claim_of_head: ClaimOf,
         started_on_copy: bool,
         is_attested: impl Fn() -> bool + 'static,
     ) -> Rc<Self> {
@@ -77,6 +81,7 @@ impl Keeper {
             is_attested: Box::new(is_attested),
             damage_id,
             wal,
+            claim_of_head,
             has_rot: Cell::new(false),
             reread_failed: Cell::new(false),
             drive_time: DriveTime::default(),
@@ -97,6 +102,7 @@ impl Keeper {
         peers.serve(&keeper, Self::point);
         peers.serve(&keeper, Self::dismiss);
         peers.serve(&keeper, Self::tell_drive_time);
+        peers.serve(&keeper, Self::tell_room);
         keeper
     }
 

@@ -7,12 +7,12 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use kelpie_types::{COPIES, KEEPERS, LogId, Map, NodeId};
-use kelpie_wal::Room;
 use serde::{Deserialize, Serialize};
 
 use super::Keeper;
 use super::kept::Kept;
 use crate::PATIENCE;
+use crate::claim::Claim;
 use crate::messages::{Ask, Point, Refusal, Standing};
 use crate::roster::Roster;
 
@@ -59,7 +59,8 @@ impl Keeper {
         if let Some(kept) = self.logs.borrow().get(&log) {
             kept.check_rank(roster.ancestry.branch(), roster.stamp.generation)?;
         }
-        if self.wal.room(0) != Room::None && !roster.nodes().contains(&self.peers.me()) {
+        let claim = if self.logs.borrow().contains_key(&log) { Claim::Free } else { Claim::Note };
+        if self.wal.has_room(0, claim.must_leave()) && !roster.nodes().contains(&self.peers.me()) {
             self.logs.borrow_mut().entry(log).or_insert_with(|| Kept::new(log));
             self.retire(log, roster.clone());
         }

@@ -20,7 +20,11 @@ impl Shared {
         loop {
             let usable = self.state.borrow().counted_on();
             let Some(step) = self.state.borrow().next_to_copy(next, usable) else { return Ok(true) };
-            self.send(step.clone(), Errand::Copy, |entry| entry.held & usable);
+            let lacking = step.clone().filter(|&at| self.state.borrow().lacks_copies(at, usable));
+            let send = || self.send(step.clone(), Errand::Copy, |entry| entry.held & usable);
+            if !self.with_bodies(lacking.map(Position).collect(), send).await {
+                return Ok(false);
+            }
             let is_awaited = |state: &State, at| {
                 state.lacks_copies(at, usable) && state.tail.get(Position(at)).is_some_and(|it| it.sent != 0)
             };
@@ -56,7 +60,7 @@ impl State {
         let first = lacking.next()?;
         let mut weight = 0;
         let further = lacking.take_while(|&at| {
-            weight += self.tail.get(Position(at)).map_or(0, |entry| entry.record.weight());
+            weight += self.tail.get(Position(at)).map_or(0, |entry| entry.weight());
             weight < COPY_STEP
         });
         Some(first..=further.last().unwrap_or(first))

@@ -240,7 +240,9 @@ impl Shared {
         // Neighbouring records are nearly always in the same situation, so a choice serves for many.
         let mut last_choice = None;
         for position in positions {
-            let Some(entry) = state.tail.get_mut(Position(position)) else { continue };
+            let Some(entry) = state.tail.get_mut(Position(position)).filter(|it| !it.is_shed()) else {
+                continue;
+            };
             let situation =
                 Situation { counted_on: count_on(entry), tried: entry.held | entry.sent, had: entry.had };
             let chosen = match last_choice {

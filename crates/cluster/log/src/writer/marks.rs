@@ -5,7 +5,11 @@ use kelpie_types::Position;
 
 use super::tail::Tail;
 use super::{Deposed, Shared, State, Writer};
+use crate::claim::Claim;
 use crate::record::{Mark, MarkHead, Payload, Record, RecordKind};
+
+/// A larger checkpoint may be too much for what a full keeper has left.
+const SMALL_STATE_MAX: usize = 64 << 10;
 
 impl Writer {
     /// Commits `state` as the outcome of the committed records up to `through`, and trims them.
@@ -15,6 +19,10 @@ impl Writer {
             // No message could carry it, and every later record would wait behind it for ever.
             self.shared.depose("its state is too large for a checkpoint");
             return Err(Deposed);
+        }
+        if state.len() > SMALL_STATE_MAX {
+            // With room for the record and none for the mark, it would take the reserve and free nothing.
+            Box::pin(self.until_room(Claim::Free, 2 * state.len())).await?;
         }
         let payload = Payload { head: Bytes::new(), body: state };
         let position = self.shared.append(RecordKind::Checkpoint { through, chores }, payload);

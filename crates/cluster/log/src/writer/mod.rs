@@ -11,6 +11,7 @@
 //! | `moving`     | replaces members; `copying` gives the tail to those that lack it |
 //! | `following`  | takes the log to this node's keepers, and tells its homes        |
 //! | `room`       | asks full keepers for their room, and evacuates the log from them |
+//! | `shedding`   | leaves committed records' bodies to the keepers, and recalls them |
 //! | `confirming` | proves to reads that there is no later writer                    |
 //! | `checking`   | finds out whether the members are in reach, and still seated     |
 
@@ -26,10 +27,11 @@ mod members;
 mod moving;
 mod room;
 mod shared;
+mod shedding;
 mod tail;
 mod waiters;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::rc::Rc;
 
@@ -56,13 +58,20 @@ pub struct Writer {
     tasks: RefCell<Vec<Task>>,
     /// Present once the log has been asked to follow this node.
     following: RefCell<Option<Task>>,
+    /// This node's last turn ended for lack of room.
+    pub(crate) follows_abandonment: Cell<bool>,
 }
 
 impl Writer {
     pub(crate) fn new(logs: &Logs, log: LogId, generation: Generation, roster: Roster) -> Self {
         let shared = Shared::new(logs.clone(), log, generation, State::new(roster, &logs.peers().view()));
         logs.0.writers.add(log, &shared);
-        Self { shared, tasks: RefCell::default(), following: RefCell::default() }
+        Self {
+            shared,
+            tasks: RefCell::default(),
+            following: RefCell::default(),
+            follows_abandonment: Cell::new(false),
+        }
     }
 
     /// For the node's own log of events.

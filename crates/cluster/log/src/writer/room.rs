@@ -3,19 +3,25 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use kelpie_types::{COPIES, KEEPERS, NodeId};
 
 use super::members::Member;
 use super::moving::may_stay_on;
 use super::{Deposed, Shared, State, Writer};
 use crate::PATIENCE;
-use crate::messages::Ask;
+use crate::claim::Claim;
+use crate::messages::{Ask, AskRoom};
 use crate::poll::RUNNERS_UP;
 use crate::roster::{Seat, Stamp};
 
 /// Records that some keeper has refused go to the others in far less time than this.
 const REFUSED_FOR: Duration = Duration::from_secs(1);
+const ROOM_POLL: Duration = Duration::from_millis(500);
+/// Room is asked for with this margin, since a record that is refused after all costs a takeover.
+const MARGIN: usize = 32 << 10;
 
 impl Writer {
     /// Whether records are waiting, and a keeper has lately refused one for lack of space.
@@ -46,6 +52,47 @@ impl Writer {
             state.quorum.is_met(roomy.map(|(&seat, _)| state.members.bit(seat)).sum(), &state.members)
         };
         rooms.iter().copied().flatten().filter(fits).max().unwrap_or(0)
+    }
+
+    /// Asks whether a commit quorum would take a record with this claim, and a body of so many bytes.
+    pub async fn has_room(&self, claim: Claim, bytes: usize) -> bool {
+        let shared = &self.shared;
+        let ask = AskRoom { bytes: (bytes + MARGIN).try_into().unwrap_or(u32::MAX), claim };
+        if shared.logs.peers().view().format < AskRoom::FORMAT {
+            // Keepers tell only of guests' room, and what makes room must be tried without that.
+            return claim > Claim::Note || self.room().await >= u64::from(ask.bytes);
+        }
+        let (peers, seats) = (shared.logs.peers(), shared.state.borrow().members.seats(|it| !it.gone));
+        let ask_of = async |seat: Seat| (seat, peers.call_reliably(seat.node, ask, PATIENCE).await);
+        let (mut answers, mut roomy) =
+            (FuturesUnordered::from_iter(seats.into_iter().map(ask_of)), Vec::new());
+        while let Some((seat, answer)) = answers.next().await {
+            // One that is merely late mustn't hold anything up.
+            roomy.extend(answer.unwrap_or(peers.view().is_up(seat.node)).then_some(seat));
+            let state = shared.state.borrow();
+            if state.quorum.is_met(state.members.bits(&roomy), &state.members) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// To be awaited before a record that can wait. Once records have been abandoned, it waits for room: each refusal
+    /// costs a takeover, and each of those leaves a record.
+    pub async fn admit(&self, claim: Claim) -> Result<(), Deposed> {
+        if self.follows_abandonment.get() && claim != Claim::Free {
+            Box::pin(self.until_room(claim, 0)).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn until_room(&self, claim: Claim, bytes: usize) -> Result<(), Deposed> {
+        while !self.has_room(claim, bytes).await {
+            if self.shared.rt().timeout(ROOM_POLL, self.deposed()).await.is_ok() {
+                return Err(Deposed);
+            }
+        }
+        Ok(())
     }
 }
 

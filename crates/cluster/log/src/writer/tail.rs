@@ -21,6 +21,24 @@ pub(super) struct Entry {
     pub sent_at: Instant,
     /// Members that had it at the takeover, and so need only accept it again.
     pub had: Bits,
+    /// The size of the body, if `record` is without it.
+    pub shed_bytes: usize,
+}
+
+impl Entry {
+    pub fn weight(&self) -> usize {
+        self.record.weight() + self.shed_bytes
+    }
+
+    pub fn is_shed(&self) -> bool {
+        self.shed_bytes > 0
+    }
+
+    pub fn shed(&mut self) {
+        if self.record.carries_bulk() {
+            self.shed_bytes = std::mem::take(&mut self.record.payload.body).len();
+        }
+    }
 }
 
 /// Positions run: `base` (trimmed) ≤ `committed` ≤ `dispatched` ≤ `last`.
@@ -73,7 +91,14 @@ impl Tail {
 
     pub fn push(&mut self, record: Record, had: Bits) {
         assert_eq!(record.position, self.last().next(), "a log has no gaps");
-        self.entries.push_back(Entry { record, held: 0, sent: 0, sent_at: Instant::default(), had });
+        self.entries.push_back(Entry {
+            record,
+            held: 0,
+            sent: 0,
+            sent_at: Instant::default(),
+            had,
+            shed_bytes: 0,
+        });
     }
 
     pub fn trim(&mut self, through: Position) {

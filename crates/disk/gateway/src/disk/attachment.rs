@@ -67,6 +67,9 @@ impl Attachment {
         if withholds && !lost.iter().all(is_uncommitted) {
             return false;
         }
+        if lost.iter().any(|step| step.lacks_bytes()) {
+            return false;
+        }
         let was_salvaged = new.head.borrow().branches.was_salvaged;
         if !was_salvaged && !lost.iter().all(is_uncommitted) {
             // Three keepers that were rolled back and rebooted can't tell. That mustn't end this node too.

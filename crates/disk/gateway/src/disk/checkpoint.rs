@@ -81,6 +81,11 @@ impl Checkpointer {
         self.is_out_of_space.get()
     }
 
+    /// Takes over what the last session had found, so that a write which fails meanwhile is told the true cause.
+    pub fn succeed(&self, earlier: &Self) {
+        self.is_out_of_space.set(earlier.is_out_of_space() && earlier.base().through == self.base().through);
+    }
+
     /// It changes when write-back starts to update the clean cache, so that older reads keep out of that.
     pub fn cache_round(&self) -> u64 {
         self.cache_round.get()
@@ -169,6 +174,7 @@ impl Session {
     }
 
     async fn checkpoint(&self, gateway: &Gateway) -> Result<(), Deposed> {
+        let loan = if self.tail.is_shed() { Some(Box::pin(self.borrow_memory(gateway)).await) } else { None };
         let is_in_round = self.checkpointer.trickle.waits_for_round();
         self.checkpointer.trickle.note_checkpoint();
         self.store_inode_if_due(self.rt.now() >= self.checkpointer.last_append.get() + QUIET);
@@ -182,7 +188,12 @@ impl Session {
         // Half as long as it took to gather, so that it is done before the next is due.
         let leisure = ((began - self.checkpointer.dirty_since.replace(began)) / 2).min(LEISURE_MAX);
         let steps = self.tail.steps_to_fold(through).await;
-        let Some(folded) = self.store(gateway, &steps, through, leisure, is_in_round).await else {
+        let store = async |steps: &[Step]| self.store(gateway, steps, through, leisure, is_in_round).await;
+        let stored = match loan {
+            Some(_) => Box::pin(self.store_in_turn(gateway, &steps, store)).await,
+            None => store(&steps).await,
+        };
+        let Some(folded) = stored else {
             self.checkpointer.trickle.note_failure();
             return Ok(());
         };

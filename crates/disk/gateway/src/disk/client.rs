@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kelpie_env::{Instant, Wait};
 use kelpie_inode::{Meta, Op};
+use kelpie_log::Claim;
 use kelpie_node_api::{Error, IoError, Refusal};
 
 use super::attachment::Attachment;
@@ -103,7 +104,7 @@ impl Disk {
         let writer = pass.and_then(Pass::writer);
         let changes_writer = || session.head.borrow().guests.writer != writer;
         if self.attachment().is_none() || changes_writer() || (changes_url() && !self.has_client()) {
-            session.admit_command().await.map_err(|_| Setback::Delay)?;
+            session.admit_command(Claim::Open).await.map_err(|_| Setback::Delay)?;
         }
         self.outlast_gateway(session).await?;
         if session.writer.is_deposed() {

@@ -6,11 +6,12 @@ use std::time::Duration;
 use kelpie_catalog::Fate;
 use kelpie_env::race;
 use kelpie_inode::{Action, Ancestry, Errand, Op, ReservationChange, Verdict};
-use kelpie_log::Deposed;
+use kelpie_log::{Claim, Deposed};
 use kelpie_node_api::Refusal;
 use kelpie_types::{LogId, NodeId};
 
 use super::Disk;
+use super::claims::claim_of_action;
 use super::handover::Absentee;
 use super::session::Session;
 use crate::Gateway;
@@ -191,7 +192,12 @@ impl Disk {
                 | Action::Reservation(ReservationChange::Detach { .. })
         );
         if !(deletes && vet() == Ok(Verdict::Append)) {
-            session.admit_command().await?;
+            let claim = match vet() {
+                Ok(Verdict::Append) => claim_of_action(&action),
+                Ok(Verdict::AlreadyDone) => Claim::Free,
+                Err(_) => Claim::Note,
+            };
+            session.admit_command(claim).await?;
         }
         let is_due = vet() == Ok(Verdict::Append);
         let mut cut_off = None;
@@ -215,7 +221,7 @@ impl Disk {
         // A refusal is logged too, and that of a delete can be repeated without end.
         let is_in_use = needs_vacancy && (self.has_client() || cut_off.is_some());
         if deletes && (objection.is_some() || is_in_use) {
-            session.admit_command().await?;
+            session.admit_command(Claim::Note).await?;
         }
         let barrier = matches!(action, Action::Snapshot { .. }).then(|| self.order.barrier());
         if let Some(barrier) = &barrier {

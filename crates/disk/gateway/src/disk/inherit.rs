@@ -43,6 +43,9 @@ impl Session {
     /// Fetches what reads lack of the inherited writes among `steps`, which can't be folded. The inode may be gone
     /// for good, and reads of the tail need none.
     pub(super) async fn load_inherited_for_reads(&self, gateway: &Gateway, steps: &[Step]) {
+        if self.tail.is_shed() {
+            return;
+        }
         let disk = self.head.borrow().disk;
         let inherited = steps.iter().filter_map(|step| Some((step, step.inherited_staging(disk)?)));
         let loads = stream::iter(inherited).map(async |(step, staged)| {

@@ -10,8 +10,8 @@
 //! | a log that is unusable  | `stopped`                                        |
 //! | a session's records     | `session`, `tail`, `provisional`                 |
 //! | guests                  | `client`, `read`, `write`, `edges`, `staging`    |
-//! | bounding memory         | `throttle`, `surcharge`                          |
-//! | drives that are full    | `shortage`, `rollback`, `tail_snapshot`          |
+//! | bounding memory         | `throttle`, `surcharge`, `shedding`              |
+//! | drives that are full    | `shortage`, `claims`, `rollback`, `tail_snapshot` |
 //! | a VM that has reserved it | `reserved`                                     |
 //! | operators               | `commands`, `flatten`                            |
 //! | work in the background  | `checkpoint`, `patches`, `sweep`, `chores`       |
@@ -20,6 +20,7 @@ mod attachment;
 mod branch;
 mod checkpoint;
 mod chores;
+mod claims;
 mod client;
 mod coalescing;
 mod commands;
@@ -38,6 +39,7 @@ pub(crate) mod readers;
 mod reserved;
 mod rollback;
 mod session;
+mod shedding;
 mod shortage;
 mod staging;
 mod stopped;
@@ -56,6 +58,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use attachment::Attachment;
+pub use claims::claim_of;
 pub(crate) use client::Client;
 use kelpie_env::Signal;
 use kelpie_log::TakeoverError;

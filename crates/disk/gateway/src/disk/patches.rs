@@ -8,6 +8,7 @@ use kelpie_inode::{Action, Op, Step};
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT};
 
 use super::session::Session;
+use super::shedding::data_bytes;
 
 /// Patches up to this size cost less than any rewriting would.
 const ALWAYS_KEPT: u64 = BLOCK_SIZE as u64;
@@ -33,8 +34,7 @@ impl Session {
                 patches = 0;
             }
             patches += growth(step);
-            let written = step.blocks().filter(|_| !matches!(step.op, Op::Zero { .. }));
-            data += written.map_or(0, |blocks| (blocks.end - blocks.start) * BLOCK_SIZE as u64);
+            data += data_bytes(step);
         }
         let worthwhile = if is_quiet { 0 } else { data / DATA_PER_PATCH_BYTE };
         let limit = self.rt.bounds().checkpoint_bytes as u64 / LIMIT_PER_PATCH_BYTE;

@@ -147,19 +147,26 @@ impl Session {
             // that version, or nothing.
             let (image, mut gathered, mut unsaved) =
                 (self.image(), Gathered::new(blocks.clone()), self.head.borrow().rolled_back);
-            let mut absent = false;
+            let mut absent = Vec::new();
             for run in self.tail.dirty().within(blocks.clone()) {
-                absent |= run.absent;
                 unsaved = unsaved.max(run.position);
-                gathered.fill(run.blocks, &run.bytes);
+                if run.absent { absent.push(run) } else { gathered.fill(run.blocks, &run.bytes) }
             }
             if self.withholds_from_read(&blocks, reader) {
                 Box::pin(self.shortage_changed()).await?;
                 continue;
             }
-            if absent {
-                Box::pin(self.until_present(blocks.clone())).await?;
-                continue;
+            if !absent.is_empty() {
+                if !self.tail.is_shed() {
+                    Box::pin(self.until_present(blocks.clone())).await?;
+                    continue;
+                }
+                let Some(runs) = Box::pin(self.while_writer(self.fetch_absent(gateway, absent))).await?
+                else {
+                    self.back_off(&mut pause).await;
+                    continue;
+                };
+                runs.into_iter().for_each(|run| gathered.fill(run.blocks, &run.bytes));
             }
             match gateway.gather(&image, &mut gathered).await {
                 Ok(()) => return Ok((gathered.finish(), unsaved)),

@@ -16,6 +16,7 @@ use super::chores::Told;
 use super::merge::Merger;
 use super::provisional::Provisional;
 use super::readers::Readers;
+use super::shedding::{Shedding, data_bytes, shed};
 use super::shortage::Shortage;
 use super::staging::Stager;
 use super::stopped::Contents;
@@ -51,6 +52,7 @@ pub(super) struct Session {
 
     pub shortage: Shortage,
     pub stager: Stager,
+    pub shedding: Shedding,
     pub throttle: Throttle,
     pub sweeper: Sweeper,
     pub merger: Merger,
@@ -59,7 +61,19 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub async fn new(gateway: &Gateway, writer: Writer, Contents { base, steps }: Contents) -> Rc<Self> {
+    /// `earlier` is the memory that the session which this one replaces is about to give back.
+    pub async fn new(gateway: &Gateway, writer: Writer, contents: Contents, earlier: u64) -> Rc<Self> {
+        let (Contents { base, mut steps }, throttle) = (contents, Throttle::new(gateway));
+        let is_shed = !throttle.share.could_hold(steps.iter().map(data_bytes).sum(), earlier);
+        if is_shed {
+            tracing::debug!(disk = %base.meta.disk, "shedding a tail that doesn't fit in memory");
+            writer.shed_bodies();
+            steps.iter_mut().for_each(shed);
+        }
+        throttle.note_absent(steps.iter().filter(|it| it.lacks_bytes()).map(data_bytes).sum(), is_shed);
+        // Other takeovers must see all of it before this one yields.
+        let untaken = gateway.budget.share();
+        untaken.take(steps.iter().map(|step| step.body.len() as u64).sum());
         let (rt, now) = (gateway.rt().clone(), gateway.rt().now());
         let session = Self {
             writer,
@@ -68,14 +82,15 @@ impl Session {
             last_use: Cell::new(now),
             head: RefCell::new(base.meta.ready_for(&steps)),
             merger: Merger::default(),
-            tail: Tail::new(base.meta.disk, base.through),
+            tail: Tail::new(base.through, is_shed),
             checkpointer: Checkpointer::new(&rt, base),
             provisional: Provisional::default(),
             last_command: Cell::default(),
             commanded: Signal::default(),
             shortage: Shortage::default(),
             stager: Stager::new(&rt, gateway.staging),
-            throttle: Throttle::new(gateway),
+            shedding: Shedding::default(),
+            throttle,
             sweeper: Sweeper::default(),
             told: Told::default(),
             readers: Readers::default(),
@@ -84,6 +99,7 @@ impl Session {
         let mut budget = YieldBudget::default();
         for step in steps {
             let work = REPLAY_COST + whole_slots_trimmed(&step) as usize;
+            untaken.give_back(step.body.len() as u64);
             session.take_in(step, session.rt.now());
             budget.spend(work).await;
         }
@@ -156,6 +172,8 @@ impl Session {
         }
         if let Some(object) = step.inherited_staging(head.disk) {
             self.stager.inherit(step.position, object);
+        }
+        if step.lacks_bytes() {
             self.ask_for_checkpoint(step.position);
         }
         let cost = self.throttle.charge(&step, &self.checkpointer.base(), head.rolled_back);

@@ -1,4 +1,4 @@
-//! Keepers that have no room. Only guests' writes may wait for it.
+//! Keepers that have no room. What would make room must not wait for it.
 //!
 //! A record that they refuse holds up all that follows it in the log, even a trim, a delete or a checkpoint that would
 //! make room. So a takeover takes such records out again, and the writes among them are **withheld**: kept in memory,
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use kelpie_env::Signal;
 use kelpie_inode::Step;
-use kelpie_log::Deposed;
+use kelpie_log::{Claim, Deposed};
 use kelpie_node_api::IoError;
 use kelpie_types::OBJECT_SIZE;
 
@@ -28,6 +28,8 @@ const POLL: Duration = Duration::from_millis(500);
 pub(super) struct Shortage {
     /// While there is one: the room that the keepers last had, less what has been appended since.
     room: Cell<Option<u64>>,
+    /// Trims have used up their part of the keepers' reserve.
+    bars_trims: Cell<bool>,
     /// In the order in which they were made.
     withheld: RefCell<Vec<Step>>,
     changed: Signal,
@@ -109,7 +111,7 @@ impl Session {
 
     fn has_room_in_log(&self, bytes: u64) -> bool {
         !self.writer.lacks_room()
-            && self.shortage.room.get().is_none_or(|room| room >= bytes)
+            && self.shortage.room.get().is_none_or(|room| room >= bytes && !self.shortage.bars_trims.get())
             && !self.withholds_writes()
     }
 
@@ -146,6 +148,7 @@ impl Disk {
         let shortage = &session.shortage;
         while session.is_short_of_room() {
             let mut room = session.writer.room().await;
+            shortage.bars_trims.set(room == 0 && !session.writer.has_room(Claim::Trim, 0).await);
             let weights = || shortage.withheld.borrow().iter().map(weight).collect::<Vec<_>>();
             let (total, largest) = (weights().iter().sum::<u64>(), weights().into_iter().max().unwrap_or(0));
             // Enough for some to commit, so that each further takeover is earned.

@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kelpie_env::{Signal, YieldBudget, yield_now};
 use kelpie_inode::{Meta, Op, Step};
-use kelpie_types::{Block, DiskId, Position, Slot};
+use kelpie_types::{Block, Position, Slot};
 
 use super::rollback::{Lineage, NOW, Rollback};
 use crate::dirty::{DirtyMap, Run};
@@ -18,13 +18,14 @@ const RECORDS_PER_STEP: usize = 1024;
 const IDLE_CAPACITY: usize = 16;
 
 pub(super) struct Tail {
-    disk: DiskId,
     /// What the last checkpoint covers.
     start: Cell<Position>,
     steps: RefCell<VecDeque<Step>>,
     dirty: RefCell<DirtyMap>,
     rollbacks: RefCell<Vec<Rollback>>,
     commands: Cell<usize>,
+    /// The bytes of the inherited writes aren't kept, so absent blocks stay so.
+    is_shed: Cell<bool>,
     /// The dirty map has fewer absent blocks.
     supplied: Signal,
     /// The inherited write that was last fetched for a read had been promoted, so the next probably has too.
@@ -32,9 +33,18 @@ pub(super) struct Tail {
 }
 
 impl Tail {
-    pub fn new(disk: DiskId, start: Position) -> Self {
+    pub fn new(start: Position, is_shed: bool) -> Self {
         let (steps, dirty, rollbacks, commands, supplied, were_promoted) = Default::default();
-        Self { disk, start: start.into(), steps, dirty, rollbacks, commands, supplied, were_promoted }
+        Self {
+            start: start.into(),
+            is_shed: is_shed.into(),
+            steps,
+            dirty,
+            rollbacks,
+            commands,
+            supplied,
+            were_promoted,
+        }
     }
 
     pub fn steps(&self) -> Ref<'_, VecDeque<Step>> {
@@ -43,6 +53,15 @@ impl Tail {
 
     pub fn dirty(&self) -> Ref<'_, DirtyMap> {
         self.dirty.borrow()
+    }
+
+    pub fn is_shed(&self) -> bool {
+        self.is_shed.get()
+    }
+
+    pub fn step_at(&self, position: Position) -> Option<Step> {
+        let steps = self.steps();
+        Some(steps[steps.binary_search_by_key(&position, |step| step.position).ok()?].clone())
     }
 
     /// The position of its newest record, or zero.
@@ -59,7 +78,7 @@ impl Tail {
     pub fn run_of(&self, step: &Step) -> Option<Run> {
         Some(Run {
             blocks: step.blocks()?,
-            absent: step.inherited_staging(self.disk).is_some(),
+            absent: step.lacks_bytes(),
             position: step.position,
             bytes: step.body.clone(),
         })
@@ -99,8 +118,10 @@ impl Tail {
 
     /// Lets reads have the bytes of inherited staged writes.
     pub fn supply(&self, slot: Slot, blocks: &[Block]) {
-        super::inherit::supply(&mut self.dirty.borrow_mut(), slot, blocks);
-        self.supplied.notify();
+        if !self.is_shed() {
+            super::inherit::supply(&mut self.dirty.borrow_mut(), slot, blocks);
+            self.supplied.notify();
+        }
     }
 
     pub async fn until_present(&self, blocks: Range<u64>) {
@@ -130,6 +151,8 @@ impl Tail {
     /// Takes out the `count` records that a checkpoint has folded. [`Self::clean_dirty_map`] must follow.
     pub fn trim(&self, through: Position, count: usize) -> Vec<Step> {
         assert!(self.start.replace(through) <= through, "checkpoints never go back");
+        // The first checkpoint covers all that was inherited.
+        self.is_shed.set(false);
         let mut steps = self.steps.borrow_mut();
         let covered: Vec<_> = steps.drain(..count).collect();
         let is_exact = steps.front().is_none_or(|next| next.position > through);

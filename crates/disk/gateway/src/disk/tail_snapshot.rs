@@ -13,7 +13,6 @@ use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{BLOCK_SIZE, DiskId, LogId, NodeId, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
-use super::inherit::{absent_blocks, supply};
 use super::session::Session;
 use crate::Gateway;
 use crate::dirty::{DirtyMap, overlay};
@@ -91,7 +90,7 @@ impl Gateway {
 
 impl Session {
     async fn read_snapshot(&self, gateway: &Gateway, request: &ReadSnapshot) -> Option<SnapshotReply> {
-        let &ReadSnapshot { disk, position, created, ref blocks, wanted } = request;
+        let &ReadSnapshot { position, created, ref blocks, wanted, .. } = request;
         let find = |meta: &Meta| meta.snapshot_taken(position, created).map(|it| (it.root, it.size));
         if let Some((root, _)) = find(&self.checkpointer.base().meta) {
             return Some(SnapshotReply::Stored(root));
@@ -110,16 +109,8 @@ impl Session {
             let runs: Vec<_> = dirty.within(blocks.start..end).collect();
             return Some(SnapshotReply::Extents(Mapped { stretches: overlay(&runs, stretches), end }));
         }
-        for (step, staged) in steps.iter().filter_map(|step| Some((step, step.inherited_staging(disk)?))) {
-            let mut absent = absent_blocks(&dirty, step, staged.slot);
-            gateway.objects.load_unplaced(staged, &mut absent, &self.tail.were_promoted).await;
-            supply(&mut dirty, staged.slot, &absent);
-        }
         let mut gathered = Gathered::new(blocks.clone());
-        for run in dirty.within(blocks.clone()) {
-            if run.absent {
-                return None;
-            }
+        for run in self.fetch_absent(gateway, dirty.within(blocks.clone()).collect()).await? {
             gathered.fill(run.blocks, &run.bytes);
         }
         gateway.gather(&inode, &mut gathered).await.ok()?;

@@ -82,6 +82,7 @@ impl Disk {
         }
         let session = Box::pin(self.begin_session(takeover)).await?;
         let previous = self.session.replace(Some(session.clone()));
+        previous.iter().for_each(|previous| session.checkpointer.succeed(&previous.checkpointer));
         if let Some(attachment) = self.attachment()
             && !previous.is_some_and(|previous| attachment.resume(&previous, &session))
         {
@@ -106,7 +107,10 @@ impl Disk {
         self.attachment().inspect(|attachment| writer.set_name(&attachment.name));
         branch_if_due(&self.gateway, &writer, &mut replay).await.map_err(|_| TakeoverError::Unavailable)?;
         let session = match Contents::load(self.id, replay, &self.gateway).await {
-            Some(Ok(contents)) => Session::new(&self.gateway, writer, contents).await,
+            Some(Ok(contents)) => {
+                let earlier = self.session.borrow().as_ref().map_or(0, |it| it.throttle.share.held());
+                Session::new(&self.gateway, writer, contents, earlier).await
+            }
             None => {
                 let rt = self.gateway.rt();
                 let _ = rt.timeout(FATE_TIMEOUT, writer.commit(writer.last())).await;

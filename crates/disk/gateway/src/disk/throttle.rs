@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use kelpie_env::Bound;
 use kelpie_inode::{Op, Step};
-use kelpie_log::Deposed;
+use kelpie_log::{Claim, Deposed};
 use kelpie_types::Position;
 
 use super::checkpoint::Base;
@@ -32,6 +32,8 @@ pub(super) struct Throttle {
     progress: Cell<f64>,
     /// What the trims cost that were let past the bound since the last checkpoint.
     overdraft: Cell<u64>,
+    /// Held for the bytes of inherited staged writes, which write-back fetches for reads.
+    inherited: Cell<u64>,
     writes: Line,
     /// On full drives these pass the writes.
     trims: Line,
@@ -43,13 +45,14 @@ pub(super) fn weight(step: &Step) -> u64 {
 
 impl Throttle {
     pub fn new(gateway: &Gateway) -> Self {
-        let (surcharges, progress, overdraft, writes, trims) = Default::default();
+        let (surcharges, progress, overdraft, inherited, writes, trims) = Default::default();
         Self {
             share: gateway.budget.share(),
             surcharges,
             cache: gateway.cache.clone(),
             progress,
             overdraft,
+            inherited,
             writes,
             trims,
         }
@@ -70,6 +73,16 @@ impl Throttle {
         cost
     }
 
+    /// Accounts for the bytes that inherited records came without, until the first checkpoint.
+    pub fn note_absent(&self, bytes: u64, is_shed: bool) {
+        if is_shed {
+            self.share.set_shed(bytes);
+        } else {
+            self.inherited.set(bytes);
+            self.share.take(bytes);
+        }
+    }
+
     pub fn begin_checkpoint(&self) {
         self.surcharges.borrow_mut().begin_checkpoint();
     }
@@ -79,7 +92,8 @@ impl Throttle {
         self.overdraft.set(0);
         self.progress.set(0.0);
         let surcharges = self.surcharges.borrow_mut().settle(through);
-        self.share.give_back(weight + surcharges);
+        self.share.set_shed(0);
+        self.share.give_back(weight + surcharges + self.inherited.take());
     }
 }
 
@@ -120,7 +134,8 @@ impl Session {
 
     /// Waits until the tail may take another command. They are too small for the memory bound to stop
     /// them, and while write-back is held up they would make a tail too long to take over.
-    pub async fn admit_command(&self) -> Result<(), Deposed> {
+    pub async fn admit_command(&self, claim: Claim) -> Result<(), Deposed> {
+        self.writer.admit(claim).await?;
         while self.tail.commands() >= self.rt.bounds().pending_commands {
             self.rt.reached(Bound::PendingCommands);
             self.settle_all().await?;

@@ -364,6 +364,7 @@ impl Disk {
             session.checkpointer.is_out_of_space()
                 || session.writer.lacks_room()
                 || session.is_short_of_room()
+                || (session.tail.is_shed() && self.gateway.budget.do_loans_lack_room())
         }) || self.writes.abandoned_at.get().is_some_and(|at| self.gateway.rt().now() - at < FULL_MEMORY)
     }
 }

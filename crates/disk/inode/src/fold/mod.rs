@@ -167,6 +167,7 @@ impl<'a, P: Pages> Folder<'a, P> {
                 Op::Staged { origin, ref fingerprints, .. } if step.body.is_empty() => {
                     Source::Staged(origin, &fingerprints[offset / BLOCK_SIZE..])
                 }
+                Op::Shed { .. } => unreachable!("a write is recalled before it is folded"),
                 _ => Source::Bytes { body: &step.body, offset },
             };
             offset += indices.len() * BLOCK_SIZE;

@@ -228,21 +228,18 @@ impl Folder for DataFolder {
     }
 
     fn free_space(&self) -> u64 {
-        // The keeper's reserve counts on growth that the store could take away within one period.
-        if self.free_space.get() < FREE_SPACE_LOW { self.free_space_now() } else { self.free_space.get() }
-    }
-
-    fn used_space(&self) -> u64 {
-        self.used_space.get()
-    }
-
-    fn free_space_now(&self) -> u64 {
-        if self.has_keeper
+        // The keeper and the store share the drive, and either could take the rest within one period.
+        if self.free_space.get() < FREE_SPACE_LOW
+            && self.has_keeper
             && let Ok(exact) = self.directory.free_space()
         {
             self.free_space.set(exact);
         }
         self.free_space.get()
+    }
+
+    fn used_space(&self) -> u64 {
+        self.used_space.get()
     }
 }
 

@@ -23,8 +23,11 @@ fn mend(rig: &Rig) -> bool {
             Condition::Ruined(keys) => {
                 for key in keys {
                     let body = rig.model[&key].1.clone();
-                    assert!(!rig.wal.mend(key, vec![1; body.len()].into()), "a wrong body was taken");
-                    assert!(rig.wal.mend(key, body));
+                    assert!(
+                        !rig.world.run(rig.wal.mend(key, vec![1; body.len()].into())),
+                        "a wrong body was taken"
+                    );
+                    assert!(rig.world.run(rig.wal.mend(key, body)));
                 }
             }
         }

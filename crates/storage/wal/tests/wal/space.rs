@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_wal::Room;
+use kelpie_wal::{RESERVE, Room};
 
 use crate::rig::{MIB, Rig, SECOND, key};
 
@@ -118,15 +118,41 @@ fn a_burst_leaves_the_reserve_alone_if_another_program_has_just_filled_the_drive
     expect_a_small_put_to_be_saved(&mut rig);
 }
 
-// Known issue: bug 631.
 #[test]
-#[should_panic(expected = "guests have spent the reserve")]
 fn a_burst_leaves_the_reserve_alone_if_another_program_fills_the_drive_before_the_files_have_grown() {
     let mut rig = Rig::new(0);
     rig.world.run_for(2 * SECOND);
     put_a_burst(&mut rig);
     rig.drive.fill_unnoticed();
     expect_a_small_put_to_be_saved(&mut rig);
+}
+
+#[test]
+fn a_put_that_waits_for_growth_is_refused_if_the_drive_turns_out_to_be_full() {
+    let mut rig = Rig::new(0);
+    rig.world.run_for(2 * SECOND);
+    rig.drive.fill_unnoticed();
+    let rt = rig.world.rt();
+    let asked = rt.timeout(SECOND / 2, rig.wal.make_room(8 << 20, RESERVE));
+    assert_eq!(rig.world.run(asked), Ok(false));
+    expect_a_small_put_to_be_saved(&mut rig);
+}
+
+#[test]
+fn the_reserve_is_there_throughout_as_the_files_shrink_after_a_surge() {
+    let mut rig = Rig::new(0);
+    for position in 0..300 {
+        assert!(rig.world.run(rig.wal.make_room(1 << 20, RESERVE)));
+        rig.put(key(1, position), MIB);
+        rig.sync();
+    }
+    rig.remove(1, 0, 297);
+    for _ in 0..200_000 {
+        rig.world.run_for(Duration::from_millis(1));
+        assert!(rig.wal.has_room(0, RESERVE / 2), "after {:?}", rig.world.elapsed());
+    }
+    assert!(rig.drive.used_space() < 16 * MIB);
+    rig.reopen_and_check();
 }
 
 #[test]
@@ -145,6 +171,7 @@ fn a_put_that_finds_no_space_waits_for_some() {
 fn the_queue_is_bounded() {
     let mut rig = Rig::new(0);
     let mut queued = 0;
+    assert!(rig.world.run(rig.wal.make_room(63 << 20, RESERVE)));
     while rig.wal.room(1 << 20) == Room::Plenty && queued < 100 {
         queued += 1;
         rig.put(key(1, queued), MIB);
@@ -152,6 +179,7 @@ fn the_queue_is_bounded() {
     assert_eq!((queued, rig.wal.room(8 << 20)), (63, Room::None));
     assert_ne!(rig.wal.room(100), Room::None);
     rig.sync();
+    assert!(rig.world.run(rig.wal.make_room(8 << 20, RESERVE)));
     assert_eq!(rig.wal.room(8 << 20), Room::Plenty);
 }
 

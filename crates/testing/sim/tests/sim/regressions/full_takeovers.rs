@@ -1,7 +1,7 @@
 //! Tails that a gateway inherits while the drives have no room for their write-back.
 
 use kelpie_node::StagingPolicy;
-use kelpie_node_api::Control;
+use kelpie_node_api::{Control, DiskCommand, IoError};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::rig::*;
@@ -48,9 +48,7 @@ fn a_snapshot_that_has_found_no_room_is_soon_read_after_its_gateway_goes_silent(
     }
 }
 
-// Known issue: bug 632.
 #[test]
-#[should_panic(expected = "inherited tails outgrow the cache")]
 fn a_gateway_stays_within_its_cache_however_many_disks_come_to_it_while_the_drives_are_full() {
     const CACHE_SIZE: u64 = 64 << 20;
     Cluster::simulate(0, Layout { drives: 1, cache_size: CACHE_SIZE, ..Layout::of(3) }, async |cluster| {
@@ -66,7 +64,145 @@ fn a_gateway_stays_within_its_cache_however_many_disks_come_to_it_while_the_driv
             assert_eq!(read_number(&guest, SLOT).await, 9);
             guests.push(guest);
         }
-        let held = cluster.server(0).call(async |node| node.metrics().await.dirty_bytes).await.unwrap();
+        let held = dirty_bytes(&cluster, 0).await;
         assert!(held <= CACHE_SIZE, "inherited tails outgrow the cache: {held} bytes");
+    });
+}
+
+async fn dirty_bytes(cluster: &Cluster, node: usize) -> u64 {
+    cluster.server(node).call(async |node| node.metrics().await.dirty_bytes).await.unwrap()
+}
+
+/// A disk at node 0, which has had no memory for its tail.
+struct Shed {
+    guest: Guest,
+    /// Each block's number, now and in the snapshot "early".
+    live: Vec<u64>,
+    early: Vec<u64>,
+}
+
+impl Shed {
+    const BLOCKS: usize = 512;
+
+    fn layout() -> Layout {
+        let staging = StagingPolicy { logged_rate: 0, ..StagingPolicy::default() };
+        Layout { staging, drives: 1, cache_size: 16 << 20, repair_after: secs(20), ..Layout::of(8) }
+    }
+
+    async fn new(cluster: &Cluster) -> Self {
+        let (ballast, guest) = (create(cluster, "ballast", 0).await, create(cluster, "disk", 1).await);
+        let mut this = Self { guest, live: vec![0; Self::BLOCKS], early: Vec::new() };
+        // This one is staged.
+        this.write(0, 128, 1).await;
+        fill_the_drives(cluster);
+        for nth in 0..256 {
+            this.write(64 + nth * 7 % 440, 4, 2 + nth as u64).await;
+            if nth == 100 {
+                snapshot(cluster, "disk", "early").await;
+                this.early = this.live.clone();
+            }
+            ballast.write(nth as u64 * 4 * BLOCK as u64, block(9).repeat(4)).await.unwrap();
+        }
+        let (Self { guest, live, early }, before) = (this, dirty_bytes(cluster, 0).await);
+        drop(guest);
+        let this = Self { guest: cluster.server(0).open("disk").await.unwrap(), live, early };
+        cluster.sleep(secs(10)).await;
+        let more = dirty_bytes(cluster, 0).await.checked_sub(before);
+        assert!(
+            more.is_some_and(|it| (64 << 10..1 << 20).contains(&it)),
+            "it holds {more:?} bytes of the tail"
+        );
+        this
+    }
+
+    async fn write(&mut self, first: usize, blocks: usize, number: u64) {
+        self.guest.write((first * BLOCK) as u64, block(number).repeat(blocks)).await.unwrap();
+        self.live[first..first + blocks].fill(number);
+    }
+}
+
+async fn expect_blocks(guest: &Guest, numbers: &[u64]) {
+    let read = guest.read(0, numbers.len() * BLOCK).await.unwrap();
+    assert!(read == Vec::from_iter(numbers.iter().flat_map(|&number| block(number))), "wrong answer");
+}
+
+async fn make_room(cluster: &Cluster) {
+    cluster.nodes().for_each(|node| cluster.machine(node).mounted("/drives/0").unwrap().mend());
+    cluster.sleep(secs(30)).await;
+    assert_eq!(dirty_bytes(cluster, 0).await, 0);
+}
+
+#[test]
+fn a_shed_tail_is_read_written_over_trimmed_and_at_last_written_back() {
+    Cluster::simulate(0, Shed::layout(), async |cluster| {
+        let mut disk = Shed::new(&cluster).await;
+        disk.write(62, 5, 1000).await;
+        disk.guest.zero(201 * BLOCK as u64, 2 * BLOCK as u64).await.unwrap();
+        disk.live[201..203].fill(0);
+        // Each of these is completed with the rest of its block.
+        for at in [3, 300] {
+            disk.guest
+                .write((at * BLOCK + 512) as u64, block(disk.live[at])[512..1024].into())
+                .await
+                .unwrap();
+        }
+        for _ in 0..2 {
+            expect_blocks(&disk.guest, &disk.live).await;
+            expect_blocks(&cluster.server(2).open("disk@early").await.unwrap(), &disk.early).await;
+            make_room(&cluster).await;
+        }
+        expect_three_copies(&cluster, "disk").await;
+    });
+}
+
+#[test]
+fn a_disk_is_rolled_back_to_a_snapshot_in_a_shed_tail() {
+    Cluster::simulate(0, Shed::layout(), async |cluster| {
+        let Shed { early, guest, .. } = Shed::new(&cluster).await;
+        drop(guest);
+        execute(&cluster, "disk", DiskCommand::Rollback { snapshot: "early".into() }).await;
+        let guest = cluster.server(0).open("disk").await.unwrap();
+        for _ in 0..2 {
+            expect_blocks(&guest, &early).await;
+            make_room(&cluster).await;
+        }
+    });
+}
+
+#[test]
+fn a_shed_tail_is_copied_whole_as_its_keepers_are_lost_one_after_another() {
+    Cluster::simulate(0, Shed::layout(), async |cluster| {
+        let Shed { guest, live, .. } = Shed::new(&cluster).await;
+        let keepers = locate(&cluster, "disk").await.0;
+        for keeper in keepers.into_iter().filter(|&keeper| keeper != 0) {
+            // Its drive for objects stays, since the staged write has no room for another copy.
+            cluster.machine(keeper).kill();
+            let drive = cluster.machine(keeper).drive();
+            drive
+                .files()
+                .iter()
+                .filter(|name| name.starts_with("wal"))
+                .for_each(|name| drive.remove_file(name));
+            cluster.start(keeper);
+            cluster.sleep(secs(30)).await;
+        }
+        expect_blocks(&guest, &live).await;
+        drop(guest);
+        expect_blocks(&cluster.server(2).open("disk").await.unwrap(), &live).await;
+    });
+}
+
+#[test]
+fn a_disk_whose_tail_was_shed_is_told_of_the_lack_of_space() {
+    Cluster::simulate(0, Shed::layout(), async |cluster| {
+        let (disk, mut offset) = (Shed::new(&cluster).await, SLOT);
+        let error = loop {
+            match disk.guest.write(offset, block(9).repeat(4)).await {
+                Ok(()) => offset += 4 * BLOCK as u64,
+                Err(error) => break error,
+            }
+        };
+        assert_eq!(error, IoError::NoSpace);
+        expect_blocks(&disk.guest, &disk.live).await;
     });
 }

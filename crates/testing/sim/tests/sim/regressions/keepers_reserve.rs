@@ -1,6 +1,6 @@
 //! What commands on full drives must leave of the keepers' reserve.
 
-use kelpie_node_api::{DiskCommand, Error};
+use kelpie_node_api::{DiskCommand, Error, IoError};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::rig::*;
@@ -8,8 +8,20 @@ use crate::rig::*;
 const CREATE: DiskCommand = DiskCommand::Create { size: SIZE };
 const BUSY_DISKS: u64 = 4;
 
-/// Fills the drives, and then has a script give commands until they keep failing.
 fn open_and_delete_after(seed: u64, command: fn(u64) -> (String, DiskCommand)) {
+    open_and_delete_after_script(seed, async |cluster| {
+        let (mut tries, mut failures) = (0, 0);
+        while failures < 60 {
+            let (disk, command) = command(tries);
+            failures += u32::from(cluster.server(tries as usize % 3).execute(&disk, command).await.is_err());
+            tries += 1;
+            assert!(tries < 20_000, "the keepers never ran out");
+        }
+    });
+}
+
+/// Fills the drives, and then runs a script, which goes on until it keeps failing.
+fn open_and_delete_after_script(seed: u64, script: impl AsyncFnOnce(&Cluster)) {
     Cluster::simulate(seed, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
         write_block(&create(&cluster, "idle", 0).await, 0, 7).await;
         for nth in 0..BUSY_DISKS {
@@ -26,17 +38,11 @@ fn open_and_delete_after(seed: u64, command: fn(u64) -> (String, DiskCommand)) {
             assert!(written < 4096, "the drives never filled");
         }
         drop(hog);
-        let (mut tries, mut failures) = (0, 0);
-        while failures < 60 {
-            let (disk, command) = command(tries);
-            failures += u32::from(cluster.server(tries as usize % 3).execute(&disk, command).await.is_err());
-            tries += 1;
-            assert!(tries < 20_000, "the keepers never ran out");
-        }
+        script(&cluster).await;
         let guest = cluster.server(1).open("idle").await.expect("commands have taken the keepers' reserve");
         assert_eq!(read_number(&guest, 0).await, 7);
         let deleted =
-            cluster.any_server().await.execute("hog", DiskCommand::Delete { with_snapshots: false }).await;
+            cluster.any_server().await.execute("hog", DiskCommand::Delete { with_snapshots: true }).await;
         let is_stuck = matches!(deleted, Err(Error::Unavailable | Error::Unknown));
         assert!(!is_stuck, "commands have taken the keepers' reserve");
         assert_eq!(deleted, Ok(()));
@@ -50,9 +56,7 @@ fn disks_that_are_created_on_full_drives_leave_room_to_open_and_delete_others() 
     open_and_delete_after(1, |nth| (format!("{nth:0100}"), CREATE));
 }
 
-// Known issue: bug 612.
 #[test]
-#[should_panic(expected = "commands have taken the keepers' reserve")]
 fn snapshots_that_are_taken_on_full_drives_leave_room_to_open_and_delete_disks() {
     let snapshot = |nth| {
         (format!("busy{}", nth % BUSY_DISKS), DiskCommand::CreateSnapshot { snapshot: format!("{nth:0100}") })
@@ -62,4 +66,25 @@ fn snapshots_that_are_taken_on_full_drives_leave_room_to_open_and_delete_disks()
         Vec::from_iter((1..=6).map(|seed| std::thread::spawn(move || open_and_delete_after(seed, snapshot))));
     let outcomes = Vec::from_iter(runs.into_iter().map(std::thread::JoinHandle::join));
     outcomes.into_iter().for_each(|outcome| outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+}
+
+#[test]
+fn trims_on_full_drives_leave_room_to_open_and_delete_disks() {
+    open_and_delete_after_script(1, async |cluster| {
+        let (hog, mut failures) = (cluster.server(0).open("hog").await.unwrap(), 0);
+        while failures < 10 {
+            let trims = (0..64).map(|nth| hog.zero(SIZE - SLOT + nth * BLOCK as u64, BLOCK as u64));
+            let outcomes = futures::future::join_all(trims).await;
+            assert!(outcomes.iter().all(|it| matches!(it, Ok(()) | Err(IoError::NoSpace))), "{outcomes:?}");
+            failures += u32::from(outcomes.iter().any(Result::is_err));
+        }
+        assert_eq!(read_number(&hog, 0).await, 1);
+    });
+}
+
+#[test]
+fn commands_on_a_disk_that_cannot_be_written_back_leave_room_to_open_and_delete_disks() {
+    open_and_delete_after(1, |nth| {
+        ("hog".into(), DiskCommand::CreateSnapshot { snapshot: format!("{nth:0100}") })
+    });
 }
