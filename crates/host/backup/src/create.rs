@@ -20,7 +20,7 @@ use crate::format::{
     BLOCK, Backup, BackupOrigin, File, Id, Increment, Index, Lengths, Manifest, Runs, Settings, count_blocks,
 };
 use crate::inspection::Inspection;
-use crate::{PACKS_AT_ONCE, Progress, Repository, digest};
+use crate::{PACKS_AT_ONCE, Progress, Repository, digest, directory};
 
 #[derive(Serialize)]
 pub struct Created {
@@ -81,6 +81,7 @@ impl<'a> Creation<'a> {
             return Err(Error::StoreLooksNew { url: repository.location.url.clone(), snapshot });
         }
         repository.mark().await?;
+        let _mounted = repository.location.directory.as_deref().map(directory::keep_mounted).transpose()?;
         let base = Box::pin(self.find_base(disk, &copied, is_full, &mut notes)).await?;
 
         let id = Id::random();
@@ -107,6 +108,9 @@ impl<'a> Creation<'a> {
         };
         let packs = index.packs().into_iter().enumerate().collect();
         self.send_packs(disk, &taken, id, packs, Lengths::new()).await?;
+        if let Err(error) = Box::pin(self.check_is_stored(id)).await {
+            return Err(if repository.is_unpruned(id).await? { error } else { Error::Superseded });
+        }
 
         let manifest = Manifest {
             name: name.into(),
@@ -137,6 +141,19 @@ impl<'a> Creation<'a> {
             bytes_sent: repository.bytes_sent.get(),
             notes,
         })
+    }
+
+    /// The store may have been exchanged for a while, as by a lazy unmount.
+    async fn check_is_stored(&self, id: Id) -> Result {
+        let mut inspection = Inspection::new(self.repository);
+        let mut plan = inspection.plan(id).await?;
+        plan.retain(|&(owner, _), _| owner == id);
+        inspection
+            .measure(&plan)
+            .await?
+            .into_values()
+            .next()
+            .map_or(Ok(()), |flaw| Err(Error::NotKept { flaw }))
     }
 
     /// Each repository has snapshots of its own, so that a disk can be backed up to several.
@@ -196,8 +213,19 @@ impl<'a> Creation<'a> {
                 continue;
             }
             let lacking = flaws.keys().map(|pack @ &(_, number)| (number, plan[pack].clone())).collect();
-            self.send_packs(disk, snapshot, id, lacking, inspection.save_lengths(id).await?).await?;
-            return Ok(Some(base));
+            match self.send_packs(disk, snapshot, id, lacking, inspection.save_lengths(id).await?).await {
+                // The snapshot may have lost blocks that the disk has since overwritten.
+                Err(Error::Cluster(error)) if error.refusal().is_none() => {
+                    // If the whole disk is out of reach instead, the next run can still resume.
+                    disk.details().await?;
+                    pass_over(&format_args!("its snapshot can't be read: {error}"));
+                    // Failing nightly must not pile up snapshots.
+                    if self.record_if_unnamed(id).await?.is_some() {
+                        self.release(disk, base.0).await?;
+                    }
+                }
+                sent => return sent.map(|()| Some(base)),
+            }
         }
         Ok(None)
     }

@@ -25,6 +25,11 @@ pub fn prepare(root: &Path) -> Result {
     sync(root)
 }
 
+/// `umount` is refused while this is open.
+pub fn keep_mounted(root: &Path) -> Result<fs::File> {
+    fs::File::open(root).map_err(failed(root))
+}
+
 pub fn sync(folder: &Path) -> Result {
     fs::File::open(folder).and_then(|it| it.sync_all()).map_err(failed(folder))
 }

@@ -37,6 +37,8 @@ pub enum Error {
          `kelpie snapshot delete {snapshot}`"
     )]
     StoreLooksNew { url: String, snapshot: String },
+    #[error("the store has not kept what was sent to it: {flaw}")]
+    NotKept { flaw: String },
     #[error("a prune or another backup of this disk came in between")]
     Superseded,
     #[error("the node's reply does not fit the request; are both the same version?")]

@@ -29,7 +29,7 @@ pub use create::{Created, Creation};
 pub use error::Error;
 pub use format::{Backup, Manifest, Settings};
 pub use location::S3Access;
-pub use mirror::{Mirrored, Mirroring, promote};
+pub use mirror::{COPY_PREFIX, Mirrored, Mirroring, promote};
 pub use prune::{Pruned, Pruning, Selection};
 pub use repository::{Listing, Repository};
 pub use restore::Restoration;

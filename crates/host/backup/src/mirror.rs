@@ -22,6 +22,8 @@ use crate::error::{Error, Result};
 use crate::format::{BLOCK, Id, Index, Pack, count_blocks};
 use crate::{Progress, digest};
 
+/// Begins the name of each snapshot that a transfer makes in a mirror.
+pub const COPY_PREFIX: &str = "copy-";
 /// One request must end well within its time limit.
 const ZEROING_MAX: u64 = 16 << 30;
 
@@ -134,7 +136,7 @@ impl<'a> Mirroring<'a> {
             Ok(bytes_read) => bytes_read,
             Err(error) => {
                 // It only frees space, which the next transfer does too.
-                let _ = Box::pin(undo(&mirror, &snapshot, undo_ticket)).await;
+                let _ = Box::pin(undo(&mirror, undo_ticket)).await;
                 return Err(error);
             }
         };
@@ -179,7 +181,7 @@ impl CopyName {
     }
 
     fn parse(name: &str) -> Option<Self> {
-        let mut parts = name.strip_prefix("copy-")?.split('-');
+        let mut parts = name.strip_prefix(COPY_PREFIX)?.split('-');
         let (history, original) = (parts.next()?.into(), parts.next()?.into());
         let loss_serial = parts.next().and_then(|it| it.parse().ok());
         Some(Self { history, original, loss_serial }).filter(|it| it.to_string() == name)
@@ -196,7 +198,7 @@ impl CopyName {
 
 impl std::fmt::Display for CopyName {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(out, "copy-{}-{}", self.history, self.original)?;
+        write!(out, "{COPY_PREFIX}{}-{}", self.history, self.original)?;
         self.loss_serial.map_or(Ok(()), |serial| write!(out, "-{serial}"))
     }
 }
@@ -211,17 +213,16 @@ async fn set_limits(mirror: &Disk<'_>, limits: Limits) -> Result {
 }
 
 /// Drops what a failed transfer has written. The next can't use it, and it may be what has filled the other cluster.
-async fn undo(mirror: &Disk<'_>, incoming: &str, ticket: Ticket) -> Result {
-    match mirror.details().await?.mirror.ok_or(Refusal::NotMirror)?.snapshot {
-        Some(snapshot) => mirror.execute(DiskCommand::Rollback { snapshot }, ticket).await,
-        None => {
-            mirror
-                .with_open(Some(incoming), async |target| {
-                    target.apply(zeroing(0..target.size().await?)).await
-                })
-                .await
-        }
+async fn undo(mirror: &Disk<'_>, ticket: Ticket) -> Result {
+    let DiskDetails { mirror: found, size, .. } = mirror.details().await?;
+    if let Some(snapshot) = found.ok_or(Refusal::NotMirror)?.snapshot {
+        return mirror.execute(DiskCommand::Rollback { snapshot }, ticket).await;
     }
+    // The command that publishes the failed transfer may still be on its way. So the zeros go in one of their own.
+    let snapshot = format!("undo-{}", Id::random());
+    let receive = MirrorCommand::Receive { snapshot: snapshot.clone(), base: None, size, created: 0 };
+    mirror.execute(DiskCommand::Mirror(receive), ticket).await?;
+    mirror.with_open(Some(&snapshot), async |target| target.apply(zeroing(0..size)).await).await
 }
 
 /// Makes a mirror an ordinary disk, as its newest snapshot is.

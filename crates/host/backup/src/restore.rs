@@ -3,6 +3,9 @@
 //! Packs are written in a fixed order, and now and then a snapshot of the draft records how many are done. So an
 //! interrupted restore resumes from any host, and a loss in the cluster can't take the writes and leave the record.
 //!
+//! A command can arrive late, and take its snapshot of another run's draft. So a record counts only with its *seal*: a
+//! second snapshot that names the first's contents, and is asked for once those are known to be right.
+//!
 //! A draft is an ordinary disk, which others may write while no restore has it. So a restore first opens it, then makes
 //! sure that it is as its record says, and keeps it open until it has its name.
 
@@ -18,7 +21,7 @@ use crate::chain::{Links, Plan};
 use crate::disks::{Disk, Snapshots, Transfer, writes};
 use crate::error::Result;
 use crate::format::{BLOCK, Manifest, Runs, count_blocks};
-use crate::{PACKS_AT_ONCE, Progress, Repository};
+use crate::{PACKS_AT_ONCE, Progress, Repository, digest};
 
 const PROGRESS_PREFIX: &str = "packs-";
 /// Progress is recorded after this many packs, or this much time.
@@ -65,7 +68,11 @@ impl<'a> Restoration<'a> {
     /// disk's id, for [`Self::finish`].
     pub async fn publish(&self, draft: &str, name: &str, progress: Progress<'_>) -> Result<u64> {
         for _ in 0..ATTEMPTS_MAX {
-            let draft = self.find_or_create(draft).await?;
+            let draft = match self.find_or_create(draft).await {
+                // Another run's command has just created it.
+                Err(error) if error.is_refusal(&Refusal::NameTaken) => continue,
+                draft => draft?,
+            };
             let record = self.newest_record(&draft).await?;
             let fill = async |transfer: &Transfer| {
                 let is_ready = draft.details().await?.outage == self.outage()
@@ -103,8 +110,10 @@ impl<'a> Restoration<'a> {
         {
             disk = find(&listed.name).await?;
         }
-        let snapshot = self.record_name(self.plan.len());
-        disk.ok_or(Refusal::NoSuchDisk)?.change(DiskCommand::DeleteSnapshot { snapshot }).await
+        let disk = disk.ok_or(Refusal::NoSuchDisk)?;
+        let record = disk.look_up(&self.record_name(self.plan.len())).await?;
+        disk.delete_snapshot(&seal_of(&record)).await?;
+        disk.change(DiskCommand::DeleteSnapshot { snapshot: record.name }).await
     }
 
     /// The id of the disk `name`, if it is exactly this backup, from a restore that was cut off before [`Self::finish`].
@@ -146,8 +155,9 @@ impl<'a> Restoration<'a> {
             true => Some(self.plan.len()),
             false => name.strip_prefix(PROGRESS_PREFIX)?.parse().ok().filter(|&done| done < self.plan.len()),
         };
-        let records = draft.snapshots().await?.into_iter().filter_map(|it| Some((packs_done(&it.name)?, it)));
-        Ok(records.max_by_key(|&(done, _)| done))
+        let all = draft.snapshots().await?;
+        let sealed = all.iter().filter(|record| all.iter().any(|it| it.name == seal_of(record)));
+        Ok(sealed.filter_map(|it| Some((packs_done(&it.name)?, it.clone()))).max_by_key(|&(done, _)| done))
     }
 
     /// Whether the disk reads as `record`, or without one as zeros.
@@ -159,12 +169,22 @@ impl<'a> Restoration<'a> {
     }
 
     /// Takes a record, unless it is there, and deletes all others.
-    async fn record(&self, draft: &Disk<'_>, packs_done: usize) -> Result {
-        let (snapshot, all) = (self.record_name(packs_done), draft.snapshots().await?);
-        if all.iter().all(|it| it.name != snapshot) {
-            draft.change(DiskCommand::CreateSnapshot { snapshot: snapshot.clone() }).await?;
-        }
-        for old in all.iter().filter(|it| it.name.starts_with(PROGRESS_PREFIX) && it.name != snapshot) {
+    async fn record(&self, draft: &Disk<'_>, transfer: &Transfer, packs_done: usize) -> Result {
+        // Somebody may have taken the draft by force while a pack was awaited.
+        transfer.confirm().await?;
+        let record = match self.newest_record(draft).await? {
+            Some((done, record)) if done == packs_done => record,
+            _ => {
+                let name = self.record_name(packs_done);
+                draft.delete_snapshot(&name).await?;
+                let (_, record) = draft.take_snapshot(&name).await?;
+                transfer.confirm().await?;
+                draft.change(DiskCommand::CreateSnapshot { snapshot: seal_of(&record) }).await?;
+                record
+            }
+        };
+        let (kept, all) = ([seal_of(&record), record.name], draft.snapshots().await?);
+        for old in all.iter().filter(|it| it.name.starts_with(PROGRESS_PREFIX) && !kept.contains(&it.name)) {
             draft.delete_snapshot(&old.name).await?;
         }
         Ok(())
@@ -210,11 +230,7 @@ impl<'a> Restoration<'a> {
             {}
             Ok(())
         };
-        let record = async |packs_done| {
-            // Somebody may have taken the draft by force while a pack was awaited.
-            transfer.confirm().await?;
-            self.record(draft, packs_done).await
-        };
+        let record = |packs_done| Box::pin(self.record(draft, transfer, packs_done));
         let writing = async {
             let mut bytes_done = self.plan.values().take(first).map(weigh).sum();
             let (mut packs_done, mut recorded_at) = (first, Instant::now());
@@ -256,4 +272,8 @@ impl<'a> Restoration<'a> {
         }
         Ok(())
     }
+}
+
+fn seal_of(record: &SnapshotInfo) -> String {
+    format!("{PROGRESS_PREFIX}seal-{}", digest(&format!("{} {}", record.name, record.content_id), 24))
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use fastrand::Rng;
+use kelpie_http_api::{ClientError, Fault};
 use kelpie_node_api::{ChangedRange, DiffPage, DiskCommand, DiskDetails, Refusal, SnapshotInfo};
 
 use crate::chain::Links;
@@ -15,6 +16,8 @@ use crate::{Creation, Repository};
 
 /// The byte that fills each block.
 pub type Image = Vec<u8>;
+/// A disk with these contents has lost its blocks, and can't be read.
+pub const LOST: &[u8] = b"beyond two losses";
 const BLOCKS_MAX: usize = 24;
 
 /// The truth about each increment.
@@ -154,6 +157,9 @@ impl Snapshots for MemoryDisk<'_> {
 
 impl PackReader for Image {
     async fn read_pack(&self, runs: Runs, _: u64) -> Result<Pack> {
+        if self == LOST {
+            return Err(ClientError::Fault(Fault::Unavailable).into());
+        }
         let blocks = runs.iter().cloned().flatten().map(|block| [self[block as usize]; BLOCK as usize]);
         Ok(Pack { data: Vec::from_iter(blocks).concat().into(), runs })
     }

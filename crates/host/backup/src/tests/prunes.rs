@@ -3,15 +3,17 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
+use futures::FutureExt;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 
-use super::disk::{MemoryDisk, Truth, restore};
+use super::disk::{LOST, MemoryDisk, Truth, restore};
 use super::store::{Faults, bytes_used, connect};
 use super::{all_but, named, prune};
-use crate::Repository;
+use crate::disks::Snapshots;
 use crate::error::Error;
 use crate::format::{Backup, File, Id};
+use crate::{Creation, Repository};
 
 struct Site {
     files: Arc<InMemory>,
@@ -252,4 +254,33 @@ async fn a_chain_that_release_0_2_0_made_is_checked_continued_and_pruned() {
     assert!(!site.repository.exists(File::Pack(id, 1)).await.unwrap(), "only the change is sent");
     assert_eq!(site.keep(2).await, ["one"], "nothing says that the earlier chain is of this disk");
     assert_eq!(site.whole().await.len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_fails_if_the_store_has_not_kept_its_packs_and_its_repeat_restores() {
+    let site = Site::new();
+    let disk = MemoryDisk::new(&site.truth);
+    let lose_the_pack = |_, _| {
+        let pack = File::Pack(*site.truth.borrow().keys().next().unwrap(), 0).to_string();
+        site.files.delete(&pack.into()).now_or_never().unwrap().unwrap();
+    };
+    let creation = Creation::new(&site.repository, "vm", &lose_the_pack);
+    assert!(matches!(Box::pin(creation.back_up(&disk, "a", false)).await, Err(Error::NotKept { .. })));
+    site.back_up(&disk, "a", 0, false).await;
+    assert_eq!(site.whole().await, ["a"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn backups_that_met_lost_blocks_neither_pile_up_nor_stop_a_later_one() {
+    for is_full in [false, true] {
+        let site = Site::new();
+        let disk = MemoryDisk::new(&site.truth);
+        disk.state.borrow_mut().image = LOST.into();
+        for name in ["a", "b"] {
+            disk.back_up(&site.repository, name, false).await.unwrap_err();
+            assert_eq!(disk.snapshots().await.unwrap().len(), 1);
+        }
+        site.back_up(&disk, "c", LOST.len(), is_full).await;
+        assert_eq!(site.whole().await, ["c"]);
+    }
 }

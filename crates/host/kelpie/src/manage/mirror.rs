@@ -142,6 +142,23 @@ pub async fn promote(client: &Client, name: &str, output: Output) -> Result {
     output.done(format!("{name} is now an ordinary disk, and takes no more transfers."))
 }
 
+/// The node asks only that the disk equal its newest snapshot. That may be a job's, which won't last, and have later writes.
+async fn keep_or_undo_demotion(
+    client: &Client,
+    name: &str,
+    own: &str,
+) -> std::result::Result<bool, ClientError> {
+    let Some(newest) = client.snapshots(name).await?.pop().filter(|it| it.name != own) else {
+        return Ok(true);
+    };
+    let is_received = newest.name.starts_with(kelpie_backup::COPY_PREFIX);
+    if is_received || client.diff(name, Some(own), &newest.name).await?.changes.is_empty() {
+        return Ok(true);
+    }
+    client.change(name, DiskCommand::Mirror(MirrorCommand::Promote)).await?;
+    client.change(name, DiskCommand::DeleteSnapshot { snapshot: own.into() }).await.map(|()| false)
+}
+
 pub async fn demote(client: &Client, name: &str, output: Output) -> Result {
     let snapshot = name_with_time(MirrorInfo::DEMOTED);
     client.change(name, DiskCommand::CreateSnapshot { snapshot: snapshot.clone() }).await?;
@@ -150,6 +167,12 @@ pub async fn demote(client: &Client, name: &str, output: Output) -> Result {
             client.change(name, DiskCommand::DeleteSnapshot { snapshot }).await?;
         }
         return Err(error.into());
+    }
+    let unsure = |error| {
+        Error::Unfinished(format!("{error}\nIf {name} is a mirror now, promote it, and demote it again."))
+    };
+    if !keep_or_undo_demotion(client, name, &snapshot).await.map_err(unsure)? {
+        return Err(Refusal::ChangedSinceSnapshot.into());
     }
     output
         .done(format!("{name} is now a mirror. {name}@{snapshot} keeps what it had, until you delete that."))

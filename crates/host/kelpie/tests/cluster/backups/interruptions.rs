@@ -133,3 +133,40 @@ fn a_restore_that_is_cut_off_at_any_step_shows_no_unfinished_disk_and_its_repeat
         run_when_unused(&cluster, "copy", "disk delete copy");
     }
 }
+
+#[test]
+fn a_resumed_restore_believes_no_record_that_came_late() {
+    let cluster = Cluster::start(3);
+    let (url, image) = (repository(&cluster), cluster.fill("vm", PACK + BLOCK));
+    let made = cluster.run(&format!("backup create vm --to {url} --as b"));
+    let (id, restore) = (made["increment"].as_str().unwrap(), format!("backup restore b b --from {url}"));
+    cluster.shell(&format!("cd backups/data/{id}; mv 00000001 aside; ln -s 00000001 00000001"));
+    cluster.try_run(&restore).exits(3);
+    // An earlier run had written everything, and this is its last record.
+    let draft = cluster.names("disk list").into_iter().find(|it| it.contains("restoring")).unwrap();
+    cluster.run(&format!("snapshot create {draft}@packs-all-{id}"));
+    cluster.shell(&format!("cd backups/data/{id}; mv aside 00000001"));
+    run_when_unused(&cluster, &draft, &restore);
+    cluster.assert_holds(0, "b", &image);
+    assert_eq!(cluster.names("snapshot list b"), [""; 0]);
+}
+
+#[test]
+fn a_restore_goes_on_with_a_draft_that_is_created_just_before_its_own() {
+    let cluster = Cluster::start(3);
+    let (url, image) = (repository(&cluster), cluster.fill("vm", BLOCK));
+    let made = cluster.run(&format!("backup create vm --to {url} --as b"));
+    for late in (0..).step_by(2) {
+        let draft = format!("d{late}.restoring-{}", made["increment"].as_str().unwrap());
+        let rival = std::sync::OnceLock::new();
+        let create = || cluster.try_run(&format!("disk create {draft} --size {BLOCK}")).code;
+        let restore =
+            |api: &str| cluster.try_run(&format!("--api {api} backup restore b d{late} --from {url}"));
+        with_link(cluster.flag(0, "api"), |piece| piece != late || rival.set(create()).is_ok(), restore)
+            .exits(0);
+        cluster.assert_holds(0, &format!("d{late}"), &image);
+        if rival.get() != Some(&Some(0)) {
+            break;
+        }
+    }
+}

@@ -8,7 +8,7 @@ use std::thread;
 use kelpie_http_api::{Client as Api, Key};
 use kelpie_node_api::{DiskCommand, MirrorCommand};
 
-use super::link::with_link;
+use super::link::{Fate, with_fates, with_link};
 use super::run_when_unused;
 use crate::harness::*;
 
@@ -378,4 +378,43 @@ fn a_copy_outlasts_later_transfers_for_as_long_as_it_has_a_reader() {
     drop(reader);
     await_copies(&first, &second, 1);
     assert_eq!(first.names("snapshot list vm").len(), 1);
+}
+
+#[test]
+fn a_first_transfer_whose_last_command_comes_late_publishes_no_zeros() {
+    let (first, second) = (Cluster::start(3), Cluster::start(3));
+    let image = first.fill("vm", BLOCK);
+    first.run("disk limit vm --iops 54321");
+    // The copy is published just after it has been given its limits. A handshake's encrypted records are shorter.
+    let last_command = std::sync::OnceLock::new();
+    let fate = |piece: &[u8]| {
+        let has_limits =
+            || second.names("disk list") == ["vm"] && second.run("disk show vm")["limits"]["iops"] == 54321;
+        let is_late = piece[0] == 23 && piece.len() > 300 && has_limits() && last_command.set(()).is_ok();
+        if is_late { Fate::Late } else { Fate::Passed }
+    };
+    with_fates(second.flag(0, "api"), fate, |api| first.try_run(&mirror_via(api, &second))).exits(3);
+    assert_eq!(second.names("snapshot list vm"), [""; 0]);
+    first.run(&mirror(&second));
+    second.assert_holds(0, "vm", &image);
+}
+
+#[test]
+fn a_demotion_is_refused_if_its_own_snapshot_lacks_the_last_writes() {
+    let cluster = Cluster::start(3);
+    let (image, meanwhile) = (std::sync::Mutex::new(cluster.fill("vm", BLOCK)), std::sync::Once::new());
+    let step = |_| {
+        if !cluster.names("snapshot list vm").is_empty() {
+            meanwhile.call_once(|| {
+                image.lock().unwrap().scribble(&mut cluster.connect(0, "vm"), 0, BLOCK);
+                run_when_unused(&cluster, "vm", "snapshot create vm@job");
+            });
+        }
+        true
+    };
+    with_link(cluster.flag(0, "api"), step, |api| cluster.try_run(&format!("--api {api} disk demote vm")))
+        .exits(1);
+    assert_eq!(cluster.names("snapshot list vm"), ["job"]);
+    cluster.run("disk demote vm");
+    cluster.assert_holds(0, &format!("vm@{}", cluster.names("snapshot list vm")[1]), &image.lock().unwrap());
 }
