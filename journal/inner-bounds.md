@@ -31,7 +31,7 @@ Where a bound is shared, everybody may have one request beyond it, so that nobod
 | A log record of data; a staged object | 256 KiB; 1 MiB | cut |
 | Staged writes on their way from one node | 2 to 32 MiB, and as much again of quiet disks' | wait, [by turns](../docs/objects.md#turns) |
 | A disk's records sent and not committed | 8 MiB | wait |
-| NBD requests and replies in memory | 64 MiB, and 64 KiB for each connection. Of what the others leave, a connection has an eighth, and all those of one URL a quarter | the socket isn't read, until the connection has been stuck, [slow](deep-queues.md#a-queue-that-crawls), or full of reads or short requests for a second |
+| NBD requests and replies in memory | 64 MiB, and [8 to 64 KiB](bugs/1884-many-guests-outgrow-memory.md) for each connection. Of what the others leave, a connection has an eighth, and all those of one URL a quarter | the socket isn't read, until the connection has been stuck, [slow](deep-queues.md#a-queue-that-crawls), or full of reads or short requests for a second |
 | A stuck or slow NBD connection's further requests, in a file without a name in `--data` | an eighth of what the others leave of 4 GiB, so 512 MiB at most, while the drive has 2 GiB free; 256 KiB of memory | the socket isn't read, and [outages add up](bugs/77-outages-add-up.md) until the end of that queue has been served |
 | A long read's simple reply, in such a file | the same 4 GiB, by the same rule; 4 pieces of 1 MiB on their way to or from the drive | it is streamed, and a failure midway [ends the connection](bugs/142-long-read-hangs-up.md) |
 | Times when an NBD client's requests were [not being timed](request-time.md) | 300, in 24 KiB | the oldest, which no longer matter, are forgotten |

@@ -2,6 +2,7 @@
 //!
 //! A connection may hold an eighth of what the others leave, and never less than a small floor. So
 //! stalled clients take ever smaller shares, and a connection only ever waits for its own requests.
+//! The floor shrinks once there are so many accounts that the floors together would be too much.
 //! What its disk's other connections hold counts several times over, so that however many a client opens, it leaves
 //! most of the memory to other disks.
 //! A few at a time may overdraw, to take in the rest of one write that a front end is holding back.
@@ -11,6 +12,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 const FLOOR: usize = 64 << 10;
+const FLOOR_MIN: usize = 8 << 10;
+const ALL_FLOORS: usize = 64 << 20;
 const SHARE_DIVISOR: usize = 8;
 /// Beyond their floors, one disk's connections hold no more than this part of what other disks leave.
 const DISK_DIVISOR: usize = 4;
@@ -25,12 +28,19 @@ pub struct Budget {
     total: usize,
     used: AtomicUsize,
     overdrafts: AtomicUsize,
+    accounts: AtomicUsize,
     disks: Mutex<HashMap<String, Sum>>,
 }
 
 impl Budget {
     pub fn new(total: usize) -> Arc<Self> {
-        Arc::new(Self { total, used: 0.into(), overdrafts: 0.into(), disks: Mutex::default() })
+        Arc::new(Self {
+            total,
+            used: 0.into(),
+            overdrafts: 0.into(),
+            accounts: 0.into(),
+            disks: Mutex::default(),
+        })
     }
 
     /// An account for one of the connections that give this export's name.
@@ -56,13 +66,15 @@ pub struct Account {
 
 impl Account {
     pub fn new(budget: Arc<Budget>) -> Self {
+        budget.accounts.fetch_add(1, Relaxed);
         Self { budget, held: 0, overdraft: 0, of_connection: Sum::default(), of_disk: Sum::default() }
     }
 
     /// An empty account of the same connection.
     pub fn sibling(&self) -> Self {
-        let (of_connection, of_disk) = (self.of_connection.clone(), self.of_disk.clone());
-        Self { budget: self.budget.clone(), held: 0, overdraft: 0, of_connection, of_disk }
+        let mut sibling = Self::new(self.budget.clone());
+        (sibling.of_connection, sibling.of_disk) = (self.of_connection.clone(), self.of_disk.clone());
+        sibling
     }
 
     pub fn held(&self) -> usize {
@@ -72,7 +84,10 @@ impl Account {
     pub fn allowance(&self) -> usize {
         let same_disk = self.of_disk.load(Relaxed) - self.of_connection.load(Relaxed);
         let others = self.budget.used.load(Relaxed) - self.held + (DISK_DIVISOR - 1) * same_disk;
-        (self.budget.total.saturating_sub(others) / SHARE_DIVISOR).max(FLOOR)
+        match self.budget.total.saturating_sub(others) / SHARE_DIVISOR {
+            share @ FLOOR.. => share,
+            share => share.max((ALL_FLOORS / self.budget.accounts.load(Relaxed)).clamp(FLOOR_MIN, FLOOR)),
+        }
     }
 
     /// Always succeeds on an empty account; callers cut their work to the allowance.
@@ -119,6 +134,7 @@ impl Account {
 impl Drop for Account {
     fn drop(&mut self) {
         self.give_back(self.held());
+        self.budget.accounts.fetch_sub(1, Relaxed);
     }
 }
 
@@ -126,12 +142,12 @@ impl Drop for Account {
 mod tests {
     use super::*;
 
-    // Known issue: bug 1884.
     #[test]
-    #[should_panic(expected = "the connections' floors outgrow the budget")]
     fn the_most_connections_that_a_node_takes_stay_near_its_budget() {
         let budget = Budget::new(64 << 20);
-        let accounts: Vec<_> = (0..4096).map(|_| greedy(&budget)).collect();
+        let mut accounts: Vec<_> = (0..4096).map(|_| Account::new(budget.clone())).collect();
+        accounts.extend(Vec::from_iter(accounts.iter().map(Account::sibling)));
+        accounts.iter_mut().for_each(|account| while account.try_take(4096) {});
         let held: usize = accounts.iter().map(Account::held).sum();
         assert!(held <= 2 * budget.total, "the connections' floors outgrow the budget: {held} bytes");
     }

@@ -27,6 +27,8 @@ pub struct Inbox {
     buffer: Vec<u8>,
     consumed: usize,
     turn: Turn,
+    /// What is read may have to wait here, so no more is read at once than the connection may hold.
+    pub allowance: usize,
 }
 
 #[derive(Default)]
@@ -37,15 +39,14 @@ struct Turn {
 
 impl Inbox {
     pub fn new(spare: Spare) -> Self {
-        Self { spare, buffer: Vec::new(), consumed: 0, turn: Turn::default() }
+        Self { spare, buffer: Vec::new(), consumed: 0, turn: Turn::default(), allowance: BUFFER_SIZE }
     }
 
     /// Says whether it gave way with more to read, in which case another turn follows.
     pub fn end_turn(&mut self) -> bool {
-        if self.unread().is_empty() && self.buffer.capacity() > 0 {
-            self.buffer.clear();
-            self.consumed = 0;
-            self.spare.set(std::mem::take(&mut self.buffer));
+        if self.unread().len() < BUFFER_SIZE / 2 && self.buffer.capacity() >= BUFFER_SIZE {
+            let full_size = self.move_to(Vec::new());
+            self.spare.set(full_size);
         }
         std::mem::take(&mut self.turn).has_yielded
     }
@@ -101,6 +102,14 @@ impl Inbox {
         }
     }
 
+    /// Gives the old buffer, empty.
+    fn move_to(&mut self, mut empty: Vec<u8>) -> Vec<u8> {
+        empty.extend_from_slice(self.unread());
+        self.buffer.clear();
+        self.consumed = 0;
+        std::mem::replace(&mut self.buffer, empty)
+    }
+
     fn unread(&self) -> &[u8] {
         &self.buffer[self.consumed..]
     }
@@ -116,12 +125,13 @@ impl Inbox {
         cx: &mut Context<'_>,
         stream: &mut (impl AsyncRead + Unpin),
     ) -> Poll<Result<(), Hangup>> {
-        if self.buffer.capacity() == 0 {
-            self.buffer = self.spare.take();
-            self.buffer.reserve_exact(BUFFER_SIZE);
+        if self.buffer.capacity() < BUFFER_SIZE {
+            let mut full_size = self.spare.take();
+            full_size.reserve_exact(BUFFER_SIZE);
+            self.move_to(full_size);
         }
         self.buffer.drain(..std::mem::take(&mut self.consumed));
-        let room = BUFFER_SIZE - self.buffer.len();
+        let room = (BUFFER_SIZE - self.buffer.len()).min(self.allowance);
         poll_read(cx, stream, &mut self.buffer, room, &mut self.turn)
     }
 }

@@ -19,6 +19,8 @@ use crate::piece::{OVERHEAD, Piece, Verdict};
 use crate::request::{Agreement, Failure, is_oversized};
 
 const PIECE_SIZE_MAX: usize = 1 << 20;
+/// Whatever the allowance. While the cache is full, each piece of a write waits for a write-back of its own.
+const PIECE_SIZE_MIN: usize = 32 << 10;
 /// Pieces under way on one connection.
 pub const RUNNING_MAX: usize = 256;
 /// Refusals that a draining connection may have beside those, whatever its allowance.
@@ -208,7 +210,8 @@ impl Current {
         let offset = request.offset + self.done as u64;
         let unbroken = agreement.is_unbroken_read(&request);
         let left = request.length as usize - self.done;
-        let limit = if unbroken { account.allowance() } else { account.allowance().min(PIECE_SIZE_MAX) };
+        let limit =
+            account.allowance().clamp(PIECE_SIZE_MIN, if unbroken { usize::MAX } else { PIECE_SIZE_MAX });
         let length = match request.command {
             _ if self.refusal.is_some() => 0,
             Command::Read | Command::Write | Command::Cache if left <= limit => left,

@@ -106,7 +106,11 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
 
     /// Whether the queue is longer than memory holds.
     pub fn has_overflowed(&self) -> bool {
-        !self.spool.is_empty() || self.account.held() + CHUNK_SIZE_MAX > self.account.allowance()
+        !self.spool.is_empty() || self.account.held() + self.chunk_size() > self.account.allowance()
+    }
+
+    fn chunk_size(&self) -> usize {
+        CHUNK_SIZE_MAX.min(self.account.allowance() / 2)
     }
 
     /// Whether it can see no further.
@@ -151,11 +155,11 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
     /// Says whether the client may have gone unnoticed. Requests that have no time limit aren't worth spooling.
     fn read_chunk(&mut self, cx: &mut Context<'_>, now: Instant, may_spool: bool) -> Result<bool, Hangup> {
         self.queued_since.get_or_insert(now);
-        let has_overflowed = self.has_overflowed();
-        if has_overflowed && !(may_spool && self.spool.poll_room(cx) == Poll::Ready(true)) {
+        let (has_overflowed, chunk_size) = (self.has_overflowed(), self.chunk_size());
+        if has_overflowed && !(may_spool && self.spool.poll_room(cx, chunk_size) == Poll::Ready(true)) {
             return Ok(true);
         }
-        let mut space = vec![0; CHUNK_SIZE_MAX - CHUNK_OVERHEAD];
+        let mut space = vec![0; chunk_size - CHUNK_OVERHEAD];
         let mut buffer = ReadBuf::new(&mut space);
         match Pin::new(&mut *self.stream).poll_read(cx, &mut buffer) {
             Poll::Ready(Ok(())) if !buffer.filled().is_empty() => {
@@ -163,7 +167,7 @@ impl<'a, S: AsyncRead + Unpin> ReadAhead<'a, S> {
                 self.counter.extend(buffer.filled());
                 self.flow.note_bytes(now, buffer.filled().len());
                 if has_overflowed {
-                    self.spool.push(buffer.filled(), now);
+                    self.spool.push(buffer.filled(), chunk_size, now);
                 } else {
                     self.keep(now, Bytes::copy_from_slice(buffer.filled()));
                 }

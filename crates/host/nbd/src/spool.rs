@@ -23,8 +23,10 @@ use tracing::warn;
 
 use crate::read_ahead::{CHUNK_SIZE_MAX, STUCK_AFTER};
 
-/// The file is written and read in pages of at most this size. Each takes that much of it, however short.
-const PAGE_SIZE: usize = 128 << 10;
+/// The file is written and read in pages, which shrink with the chunks when memory is short. Each takes its whole size
+/// of the file, however short it is.
+const CHUNKS_PER_PAGE: usize = 4;
+const PAGE_SIZE_MAX: usize = CHUNKS_PER_PAGE * CHUNK_SIZE_MAX;
 /// A page has one time, that of its last byte, so it is closed when it is this old.
 const PAGE_AGE_MAX: Duration = Duration::from_millis(250);
 
@@ -76,6 +78,7 @@ struct WrittenPage {
 
 /// It stays in memory until it is in the file, so a write that fails or hangs loses nothing.
 struct LastPage {
+    size: usize,
     begun: Instant,
     arrived: Instant,
     bytes: Arc<Vec<u8>>,
@@ -101,23 +104,23 @@ impl Spool {
     pub fn is_full(&self) -> bool {
         let writing = self.last.as_ref().and_then(|last| last.writing.as_ref());
         let has_hung = writing.is_some_and(|it| !it.job.is_finished() && it.since.elapsed() >= STUCK_AFTER);
-        let has_no_allowance = self.account.held() + PAGE_SIZE > self.account.allowance();
+        let has_no_allowance = self.account.held() + PAGE_SIZE_MAX > self.account.allowance();
         self.directory.is_none() || self.has_failed || has_no_allowance || has_hung
     }
 
     /// Makes room for a chunk, and says whether it could.
-    pub fn poll_room(&mut self, cx: &mut Context<'_>) -> Poll<bool> {
+    pub fn poll_room(&mut self, cx: &mut Context<'_>, chunk_size: usize) -> Poll<bool> {
         let Some(directory) = self.directory.as_ref().filter(|_| !self.has_failed) else {
             return Poll::Ready(false);
         };
         if let Some(last) = &mut self.last {
             let is_young = last.begun.elapsed() < PAGE_AGE_MAX;
-            if last.writing.is_none() && is_young && last.bytes.len() + CHUNK_SIZE_MAX <= PAGE_SIZE {
+            if last.writing.is_none() && is_young && last.bytes.len() + chunk_size <= last.size {
                 return Poll::Ready(true);
             }
             let writing = last.writing.get_or_insert_with(|| {
                 let (directory, file, bytes) = (directory.clone(), self.file.clone(), last.bytes.clone());
-                let (offset, arrived) = ((self.account.held() - PAGE_SIZE) as u64, last.arrived);
+                let (offset, arrived) = ((self.account.held() - last.size) as u64, last.arrived);
                 let job = spawn_blocking(move || write_page(&directory, file, offset, &bytes, arrived));
                 Writing { since: Instant::now(), job }
             });
@@ -136,10 +139,11 @@ impl Spool {
     }
 
     /// Follows a [`Self::poll_room`] that found some.
-    pub fn push(&mut self, chunk: &[u8], now: Instant) {
+    pub fn push(&mut self, chunk: &[u8], chunk_size: usize, now: Instant) {
         let last = self.last.get_or_insert_with(|| {
-            self.account.take(PAGE_SIZE);
-            LastPage { begun: now, arrived: now, bytes: Arc::default(), writing: None }
+            let size = CHUNKS_PER_PAGE * chunk_size;
+            self.account.take(size);
+            LastPage { size, begun: now, arrived: now, bytes: Arc::default(), writing: None }
         });
         Arc::get_mut(&mut last.bytes).expect("a page that has room isn't being written").extend(chunk);
         last.arrived = now;

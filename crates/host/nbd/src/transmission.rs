@@ -155,6 +155,7 @@ where
         if !self.intake.is_closed() && Pin::new(&mut self.dismissal).poll(cx).is_ready() {
             self.close();
         }
+        self.intake.inbox.allowance = self.account.allowance();
         let stopped_at = self.start_pieces(cx, run)?;
         let has_yielded = self.intake.inbox.end_turn();
         let (was_running, was_held) = (self.running.len(), self.account.held());
