@@ -1,10 +1,6 @@
 # Bug 2111: health stays degraded while homes pass dead copies round, with no salvage
 
-Status: open.
-
-Harm: report.
-
-Known issue: On a lossy network, homes can pass freed copies round for minutes, and health stays degraded meanwhile. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -18,9 +14,7 @@ In the run's last 76 s, 2,287 of 2,569 fetches were of copies that the target la
 
 [Reading before a drop](../dropping-copies.md) was the first suspect, but the surplus copies had gone after 34 s. Whether it makes the loop likelier wasn't measured.
 
-## A fix that isn't applied
-
-It drops the condition on accepted losses from `may_hand_on_garbage`. It passed 60 seeds and no scripted test was run, and it changes the schedule of every seed that repairs anything.
+## Fix
 
 A node whose doubt comes from a fetch always audits the copies that a home lacks altogether before it hands them on. An audit frees only on a committed checkpoint's proof, and a copy that it can't judge is handed on as before. No format changed.
 
@@ -37,4 +31,4 @@ Each of these was switched on in the failing run, as its faults ended:
 
 ## Tests
 
-Seed 2238 fails without the fix and passes with it. Applied from the start, the fix also changes the seed's faults, so the table is the better evidence. There is no scripted test.
+At 65094bf1, seed 2238 fails without the fix and passes with it. Applied from the start, the fix also changes the seed's faults, so the table is the better evidence. There is no scripted test.

@@ -1,10 +1,6 @@
 # Bug 2116: a gateway with no room for a call leaves a second attach unanswered
 
-Status: open.
-
-Harm: error.
-
-Known issue: If a disk's node is serving as many disk commands as it may, a second attach through another node waits instead of being refused. The first client goes on. It has been seen only in the simulator, for 6 s, with that limit cut from 128 to 1.
+Status: fixed.
 
 ## How it showed
 
@@ -18,10 +14,10 @@ Inferred: that node is n0, and its one place was held by a call admitted at 76.6
 
 The check excuses only a wait of less than 5 s, which is one such message.
 
-## What is left to try
+## Fix
 
-Let the check allow for a longer wait when `long_calls` is 1. Or give `FindLastRollback` a kind of its own, so that it doesn't compete with commands. Nothing has been tried.
+From format 11 on, the question is a kind of call of its own, with its own places. The check is as it was.
 
 ## Tests
 
-`kelpie-sim --seed 768` is expected to fail.
+`a_second_client_is_refused_at_once_while_commands_fill_the_disks_node` fails without the fix.

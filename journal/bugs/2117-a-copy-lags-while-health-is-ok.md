@@ -1,10 +1,6 @@
 # Bug 2117: a home's copies are behind just after health was ok
 
-Status: open.
-
-Harm: report.
-
-Known issue: If a node is marked down or data is rebalanced just after health was `ok`, `check` can report two good copies of data that three hosts have, since it counts only homes. A broken link makes a move take seconds longer.
+Status: fixed.
 
 ## How it showed
 
@@ -57,13 +53,14 @@ Reading before a drop (ff6ce248) has no part: `have_reconciled` didn't run betwe
 
 Both seeds pass at 65094bf1, which has ff6ce248. That later commits only moved their timing is inferred. Nothing was run at bc661c56.
 
-## What is left to try
+## Fix
 
-Neither has been tried.
+The fault was the judge's. `check` is right to count only homes, and an `ok` speaks only of its own epoch.
 
-- If a check finds too few copies and the epoch has changed since the `ok`, have the judge excuse the homes that have since gone down or become homes, and no others. Waiting for the next `ok` instead would let a new epoch's recovery hide a real gap.
-- Share the node's detours with the holder's thread, which starts before the node's own `Peers` exists. That should end the stall of seed 3626, but does nothing for 2007.
+The judge now passes over a copy that is behind or absent on a node which has become that object's home, or has been marked down, since the check began. Damage and silence count even there. Waiting for the next `ok` instead would let a new epoch's recovery hide a real gap.
+
+Sharing the node's detours with the holder's thread wasn't built. It would only make such a move some seconds quicker.
 
 ## Tests
 
-Those seeds are expected to fail.
+Both seeds fail with the old judge and pass with the new, on the same schedules. `only_the_lag_of_a_home_that_has_changed_since_the_ok_is_dropped` shows what still fails.

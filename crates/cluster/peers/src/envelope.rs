@@ -66,6 +66,8 @@ pub enum Kind {
     CheckSocket = 57,
     UpdateSocket = 58,
     IsThrottled = 59,
+    CheckCustomersSocket = 67,
+    FindLastRollback = 68,
     ReadSnapshot = 65,
     NoteReader = 66,
     MakeUrl = 99,

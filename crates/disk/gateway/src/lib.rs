@@ -129,6 +129,11 @@ impl Gateway {
             stopping: Cell::new(false),
         });
         peers.serve_by_disk(&gateway, |it: &messages::Request| Some(it.disk), Self::answer);
+        peers.serve_by_disk(
+            &gateway,
+            |it: &disk::url::FindLastRollback| Some(it.0),
+            Self::tell_last_rollback,
+        );
         peers.serve_by_disk(&gateway, |it: &messages::Yield| Some(it.disk), Self::give_way);
         peers.serve_by_disk(&gateway, |it: &messages::Reclaim| Some(it.disk), Self::reclaim);
         peers.serve_by_disk(

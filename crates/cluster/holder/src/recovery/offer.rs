@@ -226,7 +226,7 @@ impl Holder {
                 .filter(|(_, copy, found)| !(copy.damaged && *found == Match::Damaged))
                 .for_each(|(job, ..)| batch.doubts.set_lacking(job.claim.partition, |count| count + 1));
             let absent = lacking.iter().filter(|(.., found)| *found == Match::Absent);
-            let suspects = absent.filter(|(job, ..)| self.may_hand_on_garbage(batch, job));
+            let suspects = absent.filter(|(job, ..)| self.may_hand_on_garbage(job));
             let mut suspects: Vec<_> = suspects.map(|(_, copy, _)| copy.object).collect();
             if self.may_hold_garbage.get() || !suspects.is_empty() {
                 suspects.sort();
@@ -246,8 +246,8 @@ impl Holder {
     ///
     /// They may have died while this node was away. And the source of a disputed copy audits it only after handing it
     /// on, so homes that didn't audit what they had fetched would pass a dead one to and fro.
-    pub(super) fn may_hand_on_garbage(&self, batch: &Batch<'_>, job: &Job) -> bool {
-        self.may_hold_garbage.get() || (batch.view.losses_accepted > 0 && job.claim.cause == Cause::Fetched)
+    pub(super) fn may_hand_on_garbage(&self, job: &Job) -> bool {
+        self.may_hold_garbage.get() || job.claim.cause == Cause::Fetched
     }
 
     fn defer(&self, batch: &Batch<'_>, job: &Job, condition: Condition) {

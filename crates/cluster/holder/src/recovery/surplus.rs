@@ -17,7 +17,7 @@ impl Holder {
             batch.is_covered_by_all(&job.duty.targets, copy.object) || broken(Rule::DropSurplusUnconfirmed)
         });
         // Or the homes would be given back what they have freed while this node was away.
-        let suspects = copies.iter().filter(|(job, _)| self.may_hand_on_garbage(batch, job));
+        let suspects = copies.iter().filter(|(job, _)| self.may_hand_on_garbage(job));
         let mut suspects = Vec::from_iter(suspects.map(|(_, copy)| copy.object));
         if !suspects.is_empty() {
             suspects.sort();

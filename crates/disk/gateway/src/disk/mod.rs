@@ -50,7 +50,7 @@ pub(crate) mod tail_snapshot;
 mod takeover;
 mod throttle;
 mod trickle;
-mod url;
+pub(crate) mod url;
 mod write;
 
 use std::cell::{Cell, RefCell};

@@ -6,12 +6,37 @@ use std::time::Duration;
 use kelpie_catalog::Fate;
 use kelpie_log::TakeoverError;
 use kelpie_node_api::Refusal;
-use kelpie_types::Position;
+use kelpie_peers::{Call, Handling, Kind};
+use kelpie_types::{DiskId, NodeId, Position};
+use serde::{Deserialize, Serialize};
 
 use super::{Disk, RETRY, RETRY_MAX};
+use crate::Gateway;
 use crate::messages::{Command, Reply, Request};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The first format that has [`FindLastRollback`].
+const OWN_KIND_FORMAT: u32 = 11;
+
+/// [`Command::FindLastRollback`] as a kind of its own, so that slow commands on other disks can't keep it out.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FindLastRollback(pub DiskId);
+
+impl Call for FindLastRollback {
+    const KIND: Kind = Kind::FindLastRollback;
+    const HANDLING: Handling = Request::HANDLING;
+    type Reply = Option<Reply>;
+}
+
+impl Gateway {
+    pub(crate) async fn tell_last_rollback(
+        self: Rc<Self>,
+        from: NodeId,
+        FindLastRollback(disk): FindLastRollback,
+    ) -> Option<Reply> {
+        self.answer(from, Request { disk, command: Command::FindLastRollback }).await
+    }
+}
 
 impl Disk {
     /// The position of the last rollback. It tries for as long as the caller waits.
@@ -26,6 +51,16 @@ impl Disk {
                 Ok(session) if session.writer.confirm().await.is_err() => None,
                 Ok(_) | Err(TakeoverError::Stopped) => {
                     gateway.clone().answer(gateway.peers.me(), request).await
+                }
+                Err(TakeoverError::HasWriter { node, .. })
+                    if gateway.peers.view().format >= OWN_KIND_FORMAT =>
+                {
+                    gateway
+                        .peers
+                        .call_unless_dead(node, FindLastRollback(self.id), ANSWER_TIMEOUT)
+                        .await
+                        .ok()
+                        .flatten()
                 }
                 Err(TakeoverError::HasWriter { node, .. }) => {
                     gateway.peers.call_unless_dead(node, request, ANSWER_TIMEOUT).await.ok().flatten()

@@ -264,3 +264,34 @@ fn a_relayed_call_does_not_take_the_place_of_one_that_it_waits_for() {
         }
     });
 }
+
+#[test]
+fn a_second_client_is_refused_at_once_while_commands_fill_the_disks_node() {
+    let bounds = Bounds { long_calls: 1, ..Bounds::STANDARD };
+    Cluster::simulate(1, Layout { bounds, ..Layout::of(6) }, async |cluster| {
+        let _guest = create(&cluster, "vm", 0).await;
+        let image = create(&cluster, "image", 5).await;
+        write_slots(&image, 1, 1).await;
+        snapshot(&cluster, "image", "s").await;
+        execute(&cluster, "clone", DiskCommand::Clone { parent: "image".into(), snapshot: "s".into() }).await;
+        let clone = cluster.server(0).open("clone").await.unwrap();
+        // Each of these waits for write-back, and holds its place until its time is up.
+        cluster.world.lose_calls_to(Some(kelpie_peers::Kind::Merge as u8));
+        write_slots(&clone, 2, 2).await;
+        let flatten = async |sender| loop {
+            assert_ne!(cluster.server(sender).execute("clone", DiskCommand::Flatten).await, Ok(()));
+        };
+        let second_clients = async {
+            for _ in 0..5 {
+                cluster.sleep(secs(2)).await;
+                let began = cluster.rt().now();
+                let outcome = cluster.server(1).open("vm").await.err();
+                assert!(matches!(outcome, Some(Error::Refused(Refusal::InUse { .. }))), "{outcome:?}");
+                assert!(cluster.rt().now() - began < secs(1), "it took {:?}", cluster.rt().now() - began);
+            }
+        };
+        kelpie_env::race(second_clients, async { drop::<Vec<()>>(join_all((2..5).map(flatten)).await) })
+            .await;
+        assert!(times_reached(&cluster, Bound::LongCalls) > 0);
+    });
+}

@@ -10,6 +10,7 @@ use std::time::Duration;
 use kelpie_env::{Rt, Signal};
 use kelpie_node::Node;
 use kelpie_node_api::{CheckOptions, CheckReport, Control, Error, Refusal};
+use kelpie_types::{Branch, DiskId, ObjectId, Partition, Position, Slot};
 
 use super::Nemesis;
 use crate::swarm::RECOVERY;
@@ -75,11 +76,18 @@ impl Nemesis {
         let number = self.moments.count - 1;
         let rt = self.cluster.rt().clone();
         let checks = async move |node: Rc<Node>| {
+            let at_first = node.view();
             let Ok(disks) = node.disks().await else { return (0, false) };
             let (mut checked, mut is_whole) = (0, true);
             for disk in disks {
                 match check_disk(&rt, &node, &disk.name, &rotten).await {
-                    Ok(report) => {
+                    Ok(mut report) => {
+                        let view = node.view();
+                        drop_later_news(&mut report, &rotten, |partition, home| {
+                            let is_its = |nodes: &[_]| nodes.iter().any(|&id| view.name_of(id) == home);
+                            !is_its(&at_first.homes(partition))
+                                || (is_its(&at_first.holders(partition)) && !is_its(&view.holders(partition)))
+                        });
                         assert!(
                             has_every_copy(&report, &rotten),
                             "missing copies while health is ok (time {number}, rot on {rotten:?}): {:?}",
@@ -130,13 +138,41 @@ async fn check_disk(
     Ok(report)
 }
 
+/// An `ok` speaks of its own epoch. A node that has since become an object's home, or has been marked down and so gets
+/// no write-back, may lag in that object. `has_changed` tells those. Damage and silence count even there.
+fn drop_later_news(
+    report: &mut CheckReport,
+    rotten: &BTreeSet<String>,
+    has_changed: impl Fn(Partition, &str) -> bool,
+) {
+    let is_later_news = |finding: &str| {
+        let is_later =
+            |(home, fault)| is_lag(fault) && partition_of(finding).is_some_and(|it| has_changed(it, home));
+        faults(finding).any(is_later) && faults(finding).all(|it| is_later(it) || rotten.contains(it.0))
+    };
+    if report.lost == 0 && report.findings.iter().any(|it| is_later_news(it)) {
+        report.findings.retain(|it| !is_later_news(it));
+        report.degraded = report.findings.iter().filter(|it| it.contains(GOOD_COPIES)).count() as u64;
+    }
+}
+
+fn partition_of(finding: &str) -> Option<Partition> {
+    let (disk, rest) = finding.split_once(": object d")?.1.split_once("/s")?;
+    let disk = DiskId(u64::from_str_radix(disk, 16).ok()?);
+    let slot = Slot(rest.split_once('@')?.0.parse().ok()?);
+    Some(ObjectId { disk, slot, birth: Position::ZERO, branch: Branch::ZERO }.partition())
+}
+
+fn is_lag(fault: &str) -> bool {
+    fault == "is behind" || fault.starts_with("has no copy")
+}
+
 /// The rot may be in the very object of which another copy is on its way.
 fn has_rot_cost_the_wait(findings: &[String], rotten: &BTreeSet<String>) -> bool {
     let is_rot = |(node, fault): (&str, &str)| rotten.contains(node) && fault.contains("damaged");
-    let is_awaited = |(_, fault): (&str, &str)| fault == "is behind" || fault.starts_with("has no copy");
     let all = || findings.iter().flat_map(|it| faults(it));
     findings.iter().any(|it| it.contains("damaged") && is_excused(it, rotten))
-        || (all().any(is_rot) && all().all(|it| is_rot(it) || is_awaited(it)))
+        || (all().any(is_rot) && all().all(|it| is_rot(it) || is_lag(it.1)))
 }
 
 fn has_every_copy(report: &CheckReport, rotten: &BTreeSet<String>) -> bool {
@@ -158,6 +194,22 @@ fn faults(finding: &str) -> impl Iterator<Item = (&str, &str)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_lag_of_a_home_that_has_changed_since_the_ok_is_dropped() {
+        let moved = partition_of("d: object d101/s0@1");
+        let passes = |object: &str, faults: &str| {
+            let findings = vec![format!("d: object {object} has 2{GOOD_COPIES}{faults}")];
+            let (mut report, none) =
+                (CheckReport { findings, degraded: 1, ..Default::default() }, BTreeSet::new());
+            drop_later_news(&mut report, &none, |partition, home| Some(partition) == moved && home == "n5");
+            has_every_copy(&report, &none)
+        };
+        assert!(passes("d101/s0@430", "n5 is behind"));
+        assert!(!passes("d101/s1@430", "n5 is behind"));
+        assert!(!passes("d101/s0@430", "n5 is behind, n4 is behind"));
+        assert!(!passes("d101/s0@430", "n5 has damaged blocks"));
+    }
 
     #[test]
     fn a_late_copy_is_awaited_beside_excused_rot_in_the_same_object() {
