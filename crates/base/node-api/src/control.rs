@@ -375,6 +375,16 @@ pub trait Control: 'static {
         disk: &str,
         command: ReservationCommand,
         ticket: Ticket,
+    ) -> Result<Option<Grant>, Error> {
+        self.reserve_for(disk, command, ticket, None).await
+    }
+    /// Like [`reserve`](Self::reserve), for a token if one is given.
+    async fn reserve_for(
+        &self,
+        disk: &str,
+        command: ReservationCommand,
+        ticket: Ticket,
+        asker: Option<Grantee>,
     ) -> Result<Option<Grant>, Error>;
     /// Gives this node what a migrating domain has at its source, if that agrees. Every name must begin with `prefix`.
     async fn receive(&self, arrival: crate::Arrival, prefix: Option<&str>) -> Result<(), Error>;

@@ -11,16 +11,21 @@ pub type Tenant = [u8; 32];
 pub struct Shares(Arc<Mutex<Counts>>);
 
 struct Counts {
-    left: usize,
+    total: usize,
+    used: usize,
     held: BTreeMap<Tenant, usize>,
 }
 
-/// One of them. Dropping it gives it back.
-pub struct Share(Shares, Option<Tenant>);
+/// Dropping it gives it back.
+pub struct Share {
+    of: Shares,
+    tenant: Option<Tenant>,
+    count: usize,
+}
 
 impl Shares {
     pub fn new(total: usize) -> Self {
-        Self(Arc::new(Mutex::new(Counts { left: total, held: BTreeMap::new() })))
+        Self(Arc::new(Mutex::new(Counts { total, used: 0, held: BTreeMap::new() })))
     }
 
     fn counts(&self) -> MutexGuard<'_, Counts> {
@@ -31,24 +36,36 @@ impl Shares {
         self.counts().held.get(&tenant).copied().unwrap_or(0)
     }
 
+    pub fn is_spent(&self) -> bool {
+        let counts = self.counts();
+        counts.used >= counts.total
+    }
+
     pub fn take(&self, tenant: Option<Tenant>) -> Option<Share> {
+        self.take_many(tenant, 1)
+    }
+
+    /// Whoever may take one may take any number, so that nothing is too large ever to be had.
+    pub fn take_many(&self, tenant: Option<Tenant>, count: usize) -> Option<Share> {
         let mut counts = self.counts();
         let held = tenant.and_then(|tenant| counts.held.get(&tenant).copied()).unwrap_or(0);
-        if held >= counts.left {
+        if held >= counts.total.saturating_sub(counts.used) {
             return None;
         }
-        counts.left -= 1;
-        counts.held.extend(tenant.map(|tenant| (tenant, held + 1)));
-        Some(Share(self.clone(), tenant))
+        counts.used += count;
+        counts.held.extend(tenant.map(|tenant| (tenant, held + count)));
+        Some(Share { of: self.clone(), tenant, count })
     }
 }
 
 impl Drop for Share {
     fn drop(&mut self) {
-        let mut counts = self.0.counts();
-        counts.left += 1;
-        if let Some((tenant, held @ 2..)) = self.1.and_then(|tenant| counts.held.remove_entry(&tenant)) {
-            counts.held.insert(tenant, held - 1);
+        let mut counts = self.of.counts();
+        counts.used -= self.count;
+        if let Some((tenant, held)) = self.tenant.and_then(|tenant| counts.held.remove_entry(&tenant))
+            && held > self.count
+        {
+            counts.held.insert(tenant, held - self.count);
         }
     }
 }

@@ -96,7 +96,7 @@ impl Node {
             let ticket = Ticket { disk: Some(disk.0), disk_seen, ..self.blank_ticket(name) };
             let to = self.peers.view().name_of(self.peers.me());
             let command = ReservationCommand::Migrate { to, socket: Some(arriving.socket.clone()) };
-            match self.change_reservation(name, command, ticket).await {
+            match self.change_reservation(name, command, ticket, None).await {
                 Err(Error::Refused(Refusal::Superseded)) => {}
                 outcome => return outcome.map(drop),
             }

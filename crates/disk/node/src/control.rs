@@ -111,14 +111,15 @@ impl Control for Node {
         self.gateway.act(disk?, ticket.id, ticket.disk_seen, action, deadline).await
     }
 
-    async fn reserve(
+    async fn reserve_for(
         &self,
         name: &str,
         command: ReservationCommand,
         ticket: Ticket,
+        asker: Option<Grantee>,
     ) -> Result<Option<Grant>, Error> {
         let ticket = self.bind(ticket, &(name, &command));
-        self.change_reservation(name, command, ticket).await
+        self.change_reservation(name, command, ticket, asker).await
     }
 
     async fn receive(&self, arrival: kelpie_node_api::Arrival, prefix: Option<&str>) -> Result<(), Error> {

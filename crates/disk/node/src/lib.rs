@@ -33,6 +33,7 @@ mod reservations;
 mod shards;
 mod snapshot_sockets;
 mod snapshot_tickets;
+mod socket_grants;
 mod sockets;
 mod speed;
 mod stakes;
@@ -114,6 +115,7 @@ pub struct Node {
     sockets: sockets::Sockets,
     urls: urls::Urls,
     grants: grants::Grants,
+    socket_grants: socket_grants::SocketGrants,
     snapshot_locks: snapshot_tickets::SnapshotLocks,
     usage: Rc<usage::UsageCache>,
     reclaimer: reclaim::Reclaimer,
@@ -233,6 +235,7 @@ impl Node {
             catalog,
             sockets: sockets::Sockets::new(env.folder.clone()),
             grants: Default::default(),
+            socket_grants: Default::default(),
             snapshot_locks: Default::default(),
             urls: urls::Urls::new(config.url_template),
             scrub_period: config.scrub_period,
@@ -264,6 +267,7 @@ impl Node {
         peers.serve(&node, Self::rebalance);
         peers.serve(&node, Self::find_nameless);
         peers.serve(&node, Self::check_socket);
+        peers.serve(&node, Self::check_customers_socket);
         peers.serve(&node, Self::update_socket);
         peers.serve(&node, Self::change_own_snapshot_sockets);
         peers.serve(&node, Self::is_leaving);
@@ -339,6 +343,10 @@ impl Node {
             .filter(|member| member.state == kelpie_epoch::State::Up)
             .map(|member| member.address.clone())
             .collect()
+    }
+
+    pub fn view(&self) -> Rc<kelpie_epoch::View> {
+        self.peers.view()
     }
 
     pub fn member_addresses(&self) -> Vec<Address> {

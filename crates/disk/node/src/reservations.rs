@@ -6,10 +6,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_gateway::ReservationOutcome;
 use kelpie_inode::{Application, Reservation, ReservationChange};
-use kelpie_node_api::{Error, Grant, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name};
+use kelpie_node_api::{
+    Error, Grant, Grantee, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name,
+};
 use kelpie_types::{DiskId, NodeId};
 
 use crate::Node;
+use crate::socket_grants::{CheckCustomersSocket, GRANTS_FORMAT};
 use crate::sockets::{CheckSocket, UpdateSocket};
 
 const OWNER_LENGTH_MAX: usize = 256;
@@ -24,10 +27,11 @@ impl Node {
         name: &str,
         command: ReservationCommand,
         ticket: Ticket,
+        asker: Option<Grantee>,
     ) -> Result<Option<Grant>, Error> {
         check_form(&command)?;
         if kelpie_node_api::is_snapshot(name) {
-            return self.change_snapshot_sockets(name, command, ticket).await;
+            return self.change_snapshot_sockets(name, command, ticket, asker).await;
         }
         check_name(name)?;
         ticket.check_is_for(name)?;
@@ -37,7 +41,7 @@ impl Node {
         let objection = if needs_node_down {
             self.check_is_down(change.node()).err()
         } else {
-            self.check_target(disk, &change).await.err()
+            self.check_target(disk, &change, asker.and_then(|it| it.prefix)).await.err()
         };
         let is_checked = objection.is_none();
         let outcome =
@@ -110,14 +114,27 @@ impl Node {
     }
 
     /// The node needn't be running, unless it is to say whether it can serve a socket.
-    async fn check_target(&self, disk: DiskId, change: &ReservationChange) -> Result<(), Refusal> {
+    async fn check_target(
+        &self,
+        disk: DiskId,
+        change: &ReservationChange,
+        prefix: Option<String>,
+    ) -> Result<(), Refusal> {
         if matches!(change, ReservationChange::Detach { .. }) {
             return Ok(());
         }
         let (node, id) = (change.node(), self.node_named(change.node())?);
         let Some(socket) = change.socket().cloned().map(Into::into) else { return Ok(()) };
-        let call = self.peers.call_by_any_way(id, CheckSocket { disk, socket }, SOCKET_CALL_TIMEOUT, SILENCE);
-        let verdict = call.await.unwrap_or_else(|error| Err(format!("node {node} can't be asked: {error}")));
+        let (peers, check) = (&self.peers, CheckSocket { disk, socket });
+        let reply = match prefix.filter(|_| peers.view().format >= GRANTS_FORMAT) {
+            Some(prefix) => {
+                peers
+                    .call_by_any_way(id, CheckCustomersSocket(check, prefix), SOCKET_CALL_TIMEOUT, SILENCE)
+                    .await
+            }
+            None => peers.call_by_any_way(id, check, SOCKET_CALL_TIMEOUT, SILENCE).await,
+        };
+        let verdict = reply.unwrap_or_else(|error| Err(format!("node {node} can't be asked: {error}")));
         verdict.map_err(|why| Refusal::BadSocket { why })
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use kelpie_gateway::{Settle, Url};
 use kelpie_node_api::{
-    DiskRef, Error, Grant, GuestSocket, Listening, OutagePolicy, Refusal, ReservationCommand,
+    DiskRef, Error, Grant, Grantee, GuestSocket, Listening, OutagePolicy, Refusal, ReservationCommand,
     ReservationInfo, ReservedExport, ReservedNode, SocketExport, Token, check_export_name,
 };
 use kelpie_peers::{Call, Handling, Kind};
@@ -18,9 +18,7 @@ use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-
-/// Each takes a file descriptor. They are counted apart from reservations' sockets, so that they can't take that room.
-const SOCKETS_MAX: usize = 1024;
+use crate::sockets::SOCKETS_MAX;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum ChangeSnapshotSockets {
@@ -58,6 +56,7 @@ impl Node {
         name: &str,
         command: ReservationCommand,
         ticket: kelpie_node_api::Ticket,
+        asker: Option<Grantee>,
     ) -> Result<Option<Grant>, Error> {
         check_export_name(name)?;
         let name = name.to_owned();
@@ -70,7 +69,7 @@ impl Node {
             ReservationCommand::DetachIfDown { .. } => return Ok(None),
             ReservationCommand::Detach { node, force } => {
                 return self
-                    .ask_node(&node, ticket, ChangeSnapshotSockets::Close { name, force })
+                    .ask_node(&node, ticket, asker, ChangeSnapshotSockets::Close { name, force })
                     .await
                     .map(|_| None);
             }
@@ -78,7 +77,12 @@ impl Node {
         let why = "a snapshot needs --socket or --vhost; for a tool, use `kelpie disk url`".into();
         let socket = socket.ok_or(Refusal::BadSocket { why })?;
         let export = self
-            .ask_node(&node, ticket, ChangeSnapshotSockets::Open { name, socket: socket.clone(), outage })
+            .ask_node(
+                &node,
+                ticket,
+                asker,
+                ChangeSnapshotSockets::Open { name, socket: socket.clone(), outage },
+            )
             .await?;
         let nodes = vec![ReservedNode { node, socket: Some(socket), is_ended: false, relay_fault: None }];
         Ok(export.map(|export| Grant { export, reservation: ReservationInfo { owner: None, outage, nodes } }))
@@ -87,6 +91,14 @@ impl Node {
     pub(crate) async fn change_own_snapshot_sockets(
         self: Rc<Self>,
         _: NodeId,
+        change: ChangeSnapshotSockets,
+    ) -> Result<Option<String>, Error> {
+        self.change_sockets_for(None, change).await
+    }
+
+    pub(crate) async fn change_sockets_for(
+        &self,
+        asker: Option<Grantee>,
         change: ChangeSnapshotSockets,
     ) -> Result<Option<String>, Error> {
         let listeners = self.sockets.listeners().map_err(bad_socket)?;
@@ -106,7 +118,13 @@ impl Node {
         };
         let url = self.resolve(&name, self.deadline()).await?;
         let id = url.snapshot_id().expect("its name has an @");
-        self.open_snapshot_socket(&name, (url.disk, id), &socket, outage).await.map(Some)
+        if let Some(prefix) = asker.as_ref().and_then(|it| it.prefix.as_deref()) {
+            self.check_share_of_sockets(prefix, &socket, true).map_err(bad_socket)?;
+        }
+        let earlier = BTreeSet::from_iter(listeners.listening().into_iter().map(|it| it.export));
+        let export = self.open_snapshot_socket(&name, (url.disk, id), &socket, outage).await?;
+        self.note_owner(&export, !earlier.contains(&export), asker).await;
+        Ok(Some(export))
     }
 
     pub(crate) async fn open_snapshot_socket(

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kelpie_gateway::Settle;
 use kelpie_inode::Errand;
-use kelpie_node_api::{Error, PATIENCE, Refusal, Ticket};
+use kelpie_node_api::{Error, Grantee, PATIENCE, Refusal, Ticket};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,7 @@ const TICKET_FORMAT: u32 = 11;
 pub(crate) type SnapshotLocks = RefCell<BTreeMap<Option<u64>, Rc<Mutex<()>>>>;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ChangeSocketsByTicket(ChangeSnapshotSockets, Ticket);
+pub(crate) struct ChangeSocketsByTicket(ChangeSnapshotSockets, Ticket, Option<Grantee>);
 
 impl Call for ChangeSocketsByTicket {
     const KIND: Kind = Kind::ChangeSocketsByTicket;
@@ -49,13 +49,16 @@ impl Node {
         &self,
         node: &str,
         ticket: Ticket,
+        asker: Option<Grantee>,
         change: ChangeSnapshotSockets,
     ) -> Result<Option<String>, Error> {
         ticket.check_is_for(change.names()?.0)?;
         let view = self.peers.view();
         let node = view.named(node).ok_or(Refusal::NoSuchNode)?.id;
         let reply = if view.format >= TICKET_FORMAT {
-            self.peers.call_by_any_way(node, ChangeSocketsByTicket(change, ticket), PATIENCE, SILENCE).await
+            self.peers
+                .call_by_any_way(node, ChangeSocketsByTicket(change, ticket, asker), PATIENCE, SILENCE)
+                .await
         } else {
             self.spend_ticket(node, &change, ticket).await?;
             self.peers.call_by_any_way(node, change, PATIENCE, SILENCE).await
@@ -65,14 +68,14 @@ impl Node {
 
     pub(crate) async fn change_sockets_by_ticket(
         self: Rc<Self>,
-        from: NodeId,
-        ChangeSocketsByTicket(change, ticket): ChangeSocketsByTicket,
+        _: NodeId,
+        ChangeSocketsByTicket(change, ticket, asker): ChangeSocketsByTicket,
     ) -> Result<Option<String>, Error> {
         self.snapshot_locks.borrow_mut().retain(|_, lock| Rc::strong_count(lock) > 1);
         let lock = self.snapshot_locks.borrow_mut().entry(ticket.disk).or_default().clone();
         let _locked = lock.lock().await;
         self.spend_ticket(self.peers.me(), &change, ticket).await?;
-        self.change_own_snapshot_sockets(from, change).await
+        self.change_sockets_for(asker, change).await
     }
 
     async fn spend_ticket(

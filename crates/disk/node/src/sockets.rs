@@ -30,8 +30,9 @@ use tokio::sync::mpsc;
 use crate::Node;
 
 const FILE: &str = "sockets";
-/// Each takes a file descriptor, and the whole file is written at every change.
-const SOCKETS_MAX: usize = 1024;
+/// Each takes a file descriptor, and the whole file is written at every change. Snapshots have as many again, so that
+/// they can't take the reservations' room.
+pub(crate) const SOCKETS_MAX: usize = 1024;
 const LOOK_TIMEOUT: Duration = Duration::from_secs(6);
 const LOGS_AT_ONCE: usize = 16;
 const RETRY: Duration = Duration::from_secs(2);
@@ -269,6 +270,8 @@ impl Node {
     /// served when it last ran are back when this returns.
     pub async fn serve_sockets(self: &Rc<Self>, listeners: Rc<dyn Listeners>) {
         let remembered = self.sockets.load().await.unwrap_or_default();
+        self.load_owners().await;
+        self.rt().spawn(self.clone().withdraw_sockets(listeners.clone()));
         assert!(self.sockets.listeners.set(listeners.clone()).is_ok(), "a node has one set of listeners");
         for (&disk, served) in &remembered {
             if let Err(cause) =

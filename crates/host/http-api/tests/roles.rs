@@ -1,6 +1,9 @@
 //! What each kind of token may do. The calls are taken from the API's description, so a new one is covered too.
 
+use std::io::{Read, Write};
+
 use kelpie_http_api::Server;
+use kelpie_node_api::{DiskCommand, DiskSummary};
 use kelpie_stub_node::{Caller, Pretend};
 use serde_json::{Value, json};
 
@@ -124,4 +127,39 @@ fn a_token_ends_when_it_expires_or_is_revoked_and_its_name_does_not_bring_it_bac
     assert_eq!(operator.call("POST", "/v1/tokens/revoked/revocation", "").0, 200);
     assert_eq!([&expiring, &revoked].map(status), [401, 401]);
     assert_eq!([&issue(&operator, wanted("revoked")), &revoked].map(status), [200, 401]);
+}
+
+#[test]
+fn listings_that_are_not_read_hold_only_a_share_of_the_nodes_memory() {
+    const DISKS: usize = 30_000;
+    let (node, _server, operator) = start();
+    node.state().apply("first", DiskCommand::Create { size: 512 }).unwrap();
+    let mut disk = node.state().disks.remove("first").unwrap();
+    for number in 0..DISKS {
+        disk.summary.name = format!("{number:0128}");
+        node.state().disks.insert(disk.summary.name.clone(), disk.clone());
+    }
+    let leave_unread = |caller: &Caller| {
+        let (mut stream, mut status) = (caller.connect(), [0; 12]);
+        write!(stream, "GET /v1/disks HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", caller.token).unwrap();
+        stream.read_exact(&mut status).unwrap();
+        status.ends_with(b"200").then_some(stream)
+    };
+    let expect_all = |caller: &Caller| {
+        let (status, reply) = caller.call("GET", "/v1/disks", "");
+        assert_eq!(status, 200);
+        assert_eq!(serde_json::from_str::<Vec<DiskSummary>>(&reply).unwrap().len(), DISKS);
+    };
+    let [idle, other] =
+        ["idle", "other"].map(|name| issue(&operator, json!({"name": name, "role": "viewer"})));
+
+    // Each is 11 MB.
+    let unread = Vec::from_iter((0..6).filter_map(|_| leave_unread(&idle)));
+    assert_eq!(unread.len(), 2, "a tenant's unread listings");
+    [&other, &operator].into_iter().for_each(expect_all);
+    assert_eq!(idle.call("GET", "/v1/disks?limit=100", "").0, 200);
+
+    // The operator waits instead, until one of its own has been given up.
+    let _unread = Vec::from_iter((0..4).map(|_| leave_unread(&operator).unwrap()));
+    expect_all(&operator);
 }

@@ -48,7 +48,13 @@ impl Control for Pretend {
     }
 
     /// It has no gateways to keep a reservation. Those are tested on real nodes.
-    async fn reserve(&self, _: &str, command: ReservationCommand, _: Ticket) -> Result<Option<Grant>, Error> {
+    async fn reserve_for(
+        &self,
+        _: &str,
+        command: ReservationCommand,
+        _: Ticket,
+        _: Option<Grantee>,
+    ) -> Result<Option<Grant>, Error> {
         self.state().reservation_at_old_node.as_ref().ok_or(Refusal::NoSuchNode)?;
         self.state().reserved.push(command);
         Ok(None)

@@ -41,9 +41,9 @@ pub(super) struct OfNode {
     responses((status = 200, body = Space), (status = "default", body = Failure)))]
 pub(super) async fn space<N: Control>(State(link): Node<N>, Query(query): Query<Measuring>) -> Answer<Space> {
     let filter = DiskFilter { usage: query.usage.unwrap_or(UsageMode::Wait), ..DiskFilter::default() };
-    let both = link.ask(|node| async move { futures::join!(node.status(), node.find_disks(&filter)) });
-    let (status, disks) = both.await?;
-    Ok(Json(Space::of(&status, &disks?)))
+    let status = link.ask(|node| async move { node.status().await });
+    let (status, disks) = futures::try_join!(status, link.list_disks(filter))?;
+    Ok(Json(Space::of(&status, &disks.items)))
 }
 
 /// The rates and waits of the disks that are open, and what they wait for.

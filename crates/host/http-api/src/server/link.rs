@@ -11,6 +11,7 @@ use kelpie_node_api::{Control, Error, Refusal, Shares, TokenList};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use super::caller::Caller;
+use super::listings::Listings;
 use crate::{About, Fault, LossPreview};
 
 const QUEUED_MAX: usize = 256;
@@ -18,7 +19,7 @@ const RUNNING_MAX: usize = 256;
 /// Of those, how many no number of tenants can take.
 const OPERATORS_CALLS: usize = 32;
 /// A little longer than the node takes to give up by itself.
-const CALL_LIMIT: Duration = Duration::from_secs(28);
+pub(super) const CALL_LIMIT: Duration = Duration::from_secs(28);
 
 type Job<N> = Box<dyn FnOnce(Rc<N>) -> LocalBoxFuture<'static, ()> + Send>;
 
@@ -30,6 +31,7 @@ pub(super) struct Link<N> {
     /// Scrapes need no secret, so they reach the node one at a time.
     pub scrapes: Semaphore,
     pub sessions: Shares,
+    pub listings: Listings,
     /// Tenants' calls, queued or running.
     calls: Shares,
     pub pace: Arc<super::pace::Pace>,
@@ -54,6 +56,7 @@ pub(super) fn new<N>(name: &str) -> (Arc<Link<N>>, Calls<N>) {
         joined: joined.clone(),
         scrapes: Semaphore::new(1),
         sessions: Shares::new(super::session::SESSIONS_MAX),
+        listings: Listings::new(),
         calls: Shares::new(RUNNING_MAX - OPERATORS_CALLS),
         pace: Arc::default(),
         loss_preview: Mutex::default(),

@@ -8,6 +8,7 @@ mod guard;
 mod insight;
 mod keys;
 mod link;
+mod listings;
 mod metrics;
 mod pace;
 mod policy;

@@ -6,7 +6,7 @@ use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::header::HOST;
 use axum::http::{HeaderMap, uri};
-use axum::response::Redirect;
+use axum::response::{Redirect, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router, middleware};
 use kelpie_node_api::{
@@ -265,18 +265,18 @@ async fn disks<N: Control>(
     State(link): Node<N>,
     Extension(caller): Caller,
     Query(mut filter): Query<DiskFilter>,
-) -> Answer<Vec<DiskSummary>> {
+) -> Result<Response, Fault> {
     filter.check()?;
     // Before the page is cut, or one of other tokens' disks would look like the last.
     let wanted = filter.prefix.as_deref().unwrap_or_default();
     if caller.prefix.as_ref().is_some_and(|own| own.starts_with(wanted)) {
         filter.prefix.clone_from(&caller.prefix);
     } else if !caller.reaches(wanted) {
-        return Ok(Json(Vec::new()));
+        return link.listings.reply(Vec::<DiskSummary>::new().into()).await;
     }
-    let mut disks = link.ask(|node| async move { node.find_disks(&filter).await }).await??;
-    disks.iter_mut().for_each(|disk| redact::parent(&caller, &mut disk.parent));
-    Ok(Json(disks))
+    let mut disks = link.list_disks(filter).await?;
+    disks.items.iter_mut().for_each(|disk| redact::parent(&caller, &mut disk.parent));
+    link.listings.reply(disks).await
 }
 
 /// One disk.
@@ -296,9 +296,10 @@ async fn disk<N: Control>(
 /// A disk's snapshots, oldest first.
 #[utoipa::path(get, path = "/v1/disks/{name}/snapshots", params(("name" = String, Path)),
     responses((status = 200, body = Vec<SnapshotInfo>), (status = "default", body = Failure)))]
-async fn snapshots<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> Answer<Vec<SnapshotInfo>> {
+async fn snapshots<N: Control>(State(link): Node<N>, Path(name): Path<String>) -> Result<Response, Fault> {
     check_name(&name)?;
-    Ok(Json(link.ask(|node| async move { node.snapshots(&name).await }).await??))
+    let snapshots = link.ask(|node| async move { node.snapshots(&name).await }).await??;
+    link.listings.reply(snapshots.into()).await
 }
 
 /// The nodes that hold one byte of a disk, and those that keep its log.
@@ -402,7 +403,10 @@ async fn reserve<N: Control>(
     policy::check_reservation(&caller, &command)?;
     arrivals::check_is_agreed(&link, &caller, &name, &command, ticket).await?;
     check_tickets_disk(&link, &caller, &name, ticket).await?;
-    Ok(Json(link.tell(move |node| async move { node.reserve(&name, command, ticket).await }).await??))
+    let asker = super::caller::Caller::current().and_then(|it| it.grantee());
+    Ok(Json(
+        link.tell(move |node| async move { node.reserve_for(&name, command, ticket, asker).await }).await??,
+    ))
 }
 
 /// Checks every copy of everything that a disk and its snapshots map. It has no time limit.

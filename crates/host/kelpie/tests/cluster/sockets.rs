@@ -531,6 +531,31 @@ fn a_snapshots_socket_outlasts_restarts_and_never_serves_a_later_snapshot_of_its
 }
 
 #[test]
+fn a_snapshots_socket_ends_with_its_token_once_no_vm_has_it_even_after_a_restart() {
+    use crate::access::{issue, with_token};
+    let (mut cluster, top) = start();
+    let [unused, used, operators] =
+        ["unused", "used", "operators"].map(|name| top.path().join("sockets").join(name));
+    let give = |path: &Path| format!("disk attach vm@then --node n0 --socket {}", path.display());
+    let token = issue(&cluster, "shop --role disk-manager --prefix v");
+    cluster.run("snapshot create vm@then");
+    cluster.run(&give(&operators));
+    for path in [&unused, &used, &operators] {
+        with_token(&cluster, 0, &token, &give(path)).exits(0);
+    }
+    cluster.kill(&[0]);
+    cluster.revive(&[0]);
+    cluster.await_ok();
+    let mut guest = Client::connect_unix(&used, "").unwrap();
+    cluster.run("token revoke shop");
+    until("the unused socket to close", || unused.exists(), |exists| !exists);
+    guest.read(0, BLOCK).unwrap();
+    drop(guest);
+    until("the other to close", || used.exists(), |exists| !exists);
+    assert!(operators.exists());
+}
+
+#[test]
 fn a_snapshots_socket_is_closed_by_its_disks_new_name() {
     let (cluster, top) = start();
     let path = top.path().join("sockets/one");

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use kelpie_node_api::{
-    Control, DiskCommand, Exports, GuestSocket, Listeners, Listening, OutagePolicy, Protocol,
+    Control, DiskCommand, Exports, Grantee, GuestSocket, Listeners, Listening, OutagePolicy, Protocol,
     ReservationCommand, Volume,
 };
 use kelpie_sim::{Cluster, Layout};
@@ -225,16 +225,47 @@ fn a_node_serves_snapshots_at_only_so_many_sockets_and_a_detach_makes_room() {
     });
 }
 
-// Known issue: bug 1841.
 #[test]
-#[should_panic(expected = "one customer has taken every socket")]
-fn one_customers_snapshot_leaves_sockets_for_anothers() {
+fn a_customer_gets_half_of_a_nodes_sockets_of_each_kind() {
     Cluster::simulate(0, Layout::of(5), async |cluster| {
-        take_all_sockets(&cluster).await;
-        execute(&cluster, "b", DiskCommand::Create { size: SIZE }).await;
+        let sockets = Sockets::start(&cluster).await;
+        let gets_socket = async |name: &'static str, path: &str| {
+            let (command, disk) =
+                (attach(0, OutagePolicy::Fail, Some(path)), name.split('@').next().unwrap());
+            let prefix = Some(name[..1].into());
+            let asker = Grantee {
+                name: "t".into(),
+                digest: [0; 32],
+                epoch: u64::MAX,
+                prefix,
+                expires: None,
+                tenant: None,
+            };
+            let ticket = ticket(&cluster, disk).await;
+            let server = cluster.server(1);
+            match server
+                .call(async move |node| node.reserve_for(name, command, ticket, Some(asker)).await)
+                .await
+                .unwrap()
+            {
+                Err(error) if error.to_string().contains("have their share") => false,
+                outcome => outcome.unwrap().is_some(),
+            }
+        };
+        for disk in ["a1", "a2", "b"] {
+            execute(&cluster, disk, DiskCommand::Create { size: SIZE }).await;
+        }
         snapshot(&cluster, "b", "s").await;
-        let command = attach(0, OutagePolicy::Fail, Some("/b"));
-        let outcome = reserve(&cluster, "b@s", command, ticket(&cluster, "b").await).await;
-        outcome.expect("one customer has taken every socket");
+        for (name, count) in [("a@s", 510), ("a", 511)] {
+            let socket =
+                |number| (format!("/{name}/{number}"), (name.into(), String::new(), OutagePolicy::Fail));
+            sockets.0.borrow_mut().extend((0..count).map(socket));
+        }
+        for (last, beyond, other) in [("a@s", "a@s", "b@s"), ("a1", "a2", "b")] {
+            assert!(gets_socket(last, &format!("/{last}")).await);
+            assert!(!gets_socket(beyond, "/beyond").await, "one customer can take every socket");
+            assert!(gets_socket(other, &format!("/{other}")).await);
+        }
+        assert!(gets_socket("a@s", "/a@s").await, "a repeat was refused");
     });
 }
