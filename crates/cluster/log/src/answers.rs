@@ -9,6 +9,7 @@ use kelpie_epoch::{View, may_be_superseded};
 use kelpie_types::{COPIES, LogId, NodeId};
 
 use crate::ancestry::{self, BranchId};
+use crate::ends::{self, End};
 use crate::messages::{Held, Holdings, Standing};
 use crate::resume::{self, Claim, Worth};
 use crate::roster::{Roster, Seat, quorum_size};
@@ -89,6 +90,8 @@ pub(crate) struct Answers {
     pub by_node: BTreeMap<NodeId, Standing>,
     /// Those of them that an operator has let go on without a margin.
     pub waived: BTreeSet<NodeId>,
+    /// The seats that answered, and couldn't read what may have been their last write.
+    pub ends_in_doubt: Vec<Seat>,
     /// The one to go on from. What nodes hold of any other counts for nothing.
     pub branch: BranchId,
     /// The highest roster heard in that branch.
@@ -103,6 +106,7 @@ impl Answers {
             is_fence,
             by_node: BTreeMap::new(),
             waived: BTreeSet::new(),
+            ends_in_doubt: Vec::new(),
             branch: BranchId::default(),
             roster: None,
         }
@@ -167,6 +171,26 @@ impl Answers {
     }
 
     pub fn trust(&self, seat: Seat) -> Trust {
+        let is_lost_in = |set: &[Seat]| {
+            set.contains(&seat)
+                && ends::are_doubts_losses(&Vec::from_iter(set.iter().map(|&it| self.end(it))))
+        };
+        let is_in_doubt = !self.ends_in_doubt.is_empty() && self.end(seat) == End::InDoubt;
+        match is_in_doubt && self.roster.iter().flat_map(Roster::sets).any(is_lost_in) {
+            true => Trust::Lost,
+            false => self.trust_but_for_end(seat),
+        }
+    }
+
+    fn end(&self, seat: Seat) -> End {
+        match self.trust_but_for_end(seat) {
+            Trust::Unproven if self.ends_in_doubt.iter().any(|it| it.tenure == seat.tenure) => End::InDoubt,
+            trust if trust.is_loss() => End::Lost,
+            _ => End::Sound,
+        }
+    }
+
+    fn trust_but_for_end(&self, seat: Seat) -> Trust {
         match self.trust_on(self.branch, seat) {
             Trust::OffBranch if seat.is_excused() && self.are_absentees_only_late() => Trust::Unproven,
             trust => trust,

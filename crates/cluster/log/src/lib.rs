@@ -11,6 +11,7 @@ mod claim;
 mod confirmer;
 mod consent;
 mod create;
+pub mod ends;
 mod forks;
 mod hints;
 mod incumbent;

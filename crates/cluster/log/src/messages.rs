@@ -139,6 +139,27 @@ impl Call for Ask {
     }
 }
 
+/// An [`Ask`], whose answer also says whether the log's [end](crate::ends) is in doubt on that keeper.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskWithEnd(pub Ask);
+
+impl Call for AskWithEnd {
+    const KIND: Kind = Kind::AskWithEnd;
+    type Reply = (Standing, bool);
+
+    fn is_well_formed(&self) -> bool {
+        self.0.is_well_formed()
+    }
+
+    fn lane(&self) -> Lane {
+        self.0.lane()
+    }
+
+    fn is_instant(&self) -> bool {
+        self.0.is_instant()
+    }
+}
+
 /// The log is moving by choice, from keepers that were in order in this epoch. That is no fault to report.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct OptionalMove {

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use kelpie_epoch::{Member, Sickness, State};
+use kelpie_peers::{Call, CallError};
 use kelpie_types::{KEEPERS, LogId, NodeId, Set};
 
 use crate::answers::{Answers, Verdict};
-use crate::messages::Ask;
+use crate::ends::ENDS_FORMAT;
+use crate::messages::{Ask, AskWithEnd};
 use crate::record::Generation;
 use crate::{Logs, PATIENCE};
 
@@ -57,6 +59,13 @@ impl Logs {
         self.rt().timeout(LISTING_PATIENCE, listed).await.unwrap_or(false)
     }
 
+    fn ask_keeper<C: Call>(&self, node: NodeId, ask: C) -> impl Future<Output = Result<C::Reply, CallError>> {
+        match ask.is_instant() {
+            true => self.peers().call_reliably(node, ask, PATIENCE).left_future(),
+            false => self.call_synced(node, ask, PATIENCE).right_future(),
+        }
+    }
+
     /// Asks the log's keepers, following rosters to newer ones, until the answers are conclusive or
     /// there is nobody left to wait for.
     pub(crate) async fn poll(&self, log: LogId, purpose: Purpose) -> Answers {
@@ -78,9 +87,9 @@ impl Logs {
         loop {
             for node in to_ask.drain(..).filter(|&node| asked.insert(node)) {
                 let ask = Ask { log, fence, durable };
-                let call = match fence.is_some() || durable {
-                    true => self.call_synced(node, ask, PATIENCE).left_future(),
-                    false => self.peers().call_reliably(node, ask, PATIENCE).right_future(),
+                let call = match view.format >= ENDS_FORMAT {
+                    true => self.ask_keeper(node, AskWithEnd(ask)).left_future(),
+                    false => self.ask_keeper(node, ask).map_ok(|standing| (standing, false)).right_future(),
                 };
                 let is_sick = view.sickness(node) == Some(Sickness::Network);
                 let is_last_resort = fence.is_some() && (is_sick || cut_off == Some(node));
@@ -136,7 +145,10 @@ impl Logs {
                 }
                 continue;
             };
-            let Some(standing) = reply.ok().filter(|standing| standing.is_possible()) else { continue };
+            let Some((standing, is_end_in_doubt)) = reply.ok().filter(|it| it.0.is_possible()) else {
+                continue;
+            };
+            answers.ends_in_doubt.extend(standing.seat.filter(|_| is_end_in_doubt));
             self.saw(standing.promised);
             standing.roster.as_ref().inspect(|roster| self.saw(roster.stamp.generation));
             let is_refused = fence.is_some_and(|generation| standing.promised > generation);

@@ -18,6 +18,7 @@ pub enum Kind {
     Echo = 6,
 
     Ask = 10,
+    AskWithEnd = 222,
     Install = 11,
     Brief = 12,
     Append = 13,

@@ -88,6 +88,8 @@ impl Peers {
     }
 
     pub(crate) fn count_call(&self, kind: Kind) {
+        // One question, whose count goes on under the same name after an upgrade.
+        let kind = if kind == Kind::AskWithEnd { Kind::Ask } else { kind };
         *self.0.traffic.sent.borrow_mut().calls.entry(kind).or_default() += 1;
     }
 

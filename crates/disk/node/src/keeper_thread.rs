@@ -9,6 +9,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::FutureExt;
 use kelpie_env::{Env, Files, Folder, Local, Message, Remote, Role, Service, Thread};
+use kelpie_log::ends::ENDS_FORMAT;
 use kelpie_log::{Keeper, Logs, Permits};
 use kelpie_membership::{Bulletin, Membership};
 use kelpie_peers::{Peers, Sibling};
@@ -50,6 +51,7 @@ struct Start {
     peers: ThreadPeers,
     life: Life,
     is_on_copy: bool,
+    format: u32,
     started: oneshot::Sender<RemoteKeeper>,
 }
 
@@ -60,9 +62,9 @@ impl OpenedKeeper {
         opened.await.expect(THREAD_LASTS)
     }
 
-    pub async fn start(self, peers: ThreadPeers, life: Life, is_on_copy: bool) -> RemoteKeeper {
+    pub async fn start(self, peers: ThreadPeers, life: Life, is_on_copy: bool, format: u32) -> RemoteKeeper {
         let (started, keeper) = oneshot::channel();
-        drop(self.start.send(Start { peers, life, is_on_copy, started }));
+        drop(self.start.send(Start { peers, life, is_on_copy, format, started }));
         keeper.await.expect(THREAD_LASTS)
     }
 }
@@ -71,14 +73,16 @@ async fn run(thread: Thread, me: NodeId, opened: oneshot::Sender<Result<OpenedKe
     let Thread { rt, network, open_files, serve } = thread;
     let Files { folder, run_dir, .. } = open_files();
     let marker = run_dir.marker(&format!("keeper-{me}"));
-    let (wal, recovered) = match Wal::open(rt.clone(), folder.clone(), marker).await {
+    let (wal, mut recovered) = match Wal::open(rt.clone(), folder.clone(), marker).await {
         Ok(found) => found,
         Err(error) => return drop(opened.send(Err(error))),
     };
     let (start, may_start) = oneshot::channel();
     let incarnation = recovered.incarnation;
     drop(opened.send(Ok(OpenedKeeper { cluster: wal.cluster(), epoch: wal.epoch(), incarnation, start })));
-    let Ok(Start { peers, life, is_on_copy, started }) = may_start.await else { return };
+    let Ok(Start { peers, life, is_on_copy, format, started }) = may_start.await else { return };
+    // In an earlier format no takeover hears of a doubt, so none could count it beside another loss.
+    recovered.is_incomplete |= recovered.is_end_unreadable && format < ENDS_FORMAT;
 
     let is_attested = Rc::new(std::cell::Cell::new(false));
     let on_bulletin = {
@@ -87,6 +91,9 @@ async fn run(thread: Thread, me: NodeId, opened: oneshot::Sender<Result<OpenedKe
             is_attested.set(bulletin.is_attested);
             // So the files name an era before the keeper hears any call of it.
             bulletin.file_label.inspect(|&epoch| wal.set_epoch(epoch));
+            if bulletin.epoch.format >= ENDS_FORMAT {
+                wal.begin_blanking();
+            }
         }
     };
     let membership = peers.membership();

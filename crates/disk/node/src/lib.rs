@@ -222,7 +222,9 @@ impl Node {
         let gateway = Gateway::start(peers.clone(), logs.clone(), catalog.clone(), &common, 0);
         let (shards, unstarted) = shards::Shards::new(gateway.clone(), common);
         let thread_peers = ThreadPeers::new(&peers, &membership);
-        let keeper = keeper.start(thread_peers.clone(), identity.life, membership.is_on_copy()).await;
+        let keeper = keeper
+            .start(thread_peers.clone(), identity.life, membership.is_on_copy(), membership.stored_format())
+            .await;
         let node = Rc::new(Self {
             keeper,
             folder: env.folder.clone(),

@@ -1,6 +1,6 @@
-//! Whose operations were in a last frame that was dropped as torn.
+//! Whose operations may have been in a last frame that can't be read, and that no blank sector shows to be unfinished.
 //!
-//! After a reboot, such a frame can't be told from one that was synced, acknowledged and then damaged.
+//! After a reboot, one that a power cut spoiled can't be told from one that was synced, acknowledged and then damaged.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +13,7 @@ pub const LOGS_MAX: usize = 128;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Dropped {
     Of(BTreeSet<LogId>),
-    /// There were too many to list.
+    /// There were too many to list, or no table is left.
     OfAnyLog,
 }
 

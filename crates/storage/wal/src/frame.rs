@@ -154,6 +154,13 @@ impl Frame {
             .find_map(|page| by_front(page).or_else(|| by_back(page + ALIGNMENT)))
     }
 
+    /// The pages that any frame which begins at `start` is sure to cover.
+    pub fn least_pages(segment: &[u8], salt: u64, start: u64) -> &[u8] {
+        let rest = &segment[start as usize..];
+        let stamp = rest.get(..STAMP_SIZE).and_then(|bytes| Stamp::decode(bytes, salt));
+        &rest[..stamp.map_or(ALIGNMENT, |stamp| stamp.length).min(rest.len())]
+    }
+
     fn decode(segment: &[u8], start: usize, table_offset: usize, stamp: &Stamp) -> Option<Self> {
         let table = segment.get(table_offset..table_offset + stamp.table_length)?;
         if crc32c(table) != stamp.table_checksum || start + stamp.length > segment.len() {

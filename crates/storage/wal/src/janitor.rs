@@ -11,8 +11,9 @@ use kelpie_env::{File, FileError, Instant};
 use kelpie_types::ClusterId;
 
 use crate::Dropped;
+use crate::blanker::{Blanker, Finished, Spare};
 use crate::index::Segment;
-use crate::manifest::{Listing, Manifest, ManifestFiles};
+use crate::manifest::{Listing, Manifest, ManifestFiles, SEGMENTS_MAX};
 use crate::space::{self, Adjustment, SEGMENT_SIZE_MIN, TICK};
 use crate::state::{Shared, State};
 
@@ -40,6 +41,7 @@ pub struct Janitor {
     /// Segments that the manifest has dropped, and when the next cut to them is due.
     unwanted: Vec<Segment>,
     next_cut: Instant,
+    blanker: Blanker,
 }
 
 pub async fn write_zeros(file: &dyn File, offset: u64, length: u64) -> Result<(), FileError> {
@@ -66,15 +68,44 @@ impl Janitor {
             last_save: Instant::default(),
             unwanted: Vec::new(),
             next_cut: Instant::default(),
+            blanker: Blanker::default(),
         };
         janitor.save(Vec::new()).await?;
         Ok(janitor)
     }
 
+    /// Deals with the files that the manifest doesn't list. One that was being blanked may be the reserve of a drive that
+    /// is full, and wouldn't give the space back.
+    pub async fn clear_away(&mut self, unlisted: Vec<String>) -> Result<(), FileError> {
+        let folder = self.shared.folder.clone();
+        for name in unlisted {
+            let file = folder.open(&name).await?;
+            let size = file.size();
+            let is_needed = size >= SEGMENT_SIZE_MIN
+                && size.is_power_of_two()
+                && folder.free_space() < FREE_PER_UNWANTED_MIN.saturating_mul(size)
+                && self.may_add()
+                && file.reserve(0, size).await.is_ok();
+            match Listing::id_of(&name) {
+                Some(id) if is_needed => {
+                    self.supply(vec![(Listing { id, size, salt: self.shared.rt.random() }, file)]).await?
+                }
+                _ => folder.remove(&name).await?,
+            }
+        }
+        Ok(())
+    }
+
     /// Makes sure of the reserves, as far as the drive allows.
     pub async fn stock_up(&mut self) -> Result<(), FileError> {
-        while let Some(Adjustment::Add { size }) = self.adjustment() {
-            self.add(size).await?;
+        loop {
+            if let Some(Adjustment::Add { size }) = self.adjustment() {
+                self.add(size).await?;
+            } else if self.blanker.count() > 0 {
+                self.blank_some().await?;
+            } else if !self.replace_unblanked().await? {
+                break;
+            }
         }
         if self.shared.state.borrow().index.segments.is_empty() { Err(FileError::Full) } else { Ok(()) }
     }
@@ -96,14 +127,27 @@ impl Janitor {
             let had_job = shared.or_halt(self.step().await).await;
             shared.tended.notify();
             if !had_job {
-                let wake = self.seal_time().into_iter().chain(self.cut_time()).fold(next_tick, Instant::min);
+                let wake = [self.seal_time(), self.cut_time(), self.blanker.due(&shared)]
+                    .into_iter()
+                    .flatten()
+                    .fold(next_tick, Instant::min);
                 let _ = shared.rt.deadline(wake, shared.upkeep_due.notified()).await;
             }
         }
     }
 
-    /// Does the most pressing job, and says whether there was one. If not, it hasn't waited.
+    /// Says whether there was anything to do. If not, it hasn't waited.
     async fn step(&mut self) -> Result<bool, FileError> {
+        // They take turns, since the writer may be waiting for either.
+        let had_job = self.do_most_pressing_job().await?;
+        let is_blanking_due = self.blanker.due(&self.shared).is_some_and(|time| time <= self.shared.rt.now());
+        if is_blanking_due {
+            self.blank_some().await?;
+        }
+        Ok(had_job || is_blanking_due)
+    }
+
+    async fn do_most_pressing_job(&mut self) -> Result<bool, FileError> {
         let adjustment = self.adjustment();
         let retired: Vec<Segment> =
             std::iter::from_fn(|| self.shared.state.borrow_mut().index.retire_oldest()).collect();
@@ -114,7 +158,12 @@ impl Janitor {
             let (whole, stumps) = retired.into_iter().partition(|it| {
                 it.listing.size >= SEGMENT_SIZE_MIN && !(it.is_unsound && has_room(it.listing.size))
             });
+            let blanks = self.shared.state.borrow().blanks;
             self.recycle(whole).await?;
+            if blanks {
+                // The manifest drops them before the blanker's next step.
+                self.save(Vec::new()).await?;
+            }
             self.delete_files(stumps).await?;
         } else if !self.unwanted.is_empty() && self.drive_is_short() {
             let unwanted = std::mem::take(&mut self.unwanted);
@@ -136,16 +185,55 @@ impl Janitor {
         } else if self.cut_time().is_some_and(|time| time <= self.shared.rt.now()) {
             self.cut_down().await?;
         } else {
-            return Ok(false);
+            return self.replace_unblanked().await;
         }
         Ok(true)
     }
 
+    async fn blank_some(&mut self) -> Result<(), FileError> {
+        let Finished { blanked, refused } = self.blanker.step(&self.shared).await?;
+        for listing in refused {
+            self.abandon(listing).await;
+        }
+        if !blanked.is_empty() {
+            self.save(blanked).await?;
+        }
+        self.blanker.report(&self.shared);
+        Ok(())
+    }
+
+    /// Takes a step towards writing only in blanked segments, and says whether there was one to take.
+    async fn replace_unblanked(&mut self) -> Result<bool, FileError> {
+        let spare = {
+            let state = &mut *self.shared.state.borrow_mut();
+            let last = state.index.segments.iter().rposition(|it| !it.listing.is_blanked());
+            // One at a time, so that the writer has the others.
+            match last.filter(|_| state.blanks && self.blanker.count() == 0) {
+                Some(at) if at > state.index.closed => state.index.segments.remove(at),
+                Some(at) if at == state.index.closed && state.close_before <= state.index.open_number() => {
+                    state.close_before = state.index.open_number() + 1;
+                    self.shared.work_queued.notify();
+                    return Ok(true);
+                }
+                _ => return Ok(false),
+            }
+        };
+        self.recycle(Vec::from_iter(spare)).await?;
+        self.save(Vec::new()).await?;
+        Ok(true)
+    }
+
+    /// Whether the manifest will have room for another segment.
+    fn may_add(&self) -> bool {
+        self.shared.state.borrow().index.segments.len() + self.blanker.count() < SEGMENTS_MAX
+    }
+
     fn adjustment(&self) -> Option<Adjustment> {
+        let may_add = self.may_add();
         let drive_free = self.shared.drive_free();
         let state = &mut *self.shared.state.borrow_mut();
         space::note_peaks(state);
-        space::adjustment(state, drive_free)
+        space::adjustment(state, drive_free).filter(|it| may_add || !matches!(it, Adjustment::Add { .. }))
     }
 
     fn is_repaired(&self) -> bool {
@@ -195,21 +283,29 @@ impl Janitor {
         match self.prepare(listing).await {
             Ok(file) => {
                 folder.sync().await?;
-                self.save(vec![(listing, file)]).await
+                self.supply(vec![(listing, file)]).await
             }
             Err(FileError::Full) => {
-                self.shared.state.borrow_mut().was_refused = true;
-                // The file may not even exist. If it stays, the next open deletes it.
-                let _ = folder.remove(&listing.file_name()).await;
+                self.abandon(listing).await;
                 Ok(())
             }
             Err(error) => Err(error),
         }
     }
 
+    /// For a segment that the drive has no room for.
+    async fn abandon(&mut self, listing: Listing) {
+        self.shared.state.borrow_mut().was_refused = true;
+        // The file may not even exist. If it stays, the next open deals with it.
+        let _ = self.shared.folder.remove(&listing.file_name()).await;
+    }
+
     async fn prepare(&self, listing: Listing) -> Result<Rc<dyn File>, FileError> {
         let file = self.shared.folder.open(&listing.file_name()).await?;
         file.reserve(0, listing.size).await?;
+        if self.shared.state.borrow().blanks {
+            return Ok(file);
+        }
         for offset in (0..listing.size).step_by(ZEROS_PER_WRITE as usize) {
             // Slower syncs in unwritten space are better than making the writer wait for zeros.
             if space::is_outrun(&self.shared.state.borrow())
@@ -233,8 +329,17 @@ impl Janitor {
         let resalt = |old: Segment| (Listing { salt: self.shared.rt.random(), ..old.listing }, old.file);
         self.shared.state.borrow_mut().recycling = retired.iter().map(|it| it.listing.size).sum();
         let spares = retired.into_iter().map(resalt).collect();
-        self.save(spares).await?;
-        self.shared.state.borrow_mut().recycling = 0;
+        self.supply(spares).await
+    }
+
+    /// Has these files become spares: at once, or when they have been blanked.
+    async fn supply(&mut self, spares: Vec<Spare>) -> Result<(), FileError> {
+        if self.shared.state.borrow().blanks {
+            spares.into_iter().for_each(|spare| self.blanker.push(spare));
+        } else {
+            self.save(spares).await?;
+        }
+        self.blanker.report(&self.shared);
         Ok(())
     }
 
@@ -268,7 +373,7 @@ impl Janitor {
     }
 
     /// Saves the manifest with `spares` added, and then gives them to the writer.
-    async fn save(&mut self, spares: Vec<(Listing, Rc<dyn File>)>) -> Result<(), FileError> {
+    async fn save(&mut self, spares: Vec<Spare>) -> Result<(), FileError> {
         let mut manifest = self.describe(&self.shared.state.borrow());
         manifest.segments.extend(spares.iter().map(|(listing, _)| listing));
         self.manifest.save(&manifest).await?;

@@ -1,13 +1,16 @@
 //! The durable ordered map behind all of a keeper's logs.
 //!
 //! Operations are queued, and the **writer** commits all that are waiting as one **frame**, with one
-//! write and one sync. Frames fill **segments**, files that were written through beforehand so that a
-//! sync has no metadata to commit. Segments retire strictly oldest first, which is why a removal can't
+//! write and one sync. Frames fill **segments**, files that were **blanked** beforehand, so that a
+//! sync has no metadata to commit and unwritten space can be told from a lost frame.
+//! Segments retire strictly oldest first, which is why a removal can't
 //! be forgotten while what it removed is still on the drive. The **cleaner** copies forward what is
 //! still live in the oldest, and the **janitor** makes, recycles and deletes segments, recording them
 //! in the **manifest**. `journal/keeper-file.md` gives the reasons.
 
 mod bad_sectors;
+mod blank;
+mod blanker;
 mod cleaner;
 mod dropped;
 mod frame;
@@ -64,6 +67,8 @@ pub struct Recovered {
     /// What was in a last frame that is probably torn, but may have been synced and then damaged.
     /// Every later open says so too, at least until [`Wal::have_noted_dropped`].
     pub dropped: Dropped,
+    /// Some of that is on a bad sector. Only this open says so.
+    pub is_end_unreadable: bool,
     /// The same as at the last open, if it is certain that nothing has been lost since.
     pub incarnation: Incarnation,
 }
@@ -158,6 +163,13 @@ impl Wal {
     pub fn have_noted_dropped(&self) {
         let state = &mut *self.shared.state.borrow_mut();
         state.dropped_noted_by = state.queue.taken();
+    }
+
+    /// Has segments blanked from now on, and replaces those that aren't. New files are blanked from the start.
+    pub fn begin_blanking(&self) {
+        if !std::mem::replace(&mut self.shared.state.borrow_mut().blanks, true) {
+            self.shared.upkeep_due.notify();
+        }
     }
 
     /// The cluster whose logs it has, once it has been labelled.

@@ -37,6 +37,11 @@ impl Listing {
     pub fn file_name(&self) -> String {
         format!("{SEGMENT_PREFIX}{:016x}", self.id)
     }
+
+    pub fn id_of(file_name: &str) -> Option<u64> {
+        let id = u64::from_str_radix(file_name.strip_prefix(SEGMENT_PREFIX)?, 16).ok()?;
+        (Self { id, size: 0, salt: 0 }.file_name() == file_name).then_some(id)
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -83,7 +88,9 @@ impl ManifestFiles {
     pub async fn open(witness: &Witness, folder: &dyn Folder) -> Result<(Self, Loaded), OpenError> {
         let mut files = [folder.open(NAMES[0]).await?, folder.open(NAMES[1]).await?];
         let read = |at: usize| {
-            bad_sectors::read_around(witness, &*files[at], FILE_SIZE, |it| unwrap_envelope(it).is_some())
+            bad_sectors::read_around(witness, &*files[at], FILE_SIZE, bad_sectors::BAD_PAGES_MAX, |it| {
+                unwrap_envelope(it).is_some()
+            })
         };
         let contents = [read(0).await?.0, read(1).await?.0];
         let copies = [decode(&contents[0])?, decode(&contents[1])?];

@@ -6,13 +6,17 @@
 //! | Found                           | Known synced                        | Not known synced        |
 //! |---------------------------------|-------------------------------------|-------------------------|
 //! | a table, and sound bodies       | applied                             | applied, and now synced |
-//! | a table, and a bad body         | applied; damage if the part is live | torn: wiped             |
-//! | no table (a gap in the serials) | damage                              | torn: ignored           |
+//! | a table, and a bad body         | applied; damage if the part is live | dropped and wiped       |
+//! | no table (a gap in the serials) | damage                              | dropped and wiped       |
 //! | a listed file missing or short  | damage                              | damage                  |
 //! | segments, but no manifest       | damage, and nothing is recovered    | the same                |
 //!
-//! A wiped frame may have been synced after all, unless the run directory shows otherwise, so its logs are reported.
-//! A page on a bad sector counts as zeros. Past the last good frame it is damage, since it may hide another.
+//! A dropped frame may have been synced after all, unless one of its sectors is still [blank](crate::blank) or the run
+//! directory shows otherwise. So its logs are reported, which without a table is all of them. A page on a bad sector
+//! counts as zeros.
+//!
+//! A segment that wasn't blanked shows nothing of a frame that has no table. There a bad sector past the last good
+//! frame is damage.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -20,13 +24,16 @@ use std::rc::Rc;
 use kelpie_env::{ALIGNMENT, File, FileError, Folder, Marker, Rt, Witness};
 use kelpie_types::{Incarnation, LogId};
 
+use crate::bad_sectors::BAD_PAGES_MAX;
+use crate::blank::Blank;
 use crate::frame::{Frame, FrameId, Record};
 use crate::incarnation::Progress;
 use crate::index::{Index, Segment};
 use crate::janitor::{Janitor, write_zeros};
 use crate::manifest::{Listing, Loaded, Manifest, ManifestFiles, SEGMENT_PREFIX};
 use crate::state::{Shared, State};
-use crate::{Key, OpenError, Recovered, bad_sectors};
+use crate::writer::FRAME_SIZE_MAX;
+use crate::{Dropped, Key, OpenError, Recovered, bad_sectors};
 
 /// A place in the segments. Later ones compare higher.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,10 +43,11 @@ struct Spot {
     offset: u64,
 }
 
-/// A stretch of a file that is to be overwritten with zeros.
+/// A stretch of a file that is to be overwritten, with zeros unless it is to be blank again.
 struct Wipe {
     file: Rc<dyn File>,
     extent: Range<u64>,
+    blank: Option<Blank>,
 }
 
 struct Found {
@@ -47,6 +55,8 @@ struct Found {
     segment: usize,
     frame: Frame,
     bodies_are_sound: bool,
+    /// They aren't, and a sector is still blank, so it was never synced.
+    is_unfinished: bool,
 }
 
 /// Takes in the files one by one.
@@ -59,13 +69,17 @@ struct Replay {
     applied_end: Spot,
     /// Pages on bad sectors.
     bad_pages: Vec<Spot>,
+    /// What isn't blank after the last frame seen, in segments that were blanked.
+    leftovers: Vec<Wipe>,
+    /// A later frame than that may begin among those.
+    may_hide_a_frame: bool,
     next_serial: u64,
     next_put: u64,
     /// The last frame that was applied, and the one before it.
     latest: [Option<FrameId>; 2],
     is_incomplete: bool,
     ruined: Vec<Key>,
-    /// Those with operations in a frame that was judged torn.
+    /// Those with operations in a frame that was dropped, and isn't known to be unfinished.
     torn_logs: Vec<LogId>,
 }
 
@@ -97,7 +111,9 @@ pub async fn recover(
     }
     let noted = Progress::load(&*marker);
     let noted_before = noted.map_or(0, |noted| noted.synced.serial + 1);
-    let to_wipe = replay.finish(manifest.sealed_before.max(noted_before));
+    let to_wipe = replay.finish(manifest.sealed_before.max(noted_before))?;
+    let (may_hide_a_frame, has_bad_end) =
+        (replay.may_hide_a_frame, replay.bad_pages_past_end().next().is_some());
     let entries = replay.index.heads().collect();
 
     let Replay { index, next_put, next_serial, latest, is_incomplete, ruined, torn_logs, .. } = replay;
@@ -106,10 +122,17 @@ pub async fn recover(
     let proof = noted.filter(|noted| !damaged && latest.contains(&Some(noted.synced)));
     let incarnation = proof.map_or_else(|| Incarnation(rt.random()), |noted| noted.incarnation);
     let mut dropped = manifest.dropped;
-    if proof.is_none() {
+    let is_in_doubt = proof.is_none() && (may_hide_a_frame || !torn_logs.is_empty());
+    if is_in_doubt {
+        tracing::warn!("the keeper's last write can't be read, and nothing shows that it was never finished");
         dropped.add(torn_logs);
+        // Damage already says more than that of every log.
+        if may_hide_a_frame && !is_incomplete {
+            dropped = Dropped::OfAnyLog;
+        }
     }
     let state = State {
+        blanks: index.segments.is_empty() || index.segments.iter().any(|it| it.listing.is_blanked()),
         dropped: dropped.clone(),
         cluster: manifest.cluster,
         epoch: manifest.epoch,
@@ -123,14 +146,16 @@ pub async fn recover(
     }
     // Left in place, a torn frame's table could turn up again behind the frames written over it.
     // A bad sector would fail the reads of its neighbours, until a write makes the drive replace it.
-    for Wipe { file, extent } in to_wipe {
-        write_zeros(&*file, extent.start, extent.end - extent.start).await?;
+    for Wipe { file, extent, blank } in to_wipe {
+        match blank {
+            Some(blank) => blank.write(&*file, extent).await?,
+            None => write_zeros(&*file, extent.start, extent.end - extent.start).await?,
+        }
     }
-    for name in unlisted {
-        folder.remove(&name).await?;
-    }
+    janitor.clear_away(unlisted).await?;
     janitor.stock_up().await?;
-    Ok((janitor, Recovered { entries, ruined, is_incomplete, dropped, incarnation }))
+    let is_end_unreadable = is_in_doubt && has_bad_end;
+    Ok((janitor, Recovered { entries, ruined, is_incomplete, dropped, is_end_unreadable, incarnation }))
 }
 
 impl Replay {
@@ -152,13 +177,17 @@ impl Replay {
         }
         // After a mere kill, the last frame may be only in the page cache.
         file.sync().await?;
+        let blank = Blank::of(listing);
+        // A power cut can spoil all of the frame that was being written.
+        let bad_pages_max = BAD_PAGES_MAX + blank.as_ref().map_or(0, |_| FRAME_SIZE_MAX as usize / ALIGNMENT);
         // Always twice: a bad read of the last frame would look just like its never having been written.
         let (bytes, bad_pages) =
-            bad_sectors::read_around(witness, &*file, listing.size as usize, |_| false).await?;
+            bad_sectors::read_around(witness, &*file, listing.size as usize, bad_pages_max, |_| false)
+                .await?;
         let segment = self.index.segments.len();
         self.bad_pages.extend(bad_pages.into_iter().map(|offset| Spot { segment, offset }));
         self.index.segments.push_back(Segment::new(listing, file, self.next_serial));
-        let mut offset = 0;
+        let (mut offset, mut end) = (0, 0);
         while let Some(mut frame) = Frame::find(&bytes, listing.salt, offset) {
             offset = frame.extent.end;
             if frame.id.serial != self.next_serial {
@@ -167,9 +196,23 @@ impl Replay {
             if frame.id.serial >= self.next_serial {
                 self.next_serial = frame.id.serial + 1;
                 let bodies_are_sound = frame.verify(&bytes);
-                if let Some(earlier) = self.tail.replace(Found { segment, frame, bodies_are_sound }) {
+                let pages = &bytes[frame.extent.start as usize..frame.extent.end as usize];
+                let is_unfinished =
+                    !bodies_are_sound && blank.as_ref().is_some_and(|it| it.is_any_sector_of(pages));
+                (end, self.leftovers, self.may_hide_a_frame) = (offset, Vec::new(), false);
+                if let Some(earlier) =
+                    self.tail.replace(Found { segment, frame, bodies_are_sound, is_unfinished })
+                {
                     self.apply(earlier);
                 }
+            }
+        }
+        if let Some(blank) = blank {
+            // The next frame went either right after the last, or to the start of some later segment.
+            let next = Frame::least_pages(&bytes, listing.salt, end);
+            self.may_hide_a_frame |= !next.is_empty() && !blank.is_any_sector_of(next);
+            for extent in blank.exceptions(&bytes, end) {
+                self.leftovers.push(self.unwrite(segment, extent));
             }
         }
         Ok(())
@@ -188,9 +231,9 @@ impl Replay {
     }
 
     /// After the last segment: judges the tail and the entries, and says what must be wiped.
-    fn finish(&mut self, sealed_before: u64) -> Vec<Wipe> {
+    fn finish(&mut self, sealed_before: u64) -> Result<Vec<Wipe>, FileError> {
         let torn = self.settle_tail(sealed_before);
-        if self.bad_pages.iter().any(|&page| page >= self.applied_end) {
+        if self.bad_pages_past_end().any(|page| !self.index.segments[page.segment].listing.is_blanked()) {
             self.note_damage("a bad sector may hide the last frame");
         }
         self.index.free_strays();
@@ -199,12 +242,36 @@ impl Replay {
         if !self.ruined.is_empty() {
             tracing::warn!("in the keeper's files, {} entries' bodies are damaged", self.ruined.len());
         }
-        let whole_page = |page: &Spot| self.wipe(page.segment, page.offset..page.offset + ALIGNMENT as u64);
-        torn.into_iter().chain(self.bad_pages.iter().map(whole_page)).collect()
+        self.check_count_of_bad_pages()?;
+        let mut wipes = Vec::from_iter(torn.into_iter().chain(std::mem::take(&mut self.leftovers)));
+        for &page in &self.bad_pages {
+            let Wipe { file, extent, blank } =
+                self.unwrite(page.segment, page.offset..page.offset + ALIGNMENT as u64);
+            if !wipes.iter().any(|it| Rc::ptr_eq(&it.file, &file) && it.extent.contains(&page.offset)) {
+                wipes.push(Wipe { file, extent, blank: blank.filter(|_| page >= self.applied_end) });
+            }
+        }
+        Ok(wipes)
     }
 
-    fn wipe(&self, segment: usize, extent: Range<u64>) -> Wipe {
-        Wipe { file: self.index.segments[segment].file.clone(), extent }
+    fn bad_pages_past_end(&self) -> impl Iterator<Item = &Spot> {
+        self.bad_pages.iter().filter(|&&page| page >= self.applied_end)
+    }
+
+    /// Refuses a file with many that no power cut explains, rather than overwrite what another drive might yet read.
+    fn check_count_of_bad_pages(&self) -> Result<(), FileError> {
+        let is_unexplained = |page: &&Spot| self.is_incomplete || **page < self.applied_end;
+        let mut by_file = self.bad_pages.chunk_by(|a, b| a.segment == b.segment);
+        match by_file.any(|pages| pages.iter().filter(is_unexplained).count() > BAD_PAGES_MAX) {
+            true => Err(FileError::Failed(format!("one file has over {BAD_PAGES_MAX} pages on bad sectors"))),
+            false => Ok(()),
+        }
+    }
+
+    /// Makes the stretch as it was before any frame was written there.
+    fn unwrite(&self, segment: usize, extent: Range<u64>) -> Wipe {
+        let Segment { file, listing, .. } = &self.index.segments[segment];
+        Wipe { file: file.clone(), extent, blank: Blank::of(*listing) }
     }
 
     fn log_changed_by(&self, record: &Record) -> Option<LogId> {
@@ -219,10 +286,14 @@ impl Replay {
     /// Applies the last frame, or says where it is if it was torn.
     fn settle_tail(&mut self, sealed_before: u64) -> Option<Wipe> {
         match self.tail.take() {
-            Some(Found { segment, frame, bodies_are_sound: false }) if frame.id.serial >= sealed_before => {
+            Some(Found { segment, frame, bodies_are_sound: false, is_unfinished })
+                if frame.id.serial >= sealed_before =>
+            {
                 self.next_serial = frame.id.serial;
-                self.torn_logs = frame.records.iter().filter_map(|it| self.log_changed_by(it)).collect();
-                return Some(self.wipe(segment, frame.extent));
+                if !is_unfinished {
+                    self.torn_logs = frame.records.iter().filter_map(|it| self.log_changed_by(it)).collect();
+                }
+                return Some(self.unwrite(segment, frame.extent));
             }
             Some(found) => self.apply(found),
             None => {}

@@ -79,7 +79,14 @@ async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, 
             _ => {}
         }
     }
-    let read = bad_sectors::read_around(&shared.witness, &*file, listing.size as usize, |_| false).await;
+    let read = bad_sectors::read_around(
+        &shared.witness,
+        &*file,
+        listing.size as usize,
+        bad_sectors::BAD_PAGES_MAX,
+        |_| false,
+    )
+    .await;
     let has_frames = match &read {
         Ok((bytes, _)) => has_all_frames(&bytes[..filled as usize], listing.salt).await,
         Err(_) => false,
@@ -94,7 +101,7 @@ async fn examine(shared: &Shared, listing: Listing) -> Result<Option<Vec<u64>>, 
         return Ok(look_up().map(|_| ruined));
     }
     let (bytes, bad_pages) = read?;
-    // A bad sector counts even where nothing is written, since a start can't tell that it hides no frame.
+    // A bad sector counts even where nothing is written, since a start may be unable to tell that it hides no frame.
     if has_frames && bad_pages.is_empty() && !is_short {
         return Ok(None);
     }

@@ -151,7 +151,7 @@ fn cleaner_reserve(state: &State, may_yet_fill: impl Fn(&Segment) -> bool) -> u6
 
 /// What is left for puts, including the small reserve.
 fn unspoken_for(state: &State, drive_free: u64) -> u64 {
-    let mut for_cleaner = cleaner_reserve(state, |_| true);
+    let mut for_cleaner = cleaner_reserve(state, |_| true).max(padded(state.largest_recycling));
     // The cleaner must be able to spend its reserve on the oldest segment, which will pay it back.
     if let Some(oldest) = closed(state).next() {
         let live = oldest.live_cost.min(oldest.listing.size);
@@ -270,6 +270,10 @@ pub fn adjustment(state: &State, drive_free: u64) -> Option<Adjustment> {
     // Segments that don't fit count for nothing in `held`, but the cleaner's reserve allows for them until they have gone.
     let unspoken = unspoken_for(state, 0);
     if held < wanted || unspoken < for_puts || state.index.spares() == 0 {
+        // What is being blanked will do.
+        if state.recycling > 0 && held + state.recycling >= wanted && unspoken >= for_puts {
+            return None;
+        }
         let largest = state.index.segments.iter().map(|it| it.listing.size).max().unwrap_or(0);
         let size = (load(state).min(drive_free / 2) / 4).min(SEGMENT_GROWTH_MAX * largest);
         let size = size.clamp(SEGMENT_SIZE_MIN, SEGMENT_SIZE_MAX);

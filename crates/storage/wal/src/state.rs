@@ -105,8 +105,11 @@ pub struct State {
     /// The drive has refused the cleaner's last read, and it is waiting to try again.
     pub cleaner_is_stuck: bool,
     pub demand: Demand,
-    /// The size of the retired segments that will be spares once the manifest is saved.
+    /// Segments are to be [blanked](crate::blank) before they are listed.
+    pub blanks: bool,
+    /// The size of the segments that will be spares once they are blanked and the manifest is saved.
     pub recycling: u64,
+    pub largest_recycling: u64,
     /// The size of the puts that wait for the files to grow.
     pub awaited: u64,
     /// The drive turned out to be full, whatever it says. Cleared at each tick.
@@ -157,7 +160,9 @@ impl State {
             failures: Failures::default(),
             cleaner_is_stuck: false,
             demand: Demand::default(),
+            blanks: false,
             recycling: 0,
+            largest_recycling: 0,
             awaited: 0,
             was_refused: false,
             next_serial,

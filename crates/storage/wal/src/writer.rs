@@ -12,7 +12,7 @@ use crate::incarnation::Progress;
 use crate::space;
 use crate::state::{Shared, State};
 
-const FRAME_SIZE_MAX: u64 = 4 << 20;
+pub const FRAME_SIZE_MAX: u64 = 4 << 20;
 /// Moves may add this much to a frame, or else double it. So they cost an append little, and still
 /// keep up with any load.
 const MOVES_PER_FRAME: u64 = 128 << 10;

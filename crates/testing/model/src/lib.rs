@@ -8,6 +8,7 @@ pub mod branches;
 mod check;
 pub mod epochs;
 pub mod histories;
+pub mod last_frames;
 pub mod log;
 pub mod merging;
 pub mod objects;

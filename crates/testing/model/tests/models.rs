@@ -70,6 +70,16 @@ fn merging_needs_its_rules() {
 }
 
 #[test]
+fn no_last_frame_is_taken_for_unwritten() {
+    holds(kelpie_model::last_frames::SUITE);
+}
+
+#[test]
+fn last_frames_need_their_rules() {
+    needs_its_rules(kelpie_model::last_frames::SUITE);
+}
+
+#[test]
 fn urls_are_safe() {
     holds(kelpie_model::suite::URLS);
 }

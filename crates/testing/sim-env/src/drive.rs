@@ -255,14 +255,21 @@ impl Drive {
         self.0.directory.borrow_mut().change_durably(&Renaming { from: Some(name.into()), to: None });
     }
 
-    /// Flips a bit of a random byte that isn't zero, in a file whose name starts with `prefix`.
+    /// Whether the page has only zeros, or the pattern that a keeper fills its files with.
+    pub fn is_unused(page: &[u8]) -> bool {
+        page.iter().all(|&byte| byte == 0) || page.chunks(16).all(|unit| unit.starts_with(b"unwrit\n\n"))
+    }
+
+    /// Flips a bit of a random byte that isn't zero, in a page that is in use, in a file whose name starts with `prefix`.
     /// Gives the file and the offset, unless there is no such byte.
     pub fn flip_bit(&self, prefix: &str) -> Option<(String, u64)> {
         let random = &self.0.executor.random;
         let directory = self.0.directory.borrow();
         let mut pages = Vec::new();
         for (name, inode) in directory.cached.iter().filter(|(name, _)| name.starts_with(prefix)) {
-            pages.extend(inode.borrow().cached.pages.keys().map(|&at| (name, at)));
+            let inode = inode.borrow();
+            let used = inode.cached.pages.iter().filter(|(_, page)| !Self::is_unused(page));
+            pages.extend(used.map(|(&at, _)| (name, at)));
         }
         let (name, at) = *pages.get(random.below(pages.len() as u64) as usize)?;
         let page = directory.cached[name].borrow().cached.read(at, PAGE as usize);
@@ -281,6 +288,11 @@ impl Drive {
     pub fn zero_pages(&self, name: &str, offset: u64, length: usize) {
         let zeros = Edit::write(offset, vec![vec![0; length].into()]);
         self.0.directory.borrow().cached[name].borrow_mut().spoil(&zeros);
+    }
+
+    /// Likewise in place.
+    pub fn overwrite_pages(&self, name: &str, offset: u64, bytes: Vec<u8>) {
+        self.0.directory.borrow().cached[name].borrow_mut().spoil(&Edit::write(offset, vec![bytes.into()]));
     }
 
     /// Likewise in place.

@@ -12,7 +12,8 @@ use super::Keeper;
 use super::kept::Kept;
 use crate::claim::Claim;
 use crate::messages::{
-    Append, Ask, Authority, Brief, Confirm, Dismiss, Holdings, Install, LogRecords, Refusal, Standing,
+    Append, Ask, AskWithEnd, Authority, Brief, Confirm, Dismiss, Holdings, Install, LogRecords, Refusal,
+    Standing,
 };
 use crate::record::Generation;
 use crate::roster::{Roster, Seat};
@@ -27,6 +28,15 @@ impl Keeper {
             self.sync().await;
         }
         standing
+    }
+
+    pub(super) async fn ask_with_end(
+        self: Rc<Self>,
+        from: NodeId,
+        AskWithEnd(ask): AskWithEnd,
+    ) -> (Standing, bool) {
+        let is_in_doubt = self.logs.borrow().get(&ask.log).is_some_and(|kept| kept.duty.is_end_in_doubt);
+        (self.ask(from, ask).await, is_in_doubt)
     }
 
     fn standing(&self, from: NodeId, ask: &Ask) -> Standing {

@@ -46,7 +46,7 @@ pub(super) struct Duty {
     pub reaccepted: Vec<Stretch>,
     /// Present from when the log is found stranded, or comes from a copy, until it has a writer again.
     pub stranding: Option<Stranding<LogEnd>>,
-    /// Its last operations were dropped as torn, but may have been acknowledged, so no operator's word covers it.
+    /// Its last operations couldn't be read, and may have been acknowledged, so no operator's word covers it.
     /// That lasts until a writer has seated it again.
     pub is_end_in_doubt: bool,
 }
@@ -149,7 +149,7 @@ impl Kept {
     }
 
     pub fn begin_tenure(&mut self, tenure: u64) -> u64 {
-        self.optional_move = None;
+        (self.optional_move, self.duty.is_end_in_doubt) = (None, false);
         *self.duty.tenure.insert(tenure)
     }
 

@@ -37,7 +37,7 @@ pub(super) fn load(rt: &Rt, wal: &Wal, recovered: Recovered) -> Loaded {
             kept.lose(wal, position, rt.random());
         }
     }
-    for kept in logs.values_mut().filter(|kept| dropped.concerns(kept.log)) {
+    for kept in logs.values_mut().filter(|kept| kept.duty.tenure.is_some() && dropped.concerns(kept.log)) {
         kept.doubt_end(wal, true);
     }
     wal.have_noted_dropped();

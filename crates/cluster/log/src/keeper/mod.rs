@@ -91,6 +91,7 @@ impl Keeper {
             examined_epoch: Cell::new(0),
         });
         peers.serve(&keeper, Self::ask);
+        peers.serve(&keeper, Self::ask_with_end);
         peers.serve(&keeper, Self::install);
         peers.serve(&keeper, Self::brief);
         peers.serve(&keeper, Self::append);

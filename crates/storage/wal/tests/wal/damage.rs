@@ -1,5 +1,6 @@
 //! Nothing that was synced is lost in silence.
 
+use kelpie_sim_env::Drive;
 use kelpie_types::{LogId, Position};
 use kelpie_wal::{ReadError, Recovered};
 
@@ -97,6 +98,7 @@ fn any_loss_is_reported_until_it_has_been_noted_and_repaired() {
             "seed {seed}"
         );
 
+        rig.wal.have_noted_dropped();
         (0..10).for_each(|log| rig.remove(log, 0, u64::MAX));
         rig.put(key(1, 1), 100_000);
         rig.sync();
@@ -119,7 +121,8 @@ fn a_bad_sector_is_read_around_and_any_loss_to_it_is_reported() {
         let mut used = Vec::new();
         for name in rig.drive.files().into_iter().filter(|name| name.starts_with("wal")) {
             let bytes = rig.drive.read_file(&name).unwrap();
-            let pages = (0..).step_by(4096).zip(bytes.chunks(4096)).filter(|(_, page)| *page != [0; 4096]);
+            let pages =
+                (0..).step_by(4096).zip(bytes.chunks(4096)).filter(|(_, page)| !Drive::is_unused(page));
             used.extend(pages.map(|(offset, _)| (name.clone(), offset)));
         }
         let (name, offset) = rig.world.random().pick(&used);
@@ -149,7 +152,7 @@ fn a_damaged_body_stays_damaged_when_it_is_moved() {
     rig.put(key(0, 2), 5000);
     rig.sync();
     let holds_it =
-        |name: &&String| name.starts_with("wal-") && rig.drive.read_file(name).unwrap()[..8] != [0; 8];
+        |name: &&String| name.starts_with("wal-") && !Drive::is_unused(&rig.drive.read_file(name).unwrap());
     let name = rig.drive.files().iter().find(holds_it).unwrap().clone();
     rig.drive.flip_bit_at(&name, 2000);
     let first_page = rig.drive.read_file(&name).unwrap().slice(..4096);

@@ -15,7 +15,10 @@ fn neither_a_read_nor_the_cleaner_writes_a_body_off() {
         rig.put(key(0, 1), 50_000);
         rig.sync();
         hiccup(&rig.drive);
-        assert_eq!(rig.read(key(0, 1)), Err(ReadError::Unreadable));
+        // Noise may happen to fall beside the body.
+        let whole = Ok(Some(rig.model[&key(0, 1)].1.clone()));
+        let failure = (0..100).map(|_| rig.read(key(0, 1))).find(|outcome| *outcome != whole);
+        assert!(failure == Some(Err(ReadError::Unreadable)));
         for _ in 0..400 {
             rig.put(key(1, 1), MIB / 4);
             rig.sync();

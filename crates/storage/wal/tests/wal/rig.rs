@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_sim_env::{Drive, Machine, World};
 use kelpie_types::{LogId, Position};
-use kelpie_wal::{Key, ReadError, Recovered, Wal};
+use kelpie_wal::{Dropped, Key, ReadError, Recovered, Wal};
 
 pub const MIB: u64 = 1 << 20;
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -171,6 +171,7 @@ impl Rig {
     pub fn reopen_and_check(&mut self) {
         let recovered = self.reopen();
         assert!(!recovered.is_damaged(), "seed {}: a crash was taken for damage", self.seed);
+        assert_eq!(recovered.dropped, Dropped::default(), "seed {}: a crash has left a doubt", self.seed);
         assert!(
             self.adopt_prefix(&recovered.entries),
             "seed {}: not a prefix with all that was synced",

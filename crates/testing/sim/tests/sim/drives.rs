@@ -136,7 +136,8 @@ fn a_keeper_with_bad_sectors_starts_and_is_repaired_by_its_peers() {
         let drive = cluster.machine(2).drive();
         for name in drive.files().iter().filter(|name| name.starts_with("wal-")) {
             let bytes = drive.read_file(name).unwrap();
-            let used = (0..bytes.len()).step_by(BLOCK).filter(|&at| bytes[at..at + BLOCK] != [0; BLOCK]);
+            let used =
+                (0..bytes.len()).step_by(BLOCK).filter(|&at| !Drive::is_unused(&bytes[at..at + BLOCK]));
             used.rev().take(4).for_each(|at| drive.break_sector(name, at as u64));
         }
         ["wal.a", "member-a"].iter().for_each(|name| drive.break_sector(name, 0));

@@ -27,6 +27,7 @@ mod full_vms;
 mod incumbents;
 mod inodes;
 mod insight;
+mod last_frames;
 mod late_changes;
 mod late_holders;
 mod left_out;

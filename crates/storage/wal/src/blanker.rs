@@ -1,0 +1,100 @@
+//! Fills segments with their [pattern](crate::blank), a little at a time, between the janitor's other jobs.
+//!
+//! The manifest lists none of them meanwhile.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use futures::future::join_all;
+use kelpie_env::{File, FileError, Instant};
+
+use crate::blank::{Blank, blanked_salt};
+use crate::manifest::Listing;
+use crate::space::{self, SEGMENT_SIZE_MIN};
+use crate::state::Shared;
+
+/// While the writer has space in hand, an append waits behind no more than this.
+const BYTES_PER_WRITE: u64 = SEGMENT_SIZE_MIN;
+/// Once it runs low, so many are made at once. That is two of the longest frames, so that it can catch up.
+const WRITES_IN_HASTE: usize = 8;
+
+pub type Spare = (Listing, Rc<dyn File>);
+
+struct Unfinished {
+    listing: Listing,
+    file: Rc<dyn File>,
+    blank: Blank,
+    done: u64,
+}
+
+#[derive(Default)]
+pub struct Blanker {
+    queue: VecDeque<Unfinished>,
+    /// Back to back, its writes would be ahead of every append in the drive.
+    rest_until: Instant,
+}
+
+/// The segments that a step has finished with.
+#[derive(Default)]
+pub struct Finished {
+    pub blanked: Vec<Spare>,
+    /// The drive was full, as one that copies on writing can be whatever was reserved.
+    pub refused: Vec<Listing>,
+}
+
+impl Blanker {
+    /// The listing's salt must be new.
+    pub fn push(&mut self, (listing, file): Spare) {
+        let listing = Listing { salt: blanked_salt(listing.id, listing.salt), ..listing };
+        let blank = Blank::of(listing).expect("the salt says so");
+        self.queue.push_back(Unfinished { listing, file, blank, done: 0 });
+    }
+
+    pub fn count(&self) -> usize {
+        self.queue.len()
+    }
+
+    /// Has its segments count as room, since their space has been taken.
+    pub fn report(&self, shared: &Shared) {
+        let (sizes, state) = (self.queue.iter().map(|it| it.listing.size), &mut *shared.state.borrow_mut());
+        (state.recycling, state.largest_recycling) = (sizes.clone().sum(), sizes.max().unwrap_or(0));
+        shared.tended.notify();
+    }
+
+    /// When the next step is due, if there is anything to do.
+    pub fn due(&self, shared: &Shared) -> Option<Instant> {
+        let time = if is_in_haste(shared) { Instant::default() } else { self.rest_until };
+        (!self.queue.is_empty()).then_some(time)
+    }
+
+    pub async fn step(&mut self, shared: &Shared) -> Result<Finished, FileError> {
+        let (began, count) = (shared.rt.now(), if is_in_haste(shared) { WRITES_IN_HASTE } else { 1 });
+        let (mut listings, mut writes) = (Vec::new(), Vec::new());
+        for segment in &mut self.queue {
+            while segment.done < segment.listing.size && writes.len() < count {
+                let end = segment.listing.size.min(segment.done + BYTES_PER_WRITE);
+                listings.push(segment.listing);
+                writes.push(segment.blank.write(&*segment.file, segment.done..end));
+                segment.done = end;
+            }
+        }
+        let mut finished = Finished::default();
+        for (listing, outcome) in listings.into_iter().zip(join_all(writes).await) {
+            match outcome {
+                Err(FileError::Full) => finished.refused.push(listing),
+                outcome => outcome?,
+            }
+        }
+        finished.refused.dedup();
+        self.queue.retain(|it| !finished.refused.contains(&it.listing));
+        while let Some(segment) = self.queue.pop_front_if(|it| it.done == it.listing.size) {
+            finished.blanked.push((segment.listing, segment.file));
+        }
+        self.rest_until = shared.rt.now() + (shared.rt.now() - began);
+        Ok(finished)
+    }
+}
+
+fn is_in_haste(shared: &Shared) -> bool {
+    space::is_running_low(&shared.state.borrow())
+}
