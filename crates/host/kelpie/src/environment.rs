@@ -40,6 +40,11 @@ pub fn state_dir() -> Option<PathBuf> {
     Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("kelpie"))
 }
 
+/// Where a node notes the mounts of its folders.
+pub fn mount_notes_dir() -> Option<PathBuf> {
+    Some(state_dir()?.with_file_name("kelpie-mounts"))
+}
+
 /// The variables that Amazon's own tools read. Credentials come from nowhere else.
 pub fn s3_access() -> Result<S3Access> {
     Ok(S3Access {

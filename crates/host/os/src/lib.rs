@@ -24,6 +24,7 @@ mod workers;
 
 pub use bind::BindError;
 pub use exit::prepare_to_exit;
+pub use folder::mount_notes::note_mounts_in;
 pub use folder::{DataFolder, Engine, FolderError, UnknownEngine};
 pub use heartbeat::{DatagramKey, HeartbeatSocket};
 pub use keyring::Keyring;

@@ -44,6 +44,12 @@ impl Claims {
         };
         settings.api_key.iter().for_each(|path| warn_if_exposed(path));
 
+        match crate::environment::mount_notes_dir() {
+            Some(directory) => kelpie_os::note_mounts_in(directory),
+            None => tracing::warn!(
+                "this user has no home. Set XDG_STATE_HOME, or a bare mount point will pass for an empty folder"
+            ),
+        }
         let folder = DataFolder::open_with(rt.clone(), &settings.data, settings.io_engine, settings.polling)
             .map_err(Error::failed)?;
         let peers = PeerListener::bind(settings.listen).map_err(Error::failed)?;

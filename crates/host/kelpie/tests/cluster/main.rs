@@ -45,5 +45,6 @@ mod slow_requests;
 mod snapshots;
 mod sockets;
 mod tenants;
+mod unmounted;
 mod urls;
 mod voters;

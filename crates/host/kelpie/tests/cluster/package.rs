@@ -141,8 +141,12 @@ impl<'a> Host<'a> {
              --bounding-set {bounding} --inh-caps {ambient} --ambient-caps {ambient}"
         );
         let log = self.cluster.path("store1.log");
-        let line =
-            format!("umask {umask}; exec {} {as_user} {start} {flags} 2>{}", self.enter(), log.display());
+        let line = format!(
+            "umask {umask}; exec env {} {} {as_user} {start} {flags} 2>{}",
+            unit("Environment"),
+            self.enter(),
+            log.display()
+        );
         Process(Command::new("sh").args(["-c", &line]).spawn().unwrap())
     }
 }
@@ -164,12 +168,14 @@ fn a_vms_user_reaches_its_own_disk_and_nothing_else() {
     let (listen, api, join) =
         (cluster.flag(spare, "listen"), cluster.flag(spare, "api"), cluster.flag(0, "listen"));
     let _relays = host.start_relay_socket();
+    host.run("mkdir /var/lib/kelpie; mount -t tmpfs data /var/lib/kelpie");
     let _node = host
         .start_service(&format!("--name store1 --host store1 --listen {listen} --api {api} --join {join}"));
     let disks = || host.try_run(&format!("kelpie --api {api} disk list"));
     until("the node to join", disks, |outcome| outcome.code == Some(0));
     let log = std::fs::read_to_string(cluster.path("store1.log")).unwrap();
     assert!(!log.contains("run directory") && !log.contains("chmod"), "{log}");
+    host.run("grep -r ' /var/lib/kelpie$' /var/lib/kelpie-mounts");
     assert!(
         unit("ExecStart").contains("--run-dir /run/kelpie/") && unit("RuntimeDirectoryPreserve") == "yes"
     );

@@ -8,6 +8,7 @@ mod aligned;
 mod directory;
 mod dsync;
 mod file;
+pub(crate) mod mount_notes;
 mod mounts;
 mod operation;
 mod outstanding;
@@ -100,6 +101,7 @@ struct Locked {
 
 impl Locked {
     fn take(path: &Path) -> Result<Self, FolderError> {
+        mount_notes::check(path).map_err(|error| FolderError::Failed(path.to_owned(), error))?;
         let directory = Directory::open(path).map_err(|error| match error.kind() {
             ErrorKind::WouldBlock => FolderError::InUse(path.to_owned()),
             _ => FolderError::Failed(path.to_owned(), error),

@@ -48,12 +48,16 @@ impl Mounts for LocalMounts {
 
 /// The highest ancestor that is on the same device as the path is, or would be. Links are followed for their
 /// devices but keep their names, so that one which comes to dangle shows as a file system that has gone.
-fn mount_point(path: &Path) -> io::Result<&Path> {
+pub(super) fn mount_point(path: &Path) -> io::Result<&Path> {
+    highest_alike(path, |ancestor| Ok(ancestor.metadata()?.dev()))
+}
+
+pub(super) fn highest_alike(path: &Path, id_of: impl Fn(&Path) -> io::Result<u64>) -> io::Result<&Path> {
     let mut found = None;
     for ancestor in path.ancestors() {
-        match ancestor.metadata().map(|metadata| metadata.dev()) {
-            Ok(device) if found.is_some_and(|(_, below)| below != device) => break,
-            Ok(device) => found = Some((ancestor, device)),
+        match id_of(ancestor) {
+            Ok(id) if found.is_some_and(|(_, below)| below != id) => break,
+            Ok(id) => found = Some((ancestor, id)),
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             Err(error) => return Err(error),
         }

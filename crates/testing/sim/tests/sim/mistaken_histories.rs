@@ -45,7 +45,7 @@ async fn read_slots(cluster: &Cluster) -> Vec<Option<u64>> {
 
 /// Three keepers alone have the last writes as the power fails. One is dead, and only that one is given up. The other
 /// two boot without their file systems, which are mounted afterwards. Gives what the disk then reads as.
-fn accept_a_loss_before_mounting(seed: u64, do_nodes_start: bool) -> Vec<Option<u64>> {
+fn accept_a_loss_before_mounting(seed: u64) -> Vec<Option<u64>> {
     Cluster::simulate(seed, Layout::of(9), async |cluster| {
         let keepers = save_older(&cluster, SLOTS).await;
         let (unmounted, dead, spared) = (&keepers[..2], &keepers[2..3], &keepers[3..]);
@@ -55,25 +55,11 @@ fn accept_a_loss_before_mounting(seed: u64, do_nodes_start: bool) -> Vec<Option<
         keepers[..3].iter().for_each(|&node| cluster.machine(node).power_cut());
         spared.iter().for_each(|&node| cluster.start(node));
 
-        let folders = Vec::from_iter(unmounted.iter().map(|&node| cluster.machine(node).drive().copy()));
-        // A simulated data folder has no mount point, so this is all that a node sees of a bare one.
-        unmounted.iter().for_each(|&node| cluster.destroy(node));
-        if do_nodes_start {
-            unmounted.iter().for_each(|&node| cluster.start(node));
-        }
         cluster.sleep(secs(30)).await;
         let outcome = cluster.server(spared[0]).administer(accept_loss(&cluster, dead)).await;
 
-        for (&node, folder) in unmounted.iter().zip(&folders) {
-            cluster.machine(node).kill();
-            cluster.machine(node).drive().restore(folder);
-        }
-        // A folder that was replaced gives up its identity, and has to be started again.
-        for _ in 0..2 {
-            let stopped = unmounted.iter().filter(|&&node| cluster.try_server(node).is_none());
-            stopped.for_each(|&node| cluster.start(node));
-            cluster.sleep(secs(30)).await;
-        }
+        unmounted.iter().for_each(|&node| cluster.start(node));
+        cluster.sleep(secs(60)).await;
         if outcome != Some(Ok(())) {
             administer(&cluster, accept_loss(&cluster, dead)).await;
         }
@@ -81,20 +67,10 @@ fn accept_a_loss_before_mounting(seed: u64, do_nodes_start: bool) -> Vec<Option<
     })
 }
 
-// Known issue: bug 1931.
-#[test]
-#[should_panic(expected = "intact writes were given up")]
-fn accepting_the_loss_of_a_dead_host_gives_up_no_writes_of_unmounted_ones() {
-    for seed in 0..SEEDS {
-        let read = accept_a_loss_before_mounting(seed, true);
-        assert!(!read.contains(&Some(OLDER)), "intact writes were given up: {read:?}");
-        assert_eq!(read, [Some(NEWER); SLOTS as usize]);
-    }
-}
-
+/// Bug 1931. That no node starts on a bare mount point is tested on real processes.
 #[test]
 fn unmounted_hosts_whose_nodes_do_not_start_keep_their_writes_through_a_loss() {
-    assert_eq!(accept_a_loss_before_mounting(0, false), [Some(NEWER); SLOTS as usize]);
+    assert_eq!(accept_a_loss_before_mounting(0), [Some(NEWER); SLOTS as usize]);
 }
 
 /// Three keepers die, and their loss is accepted while the gateway can send nothing large. Nothing is ever restored.

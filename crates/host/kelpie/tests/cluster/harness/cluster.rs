@@ -219,6 +219,7 @@ impl Cluster {
         let mut command = Command::new(words.next().unwrap());
         command.args(words).args(flags.iter().map(|(flag, value)| format!("--{flag}={value}"))).args(extra);
         command.args(self.nodes[node].drives.iter().map(|path| format!("--drive={path}")));
+        command.env("XDG_STATE_HOME", self.path(""));
         command.env("DATA", self.data(node)).envs(self.environment.iter().copied());
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log.unwrap());
         // Nodes must not outlive a test that is killed, when `drop` can't run.
