@@ -159,6 +159,25 @@ impl Upgraded {
         }
     }
 
+    /// Format 9 had neither.
+    fn check_labels_and_tokens(&self) {
+        let (cluster, Some(tokens)) = (&self.cluster, self.contents["tokens"].as_object()) else { return };
+        assert_eq!(cluster.run("disk show renamed")["labels"]["tenant"], "harbor");
+        for (name, code) in [("valid", 0), ("revoked", 1)] {
+            let (token, api) = (&tokens[name], cluster.flag(cluster.other_than(&[]), "api"));
+            cluster.try_shell(&format!("KELPIE_TOKEN={token} $KELPIE --api {api} disk list")).exits(code);
+        }
+    }
+
+    fn raise_the_format_and_cut_the_power(&mut self) {
+        let (cluster, before) = (&mut self.cluster, 10);
+        assert_eq!(number(&cluster.await_ok()["format"]), before);
+        cluster.run("cluster upgrade");
+        cluster.cut_power(&cluster.all());
+        cluster.revive(&cluster.all());
+        assert!(number(&cluster.await_ok()["format"]) > before);
+    }
+
     fn bring_back_the_absent(&mut self) {
         self.cluster.revive(&nodes(&self.contents["away"]));
         nodes(&self.contents["given_up"]).into_iter().for_each(|node| self.cluster.rejoin(node));
@@ -172,10 +191,16 @@ fn opens_whole(archive: &str, start: Start) {
         upgraded.start(start);
         upgraded.check_and_end_reservations();
         upgraded.check_every_byte();
+        upgraded.check_labels_and_tokens();
         upgraded.carry_on();
         upgraded.bring_back_the_absent();
         upgraded.cluster.await_checkpoints();
         upgraded.check_every_byte();
+        if archive.starts_with("10/") {
+            upgraded.raise_the_format_and_cut_the_power();
+            upgraded.check_every_byte();
+            upgraded.check_labels_and_tokens();
+        }
     });
 }
 
@@ -212,4 +237,29 @@ fn format_9_opens_in_the_middle_of_a_salvage() {
 #[test]
 fn format_9_opens_although_the_power_fails_while_its_salvage_is_finished() {
     opens_whole("9/mid-salvage", Start::Interrupted);
+}
+
+#[test]
+fn format_10_opens_after_a_clean_stop_and_a_node_that_was_away_follows() {
+    opens_whole("10/stopped", Start::InPlace);
+}
+
+#[test]
+fn format_10_opens_although_the_power_fails_again_and_again() {
+    opens_whole("10/power-cut", Start::Interrupted);
+}
+
+#[test]
+fn format_10_opens_from_a_backup() {
+    opens_whole("10/power-cut", Start::FromBackup);
+}
+
+#[test]
+fn format_10_opens_after_a_resume_and_the_hosts_that_missed_it_follow() {
+    opens_whole("10/resumed", Start::InPlace);
+}
+
+#[test]
+fn format_10_opens_after_a_salvage_and_the_hosts_that_were_given_up_rejoin() {
+    opens_whole("10/salvaged", Start::InPlace);
 }

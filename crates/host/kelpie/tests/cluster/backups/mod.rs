@@ -78,8 +78,13 @@ fn a_backup_restore_or_mirror_that_the_token_may_not_make_exits_1() {
 /// Never change these files: `tests/backups/README.md` says how they were made.
 #[test]
 fn backups_of_format_1_restore_for_ever() {
-    let (cluster, url) =
-        (Cluster::start(3), concat!("file://", env!("CARGO_MANIFEST_DIR"), "/tests/backups/format-1"));
+    for folder in ["format-1", "0.2.0"] {
+        assert_kept_backups_restore(&format!("file://{}/tests/backups/{folder}", env!("CARGO_MANIFEST_DIR")));
+    }
+}
+
+fn assert_kept_backups_restore(url: &str) {
+    let cluster = Cluster::start(3);
     assert_eq!(cluster.names(&format!("backup list --from {url}")), ["tuesday", "wednesday"]);
     cluster.run(&format!("backup verify --from {url}"));
     let mut image = vec![0; 16 * MIB];
