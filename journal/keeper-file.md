@@ -57,6 +57,8 @@ All were found by the full-drive test, and all were in the accounting of space.
 
 ## Known limits
 
+These are as first built. [Blanking](last-frames.md) has since ended the first, and bug [1731](bugs/1731-bad-sector-under-the-cleaner.md) is the last.
+
 - A bad body in the very last frame passes for a torn tail if the node stopped before the seal: within
   0.1 s of its last write, or 1 s of the seal before.
 - If both tables of a frame are lost, what it replaced or removed may come back. `damaged` is then set.

@@ -1,10 +1,6 @@
 # Bug 1422: a busy disk can wait for absent keepers in spite of a resume
 
-Status: open.
-
-Harm: stop.
-
-Known issue: If a power cut tears a disk's last write on a keeper, and two of its other keepers stay away, the disk waits for one of them, even after `cluster resume --yes`. `status` doesn't mention the torn write. Bring one of the two back. Nothing is lost.
+Status: fixed.
 
 ## How it showed
 
@@ -18,8 +14,15 @@ In [an attack](../attack-on-freeing.md), in the simulator. Five hosts with `--tr
 
 ## Cause
 
-It is the price of [bug 1180's fix](1180-resume-covers-rot-in-a-last-frame.md). A torn frame can't be told from one that was acknowledged and then damaged, and the absent keepers may have the only other copies.
+It was the price of [bug 1180's fix](1180-resume-covers-rot-in-a-last-frame.md). A torn frame couldn't be told from one that was acknowledged and then damaged, and the absent keepers may have the only other copies.
+
+## Fix
+
+A torn frame now has a sector that is still [blank](../last-frames.md), which proves that it was never acknowledged. It is dropped with no doubt. Files that 0.2.0 made keep the old rule until `cluster upgrade`.
+
+A drive that leaves rubbish or bad sectors in the frame, and none of it blank, still makes a disk wait for an absent keeper. Those are the very bits of a saved write that was damaged, so right data comes first. The keeper logs a warning, and `status` names the hosts that are awaited.
 
 ## Tests
 
-`resuming::three_keepers_resume_although_the_cut_tore_a_write_on_one` is expected to fail. `resuming::the_word_does_not_cover_a_log_whose_last_frame_was_dropped` requires the wait.
+`last_frames::three_keepers_resume_although_the_cut_tore_a_write_on_one` was an expected failure. It made a page unwritten by zeroing it, and now puts back what the page had before.
+Every kill and power cut in the tests of `wal` must now leave no doubt. `resuming::the_word_does_not_cover_a_log_whose_last_frame_was_dropped` still requires the wait after rot.

@@ -1,10 +1,6 @@
 # Bug 1603: a resume can't see a last commit that was wholly erased
 
-Status: partly fixed.
-
-Harm: data.
-
-Known issue: If a keeper's drive loses its last synced write without a trace, and the other two hosts that had that write stay away, `cluster resume --yes` goes on without it. Waiting for those hosts is safe.
+Status: fixed.
 
 ## How it showed
 
@@ -12,13 +8,16 @@ By reasoning: it is what the fix of [bug 1180](1180-resume-covers-rot-in-a-last-
 
 ## Cause
 
-A keeper notices a damaged last frame by what is left of it. If both its ends are destroyed, the file is the same as if it had never been written.
+A keeper noticed a damaged last frame by what was left of it. Unwritten space was zeros, or a segment's earlier contents. So with both its ends destroyed, the file was the same as if the frame had never been written.
 
 ## Fix
 
-A plain resume and `--trust-drives` now keep [a margin](1722-resume-after-a-rollback.md), which bears this.
-Two ways to end the rest are untried: filling unwritten space with a pattern, and writing each frame's serial to a second place at the same time.
+Segments are filled with a salted pattern before they are listed. Wherever another frame could begin, the first page must still have a blank sector. Otherwise every log of that keeper is in doubt, and no operator's word covers it.
+The disk then waits for another of its keepers, as it does beside a damaged one. [The journal](../last-frames.md) has the rival and the cost: each byte of the log is written twice.
+
+Files that 0.2.0 made keep the old rule until `cluster upgrade`. A plain resume and `--trust-drives` keep [a margin](1722-resume-after-a-rollback.md), which bears this there too.
 
 ## Tests
 
-`resuming::a_resume_with_a_margin_bears_a_last_frame_that_was_wholly_erased`. `a_resume_without_a_margin_notices_a_last_frame_that_was_wholly_erased` is expected to fail.
+`last_frames::a_resume_without_a_margin_notices_a_last_frame_that_was_wholly_erased` was an expected failure. It now also brings the other hosts back, and reads the saved write.
+`wal/tests/wal/ends.rs` has zeros, rubbish and bad sectors, and a frame that begins a segment. The model `last_frames` finds the loss without `OnlyBlankIsUnwritten`.

@@ -1,10 +1,6 @@
 # Bug 1713: a power cut that leaves unreadable sectors stops every disk
 
-Status: open.
-
-Harm: stop.
-
-Known issue: If a power cut leaves the sectors that three keepers were writing unreadable, their disks stop until `cluster accept-loss --yes`, although nothing saved is lost.
+Status: fixed.
 
 ## How it showed
 
@@ -12,12 +8,18 @@ An outside test of drives cut the power of five hosts during one unanswered writ
 
 ## Cause
 
-`Replay::finish` takes a bad page after the last good frame for damage to the whole keeper, since it may hide a frame. Three keepers write at the same moment.
+`Replay::finish` took a bad page after the last good frame for damage to the whole keeper, since it may hide a frame. Three keepers write at the same moment.
 
-## What is left to try
+## Fix
 
-If all five keepers are heard with no other damage, count a last frame that none can read as unwritten. Nothing has been tried.
+In a [blanked](../last-frames.md) segment, a bad page matters only where a frame could begin, and there it is a doubt and no loss. A weak takeover passes over doubts if no seat of the set is lost, and otherwise counts them as lost, as it did before.
+For that it must hear of them, so from format 11 it asks with a new call, `AskWithEnd`. In format 10 the bad page is still damage.
+
+A start also gave up on a file with over 64 bad pages, and a frame can have 1,024. That many are now borne after the last good frame, if nothing that was sealed is missing. They are tried together, since each took over a second to prove.
+
+The cost is that three drives which each destroy the same answered last write [go unnoticed](../../docs/fault-model.md#the-same-last-write-lost-on-three-keepers).
 
 ## Tests
 
-`resuming::disks_return_after_a_cut_that_leaves_the_sectors_in_mid_write_unreadable` is expected to fail.
+`last_frames::disks_return_after_a_cut_that_leaves_the_sectors_in_mid_write_unreadable` was an expected failure. `last_frames_that_cannot_be_read_count_as_lost_beside_an_emptied_keeper` has the other side, in both formats,
+and `ends::a_long_last_frame_may_be_all_on_bad_sectors_but_a_sealed_one_may_not` the limit. Those two weren't run without the fix. The model `last_frames` fails without `UnreadableIsADoubt` or `DoubtsCountBesideALoss`.

@@ -1,10 +1,6 @@
 # Bug 1931: an unmounted `--data` is taken for an empty folder, so `accept-loss` gives up intact writes
 
-Status: open.
-
-Harm: data.
-
-Known issue: A node whose `--data` isn't mounted starts as if its folder were empty, and `accept-loss` can then give up its intact writes for good. Before `accept-loss`, check that every host's data is mounted, and restart any node that started without it.
+Status: fixed.
 
 ## How it showed
 
@@ -15,22 +11,28 @@ The disk reads as the older data, even after both folders are mounted and their 
 
 ## Cause
 
-A node remembers the mount point of each `--drive`, and refuses a bare one (`drives/src/opening.rs`). It has no such note for `--data`, since the note would be in the folder that is missing.
-So it joins in the old folder's place and answers `accept-loss`, which salvages the log without it. The real folder is then on an earlier branch, and counts for nothing.
+A node remembered the mount point of each `--drive`, and refused a bare one. It had no such note for `--data`, since the note would be in the folder that is missing. For the same reason a node with a new `--data` took a bare `--drive` for a new one.
+So it joined in the old folder's place and answered `accept-loss`, which salvaged the log without it. The real folder was then on an earlier branch, and counted for nothing.
 
 ## Fix
 
-No fix has been tried. One has to act before the salvage, since an answer that has shown a write to be lost may never change. These are left to try:
+Before any folder is opened, `os/folder/mount_notes.rs` compares its mount with a note under `XDG_STATE_HOME`, which the package sets to `/var/lib`. If the mount has gone, the node exits or the drive is `missing`, and nothing is written there.
+The error names both ways out: mount something, or delete the note. An emptied folder, or a new drive in the same place, starts as before.
 
-- Note the mount point of `--data` in a place outside it that outlasts a reboot, which a packaged host has. Refuse to start if the path was a mount point and no longer is. A new, mounted drive would still start, as promise O1 asks.
-- Have `accept-loss` name each host at which an empty folder answers.
+The note has two depths. Devices alone miss a bind mount within one file system. Mount ids alone miss a bare folder that has been bound onto itself, as a service manager may do.
+
+These were only thought through:
+
+| Option | Why not |
+|---|---|
+| Have the epoch remember each member's mount point | It needs format 11, and the bare folder has an identity before any peer answers. It would cover a host whose own root is new at each boot. |
+| Read `/etc/fstab` | It misses mount units, ZFS and scripts. |
+| Leave a sign in the folder underneath | That takes root. |
+
+The note is made at the first start of 0.3.0. A user with no lasting home, as in a container with one volume, has none: a node that can't write it logs a warning, and one whose home is discarded can't tell.
 
 ## Tests
 
-They are in `sim/mistaken_histories.rs`.
+`kelpie/tests/cluster/unmounted.rs` has three kinds of mount, each way out, and the drive. It wasn't run without the fix. The test of the package checks that the service's user makes the note; no test runs systemd itself.
 
-`accepting_the_loss_of_a_dead_host_gives_up_no_writes_of_unmounted_ones` is expected to fail. It tries up to 32 seeds. The writes were lost on the 12 in which none of the three voted. On the other 20 the command was refused, since another node didn't answer; why wasn't traced.
-
-A simulated data folder has no mount point, so the test shows the node an empty folder, which is all that it sees of a bare one today. The first fix above must give the simulator such a mount point, and have the test unmount it.
-
-`unmounted_hosts_whose_nodes_do_not_start_keep_their_writes_through_a_loss` is the control, and shows what a refusal to start would gain. On all of 32 seeds `accept-loss` was refused until the folders were back, and nothing was lost.
+A simulated folder has no mount point, so the expected failure that stood for this in the simulator has gone. Its control stays: `mistaken_histories::unmounted_hosts_whose_nodes_do_not_start_keep_their_writes_through_a_loss`.
