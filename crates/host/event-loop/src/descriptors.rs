@@ -1,5 +1,6 @@
 //! Sharing out the process's file descriptors, so that strangers' connections can't take those that its drives and
-//! threads need. With NBD's quarter, and an eighth each for the API, peers' handshakes and VMs' sockets, three eighths are left.
+//! threads need. With NBD's quarter, and an eighth each for the API, peers' handshakes, dedicated
+//! connections and VMs' sockets, a quarter is left.
 
 use rustix::process::{Resource, getrlimit};
 

@@ -20,7 +20,7 @@ use crate::request::{Agreement, Failure, is_oversized};
 
 const PIECE_SIZE_MAX: usize = 1 << 20;
 /// Whatever the allowance. While the cache is full, each piece of a write waits for a write-back of its own.
-const PIECE_SIZE_MIN: usize = 32 << 10;
+const PIECE_SIZE_MIN: usize = 64 << 10;
 /// Pieces under way on one connection.
 pub const RUNNING_MAX: usize = 256;
 /// Refusals that a draining connection may have beside those, whatever its allowance.

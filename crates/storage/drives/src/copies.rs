@@ -53,6 +53,7 @@ impl Drives {
                 Some(Ok(blocks)) => return Ok(blocks),
             }
         }
+        self.note_refused_read(object, version, blocks);
         Err(refusal)
     }
 

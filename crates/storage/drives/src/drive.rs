@@ -9,6 +9,7 @@ use kelpie_node_api::{DriveState, DriveStatus};
 use kelpie_store::Store;
 use kelpie_types::ClusterId;
 
+use crate::need::Need;
 use crate::placement::{Fullness, Share};
 use crate::progress::Tracked;
 use crate::registry::{Entry, Mode};
@@ -49,6 +50,7 @@ pub struct Volume {
     /// Whether it has been asked for anything since its last probe began.
     pub is_in_use: Cell<bool>,
     pub used: Signal,
+    pub need: Need,
     /// Whether it has ever served, and so is known to be this cluster's.
     pub is_adopted: Cell<bool>,
     is_serving: Cell<bool>,
@@ -154,6 +156,7 @@ impl Volume {
             moved_bytes: Cell::default(),
             is_in_use: Cell::default(),
             used: Signal::default(),
+            need: Need::default(),
             is_adopted: Cell::default(),
             is_serving: Cell::default(),
             withdrawn: Signal::default(),

@@ -2,19 +2,20 @@
 //!
 //! Gateways go round a node that stores nothing, but one that has eleven good drives only looks busy. So the node
 //! itself must stop waiting for the twelfth. That drive keeps its store, and is served again as it is.
+//! One that is only slow serves again as soon as it is [needed](crate::need).
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kelpie_env::{ALIGNMENT, FileError, Folder, Runtime, Signal, race};
+use kelpie_env::{ALIGNMENT, FileError, Folder, Instant, Runtime, Signal, race};
 use kelpie_node_api::DriveState;
 
 use crate::Drives;
 use crate::drive::{Drive, Volume};
 use crate::timeouts::{
     BATCH_MAX, HELD_MIN, LOOK_INTERVAL, OVERDUE, PROBE_INTERVAL_BUSY, PROBE_INTERVAL_IDLE, PROBES_TO_RETURN,
-    STALL, STALLED_LOOKS,
+    SLOW_LOOKS, STALL, STALLED_LOOKS,
 };
 
 const PROBE_FILE: &str = "probe";
@@ -39,6 +40,8 @@ struct Probes {
     wanted: Signal,
     /// How many in a row were right and prompt, since the drive last stalled.
     good: Cell<u32>,
+    /// When the last one began, if it was right, however long it took.
+    last_right: Cell<Option<Instant>>,
 }
 
 impl Drives {
@@ -68,6 +71,7 @@ impl Drives {
             probes.is_under_way.set(false);
             let is_good = outcome.is_ok() && self.rt.now() - began < STALL;
             probes.good.update(|good| if is_good { good.saturating_add(1) } else { 0 });
+            probes.last_right.set(outcome.is_ok().then_some(began));
             match outcome {
                 Ok(()) => {}
                 // The keeper and the store in the data directory deal with their own failures.
@@ -113,6 +117,8 @@ impl Drives {
         let (mut stalled_looks, mut was_awaited, mut last_served) = (0, false, self.rt.now());
         // Merges that were given up on when it stalled are still in its store's queue.
         let mut has_late_merges = false;
+        // It was brought back though it was slow, and has yet to be quick.
+        let mut is_tolerated = false;
         loop {
             let has_work = || {
                 let is_busy = volume.is_in_use.get() || !volume.store.stall().is_zero();
@@ -141,17 +147,24 @@ impl Drives {
             if batch_time >= OVERDUE && drive.state() == DriveState::Ok {
                 probes.wanted.notify();
             }
+            is_tolerated &= probes.good.get() < PROBES_TO_RETURN && stalled_looks < SLOW_LOOKS;
             if stalled_looks >= STALLED_LOOKS {
                 probes.good.set(0);
-                self.leave_aside(drive, HANGS.into());
+                if !is_tolerated {
+                    self.leave_aside(drive, HANGS.into());
+                }
             }
             if drive.state() != DriveState::Stalled {
                 continue;
             }
             // If all have stalled, the first to answer is better than none.
             let is_needed = self.serving().iter().all(|other| other.store.stall() >= STALL);
-            if probes.good.get() >= if is_needed { 1 } else { PROBES_TO_RETURN } {
-                tracing::info!(drive = self.path_of(drive), "a drive works again");
+            let is_quick = probes.good.get() >= if is_needed { 1 } else { PROBES_TO_RETURN };
+            let answers = probes.last_right.get() > Some(last_served) && stalled_looks < SLOW_LOOKS;
+            is_tolerated =
+                !is_quick && answers && (self.all_are_needed.get() || volume.need.is_felt(self.rt.now()));
+            if is_quick || is_tolerated {
+                tracing::info!(drive = self.path_of(drive), is_quick, "a drive works again");
                 self.set_state(drive, DriveState::Ok, None);
                 has_late_merges = !batch_time.is_zero();
             } else if self.rt.now() - last_served >= self.config.repair_after {

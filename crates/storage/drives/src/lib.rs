@@ -14,6 +14,7 @@ mod label;
 mod loading;
 mod mirrored;
 mod mover;
+mod need;
 mod opening;
 mod placement;
 mod progress;
@@ -108,6 +109,7 @@ pub struct Drives {
     /// Held while a command is carried out.
     commands: tokio::sync::Mutex<()>,
     revision: Cell<u64>,
+    all_are_needed: Cell<bool>,
 }
 
 impl Drives {
@@ -122,6 +124,7 @@ impl Drives {
         let (entries, has_forgotten) = registry::load(&*data_folder, &config).await?;
         let failures = failures::Failures::load(&*data_folder).await;
         let drives = Rc::new(Self {
+            all_are_needed: Cell::new(false),
             // So that a command from before a restart is superseded. JSON carries 53 bits exactly.
             revision: Cell::new(rt.random() >> 12),
             rt,
@@ -180,6 +183,14 @@ impl Drives {
     /// may yet come back with its copies. Only an operator's removal says that it won't.
     pub fn all_serve(&self) -> bool {
         self.listed.borrow().iter().all(|drive| !drive.state().hides_copies())
+    }
+
+    /// Whether some drive is left aside, and has yet to be served again or given up.
+    pub fn is_any_stalled(&self) -> bool {
+        self.listed
+            .borrow()
+            .iter()
+            .any(|drive| drive.state() == DriveState::Stalled && !drive.is_given_up.get())
     }
 
     pub fn count_serving(&self) -> usize {

@@ -10,6 +10,8 @@ pub const STALLED_LOOKS: u32 = 6;
 pub const STALL: Duration = LOOK_INTERVAL.saturating_mul(STALLED_LOOKS);
 // The rest of a second is for the gateway, which may pause 200 ms before it sends a refused write again.
 const _: () = assert!(STALL.as_millis() + LOOK_INTERVAL.as_millis() <= 500);
+/// The same for a slow drive that the cluster needs.
+pub const SLOW_LOOKS: u32 = 60;
 
 /// A look counts against a drive only if that has had some operation for this long.
 pub const HELD_MIN: Duration = Duration::from_millis(2);

@@ -38,6 +38,7 @@ const LOOKS_MAX: u32 = 10;
 const BETWEEN_LOOKS: Duration = Duration::from_secs(2);
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(20);
 const WHILE_PAUSED: Duration = Duration::from_secs(1);
+const STALLS_PER_COPY_MAX: u32 = 3;
 const PATIENCE: Duration = Duration::from_secs(5);
 
 pub(crate) struct Scrubber {
@@ -117,6 +118,7 @@ impl Holder {
         for disk in self.disks_from(scrubber.round.get().after.unwrap_or_default().disk).await {
             let mut next = Some(ObjectId::first_in(disk, Slot(0))).max(scrubber.round.get().after);
             while let Some(from) = next {
+                self.until_no_drive_is_stalled().await;
                 let objects;
                 (objects, next) = self.list_slots(from);
                 for object in objects {
@@ -139,12 +141,19 @@ impl Holder {
         }
     }
 
+    /// Its copies can't be listed or read, and would be left to the next round.
+    async fn until_no_drive_is_stalled(&self) {
+        while self.store.is_any_stalled() {
+            self.peers.rt().sleep(WHILE_PAUSED).await;
+        }
+    }
+
     /// Those that have copies now. Guests could make new ones for ever, so those wait for the next round.
     async fn disks_from(&self, first: DiskId) -> Vec<DiskId> {
         let (mut disks, mut next) = (Vec::new(), Some(first));
-        while let Some(copy) =
-            next.and_then(|disk| self.store.scan(ObjectId::first_in(disk, Slot(0)), 1).pop())
-        {
+        while let Some(disk) = next {
+            self.until_no_drive_is_stalled().await;
+            let Some(copy) = self.store.scan(ObjectId::first_in(disk, Slot(0)), 1).pop() else { break };
             disks.push(copy.object.disk);
             next = copy.object.disk.0.checked_add(1).map(DiskId);
             yield_now().await;
@@ -169,11 +178,20 @@ impl Holder {
     /// Damage is marked in the store, and mended from there.
     async fn scrub_copy(&self, object: ObjectId, pacer: &Pacer) {
         let scrubber = &self.scrubber;
-        let (mut next, mut overhead) = (Some(VerifyCursor::default()), VISIT_COST);
-        while let Some(from) = next.filter(|_| self.store.info(object).is_some()) {
+        let (mut next, mut overhead, mut stalls) = (Some(VerifyCursor::default()), VISIT_COST, 0);
+        while let Some(from) =
+            next.filter(|_| self.store.info(object).is_some() || self.store.is_any_stalled())
+        {
             let rate = self.scrub_rate().await;
             let settings = self.peers.view().settings.clone();
             let step = self.store.verify_step(object, from, OnDamage::Mark).await.ok();
+            if step.is_none() && self.store.info(object).is_none() && self.store.is_any_stalled() {
+                self.until_no_drive_is_stalled().await;
+                // This very read may be what stalls it.
+                stalls += 1;
+                next = next.filter(|_| stalls < STALLS_PER_COPY_MAX);
+                continue;
+            }
             next = step.and_then(|step| step.next);
             let bytes = step.map_or(0, |step| step.bytes_read);
             scrubber.bytes_read.update(|total| total + bytes);

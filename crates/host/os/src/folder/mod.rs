@@ -40,6 +40,8 @@ use self::ring::Ring;
 const FREE_SPACE_PERIOD: Duration = Duration::from_secs(1);
 /// With less than this free, the figure is fetched whenever it is wanted.
 const FREE_SPACE_LOW: u64 = 4 << 30;
+/// Between tries at what the host has refused for want of a descriptor or a thread.
+const SHORTAGE_PAUSE: Duration = Duration::from_millis(20);
 
 /// How data moves between memory and the drive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -178,10 +180,12 @@ impl DataFolder {
 
     fn run<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Directory) -> io::Result<T> + Send + 'static,
+        work: impl Fn(&Directory) -> io::Result<T> + Send + 'static,
     ) -> Local<'static, Result<T, FileError>> {
         let directory = self.directory.clone();
-        self.pool.run(self.directory.handle.as_raw_fd(), move || work(&directory).map_err(file_error))
+        self.pool.run(self.directory.handle.as_raw_fd(), move || {
+            until_it_has_a_descriptor(|| work(&directory)).map_err(file_error)
+        })
     }
 }
 
@@ -253,6 +257,22 @@ async fn watch_free_space(rt: Rt, folder: Weak<DataFolder>) {
         {
             folder.free_space.set(free_space);
             folder.used_space.set(used_space);
+        }
+    }
+}
+
+/// Blocks. A lack of descriptors is no fault of the drive's, so it must only look slow.
+fn until_it_has_a_descriptor<T>(work: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let mut has_warned = false;
+    loop {
+        match work() {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "waiting to open a file; raise the limit on open files");
+                }
+                std::thread::sleep(SHORTAGE_PAUSE);
+            }
+            outcome => return outcome,
         }
     }
 }

@@ -74,7 +74,10 @@ impl Operation {
         let Self { file, step, trial, caller } = self;
         let result = usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result));
         let outcome = match (step, result) {
-            (step, Err(error)) if matches!(error.kind(), ErrorKind::Interrupted | ErrorKind::WouldBlock) => {
+            // The kernel cancels what it can start no thread for, before any of it is done.
+            (step, Err(error))
+                if matches!(error.raw_os_error(), Some(libc::EINTR | libc::EAGAIN | libc::ECANCELED)) =>
+            {
                 return Some(Self { file, step, trial, caller });
             }
             (Step::Sync, Err(error)) => Err(sync_error(error)),
@@ -147,6 +150,11 @@ mod tests {
         let operation = earlier.iter().fold(first, |operation, &result| operation.advance(result).unwrap());
         assert!(operation.advance(*last).is_none());
         outcome.try_recv().unwrap()
+    }
+
+    #[test]
+    fn a_write_that_the_kernel_has_no_thread_for_is_repeated() {
+        assert_eq!(outcome(&[-libc::ECANCELED, ALIGNMENT as i32]), Ok(Bytes::new()));
     }
 
     #[test]

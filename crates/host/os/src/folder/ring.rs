@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::os::fd::RawFd;
+use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -22,7 +23,9 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
+use tokio::time::{Sleep, sleep};
 
+use super::SHORTAGE_PAUSE;
 use super::aligned::Aligned;
 use super::dsync::{Dsync, Trial};
 use super::operation::{Operation, Step, Syncing, Transfer};
@@ -71,6 +74,8 @@ impl Ring {
             running: FxHashMap::default(),
             outstanding,
             last_ticket: 0,
+            lacks_thread: false,
+            pause: None,
             vigil: Vigil::for_drive(polling, READ_POLL_MAX),
         };
         rt.spawn(poll_fn(move |context| driver.poll(context)));
@@ -159,6 +164,9 @@ struct Driver {
     outstanding: Outstanding,
     last_ticket: u64,
     vigil: Vigil,
+    /// The kernel has cancelled an operation, and would only do so again at once.
+    lacks_thread: bool,
+    pause: Option<Pin<Box<Sleep>>>,
 }
 
 impl Driver {
@@ -168,7 +176,7 @@ impl Driver {
             readiness.clear_ready();
         }
         self.collect();
-        while self.fill() {
+        while self.may_submit(context) && self.fill() {
             match self.ring.get_ref().submit() {
                 Ok(_) => {}
                 // The kernel is short of memory. The entries stay in the ring for the next turn.
@@ -189,11 +197,28 @@ impl Driver {
             yield_turn(context);
         }
         let mut queues = self.queues.borrow_mut();
-        if queues.closed && self.running.is_empty() {
+        if queues.closed && self.running.is_empty() && !self.lacks_thread {
             return Poll::Ready(());
         }
         queues.driver = Some(context.waker().clone());
         Poll::Pending
+    }
+
+    fn may_submit(&mut self, context: &mut Context) -> bool {
+        static WARNING: std::sync::Once = std::sync::Once::new();
+        if self.lacks_thread {
+            WARNING.call_once(|| tracing::warn!("a drive waits for a thread; raise the limit on tasks"));
+            if self
+                .pause
+                .get_or_insert_with(|| Box::pin(sleep(SHORTAGE_PAUSE)))
+                .as_mut()
+                .poll(context)
+                .is_ready()
+            {
+                (self.lacks_thread, self.pause) = (false, None);
+            }
+        }
+        !self.lacks_thread
     }
 
     /// Moves waiting operations into the ring, and says whether it has any for the kernel.
@@ -224,6 +249,7 @@ impl Driver {
             // An emptied queue is kept: descriptors are reused, so there are never many.
             let queue = queues.by_file.entry(operation.descriptor()).or_default();
             queue.running -= 1;
+            self.lacks_thread |= completion.result() == -libc::ECANCELED;
             let trial = operation.trial;
             if let Some(unfinished) = operation.advance(completion.result()) {
                 queue.waiting.push_front(unfinished);
@@ -237,7 +263,7 @@ impl Driver {
 impl Drop for Driver {
     /// The event loop is ending, and the kernel may still be using buffers.
     fn drop(&mut self) {
-        while self.fill() || !self.running.is_empty() {
+        while (!self.lacks_thread && self.fill()) || !self.running.is_empty() {
             match self.ring.get_ref().submit_and_wait(1) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => {
                     return std::mem::forget(std::mem::take(&mut self.running));

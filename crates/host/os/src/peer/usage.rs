@@ -6,7 +6,10 @@
 //! Rounds would take a minute on a lane of few, large calls. So a lane that has only ever called a few peers, as
 //! in a small cluster, doesn't wait for them.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use kelpie_env::Address;
+use kelpie_event_loop::share_of_descriptors;
 use rustc_hash::FxHashMap;
 
 const CALLS_PER_ROUND: u32 = 256;
@@ -44,15 +47,28 @@ struct Peer {
     calls: u32,
     busy_rounds: u32,
     quiet_rounds: u32,
-    connection: Dedicated,
+    connection: Option<Dedicated>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Dedicated {
-    #[default]
-    None,
-    Opening,
-    Open,
+/// Counted for the whole process. These connections are only for speed, so they get a small share of its descriptors.
+/// Its peers make about as many to it.
+struct Dedicated {
+    is_open: bool,
+}
+
+static DEDICATED: AtomicUsize = AtomicUsize::new(0);
+
+impl Dedicated {
+    fn begin() -> Option<Self> {
+        let one_more = |count| (count < share_of_descriptors(16, usize::MAX)).then_some(count + 1);
+        DEDICATED.fetch_update(Relaxed, Relaxed, one_more).ok().map(|_| Self { is_open: false })
+    }
+}
+
+impl Drop for Dedicated {
+    fn drop(&mut self) {
+        DEDICATED.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Usage {
@@ -70,7 +86,7 @@ impl Usage {
             }
         };
         peer.calls += 1;
-        peer.connection == Dedicated::Open
+        peer.connection.as_ref().is_some_and(|it| it.is_open)
     }
 
     fn has_few_peers(&self) -> bool {
@@ -84,10 +100,10 @@ impl Usage {
         }
         let served = std::mem::replace(&mut self.first_peers_served, self.first_peers.len());
         let open = |address: &Address| {
-            self.peers.entry(address.clone()).or_default().connection = Dedicated::Opening;
-            Change::Open(address.clone())
+            self.peers.entry(address.clone()).or_default().connection = Some(Dedicated::begin()?);
+            Some(Change::Open(address.clone()))
         };
-        self.first_peers[served..].iter().map(open).collect()
+        self.first_peers[served..].iter().filter_map(open).collect()
     }
 
     /// To be asked after each call. Ends the round, if it is full.
@@ -97,32 +113,35 @@ impl Usage {
             return changes;
         }
         self.calls = 0;
-        let mut dedicated = self.peers.values().filter(|peer| peer.connection != Dedicated::None).count();
+        let mut dedicated = self.peers.values().filter(|peer| peer.connection.is_some()).count();
         let may_close = !self.has_few_peers();
         self.peers.retain(|address, peer| {
             let is_busy = std::mem::take(&mut peer.calls) >= BUSY_CALLS_MIN;
             peer.busy_rounds = if is_busy { peer.busy_rounds.saturating_add(1) } else { 0 };
             peer.quiet_rounds = if is_busy { 0 } else { peer.quiet_rounds + 1 };
             match peer.connection {
-                Dedicated::None if peer.busy_rounds >= BUSY_ROUNDS_TO_OPEN && dedicated < DEDICATED_MAX => {
+                None if peer.busy_rounds >= BUSY_ROUNDS_TO_OPEN && dedicated < DEDICATED_MAX => {
                     dedicated += 1;
-                    peer.connection = Dedicated::Opening;
-                    changes.push(Change::Open(address.clone()));
+                    peer.connection = Dedicated::begin();
+                    changes.extend(peer.connection.is_some().then(|| Change::Open(address.clone())));
                 }
-                Dedicated::Open if may_close && peer.quiet_rounds >= QUIET_ROUNDS_TO_CLOSE => {
-                    peer.connection = Dedicated::None;
+                Some(Dedicated { is_open: true })
+                    if may_close && peer.quiet_rounds >= QUIET_ROUNDS_TO_CLOSE =>
+                {
+                    peer.connection = None;
                     changes.push(Change::Close(address.clone()));
                 }
                 _ => {}
             }
-            is_busy || peer.connection != Dedicated::None
+            is_busy || peer.connection.is_some()
         });
         changes
     }
 
     pub fn opened(&mut self, to: &Address, has_succeeded: bool) {
         let peer = self.peers.get_mut(to).expect("a peer is listed while its connection opens");
-        peer.connection = if has_succeeded { Dedicated::Open } else { Dedicated::None };
+        peer.connection.take_if(|_| !has_succeeded);
+        peer.connection.iter_mut().for_each(|it| it.is_open = true);
     }
 }
 

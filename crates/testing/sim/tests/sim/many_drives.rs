@@ -608,3 +608,39 @@ fn a_drive_that_hangs_at_start_holds_up_neither_its_node_nor_health() {
         disk.expect_whole(&cluster).await;
     });
 }
+
+#[test]
+fn slow_drives_serve_once_a_read_or_the_cluster_has_no_other_copy() {
+    for is_read in [true, false] {
+        Cluster::simulate(0, Layout { repair_after: secs(60), ..layout(3) }, async |cluster| {
+            drop(Disk::filled(&cluster).await);
+            let slow = Duration::from_millis(450);
+            cluster.nodes().for_each(|index| device(&cluster, index).set_latency(slow..=slow));
+            cluster.sleep(secs(10)).await;
+            assert_eq!(drive(&cluster, PATH).await.state, DriveState::Stalled);
+            if !is_read {
+                cluster.sleep(secs(60)).await;
+                cluster.until_healthy(10 * RECOVERY).await;
+            }
+            expect_slots(&cluster.server(2).open("disk").await.unwrap(), SLOTS, 1).await;
+        });
+    }
+}
+
+#[test]
+fn a_round_of_scrubbing_leaves_out_no_drive_that_stalls_for_a_while() {
+    Cluster::simulate(0, Layout { repair_after: secs(300), ..layout(3) }, async |cluster| {
+        let _disk = Disk::filled(&cluster).await;
+        let last_finished =
+            async || cluster.server(0).status().await.unwrap().nodes[VICTIM].scrub.last_finished;
+        device(&cluster, VICTIM).freeze();
+        until(&cluster, PATH, |drive| drive.state == DriveState::Stalled).await;
+        cluster.sleep(secs(10)).await;
+        let before = last_finished().await;
+        cluster.sleep(secs(90)).await;
+        assert_eq!(last_finished().await, before, "a round was finished without the drive");
+        device(&cluster, VICTIM).mend();
+        cluster.sleep(secs(60)).await;
+        assert!(last_finished().await > before);
+    });
+}
