@@ -42,7 +42,7 @@ impl Standing {
 
     /// Whether it may have more than a stranded branch had: an empty folder stood in for this one, which so was never
     /// heard, or a salvage has seated it.
-    fn may_add_to(&self, branch: BranchId) -> bool {
+    pub fn may_add_to(&self, branch: BranchId) -> bool {
         self.roster.as_ref().zip(self.seat).is_some_and(|(roster, seat)| {
             roster.has_under_another_id(seat) || roster.ancestry.salvages() > branch.salvages
         })

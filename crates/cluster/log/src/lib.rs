@@ -16,6 +16,7 @@ mod forks;
 mod hints;
 mod incumbent;
 mod keeper;
+mod lone_mark;
 mod messages;
 mod owner;
 mod poll;

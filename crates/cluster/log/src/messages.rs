@@ -443,6 +443,8 @@ pub(crate) enum Dismiss {
     Destroy(LogId),
     /// The generation found too few keepers to create the log, and has briefed none.
     Withdraw(LogId, Generation),
+    /// The generation found that only a salvage can go on from beyond this end. From format 11 on.
+    Strand(LogId, Generation, Stranding<LogEnd>),
 }
 
 impl Call for Dismiss {

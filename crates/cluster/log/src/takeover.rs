@@ -103,14 +103,25 @@ impl Logs {
         log: LogId,
         still_exists: impl AsyncFnOnce() -> bool,
     ) -> Result<(Writer, Replay), TakeoverError> {
-        self.attempt(log, Mode::Takeover, still_exists).await
+        self.take_over_with_data(log, still_exists, async |_, _| Some(false)).await
+    }
+
+    /// The same for a log whose checkpoints name data. If keepers have evidently gone back, `lacks_data` is asked
+    /// whether some of a checkpoint's is on no node. `None` says that it is worth asking again.
+    pub async fn take_over_with_data(
+        &self,
+        log: LogId,
+        still_exists: impl AsyncFnOnce() -> bool,
+        lacks_data: impl AsyncFnOnce(Position, Bytes) -> Option<bool>,
+    ) -> Result<(Writer, Replay), TakeoverError> {
+        self.attempt(log, Mode::Takeover, still_exists, lacks_data).await
     }
 
     /// Takes a log over from whichever keepers are left, however few. Committed records may be lost.
     ///
     /// If they have two histories, it goes on from that of the `kept` nodes, and fails if those don't settle it.
     pub async fn salvage(&self, log: LogId, kept: &[NodeId]) -> Result<(Writer, Replay), TakeoverError> {
-        self.attempt(log, Mode::Salvage { kept }, async || true).await
+        self.attempt(log, Mode::Salvage { kept }, async || true, async |_, _| Some(false)).await
     }
 
     /// The checkpoint that a takeover from these keepers would start from: how far it goes, and its state. Nobody
@@ -167,6 +178,7 @@ impl Logs {
         log: LogId,
         mode: Mode<'_>,
         still_exists: impl AsyncFnOnce() -> bool,
+        lacks_data: impl AsyncFnOnce(Position, Bytes) -> Option<bool>,
     ) -> Result<(Writer, Replay), TakeoverError> {
         if self.stopped(log).is_some() {
             return Err(TakeoverError::Stopped);
@@ -188,6 +200,10 @@ impl Logs {
         // After the fence, so that whatever destroyed a keeper's copy came before the question.
         let result = if fence.answers.may_be_of_a_destroyed_log() && !still_exists().await {
             Err(TakeoverError::Unavailable)
+        } else if let Err(error) =
+            Box::pin(self.check_lone_mark(log, generation, &fence.answers, lacks_data)).await
+        {
+            Err(error)
         } else {
             self.succeed(log, &mut fence, mode).await
         };
@@ -256,7 +272,7 @@ impl Logs {
         Ok((writer, replay.map_err(|_| TakeoverError::Unavailable)?))
     }
 
-    async fn fetch_mark(&self, log: LogId, answers: &Answers) -> Result<Mark, TakeoverError> {
+    pub(crate) async fn fetch_mark(&self, log: LogId, answers: &Answers) -> Result<Mark, TakeoverError> {
         let marks = answers.holdings().filter_map(|(node, holdings)| Some((node, holdings.mark?)));
         let highest = marks.clone().map(|(_, through)| through).max().ok_or(TakeoverError::Unavailable)?;
         let mut sources: Nodes =

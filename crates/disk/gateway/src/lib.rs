@@ -19,6 +19,7 @@ mod events;
 mod handle;
 mod image;
 mod inode_cache;
+mod lone_mark;
 mod messages;
 mod meter;
 mod order;

@@ -199,6 +199,7 @@ impl Keeper {
             Dismiss::Retire(log, roster) => self.retire(log, roster),
             Dismiss::Destroy(log) => self.destroy(log),
             Dismiss::Withdraw(log, generation) => self.withdraw(log, generation),
+            Dismiss::Strand(log, generation, note) => self.strand(log, generation, note).await,
         }
     }
 

@@ -139,6 +139,21 @@ impl Keeper {
         if again.roster != answers.roster || again.stranding() != Some(stranding) || !is_unchanged() {
             return;
         }
+        self.store_note(log, stranding).await;
+    }
+
+    pub(super) async fn strand(&self, log: LogId, generation: Generation, stranding: Stranding<LogEnd>) {
+        // Other takers may have fenced since, but none may have gone on.
+        let is_current = |kept: &Kept| {
+            kept.is_on(stranding.branch)
+                && kept.duty.roster.as_ref().is_some_and(|it| it.stamp.generation < generation)
+        };
+        if self.logs.borrow().get(&log).is_some_and(is_current) {
+            self.store_note(log, stranding).await;
+        }
+    }
+
+    async fn store_note(&self, log: LogId, stranding: Stranding<LogEnd>) {
         if let Some(kept) = self.logs.borrow_mut().get_mut(&log) {
             kept.duty.stranding = Some(stranding);
             kept.save_duty(&self.wal);

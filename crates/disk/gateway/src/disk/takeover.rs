@@ -100,7 +100,10 @@ impl Disk {
             fate.is_ok_and(|fate| fate != Fate::Dead)
         };
         let taken = match takeover {
-            Takeover::Ordinary => logs.take_over(log, still_exists).await,
+            Takeover::Ordinary => {
+                let lacks_data = async |through, state| self.gateway.lacks_data(through, state).await;
+                logs.take_over_with_data(log, still_exists, lacks_data).await
+            }
             Takeover::Salvage { kept } => logs.salvage(log, &kept).await,
         };
         let (writer, mut replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;

@@ -1,6 +1,6 @@
 //! A whole cluster is restored but for one host, which starts on its later folder before any log has been recovered.
 
-use kelpie_node_api::{ClusterCommand, DiskCommand, Health};
+use kelpie_node_api::{ClusterCommand, DiskCommand};
 use kelpie_sim::{Cluster, Layout};
 use kelpie_sim_env::{Drive, DriveImage, Machine};
 
@@ -13,6 +13,8 @@ const NEWER: u64 = 2;
 #[derive(Clone, Copy)]
 struct Plan {
     is_written_back: bool,
+    /// The undone history stores inode pages.
+    has_snapshot: bool,
     /// The voters can't be confirmed without it, so it starts with the others.
     is_voter: bool,
     /// The restored hosts reboot while they wait for it, and so no longer look like copies.
@@ -23,6 +25,7 @@ struct Plan {
 
 const IN_THE_LOG: Plan = Plan {
     is_written_back: false,
+    has_snapshot: false,
     is_voter: false,
     do_others_reboot: false,
     stop: Machine::power_cut,
@@ -64,6 +67,9 @@ impl LeftOut {
         let backups = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drive().copy()));
         let guest = cluster.server(node).open("disk").await.unwrap();
         write_slots(&guest, SLOTS, NEWER).await;
+        if plan.has_snapshot {
+            snapshot(cluster, "disk", "undone").await;
+        }
         if plan.is_written_back {
             cluster.sleep(8 * QUIET).await;
         }
@@ -199,20 +205,17 @@ fn a_host_that_is_restored_and_starts_after_the_confirmation_leaves_the_backup_w
 
 const BY_VOLUMES: Plan = Plan { put_back: Drive::restore, ..WRITTEN_BACK };
 
-// Known issue: bug 1728.
 #[test]
-#[should_panic(expected = "a restored block is unreadable")]
 fn a_later_folder_destroys_no_block_that_snapshots_of_volumes_restored() {
     after_a_fork(BY_VOLUMES, empty);
+    after_a_fork(Plan { has_snapshot: true, ..BY_VOLUMES }, empty);
+    after_a_fork(Plan { is_voter: true, ..BY_VOLUMES }, empty);
+    after_a_fork(Plan { stop: Machine::kill, ..BY_VOLUMES }, empty);
 }
 
+// Known issue: bug 1728.
 #[test]
-fn health_is_not_ok_if_a_later_folder_costs_blocks_that_snapshots_of_volumes_restored() {
-    Cluster::simulate(0, Layout::of(7), async |cluster| {
-        LeftOut::of_a_restore(&cluster, BY_VOLUMES).await.start(&cluster).await;
-        let guest = open(&cluster, "disk").await;
-        let reads = futures::future::join_all((0..SLOTS).map(|slot| guest.read(slot * SLOT, BLOCK))).await;
-        let health = cluster.any_server().await.status().await.unwrap().health;
-        assert_eq!(health == Health::Ok, reads.iter().all(Result::is_ok), "{health:?}");
-    });
+#[should_panic(expected = "undone writes are back")]
+fn a_later_folder_brings_back_no_write_that_snapshots_of_volumes_undid() {
+    after_a_fork(Plan { is_written_back: false, ..BY_VOLUMES }, empty);
 }

@@ -1,0 +1,50 @@
+//! Whether the holders have what a checkpoint names, for a takeover that finds it on too few keepers.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use kelpie_epoch::Member;
+use kelpie_holder::{Loss, Needed, Unsure};
+use kelpie_inode::{Census, Checkpoint, Region, Unreadable};
+use kelpie_types::{Position, codec};
+
+use crate::Gateway;
+
+const SILENCE: Duration = Duration::from_secs(2);
+
+impl Gateway {
+    /// See [`kelpie_log::Logs::take_over_with_data`].
+    pub(crate) async fn lacks_data(&self, through: Position, state: Bytes) -> Option<bool> {
+        let Ok(checkpoint) = codec::decode(&state) else { return Some(false) };
+        let loss = match self.first_loss(through, checkpoint).await {
+            Ok(loss) => loss,
+            Err(Unreadable(page)) => {
+                let found = self.objects.inspect([(page, page.birth)].into(), None).await;
+                found.faulty.get(&page).map_or(Loss::None, |it| it.loss(&self.peers.view()))
+            }
+        };
+        if loss != Loss::Unknown(Unsure::NoAnswer) {
+            return Some(loss == Loss::Gone);
+        }
+        // A node that has just started will soon say. One that is away may never, and may have the last copy.
+        let view = self.peers.view();
+        let will_say =
+            async |it: &Member| view.sickness(it.id).is_none() && self.peers.ping(it.id, SILENCE).await;
+        join_all(view.members.iter().map(will_say)).await.contains(&false).then_some(false)
+    }
+
+    async fn first_loss(&self, through: Position, checkpoint: Checkpoint) -> Result<Loss, Unreadable> {
+        let meta = checkpoint.load(self).await?.without_deleted_snapshots();
+        let census = Census { meta: &meta, as_of: through, pages: self };
+        for object in self.objects.missing(census.named(&Region::ALL).await?, &[]).await.into_keys() {
+            let live = census.pins_on(object, meta.readable_inodes()).await?;
+            let needed = Needed { object, live, snapshots: Vec::new(), is_dirty: false };
+            match self.objects.judge_loss(&needed, &[], false).await.loss {
+                Loss::None => {}
+                loss => return Ok(loss),
+            }
+        }
+        Ok(Loss::None)
+    }
+}
