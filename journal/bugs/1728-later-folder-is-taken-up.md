@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: If a cluster is restored from snapshots of volumes, or from backups made host by host, and one host is left on its later folder, disks can read undone writes and lose restored blocks. So they can if that host's node was never stopped. Stop every node, and restore every host before any starts.
+Known issue: If a cluster is restored from snapshots of volumes, or from backups made host by host, a host that is left on its later folder can bring back undone changes that were still in a log. One whose node was never stopped can also cost restored blocks. Stop every node, and restore or empty every host before any starts.
 
 ## How it showed
 
@@ -33,16 +33,22 @@ The first draft also stopped a disk of which three keepers were restored while t
 
 It costs an operator's choice where there was none: if every keeper of a log has restarted, three or four are on copies, and another has a record that those lack. That can be a write which was never answered, if folders were moved by copying after a power cut.
 
+Snapshots of volumes make no notes. But a checkpoint is committed on three keepers, so one that fewer have reached shows that some went back. Only then does the takeover ask the holders for what it names.
+After two losses they have it, and the disk goes on. If every node lacks some block, the takeover has the keepers note the fork, by a message that is new in format 11.
+We first thought that this would put a walk of the inode after every power cut, but no plain power cut leaves such a checkpoint. Snapshots that were made host by host can, and such a disk now waits for `accept-loss --keep` where it used to open with errors.
+
 ## What is left
 
-**Snapshots of volumes leave no sign.** Take a write that is saved on n1, n2 and n3, a power cut, and n1 and n2 going back to snapshots from before the write. That is two losses, so the disk must serve n3's write with no operator.
+**A log's tail, after snapshots of volumes.** Take a write that is saved on n1, n2 and n3, a power cut, and n1 and n2 going back to snapshots from before the write. That is two losses, so the disk must serve n3's write with no operator.
 The keepers have the same bits if all hosts but n3 are restored. So undone records in a log's tail can't be kept out.
 
-That proof doesn't cover writes that were written back, since the holders then show that three have gone back. The first takeover could ask them about the highest mark, and call it a fork if they lack what it names. That wasn't built: after each power cut it would put a walk of the inode before the disk's service. Health isn't `ok` there, and `check` names the blocks.
+Those records can be deletions, or pointers to staged writes that the restored holders lack, so they can cost blocks too. The holders aren't asked before `cluster upgrade`, and their answer is unknown while a member is away. The takeover then goes on as it used to, since with two losses it must.
 
 **A host that was never stopped** has the bits of the older test's sound keepers. **Backups that were made host by host** may have a log on fewer than three hosts, which is too few notes. Both were only reasoned.
 
 ## Tests
 
-`left_out::` in the simulator takes each way out and reads every block. Its first two tests were expected failures, in a form that asked for the backup with no operator. `a_later_folder_destroys_no_block_that_snapshots_of_volumes_restored` is expected to fail.
-The model's `histories_left_out` holds, and serves an undone write without `NoteCopies`. `--restores` leaves a host out of some restores.
+`left_out::` in the simulator takes each way out and reads every block. Its first two tests were expected failures, in a form that asked for the backup with no operator. So was `a_later_folder_destroys_no_block_that_snapshots_of_volumes_restored`. `a_later_folder_brings_back_no_write_that_snapshots_of_volumes_undid` is expected to fail.
+The model's `histories_left_out` holds, and serves an undone write without `NoteCopies`. It has no holders, so it lacks the second rule. `--restores` leaves a host out of some restores.
+
+The outside test no longer shows either harm. It takes a disk that waits for a pass, so a copy of it went on to empty the host, and read all 32 blocks as the backup had them.

@@ -87,6 +87,8 @@ pub(super) struct Kept {
     pub heard_at: Instant,
     /// Some writer has called on its seat since this process started.
     pub has_heard_writer: bool,
+    /// Since then, too many keepers have answered as their seats for the log to have gone back.
+    pub has_heard_peers: bool,
     /// It has been fenced, and no writer has called on its seat since.
     pub is_only_fenced: bool,
     /// What its writer last said of a move, and when.
@@ -110,6 +112,7 @@ impl Kept {
             records: BTreeMap::new(),
             heard_at: Instant::default(),
             has_heard_writer: false,
+            has_heard_peers: false,
             is_only_fenced: false,
             optional_move: None,
             orphaned_since: None,

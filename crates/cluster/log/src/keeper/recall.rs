@@ -3,13 +3,16 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_types::{LogId, NodeId, Position};
 use kelpie_wal::{Key, ReadError};
 
 use super::Keeper;
 use super::kept::MARK;
-use crate::messages::{ReadMark, Recall};
+use crate::PATIENCE;
+use crate::messages::{Ask, ReadMark, Recall};
 use crate::record::{Mark, Payload, Record};
 
 impl Keeper {
@@ -37,6 +40,9 @@ impl Keeper {
 
     pub(super) async fn read_mark(self: Rc<Self>, _: NodeId, read: ReadMark) -> Option<Mark> {
         let ReadMark { log, only_if_seated } = read;
+        if only_if_seated && !self.rule_out_restore(log).await {
+            return None;
+        }
         let head_now =
             || self.logs.borrow().get(&log).filter(|it| !only_if_seated || self.is_seated(it))?.mark;
         loop {
@@ -51,6 +57,24 @@ impl Keeper {
                 return Some(Mark { head, state });
             }
         }
+    }
+
+    /// A host that is left out of a restore, and isn't rebooted, still has its seats. What its marks no longer name, the
+    /// restored disks need. So after each start it asks once whether enough other keepers have their seats too.
+    async fn rule_out_restore(&self, log: LogId) -> bool {
+        let roster = match self.logs.borrow().get(&log).filter(|kept| self.is_seated(kept)) {
+            Some(kept) if kept.has_heard_writer || kept.has_heard_peers => return true,
+            kept => kept.and_then(|kept| kept.duty.roster.clone()),
+        };
+        let Some(roster) = roster else { return false };
+        let ask = |node| self.peers.call(node, Ask { log, fence: None, durable: false }, PATIENCE / 2);
+        let mut calls: FuturesUnordered<_> = roster.nodes().into_iter().map(ask).collect();
+        let mut seats = Vec::new();
+        while !roster.survives(|seat| !seats.contains(&seat)) {
+            let Some(reply) = calls.next().await else { return false };
+            seats.extend(reply.ok().and_then(|standing| standing.seat));
+        }
+        self.logs.borrow_mut().get_mut(&log).map(|kept| kept.has_heard_peers = true).is_some()
     }
 
     fn check(&self, key: Key, read: Result<Option<Bytes>, ReadError>) -> Option<Bytes> {

@@ -169,6 +169,12 @@ fn a_later_folder_is_told_though_its_host_has_not_rebooted() {
 }
 
 #[test]
+fn the_checkpoint_of_a_host_that_has_not_rebooted_frees_no_restored_block() {
+    after_a_fork(Plan { stop: Machine::kill, ..WRITTEN_BACK }, empty);
+    after_a_fork(Plan { stop: Machine::kill, ..BY_VOLUMES }, empty);
+}
+
+#[test]
 fn restoring_the_last_host_too_ends_the_fork() {
     after_a_fork(WRITTEN_BACK, async |cluster, left_out| {
         left_out.restore(cluster);
@@ -210,7 +216,6 @@ fn a_later_folder_destroys_no_block_that_snapshots_of_volumes_restored() {
     after_a_fork(BY_VOLUMES, empty);
     after_a_fork(Plan { has_snapshot: true, ..BY_VOLUMES }, empty);
     after_a_fork(Plan { is_voter: true, ..BY_VOLUMES }, empty);
-    after_a_fork(Plan { stop: Machine::kill, ..BY_VOLUMES }, empty);
 }
 
 // Known issue: bug 1728.
