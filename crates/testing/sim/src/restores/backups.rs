@@ -1,5 +1,6 @@
 //! Copies of hosts' files, and the ways to put them back.
 
+use kelpie_node_api::Status;
 use kelpie_sim_env::{Drive, DriveImage};
 
 use super::ledger::Ledger;
@@ -18,6 +19,7 @@ pub enum Method {
 pub struct HostCopy {
     images: Vec<DriveImage>,
     pub epoch: u64,
+    pub is_voter: bool,
 }
 
 pub struct Backup {
@@ -31,8 +33,9 @@ pub struct Backup {
 
 impl HostCopy {
     pub async fn take(cluster: &Cluster, node: usize) -> Self {
-        let epoch = cluster.server(node).status().await.expect("the node runs").epoch;
-        Self { images: cluster.machine(node).drives().iter().map(Drive::copy).collect(), epoch }
+        let Status { epoch, voters, .. } = cluster.server(node).status().await.expect("the node runs");
+        let is_voter = voters.contains(&cluster.member(node).name);
+        Self { images: cluster.machine(node).drives().iter().map(Drive::copy).collect(), epoch, is_voter }
     }
 
     pub async fn take_all(cluster: &Cluster) -> Vec<Self> {
@@ -41,10 +44,14 @@ impl HostCopy {
             copies.push(Self::take(cluster, node).await);
         }
         // Asking for the epochs took time, and the files must all be of one instant.
+        Self::retake_all(&mut copies, cluster);
+        copies
+    }
+
+    pub fn retake_all(copies: &mut [Self], cluster: &Cluster) {
         for (node, copy) in copies.iter_mut().enumerate() {
             copy.images = cluster.machine(node).drives().iter().map(Drive::copy).collect();
         }
-        copies
     }
 
     /// Puts back the numbered volume, or all of them. The node must not be running.

@@ -1,13 +1,14 @@
 //! Random commands and writes on a few names, which every history uses again, and the reads that judge them.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_node_api::{CheckOptions, Control, DiskCommand, Error, Refusal};
+use kelpie_env::Instant;
+use kelpie_node_api::{CheckOptions, Control, DiskCommand, Error, Health, Refusal};
 
 use super::Tally;
 use super::ledger::{Expected, Ledger, Stamp, WATCHED, ZEROS, disk_of};
@@ -42,12 +43,16 @@ pub struct Customers {
     pub ledger: Ledger,
     /// Names this history in messages.
     pub history: String,
-    /// The hosts that run on files of another history. No customer is sent there.
+    /// The hosts that run on files of another history, or have yet to start. No customer is sent there.
     pub strays: Vec<usize>,
     /// Every state that this cluster's disks have been in, in any of its histories.
     pub lived: Ledger,
     /// Disks that wouldn't open. Each attempt takes 25 s, so they are left alone until the cluster has changed.
     pub stranded: BTreeSet<String>,
+    /// When each disk was last opened, changed or cloned.
+    pub last_used: BTreeMap<String, Instant>,
+    /// While a change is unanswered: the ledger with it and without.
+    pub in_flight: Rc<RefCell<Option<Ledger>>>,
 }
 
 fn offset_of(block: usize) -> u64 {
@@ -61,8 +66,8 @@ fn contents(stamp: Stamp, offset: u64) -> Vec<u8> {
 
 impl Customers {
     pub fn new(cluster: Rc<Cluster>, record: Rc<RefCell<Record>>, history: String) -> Self {
-        let (ledger, lived, strays, stranded) = Default::default();
-        Self { cluster, record, ledger, history, strays, lived, stranded }
+        let (ledger, lived, strays, stranded, last_used, in_flight) = Default::default();
+        Self { cluster, record, ledger, history, strays, lived, stranded, last_used, in_flight }
     }
 
     /// # Panics
@@ -108,12 +113,17 @@ impl Customers {
             DiskCommand::DeleteSnapshot { snapshot }
         };
         let is_new = matches!(command, DiskCommand::Create { .. } | DiskCommand::Clone { .. });
+        if let DiskCommand::Clone { parent, .. } = &command {
+            self.note_use(parent);
+        }
+        self.begin(&disk, &after);
         let outcome = self.server().execute(&disk, command.clone()).await;
         tracing::info!("{}: {disk}: {command:?} gave {outcome:?}", self.history);
         // A stray that is shunned is silent, and may have had the disk's last client.
         if let Err(Error::Refused(Refusal::MayBeInUse { node })) = &outcome
             && self.strays.contains(&cluster.index_of(node))
         {
+            self.in_flight.take();
             return;
         }
         self.conclude(&disk, after, outcome.map_err(|error| format!("{command:?} gave {error:?}")), window);
@@ -135,8 +145,29 @@ impl Customers {
         DiskCommand::Clone { parent: parent.into(), snapshot: snapshot.into() }
     }
 
+    fn note_use(&mut self, disk: &str) {
+        self.last_used.insert(disk.into(), self.cluster.rt().now());
+    }
+
+    fn begin(&mut self, disk: &str, after: &Ledger) {
+        let mut either = after.clone();
+        either.widen(&self.ledger);
+        self.in_flight.replace(Some(either));
+        self.note_use(disk);
+    }
+
+    /// The power has failed, so a change that is in flight may have happened or not.
+    pub fn lose_answer(&mut self) {
+        if let Some(either) = self.in_flight.take() {
+            self.lived.widen(&either);
+            self.ledger = either;
+        }
+    }
+
     /// Only a change to an impaired disk may fail, and it may then have happened or not.
     fn conclude(&mut self, disk: &str, mut after: Ledger, outcome: Result<(), String>, window: &mut Ledger) {
+        self.in_flight.take();
+        self.note_use(disk);
         if let Err(failure) = outcome {
             let is_excused = self.ledger.entry(disk).is_impaired() || after.entry(disk).is_impaired();
             assert!(is_excused, "a sound disk can't be changed: {disk}: {failure}");
@@ -175,6 +206,7 @@ impl Customers {
             if !self.ledger.entry(&disk).may_exist() {
                 let mut after = self.ledger.clone();
                 *after.entry(&disk) = Expected::empty();
+                self.begin(&disk, &after);
                 let outcome = self.server().execute(&disk, CREATE).await;
                 self.conclude(
                     &disk,
@@ -197,16 +229,17 @@ impl Customers {
     /// Gives whether it was saved.
     async fn write(&mut self, disk: &str, guest: &Guest, blocks: Range<usize>, window: &mut Ledger) -> bool {
         let (start, count) = (offset_of(blocks.start), if blocks.len() > 1 { LARGE_BLOCKS } else { 1 });
-        let (stamp, outcome) = if self.cluster.random().chance(0.05) {
-            (ZEROS, guest.zero(start, count * BLOCK).await)
+        let stamp = if self.cluster.random().chance(0.05) { ZEROS } else { self.next_stamp(disk) };
+        let mut after = self.ledger.clone();
+        blocks.clone().for_each(|block| after.entry(disk).note_saved(block, stamp));
+        self.begin(disk, &after);
+        let outcome = if stamp == ZEROS {
+            guest.zero(start, count * BLOCK).await
         } else {
-            let stamp = self.next_stamp(disk);
             let data = (0..count).flat_map(|nth| contents(stamp, start + nth * BLOCK));
-            (stamp, guest.write(start, data.collect()).await)
+            guest.write(start, data.collect()).await
         };
         tracing::debug!("{}: {disk}: write {stamp} to blocks {blocks:?} gave {outcome:?}", self.history);
-        let mut after = self.ledger.clone();
-        blocks.for_each(|block| after.entry(disk).note_saved(block, stamp));
         self.conclude(disk, after, outcome.map_err(|error| format!("a write gave {error:?}")), window);
         outcome.is_ok()
     }
@@ -223,6 +256,7 @@ impl Customers {
             return None;
         }
         let outcome = self.server().open(export).await;
+        self.note_use(disk_of(export));
         let expected = self.ledger.entry(export);
         match outcome {
             Ok(guest) => {
@@ -235,8 +269,8 @@ impl Customers {
             }
             Err(error) => {
                 // A snapshot's name is in its disk's log.
-                let is_damaged = expected.is_damaged || self.ledger.entry(disk_of(export)).is_damaged;
-                assert!(is_damaged, "a disk is gone or won't open: {export}: {error:?}");
+                let is_excused = expected.may_not_open || self.ledger.entry(disk_of(export)).may_not_open;
+                assert!(is_excused, "a disk is gone or won't open: {export}: {error:?}");
                 self.record.borrow_mut().tally.unopened += 1;
                 self.expect_named_by_check(export).await;
                 if disk_of(export) == export {
@@ -265,6 +299,8 @@ impl Customers {
             }
         }
         if has_errors {
+            let status = self.server().status().await.expect("a sound node runs on");
+            assert!(status.health != Health::Ok, "health is ok, though {export} has lost blocks");
             self.expect_named_by_check(export).await;
         }
     }

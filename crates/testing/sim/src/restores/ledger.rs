@@ -17,10 +17,12 @@ pub type Image = [Stamp; WATCHED];
 pub struct Expected {
     /// What it may be, with `None` for absent. Each read rules out those that it contradicts.
     states: BTreeSet<Option<Image>>,
-    /// The blocks that may be errors. A write that is saved takes its blocks off this list.
+    /// The blocks that may be errors. One that has been written or read since is off this list.
     at_risk: BTreeSet<usize>,
-    /// Whether the backups may lack a part of its log or inode, so that it can't be opened or changed.
-    pub is_damaged: bool,
+    /// Whether the backups may lack a part of its inode or its other blocks, so that it can't be changed.
+    is_damaged: bool,
+    /// The same for its log, until it has been opened.
+    pub may_not_open: bool,
 }
 
 impl Expected {
@@ -33,7 +35,7 @@ impl Expected {
     }
 
     fn exactly(state: Option<Image>) -> Self {
-        Self { states: [state].into(), at_risk: BTreeSet::new(), is_damaged: false }
+        Self { states: [state].into(), at_risk: BTreeSet::new(), is_damaged: false, may_not_open: false }
     }
 
     pub fn may_exist(&self) -> bool {
@@ -55,6 +57,7 @@ impl Expected {
 
     pub fn note_existence(&mut self, exists: bool) {
         self.states.retain(|state| state.is_some() == exists);
+        self.may_not_open = false;
         if !exists {
             *self = Self::absent();
         }
@@ -67,6 +70,7 @@ impl Expected {
             return Err(allowed);
         }
         self.states.retain(|state| state.is_some_and(|image| image[block] == stamp));
+        self.at_risk.remove(&block);
         Ok(())
     }
 
@@ -84,6 +88,12 @@ impl Expected {
         self.states.extend(&other.states);
         self.at_risk.extend(&other.at_risk);
         self.is_damaged |= other.is_damaged;
+        self.may_not_open |= other.may_not_open;
+    }
+
+    fn note_damage(&mut self) {
+        self.at_risk.extend(0..WATCHED);
+        (self.is_damaged, self.may_not_open) = (true, true);
     }
 }
 
@@ -106,7 +116,9 @@ impl Ledger {
     }
 
     pub fn copy(&mut self, from: &str, to: &str) {
-        *self.entry(to) = self.entry(from).clone();
+        let source = self.entry(from).clone();
+        // A snapshot opens once it is written back, and that waits for any inode page that is lost.
+        *self.entry(to) = Expected { may_not_open: source.is_damaged, ..source };
     }
 
     /// From now on each name may be as it was in either ledger.
@@ -116,14 +128,9 @@ impl Ledger {
         }
     }
 
-    /// Every block that has been written so far may become an error.
-    pub fn put_at_risk(&mut self) {
-        self.0.values_mut().for_each(|expected| expected.at_risk.extend(0..WATCHED));
-    }
-
-    pub fn note_damage(&mut self) {
-        self.put_at_risk();
-        self.0.values_mut().for_each(|it| it.is_damaged = true);
+    /// The disk was in use between two hosts' backups, so those may not have it and its snapshots whole.
+    pub fn note_damage(&mut self, disk: &str) {
+        self.0.iter_mut().filter(|(name, _)| disk_of(name) == disk).for_each(|(_, it)| it.note_damage());
     }
 
     /// A salvage may take the disk and its snapshots back to any state that they had `lived` through by the last backup.
@@ -131,8 +138,7 @@ impl Ledger {
         for (name, past) in lived.0.iter().filter(|(name, _)| disk_of(name) == disk) {
             let expected = self.entry(name);
             expected.widen(past);
-            expected.at_risk.extend(0..WATCHED);
-            expected.is_damaged = true;
+            expected.note_damage();
         }
     }
 }
@@ -150,7 +156,7 @@ mod tests {
             ledger.entry("disk").note_saved(block, stamp);
             window.widen(&ledger);
         }
-        window.note_damage();
+        window.note_damage("disk");
         window.entry("disk").clone()
     }
 
@@ -160,6 +166,13 @@ mod tests {
         assert_eq!(disk.note_read(0, ZEROS), Ok(()));
         assert_eq!(disk.note_read(1, 2), Err([ZEROS].into()));
         assert_eq!(disk.note_read(0, 1), Err([ZEROS].into()));
+    }
+
+    #[test]
+    fn a_block_that_has_been_read_must_stay_readable() {
+        let mut disk = staggered();
+        assert_eq!(disk.note_read(0, 1), Ok(()));
+        assert!(!disk.is_at_risk(0) && disk.is_at_risk(1));
     }
 
     #[test]

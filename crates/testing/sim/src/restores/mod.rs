@@ -2,6 +2,7 @@
 //!
 //! Whatever turns up on two hosts, no write that was saved since is lost or overwritten, and no disk reads
 //! another's blocks or undone ones. A block that the backups don't hold whole is an error, which `check` names.
+//! That excuses only disks that were in use between two hosts' backups, and no block that has been read since.
 
 mod backups;
 mod customers;
@@ -13,9 +14,10 @@ use std::time::Duration;
 
 use backups::{Backup, HostCopy, Method};
 use customers::{Customers, Record};
+use kelpie_env::race;
 use kelpie_node::StagingPolicy;
-use kelpie_node_api::{ClusterCommand, DriveState, Health, NodeState, NodeStatus};
-use kelpie_sim_env::Random;
+use kelpie_node_api::{ClusterCommand, Control, DriveState, Health, NodeState, NodeStatus, Stakes};
+use kelpie_sim_env::{Conditions, Random};
 use ledger::Ledger;
 
 use crate::{Cluster, Layout, Server, logging};
@@ -25,6 +27,8 @@ const RECOVERY: Duration = Duration::from_secs(120);
 const SETTLING: Duration = Duration::from_secs(40);
 /// Long enough after the last write for write-back, and for the log to be trimmed.
 const QUIET: Duration = Duration::from_secs(8);
+/// By then a disk that nobody uses has been written back and swept, and its log has gone home.
+const REST: Duration = Duration::from_secs(90);
 const METHODS: [Method; 2] = [Method::Files, Method::Volume];
 
 /// What a seed did.
@@ -37,9 +41,14 @@ pub struct Tally {
     pub salvages: u64,
     pub stray_folders: u64,
     pub stray_drives: u64,
+    pub late_hosts: u64,
+    /// Hosts that started on their later folders before any log had been recovered.
+    pub hosts_left_out: u64,
+    /// Copies of all hosts, and power cuts, during an unanswered change.
+    pub in_flight: u64,
     pub writes: u64,
     pub reads: u64,
-    /// These three are what the backups, or a stray of the very epoch that was restored, were allowed to cost.
+    /// These three are what backups that were made host by host were allowed to cost.
     pub unreadable: u64,
     pub unopened: u64,
     pub failed_changes: u64,
@@ -49,8 +58,6 @@ pub struct Tally {
 struct Undone {
     what: &'static str,
     hosts: Vec<HostCopy>,
-    /// The epoch of the backup that undid it.
-    restored_epoch: Option<u64>,
 }
 
 struct Site {
@@ -59,6 +66,7 @@ struct Site {
     undone: Vec<Undone>,
     /// Whether data may be lost, so that health need not return.
     may_have_losses: bool,
+    has_kept_a_stray: bool,
     story: Vec<String>,
 }
 
@@ -90,14 +98,35 @@ fn draw_layout(random: &Random) -> Layout {
     Layout { drives: *random.pick(&[0, 0, 1, 2]), staging, ..Layout::of(nodes) }
 }
 
+/// Ends at some moment at which a change is unanswered.
+async fn mid_flight(cluster: &Cluster, in_flight: &RefCell<Option<Ledger>>) {
+    while in_flight.borrow().is_none() || cluster.random().chance(0.9) {
+        cluster.sleep(cluster.random().duration(&(Duration::ZERO..=Duration::from_millis(3)))).await;
+    }
+}
+
 fn is_sound(node: &NodeStatus) -> bool {
     node.reporting && node.state == NodeState::Up && node.drives.iter().all(|it| it.state == DriveState::Ok)
+}
+
+async fn confirm_if_advised(server: &Server) {
+    if server.is_confirmation_advised().await {
+        let outcome = server.administer(ClusterCommand::ConfirmVoter).await;
+        tracing::info!("confirming the voters ended with {outcome:?}");
+    }
 }
 
 impl Site {
     fn new(cluster: Rc<Cluster>, record: &Rc<RefCell<Record>>, history: &str) -> Self {
         let customers = Customers::new(cluster.clone(), record.clone(), history.into());
-        Self { cluster, customers, undone: Vec::new(), may_have_losses: false, story: Vec::new() }
+        Self {
+            cluster,
+            customers,
+            undone: Vec::new(),
+            may_have_losses: false,
+            has_kept_a_stray: false,
+            story: Vec::new(),
+        }
     }
 
     fn tell(&mut self, step: String) {
@@ -112,6 +141,9 @@ impl Site {
     async fn live(mut self) {
         let cluster = self.cluster.clone();
         let random = cluster.random();
+        let loss = *random.pick(&[0.0, 0.0, 0.001, 0.01]);
+        self.tell(format!("{loss} of the messages are lost, and as many repeated or held up"));
+        cluster.world.set_conditions(Conditions::faulty(loss));
         self.work(8).await;
         let mut backup = self.back_up().await;
         for round in 1..=1 + random.below(2) {
@@ -123,7 +155,7 @@ impl Site {
                 self.drill(&backup);
             }
             if !is_drilled || random.chance(0.5) {
-                self.go_on_and_undo(&backup).await;
+                self.go_on_and_undo().await;
                 self.customers.history = format!("history {round}");
                 self.restore(&backup).await;
             }
@@ -139,8 +171,36 @@ impl Site {
         }
         // A wrong block may hide behind a cache, a dirty map or a writer that is still in office.
         self.work(3).await;
-        self.cut_power();
-        self.start_all().await;
+        self.cut_power().await;
+        self.start_all(|_| true).await;
+        self.verify_all().await;
+        if !self.may_have_losses && random.chance(0.5) {
+            self.lose_two_hosts().await;
+        }
+    }
+
+    /// Whatever has gone before, each block has three copies by now, and a removal says so.
+    async fn lose_two_hosts(&mut self) {
+        let cluster = self.cluster.clone();
+        self.work(10).await;
+        self.cut_power().await;
+        // A host that misses a question counts as a third that is absent.
+        cluster.world.set_conditions(Conditions::default());
+        let first = cluster.random().below(cluster.size() as u64) as usize;
+        let gone = vec![first, (first + 1) % cluster.size()];
+        self.tell(format!("{gone:?} are gone for good, and are removed"));
+        let nodes = Vec::from_iter(gone.iter().map(|&node| cluster.member(node).name.clone()));
+        self.start_all_but(gone, 2 * QUIET).await;
+        let (server, leaving) = (self.customers.server(), nodes.clone());
+        let stakes = server.call(async move |node| node.stakes(&leaving).await).await;
+        let mut stakes = stakes.expect("a sound node runs on").expect("those are members");
+        // What strays have left of undone disks' logs has too few keepers, and only the absent hosts can rule out more.
+        for disks in [&mut stakes.latest_writes, &mut stakes.last_copies] {
+            disks.retain(|disk| disk.name.is_some() || !self.has_kept_a_stray);
+        }
+        assert_eq!(stakes, Stakes::default(), "two hosts are said to have data that no other has");
+        assert_eq!(server.administer(ClusterCommand::Remove { nodes, yes: true }).await, Some(Ok(())));
+        cluster.sleep(QUIET).await;
         self.verify_all().await;
     }
 
@@ -164,41 +224,69 @@ impl Site {
         }
     }
 
+    /// Every host's files at one instant, which is often in the middle of a change, and what they may read as.
+    async fn copy_all(&mut self) -> (Vec<HostCopy>, Ledger) {
+        let (cluster, in_flight) = (self.cluster.clone(), self.customers.in_flight.clone());
+        let (mut hosts, mut ledger) = (HostCopy::take_all(&cluster).await, self.customers.ledger.clone());
+        if cluster.random().chance(0.5) {
+            let record = self.customers.record.clone();
+            let copy = async {
+                mid_flight(&cluster, &in_flight).await;
+                HostCopy::retake_all(&mut hosts, &cluster);
+                ledger = in_flight.borrow().clone().expect("a change is in flight");
+                record.borrow_mut().tally.in_flight += 1;
+                std::future::pending().await
+            };
+            race(copy, self.customers.act(&mut Ledger::default())).await;
+        }
+        (hosts, ledger)
+    }
+
     async fn back_up(&mut self) -> Backup {
         let cluster = self.cluster.clone();
         let random = cluster.random();
-        let (mut hosts, mut ledger) = (HostCopy::take_all(&cluster).await, self.customers.ledger.clone());
         let is_staggered = random.chance(0.5);
         tracing::info!("backing up; host by host: {is_staggered}");
-        if is_staggered {
-            let turns = 1 + random.below(3);
-            // If few are late, a holder is often ahead of every keeper. If most are, it is often behind.
-            let late_share = *random.pick(&[0.2, 0.3, 0.7]);
-            let draw_turn = |_| if random.chance(late_share) { 1 + random.below(turns) } else { 0 };
-            let turn_of: Vec<_> = cluster.nodes().map(draw_turn).collect();
-            if random.chance(0.5) {
-                self.customers.write_everywhere(&mut ledger).await;
-            }
-            for turn in 1..=turns {
-                for _ in 0..=random.below(10) {
-                    self.customers.act(&mut ledger).await;
-                }
-                self.pause().await;
-                for node in cluster.nodes().filter(|&node| turn_of[node] == turn) {
-                    tracing::info!("backing up n{node}");
-                    hosts[node] = HostCopy::take(&cluster, node).await;
-                }
-            }
-            ledger.note_damage();
-        }
+        let (hosts, ledger) = if is_staggered { self.copy_in_turns().await } else { self.copy_all().await };
         let mut lived = self.customers.lived.clone();
         lived.widen(&ledger);
         Backup { hosts, ledger, lived, is_staggered: is_staggered || self.may_have_losses }
     }
 
-    /// Lives the history that going back to `backup` will undo, and keeps its files.
-    async fn go_on_and_undo(&mut self, backup: &Backup) {
-        let restored_epoch = backup.hosts.iter().map(|host| host.epoch).max();
+    async fn copy_in_turns(&mut self) -> (Vec<HostCopy>, Ledger) {
+        let cluster = self.cluster.clone();
+        let random = cluster.random();
+        if random.chance(0.5) {
+            cluster.sleep(REST).await;
+        }
+        let began = cluster.rt().now();
+        let (mut hosts, mut ledger) = (HostCopy::take_all(&cluster).await, self.customers.ledger.clone());
+        let turns = 1 + random.below(3);
+        // If few are late, a holder is often ahead of every keeper. If most are, it is often behind.
+        let late_share = *random.pick(&[0.2, 0.3, 0.7]);
+        let draw_turn = |_| if random.chance(late_share) { 1 + random.below(turns) } else { 0 };
+        let turn_of: Vec<_> = cluster.nodes().map(draw_turn).collect();
+        if random.chance(0.5) {
+            self.customers.write_everywhere(&mut ledger).await;
+        }
+        for turn in 1..=turns {
+            for _ in 0..=random.below(10) {
+                self.customers.act(&mut ledger).await;
+            }
+            self.pause().await;
+            for node in cluster.nodes().filter(|&node| turn_of[node] == turn) {
+                tracing::info!("backing up n{node}");
+                hosts[node] = HostCopy::take(&cluster, node).await;
+            }
+        }
+        for (disk, _) in self.customers.last_used.iter().filter(|&(_, &used)| used + REST > began) {
+            ledger.note_damage(disk);
+        }
+        (hosts, ledger)
+    }
+
+    /// Lives the history that going back to a backup will undo, and keeps its files.
+    async fn go_on_and_undo(&mut self) {
         for _ in 0..2 {
             if self.cluster.random().chance(0.3) {
                 let node = self.cluster.random().below(self.cluster.size() as u64) as usize;
@@ -208,8 +296,8 @@ impl Site {
                 self.settle().await;
             }
             self.work(10).await;
-            let hosts = HostCopy::take_all(&self.cluster).await;
-            self.undone.push(Undone { what: "later files", hosts, restored_epoch });
+            let (hosts, _) = self.copy_all().await;
+            self.undone.push(Undone { what: "later files", hosts });
         }
     }
 
@@ -226,7 +314,7 @@ impl Site {
         });
         logging::follow(Some(self.cluster.world.clone()));
         tracing::info!("the drill is over");
-        self.undone.push(Undone { what: "a drill's files", hosts, restored_epoch: None });
+        self.undone.push(Undone { what: "a drill's files", hosts });
     }
 
     async fn restore(&mut self, backup: &Backup) {
@@ -239,13 +327,22 @@ impl Site {
             tally.staggered_restores += u64::from(backup.is_staggered);
             tally.volume_restores += u64::from(method == Method::Volume);
         });
+        let left_out = self.draw_host_to_leave_out(backup, method);
         cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
-        cluster.nodes().for_each(|node| backup.hosts[node].put_back(&cluster, node, method, None));
+        for node in cluster.nodes().filter(|&node| Some(node) != left_out) {
+            backup.hosts[node].put_back(&cluster, node, method, None);
+        }
         let undone_names = std::mem::replace(&mut self.customers.ledger, backup.ledger.clone()).names();
         undone_names.iter().for_each(|name| _ = self.customers.ledger.entry(name));
         self.may_have_losses = backup.is_staggered;
         self.customers.stranded.clear();
-        self.start_all().await;
+        if let Some(node) = left_out {
+            self.start_without_restoring(node).await;
+        } else {
+            // A late host with a later epoch than the voters' is refused, which is bug 703.
+            let oldest = backup.hosts.iter().map(|host| host.epoch).min();
+            self.start_all(|node| Some(backup.hosts[node].epoch) == oldest).await;
+        }
         // A disk that nobody opens must be as safe from strays. But only a read shows which moment was taken up.
         if backup.is_staggered || cluster.random().chance(0.5) {
             self.verify_all().await;
@@ -253,6 +350,27 @@ impl Site {
         if !self.customers.stranded.is_empty() && cluster.random().chance(0.5) {
             self.salvage(backup).await;
         }
+    }
+
+    /// Only copies of files show which hosts were restored. A drill has no later folders.
+    fn draw_host_to_leave_out(&self, backup: &Backup, method: Method) -> Option<usize> {
+        let node = self.cluster.random().below(self.cluster.size() as u64) as usize;
+        let can_be_told = method == Method::Files && !backup.is_staggered && !backup.hosts[node].is_voter;
+        (can_be_told && !self.undone.is_empty()).then_some(node)
+    }
+
+    /// Starts the other hosts, then that one on its later folder, and in the end wipes it.
+    async fn start_without_restoring(&mut self, node: usize) {
+        let cluster = self.cluster.clone();
+        self.tell(format!("n{node} is left out, starts late, and is wiped"));
+        self.count(|tally| tally.hosts_left_out += 1);
+        self.start_all_but(vec![node], SETTLING).await;
+        cluster.start(node);
+        cluster.sleep(SETTLING).await;
+        cluster.destroy(node);
+        cluster.start(node);
+        self.settle().await;
+        self.customers.strays.clear();
     }
 
     /// A log that was made or moved between two hosts' backups may have too few keepers left.
@@ -281,7 +399,7 @@ impl Site {
         let random = cluster.random();
         let is_blackout = random.chance(0.25);
         if is_blackout {
-            self.cut_power();
+            self.cut_power().await;
         }
         for _ in 0..*random.pick(&[1, 2, 2]) {
             let node = random.below(cluster.size() as u64) as usize;
@@ -309,6 +427,8 @@ impl Site {
                 self.tell(format!("n{node} is wiped"));
                 cluster.destroy(node);
                 cluster.start(node);
+            } else {
+                self.has_kept_a_stray = true;
             }
         }
         self.settle().await;
@@ -328,10 +448,6 @@ impl Site {
         copy.put_back(&cluster, node, method, only);
         let is_drive = only.is_some_and(|volume| volume > 0);
         self.count(|tally| *(if is_drive { &mut tally.stray_drives } else { &mut tally.stray_folders }) += 1);
-        if undone.restored_epoch.is_some_and(|restored| copy.epoch <= restored) {
-            // Nothing tells these from the files that were restored. They excuse no error, since others have the old blocks.
-            self.may_have_losses = true;
-        }
         if !self.customers.strays.contains(&node) {
             self.customers.strays.push(node);
         }
@@ -339,14 +455,45 @@ impl Site {
         self.tell(step);
     }
 
-    fn cut_power(&mut self) {
+    async fn cut_power(&mut self) {
+        let (cluster, in_flight) = (self.cluster.clone(), self.customers.in_flight.clone());
+        if cluster.random().chance(0.5) {
+            race(mid_flight(&cluster, &in_flight), self.customers.act(&mut Ledger::default())).await;
+        }
         self.tell("a power cut".into());
-        self.cluster.nodes().for_each(|node| self.cluster.machine(node).power_cut());
+        self.count(|tally| tally.in_flight += u64::from(in_flight.borrow().is_some()));
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        self.customers.lose_answer();
     }
 
-    async fn start_all(&self) {
-        self.cluster.nodes().for_each(|node| self.cluster.start(node));
+    async fn start_all(&mut self, may_be_late: impl Fn(usize) -> bool) {
+        let cluster = self.cluster.clone();
+        let random = cluster.random();
+        let late_share = *random.pick(&[0.0, 0.3]);
+        let mut late =
+            Vec::from_iter(cluster.nodes().filter(|&it| may_be_late(it) && random.chance(late_share)));
+        late.truncate(cluster.size() - 1);
+        self.count(|tally| tally.late_hosts += late.len() as u64);
+        while !late.is_empty() {
+            self.tell(format!("{late:?} are late"));
+            self.start_all_but(late.clone(), random.duration(&(Duration::ZERO..=SETTLING))).await;
+            late.swap_remove(random.below(late.len() as u64) as usize);
+        }
+        self.start_all_but(late, Duration::ZERO).await;
         self.settle().await;
+    }
+
+    /// The operator doesn't wait for the `late` hosts, if the status asks for a word on the voters.
+    async fn start_all_but(&mut self, late: Vec<usize>, wait: Duration) {
+        let (cluster, end) = (self.cluster.clone(), self.cluster.rt().now() + wait);
+        let is_due = |node: &usize| !late.contains(node) && cluster.machine(*node).process().is_none();
+        cluster.nodes().filter(is_due).for_each(|node| cluster.start(node));
+        self.customers.strays = late;
+        while cluster.rt().now() + QUIET < end {
+            cluster.sleep(QUIET).await;
+            confirm_if_advised(&cluster.any_server().await).await;
+        }
+        cluster.rt().sleep_until(end).await;
     }
 
     async fn is_healthy(&self) -> bool {
@@ -375,10 +522,7 @@ impl Site {
         cluster.sleep(QUIET).await;
         while !self.is_healthy().await {
             let server = self.customers.server();
-            if server.is_confirmation_advised().await {
-                let outcome = server.administer(ClusterCommand::ConfirmVoter).await;
-                tracing::info!("confirming the voters ended with {outcome:?}");
-            }
+            confirm_if_advised(&server).await;
             if cluster.rt().now() > began + SETTLING / 2 {
                 self.admit_wiped_hosts(&server).await;
             }
