@@ -117,7 +117,10 @@ impl Answers {
         let heard = standing.roster.clone();
         self.by_node.insert(node, standing);
         let Some(heard) = heard else { return Vec::new() };
-        let (branch, chosen) = self.choose(|_| true).expect("there is a roster");
+        let by_all = self.choose(|_| true).expect("there is a roster");
+        // What removed nodes bring back may add to the members' history, but never replaces it unasked.
+        let by_members = self.choose(|standing| !self.was_given_up(standing));
+        let (branch, chosen) = by_members.filter(|it| it.0 != by_all.0).unwrap_or(by_all);
         let mut leads = chosen.nodes().into_vec();
         // A rival's keepers may yet outnumber those of the branch that is ahead so far.
         if !chosen.is_at_least(&heard) {
@@ -126,6 +129,14 @@ impl Answers {
         self.branch = branch;
         self.roster = Some(self.before_stillborn_move(&chosen).unwrap_or(chosen));
         leads
+    }
+
+    /// Whether it has the log only from before its node was removed, or points only to nodes that were.
+    fn was_given_up(&self, standing: &Standing) -> bool {
+        standing.roster.as_ref().is_some_and(|roster| match standing.seat {
+            Some(seat) => roster.had_as_a_removed_node(seat, &self.view),
+            None => roster.all_seats().all(|seat| self.view.is_removed(seat.node)),
+        })
     }
 
     /// The roster that the first set has, if this one only begins a move that none of them has stored, onto a node that
@@ -673,6 +684,19 @@ mod tests {
             answers.hear(NodeId(5), Standing { seat: Some(Seat { node: NodeId(5), ..seat }), ..standing });
             assert_eq!(answers.trust(seat), trust);
         }
+    }
+
+    #[test]
+    fn a_salvage_that_a_removed_node_brings_back_does_not_replace_the_members_branch() {
+        let mut answers = fence(&[Unproven; 5], Epoch { removed: [NodeId(9)].into(), ..epoch_of(6) });
+        let old = Seat { node: NodeId(9), incarnation: Incarnation(1), tenure: 19 };
+        let (mut roster, branch) =
+            (Roster::new(Stamp::default(), vec![old]), BranchId { salvages: 1, random: 7 });
+        roster.ancestry.propose(branch);
+        roster.ancestry.begin(branch);
+        let seat = Some(Seat { node: NodeId(5), ..old });
+        answers.hear(NodeId(5), Standing { seat, roster: Some(roster), ..Standing::default() });
+        assert_eq!((answers.branch, answers.verdict()), (BranchId::default(), Weak));
     }
 
     fn attest(mut answers: Answers) -> Answers {

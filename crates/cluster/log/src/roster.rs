@@ -166,6 +166,11 @@ impl Roster {
         !seat.is_vacant() && self.all_seats().any(|it| it.tenure == seat.tenure && it.node != seat.node)
     }
 
+    /// Whether it seats that keeper's folder as a node that has since been removed.
+    pub fn had_as_a_removed_node(&self, seat: Seat, view: &View) -> bool {
+        self.all_seats().any(|it| it.tenure == seat.tenure && view.is_removed(it.node))
+    }
+
     pub fn has_quorum(&self, counts: impl Fn(Seat) -> bool) -> bool {
         self.sets().all(|set| set.iter().filter(|&&seat| counts(seat)).count() >= quorum_size(set))
     }

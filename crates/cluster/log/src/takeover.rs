@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use kelpie_env::race;
 use kelpie_env::sabotage::{Rule, broken};
 use kelpie_epoch::{Nodes, Sickness};
-use kelpie_types::{Life, LogId, NodeId, Position};
+use kelpie_types::{KEEPERS, Life, LogId, NodeId, Position};
 
 use crate::ancestry::BranchId;
 use crate::answers::{Answers, Obstacle, Trust, Verdict};
@@ -441,7 +441,8 @@ pub(crate) fn restamp(
 }
 
 /// The seats that have anything left of the log, in the newest roster that has such seats. If `newest` has none, that
-/// is a roster which the log had left while they were away.
+/// is a roster which the log had left while they were away. Failing that, they are the folders that were removed and have
+/// rejoined.
 fn survivors(answers: &Answers, newest: &Roster) -> Vec<Seat> {
     let seats_in = |roster: &Roster| -> Vec<Seat> {
         let standings =
@@ -452,5 +453,12 @@ fn survivors(answers: &Answers, newest: &Roster) -> Vec<Seat> {
     };
     let mut earlier: Vec<_> = answers.by_node.values().filter_map(|it| it.roster.as_ref()).collect();
     earlier.sort_by_key(|roster| Reverse(roster.stamp));
-    [newest].into_iter().chain(earlier).map(seats_in).find(|seats| !seats.is_empty()).unwrap_or_default()
+    [newest].into_iter().chain(earlier).map(seats_in).find(|seats| !seats.is_empty()).unwrap_or_else(|| {
+        let standings = answers.holdings().map(|(node, _)| &answers.by_node[&node]).filter(|it| it.has_mark);
+        standings
+            .filter_map(|it| it.seat)
+            .filter(|seat| !seat.is_given_up(&answers.view))
+            .take(KEEPERS)
+            .collect()
+    })
 }

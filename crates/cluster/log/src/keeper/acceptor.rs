@@ -239,8 +239,13 @@ impl Keeper {
         let Some(kept) = logs.get_mut(&log).filter(|kept| !kept.is_on(roster.ancestry.branch())) else {
             return;
         };
-        // Keepers that a salvage gave up may still be running, and trust each other.
-        let is_salvaged = |mine: &Roster| mine.ancestry.salvages() > roster.ancestry.salvages();
+        // Keepers that a salvage gave up may still be running, and trust each other. But a salvage may have been
+        // given up in its turn.
+        let (seat, view) = (kept.duty.tenure.map(|tenure| self.seat(tenure)), self.peers.view());
+        let is_salvaged = |mine: &Roster| {
+            mine.ancestry.salvages() > roster.ancestry.salvages()
+                && !seat.is_some_and(|seat| mine.had_as_a_removed_node(seat, &view))
+        };
         if !kept.duty.roster.as_ref().is_some_and(is_salvaged) && self.is_left_out(kept, roster) {
             kept.duty.invited = None;
             kept.retire(&self.wal, roster.clone());

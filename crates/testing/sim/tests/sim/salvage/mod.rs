@@ -8,6 +8,7 @@ mod last_copy;
 mod late_writers;
 mod listings;
 pub(crate) mod lost_shards;
+mod old_logs;
 mod random_schedules;
 mod rejoining;
 mod returning_blocks;
