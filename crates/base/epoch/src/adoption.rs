@@ -18,28 +18,39 @@ pub fn witnesses_needed(voters: usize) -> usize {
     COPIES.min(voters.saturating_sub(1))
 }
 
-/// How many of so many voters, or keepers of a log, may go on without the rest although one was rolled back unseen.
+/// How many voters, or keepers of a log, may go on without the rest although one was rolled back unseen.
 ///
 /// Any four of five include two of the three that stored something. Of four, only two store a decision that gives up the
-/// others, so it takes them all. So it does of three, which are a bare quorum.
-pub fn quorum_with_margin(seats: usize) -> usize {
-    seats.clamp(COPIES, COPIES + 1)
+/// others, so it takes them all. Of three, one alone may store that, so they have no margin even together.
+pub const QUORUM_WITH_MARGIN: usize = COPIES + 1;
+
+/// Whether so many hosts can stand for a cluster. No two sides of one both can.
+pub fn is_majority(hosts: usize, of: usize) -> bool {
+    2 * hosts > of
 }
 
 /// What a node has learnt about a history that neither leads to its own nor follows from it.
 ///
-/// Only hosts that answer with that history count, and not those that the node's own has given up, or has running. A
-/// drill is made of copies of members, so it counts for nothing beside their originals.
+/// Only hosts that answer with that history count, and not those that the node's own has running. A drill is made of
+/// copies of members, so it counts for nothing beside their originals.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Rivalry {
     /// Since the two parted, the node's voters have gone on without proof of their memory. If not, it is no ghost.
     pub has_own_era: bool,
     /// The other has removed or replaced one of the node's voters.
     pub gave_up_own_voter: bool,
+    /// It has accepted the loss of one of them.
+    pub barred_own_voter: bool,
+    /// More hosts are up in the node's history than in the other.
+    pub is_larger: bool,
+    /// The hosts that are up in the node's history are no [majority](is_majority) of those that aren't out.
+    pub is_minority: bool,
     /// Its hosts that the node's history has never heard of.
     pub strangers: usize,
     /// Its hosts that are members of the node's history, and take no part in it.
     pub absentees: usize,
+    /// Its hosts whose loss the node's history has accepted.
+    pub outcasts: usize,
     /// Its voters that are running in the node's history.
     pub their_voters_here: usize,
 }
@@ -47,8 +58,10 @@ pub struct Rivalry {
 impl Rivalry {
     /// Whether the node must serve nothing. It needn't if the other has lost three voters to it, which stops that one.
     pub fn is_superseded(self) -> bool {
-        let witnesses = self.strangers + if self.gave_up_own_voter { self.absentees } else { 0 };
-        self.has_own_era && witnesses >= COPIES && self.their_voters_here < COPIES
+        let absentees = if self.gave_up_own_voter || self.is_minority { self.absentees } else { 0 };
+        let may_be_ghosts = self.has_own_era && self.strangers + absentees >= COPIES;
+        let has_lost_a_split = self.barred_own_voter && self.outcasts >= COPIES && !self.is_larger;
+        (may_be_ghosts || has_lost_a_split) && self.their_voters_here < COPIES
     }
 }
 

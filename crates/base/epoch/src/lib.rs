@@ -15,7 +15,9 @@ use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 
-pub use adoption::{Evidence, Rivalry, Verdict, begins_era, quorum_with_margin, witnesses_needed};
+pub use adoption::{
+    Evidence, QUORUM_WITH_MARGIN, Rivalry, Verdict, begins_era, is_majority, witnesses_needed,
+};
 pub use balance::{Balancer, Plan, Usage, initial_weight};
 use kelpie_env::Address;
 use kelpie_types::{COPIES, ClusterId, EpochId, Eras, Incarnation, Life, Lineage, NodeId};

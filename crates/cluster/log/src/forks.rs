@@ -40,6 +40,11 @@ impl Standing {
         self.joining.or(self.roster.as_ref().map(|roster| roster.ancestry.branch())).unwrap_or_default()
     }
 
+    /// Whether a writer has seated its present incarnation, so that its folder hasn't been exchanged since.
+    fn is_seated(&self) -> bool {
+        self.roster.iter().flat_map(|roster| roster.all_seats()).any(|seat| Some(seat) == self.seat)
+    }
+
     /// Whether it may have more than a stranded branch had: an empty folder stood in for this one, which so was never
     /// heard, or a salvage has seated it.
     pub fn may_add_to(&self, branch: BranchId) -> bool {
@@ -59,8 +64,11 @@ impl Answers {
         self.by_node.iter().filter(|(_, it)| self.is_survivor(it)).map(|(&node, it)| (node, it))
     }
 
+    /// Nothing fences a stranded log's writer, so its records may go on arriving after the note was made.
     fn stranded_at(&self, branch: BranchId) -> Option<LogEnd> {
+        let proven = self.by_node.values().filter(|it| it.is_on(branch) && it.is_seated());
         Stranding::end_of(branch, self.by_node.values().filter_map(|standing| standing.stranding))
+            .map(|noted| proven.map(|it| it.end).fold(noted, Ord::max))
             .or_else(|| self.restored_to(branch))
     }
 

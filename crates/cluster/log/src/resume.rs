@@ -2,7 +2,7 @@
 //!
 //! These rules have no I/O, and `crates/testing/model` runs them as they are.
 
-use kelpie_epoch::quorum_with_margin;
+use kelpie_epoch::QUORUM_WITH_MARGIN;
 use kelpie_types::COPIES;
 
 use crate::ancestry::Ancestry;
@@ -48,7 +48,7 @@ pub enum Worth {
 /// Whether a set of seats may go on: a quorum has forgotten nothing, and is sure or has a margin.
 pub fn may_go_on(set: &[Worth]) -> bool {
     let count = |least| set.iter().filter(|&&worth| worth >= least).count();
-    let has_margin = count(Worth::Heard) >= quorum_with_margin(set.len());
+    let has_margin = count(Worth::Heard) >= QUORUM_WITH_MARGIN;
     count(Worth::Sure) >= COPIES || (count(Worth::Attested) >= COPIES && has_margin)
 }
 

@@ -84,7 +84,7 @@ impl Node {
         self.saver.settled().await;
         Answer::Vote {
             incarnation: self.saver.incarnation(),
-            is_on_copy: self.is_on_copy(),
+            is_on_copy: self.is_on_copy() || self.awaits_majority(),
             is_attested: self.is_attested(),
             promised: state.promised,
             accepted: state.accepted.filter(|_| matches!(step, Step::Prepare(_))),

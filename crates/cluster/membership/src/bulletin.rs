@@ -24,6 +24,7 @@ pub struct Bulletin {
     /// What the folder's files must name before anything is written under that view.
     pub file_label: Option<EpochId>,
     pub is_contested: bool,
+    pub holds_up_takeovers: bool,
     pub is_attested: bool,
     pub waivers: Arc<Waivers>,
     pub moved: BTreeMap<NodeId, Address>,
@@ -65,6 +66,7 @@ impl Node {
             }
             is_new_epoch
                 | update(&mut bulletin.is_contested, self.is_contested())
+                | update(&mut bulletin.holds_up_takeovers, self.holds_up_takeovers())
                 | update(&mut bulletin.waivers, self.attestation.waivers.borrow().clone())
                 | update(&mut bulletin.is_attested, self.is_attested())
                 | update(&mut bulletin.moved, self.moved.borrow().clone())

@@ -117,16 +117,30 @@ impl Node {
     pub async fn invite_witnesses(self: &Rc<Self>, ledger: &Ledger, delta: &Delta) -> bool {
         let Some(era) = delta.era else { return true };
         let next = ledger.apply(delta);
-        let invitations = self.invite(&next, era).filter(|&has_noted| std::future::ready(has_noted));
+        let invitations =
+            self.invite(next.voting_members(), era).filter(|&has_noted| std::future::ready(has_noted));
         let wanted = QUORUM.min(next.voters.len());
         invitations.take(wanted).count().await >= witnesses_needed(next.voters.len())
     }
 
-    fn invite(
+    /// The same for a forced era. So few survivors can't vouch for it to each other, so each must have noted it.
+    pub async fn invite_survivors(
         self: &Rc<Self>,
         ledger: &Ledger,
+        delta: &Delta,
+        survivors: &[Member],
+    ) -> bool {
+        match delta.era.filter(|_| survivors.len() <= QUORUM) {
+            Some(era) => self.invite(survivors.iter(), era).all(std::future::ready).await,
+            None => self.invite_witnesses(ledger, delta).await,
+        }
+    }
+
+    fn invite<'a, Members: Iterator<Item = &'a Member>>(
+        self: &Rc<Self>,
+        members: Members,
         era: EraId,
-    ) -> FuturesUnordered<impl Future<Output = bool> + use<>> {
+    ) -> FuturesUnordered<impl Future<Output = bool> + use<Members>> {
         let invite = |voter: &Member| {
             let (node, id, addresses) = (self.clone(), voter.id, self.addresses_of(voter));
             async move {
@@ -139,7 +153,7 @@ impl Node {
                 replies.any(|reply| std::future::ready(reply.is_some_and(has_noted))).await
             }
         };
-        ledger.voting_members().map(invite).collect()
+        members.map(invite).collect()
     }
 
     /// Where the member was last met, and where that epoch has it. Either may be the newer.
@@ -250,7 +264,8 @@ impl Node {
         mine.lineage(theirs.id()) == Lineage::Unknown
             && match theirs.lineage(mine.id()) {
                 Lineage::Ancestor => true,
-                Lineage::Undone => was_given_up,
+                // Of two that have given each other up, the smaller yields (`rivals`).
+                Lineage::Undone => was_given_up && !mine.bars_a_voter_of(theirs),
                 Lineage::Ahead | Lineage::Unknown => false,
             }
     }

@@ -172,6 +172,11 @@ impl Ledger {
         self.eras.last_epochs(self.number).filter(|&last| !other.lineage(last).is_same_history()).collect()
     }
 
+    /// Whether this history has accepted the loss of one of the other's voters.
+    pub fn bars_a_voter_of(&self, other: &Self) -> bool {
+        other.voters.iter().any(|voter| self.barred.contains(voter))
+    }
+
     pub fn has_receipt(&self, order: u64) -> bool {
         self.receipts.iter().any(|receipt| receipt.order == order)
     }

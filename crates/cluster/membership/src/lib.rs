@@ -6,6 +6,7 @@
 
 mod acceptor;
 mod agenda;
+mod attendance;
 mod attestation;
 mod bulletin;
 mod chair;
@@ -176,6 +177,11 @@ impl Membership {
     /// Whether it has met an epoch that may have replaced its own. It must serve nothing.
     pub fn is_contested(&self) -> bool {
         self.0.is_contested()
+    }
+
+    /// Whether it is a voter that has heard too few hosts since its reboot. It must answer no takeover.
+    pub fn holds_up_takeovers(&self) -> bool {
+        self.0.holds_up_takeovers()
     }
 
     /// Whether this node has met that epoch, and can't take it on.

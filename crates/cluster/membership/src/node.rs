@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use crate::acceptor::Acceptor;
 use crate::agenda::Agenda;
+use crate::attendance::Attendance;
 use crate::attestation::Attestation;
 use crate::eras::Encounters;
 use crate::folder::{Record, Saver};
@@ -56,6 +57,7 @@ pub struct Node {
     pub started_on_copy: bool,
     pub started_rolled_back: bool,
     pub attestation: Attestation,
+    pub attendance: RefCell<Attendance>,
     pub phase: Cell<Phase>,
     pub keeper_incarnation: Cell<kelpie_types::Incarnation>,
     /// The bytes of objects that its drives can hold.
@@ -288,6 +290,7 @@ impl Node {
             return;
         }
         self.share_doubt(peer);
+        self.note_attendance(peer);
         self.agenda.borrow_mut().downtime.meet(peer.node, self.now());
         let ledger = self.ledger();
         // One that waits for an era can't catch up until it has been reached, so its old epoch is no sign of a late call.

@@ -395,7 +395,8 @@ impl Node {
         }
         delta.number += FORCED_LEAP;
         delta.era = ledger.is_established.then(|| EraId::drawn_from(self.env.rt.random()));
-        if !self.invite_witnesses(ledger, &delta).await || self.ledger().stamp() != ledger.stamp() {
+        if !self.invite_survivors(ledger, &delta, &survivors).await || self.ledger().stamp() != ledger.stamp()
+        {
             return Err(RequestError::Unavailable);
         }
         let delta = Rc::new(delta);

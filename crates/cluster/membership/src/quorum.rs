@@ -12,7 +12,7 @@
 //! may need an operator's word too. So it does among any number, if three are evidently copies or gone: those may
 //! be the very three that stored a decision.
 
-use kelpie_epoch::{may_be_superseded, quorum_with_margin};
+use kelpie_epoch::{QUORUM_WITH_MARGIN, may_be_superseded};
 use kelpie_types::COPIES;
 
 pub const QUORUM: usize = COPIES;
@@ -28,7 +28,7 @@ pub enum Vote {
     Attested,
     /// The same, and the operator bears the risk that this is false.
     Waived,
-    /// Unproven, on a folder that is evidently a copy.
+    /// Unproven, on a folder that is evidently a copy, or with no majority of the hosts heard.
     Copied,
     /// The same, and it has met an epoch that may have replaced this one.
     Contested,
@@ -61,7 +61,7 @@ pub fn is_quorum(votes: &[Vote], is_confirmed: bool) -> bool {
             || is_beyond_two_losses(votes)
             || may_be_superseded(votes.len(), votes.len() - seated));
     let sure = seated + count(votes, Vote::Waived);
-    let has_margin = sure + count(votes, Vote::Attested) >= quorum_with_margin(votes.len());
+    let has_margin = sure + count(votes, Vote::Attested) >= QUORUM_WITH_MARGIN;
     sure >= QUORUM || has_margin || (everybody_answered && !is_in_doubt)
 }
 
@@ -97,7 +97,7 @@ mod tests {
         assert!(!is_quorum(&[Attested, Seated, Seated, Silent, Silent], true));
         assert!(!is_quorum(&[Attested, Attested, Attested, Silent], true));
         assert!(is_quorum(&[Waived, Waived, Seated, Silent, Silent], false));
-        assert!(is_quorum(&[Attested; 3], false));
+        assert!(!is_quorum(&[Attested; 3], false) && is_quorum(&[Waived; 3], false));
         assert!(!is_quorum(&[Waived, Waived, Silent], true));
         for third in [Unproven, Copied, Contested, Gone] {
             assert!(!is_quorum(&[Waived, Waived, third, third, Silent], true), "{third:?}");

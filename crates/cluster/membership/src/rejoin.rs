@@ -96,6 +96,9 @@ pub async fn renew_identity(
         }
         take_new_id(env, saver, record, give_up_logs).await?;
     } else if let Some(ledger) = epoch_that_gave_up(env, config, &record).await {
+        if record.ledger.bars_a_voter_of(&ledger) {
+            return Err(StartError::GaveUpTheCluster);
+        }
         let given_up_in = [record.given_up_in, record.ledger.epochs_left_out_of(&ledger)].concat();
         let record = Record { ledger, given_up_in, ..record };
         contents.epochs().into_iter().try_for_each(|label| label.check(&record.history()))?;
@@ -114,12 +117,14 @@ async fn epoch_that_gave_up(env: &Env, config: &Config, record: &Record) -> Opti
     if !mine.is_established {
         return None;
     }
-    let gave_up = |theirs: &Ledger| {
-        let are_too_few = theirs.voters.len() < QUORUM && theirs.lineage(mine.id()) != Lineage::Unknown;
-        (theirs.is_removed(record.node) && are_too_few)
-            || (theirs.barred.contains(&record.node) && theirs.eras.were_forced_apart_from(&mine.eras))
-    };
+    let gave_up = |theirs: &Ledger| gave_up_unheard(theirs, mine, record.node);
     ask_join_addresses(env, config, &Record::blank(&env.rt), mine.cluster, gave_up).await.ok()?
+}
+
+pub fn gave_up_unheard(theirs: &Ledger, mine: &Ledger, node: NodeId) -> bool {
+    let are_too_few = theirs.voters.len() < QUORUM && theirs.lineage(mine.id()) != Lineage::Unknown;
+    let have_parted = theirs.eras.were_forced_apart_from(&mine.eras) || mine.bars_a_voter_of(theirs);
+    (theirs.is_removed(node) && are_too_few) || (theirs.barred.contains(&node) && have_parted)
 }
 
 /// Nothing is changed until the cluster that the label names has answered. Its epoch is stored with the new identity,

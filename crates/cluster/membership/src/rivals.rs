@@ -7,19 +7,23 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use futures::future::join_all;
-use kelpie_env::{Address, FileError, Folder};
-use kelpie_epoch::{Member, Rivalry};
-use kelpie_types::{EpochId, EraId, Lineage, NodeId};
+use kelpie_env::{Address, FileError, Folder, small_file};
+use kelpie_epoch::{Member, Rivalry, State, is_majority};
+use kelpie_types::{EpochId, EraId, Lineage, NodeId, codec};
 
 use crate::eras::STRAY_REVIEW;
 use crate::ledger::Ledger;
 use crate::node::Node;
 use crate::quorum::QUORUM;
+use crate::rejoin::gave_up_unheard;
 use crate::signs;
 use crate::wire::{Answer, Ask, Envelope, Sender};
 
 /// With the id of the era. So a folder that has rejoined the other history isn't held to it.
 const SIGN_PREFIX: &str = "superseded-";
+
+/// Where the other history was met, so that a later process can tell whether it still runs.
+const ADDRESSES: &str = "superseders";
 
 fn sign_of(era: EraId) -> String {
     format!("{SIGN_PREFIX}{:x}", era.0)
@@ -29,6 +33,8 @@ pub struct Rivals {
     superseded: BTreeSet<EraId>,
     /// Set while enough hosts answer with another history to serve disks from it.
     meeting: Option<Meeting>,
+    /// Those of every meeting that this node has yielded in.
+    superseders: BTreeSet<Address>,
     is_under_review: bool,
 }
 
@@ -36,13 +42,18 @@ pub struct Rivals {
 struct Meeting {
     addresses: Vec<Address>,
     names: String,
+    /// Whether `--rejoin` would take this node's folder into that history.
+    may_rejoin: bool,
 }
 
 impl Rivals {
     pub async fn open(folder: &dyn Folder) -> Result<Self, FileError> {
         let era_of = |name: &String| u64::from_str_radix(name.strip_prefix(SIGN_PREFIX)?, 16).ok().map(EraId);
         let superseded = folder.list().await?.iter().filter_map(era_of).collect();
-        Ok(Self { superseded, meeting: None, is_under_review: false })
+        // Without it the node stays superseded, and only the operator checks that the other side is stopped.
+        let stored = small_file::load(folder, ADDRESSES).await.ok().flatten();
+        let superseders = stored.and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default();
+        Ok(Self { superseded, meeting: None, superseders, is_under_review: false })
     }
 }
 
@@ -88,9 +99,17 @@ impl Node {
         let concerned = witnesses.iter().map(|it| it.id).chain(theirs.voters.iter().copied());
         let here = self.running_apart_from(theirs, concerned.collect()).await;
         let has_taken_part = |node| mine.is_up(node) && mine.changed(node) >= mine.eras.began_in();
+        let listed = |ledger: &Ledger, counts: fn(State) -> bool| {
+            BTreeSet::from_iter(ledger.members.iter().filter(|it| counts(it.state)).map(|it| &it.host)).len()
+        };
+        let up = |ledger| listed(ledger, |it| it == State::Up);
         let rivalry = Rivalry {
             has_own_era: theirs.lineage(mine.id()) == Lineage::Unknown,
             gave_up_own_voter: mine.voters.iter().any(|&voter| theirs.is_former(voter)),
+            barred_own_voter: theirs.bars_a_voter_of(&mine),
+            is_larger: up(&mine) > up(theirs),
+            is_minority: !is_majority(up(&mine), listed(&mine, |it| it != State::Out)),
+            outcasts: hosts(&|it| mine.barred.contains(&it)),
             strangers: hosts(&|it| mine.member(it).is_none() && !mine.is_former(it)),
             absentees: hosts(&|it| mine.member(it).is_some() && !here.contains(&it) && !has_taken_part(it)),
             their_voters_here: theirs.voters.iter().filter(|it| here.contains(it)).count(),
@@ -99,11 +118,13 @@ impl Node {
             return false;
         }
         let names = BTreeSet::from_iter(witnesses.iter().map(|it| it.name.as_str()));
-        let (addresses, names) =
-            (shown.map(|it| it.voter.address.clone()).collect(), Vec::from_iter(names).join(", "));
-        self.rivals.borrow_mut().meeting = Some(Meeting { addresses, names });
+        let names = Vec::from_iter(names).join(", ");
+        let addresses = Vec::from_iter(shown.map(|it| it.voter.address.clone()));
+        let may_rejoin = gave_up_unheard(theirs, &mine, self.identity.node) && !mine.bars_a_voter_of(theirs);
+        self.rivals.borrow_mut().meeting = Some(Meeting { addresses: addresses.clone(), names, may_rejoin });
         self.review_meeting();
         if rivalry.is_superseded() && !self.is_superseded() {
+            self.rivals.borrow_mut().superseders.extend(addresses);
             self.yield_to_rival(mine.eras.current()).await;
         }
         true
@@ -144,6 +165,10 @@ impl Node {
             tracing::debug!(%error, "can't store that this node's history is superseded");
             self.env.rt.sleep(STRAY_REVIEW).await;
         }
+        let addresses = codec::encode(&self.rivals.borrow().superseders);
+        if let Err(error) = small_file::save(&*self.env.folder, ADDRESSES, &addresses).await {
+            tracing::debug!(%error, "can't store where the other history was met");
+        }
     }
 
     /// Ends the meeting once the other side is too few to serve. It need never call this node again.
@@ -163,8 +188,11 @@ impl Node {
     }
 
     pub async fn is_rival_running(self: &Rc<Self>) -> bool {
-        let meeting = self.rivals.borrow().meeting.clone();
-        for address in meeting.iter().flat_map(|it| &it.addresses) {
+        let mut addresses = self.rivals.borrow().superseders.clone();
+        addresses.extend(self.rivals.borrow().meeting.iter().flat_map(|it| it.addresses.clone()));
+        // All are greeted at once, since each that is stopped takes long to give up on.
+        let greet = async |at: Address| self.ask_briefly(&at, Ask::Hello).await.map(|_| at);
+        for address in join_all(addresses.into_iter().map(greet)).await.iter().flatten() {
             if self.look_at_rival(address).await {
                 return true;
             }
@@ -172,8 +200,11 @@ impl Node {
         false
     }
 
-    /// Takes an operator's word that this node's history is the cluster's after all.
-    pub async fn reinstate(&self) -> Result<(), String> {
+    /// Takes an operator's word that this node's history is the cluster's after all, unless the other still runs.
+    pub async fn reinstate(self: &Rc<Self>) -> Result<(), String> {
+        if self.is_superseded() && self.is_rival_running().await {
+            return self.rival_problem().map_or(Ok(()), Err);
+        }
         let eras = self.rivals.borrow().superseded.clone();
         for era in eras {
             signs::remove(&*self.env.folder, &sign_of(era))
@@ -189,11 +220,15 @@ impl Node {
         let (rivals, me) = (self.rivals.borrow(), &self.config.name);
         let names = rivals.meeting.as_ref().map(|it| it.names.as_str());
         if self.is_superseded() {
+            let way_back = match rivals.meeting.as_ref().map(|it| it.may_rejoin) {
+                Some(true) => "stop it, and start it once with --rejoin",
+                Some(false) => "stop it, set its files aside, and start it empty",
+                None => "stop it, and keep its files",
+            };
             return Some(format!(
                 "{me} serves nothing, since {} have shown it a history of this cluster that supersedes its own; nothing \
-                 was erased. If they are the real cluster, stop {me}. Start it once with --rejoin if its loss was accepted, \
-                 and otherwise set its files aside and start it empty. If they are a drill, or from after a backup that was \
-                 restored, stop them and run `kelpie cluster confirm-history` at {me}",
+                 was erased. If they are the real cluster, {way_back}. If they are a drill, or were given up, or are from \
+                 after a backup that was restored, stop them and run `kelpie cluster confirm-history` at {me}",
                 names.unwrap_or("three hosts")
             ));
         }

@@ -8,6 +8,7 @@ use kelpie_types::{EpochId, History, Lineage};
 
 use crate::StartError;
 use crate::acceptor::Acceptor;
+use crate::attendance::Attendance;
 use crate::heartbeats::Plan;
 use crate::ledger::{Delta, Ledger};
 use crate::node::{Node, Phase, Rival};
@@ -169,6 +170,7 @@ impl Node {
         // It may have been invited to the era that follows this epoch before it had heard of this.
         self.invitations.borrow_mut().retain(|&era| era != ledger.eras.current());
         self.encounters.take();
+        self.attendance.replace(Attendance::new(&ledger, self.identity.node));
         self.saver.request();
         self.rival.set(None);
         self.moved.borrow_mut().retain(|&node, _| ledger.changed(node) == before.changed(node));

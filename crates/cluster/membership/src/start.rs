@@ -13,6 +13,7 @@ use kelpie_types::{ClusterId, EpochId, Life, NodeId};
 use tokio::sync::watch;
 
 use crate::agenda::Agenda;
+use crate::attendance::Attendance;
 use crate::attestation::Attestation;
 use crate::draft::Draft;
 use crate::folder::Record;
@@ -131,6 +132,12 @@ pub enum StartError {
          folder from one backup, or set it aside and give --data an empty one"
     )]
     FilesOfOtherEra { files: &'static str, epoch: EpochId },
+    #[error(
+        "this node and the cluster at its join addresses have given each other up, and what it has salvaged since could \
+         replace that cluster's disks; nothing was changed. To keep its disks too, export them while that cluster is out \
+         of reach, after `kelpie cluster confirm-history`. Then set this node's files aside, and start it empty"
+    )]
+    GaveUpTheCluster,
     /// Only a release that let members change their names can have done that.
     #[error("the data folder is from before this node was renamed {name}; start it again")]
     Renamed { name: String },
@@ -219,6 +226,7 @@ impl Node {
             started_rolled_back,
             rivals,
             attestation,
+            attendance: RefCell::new(Attendance::new(&ledger, node)),
             phase: Cell::new(Phase::Joining),
             keeper_incarnation: Cell::default(),
             capacity: Default::default(),
@@ -308,6 +316,7 @@ impl Node {
         self.env.rt.spawn(self.clone().announce_address());
         self.env.rt.spawn(self.clone().greet_absent_members());
         self.env.rt.spawn(self.clone().chair());
+        self.env.rt.spawn(self.clone().seek_majority());
         self.env.rt.spawn(self.clone().note_origin());
         Ok(())
     }

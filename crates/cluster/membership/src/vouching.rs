@@ -246,10 +246,7 @@ impl Node {
         }
         let (ledger, me) = (self.ledger(), self.identity.node);
         let mut told = self.sample_of(&ledger, me);
-        if let Some(problem) = self.rival_problem().filter(|_| self.is_superseded()) {
-            if self.is_rival_running().await {
-                return Err(RequestError::Refused(problem));
-            }
+        if self.is_superseded() {
             self.reinstate().await.map_err(RequestError::Refused)?;
             told = ledger.members.iter().collect();
         }
@@ -268,6 +265,10 @@ impl Node {
             self.fetch_confirmed(&from.address).await;
         }
         if !self.is_news(from.epoch()) {
+            // A word for an earlier era says nothing of this one.
+            if from.era != self.ledger().eras.current() {
+                return Answer::Noted;
+            }
             return self.reinstate().await.map_or_else(Answer::Refused, |()| Answer::Noted);
         }
         Answer::Refused(format!(

@@ -173,6 +173,7 @@ pub enum Answer {
     },
     Vote {
         incarnation: Incarnation,
+        /// Or it has yet to hear a majority of the hosts. Either is a reason to think its folder old.
         is_on_copy: bool,
         is_attested: bool,
         /// After the step, which was refused if this is above its ballot.

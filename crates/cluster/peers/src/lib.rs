@@ -66,6 +66,10 @@ pub trait Membership {
     fn is_contested(&self) -> bool {
         false
     }
+    /// Whether it may be one of a few hosts that the cluster has gone on without. It tells no takeover of its logs then.
+    fn holds_up_takeovers(&self) -> bool {
+        false
+    }
     /// That node's process which an operator has let go on without a margin, if any.
     fn waived_life(&self, _node: NodeId) -> Option<kelpie_types::Life> {
         None

@@ -186,6 +186,7 @@ impl Node {
     ) -> Result<(), Error> {
         let lost = ids_to_give_up(view, names)?;
         let reports = self.reports(view, |_| true, &[]).await;
+        let is_forked = reports.iter().flatten().any(|report| !report.keeper.forks.is_empty());
         for (member, report) in view.members.iter().zip(reports) {
             let why = match (lost.contains(&member.id), report) {
                 (true, Some(_)) => format!("{} still answers, so it isn't lost", member.name),
@@ -195,6 +196,11 @@ impl Node {
                 (false, Some(_)) | (true, None) => continue,
             };
             return Err(Refusal::Unsafe { why }.into());
+        }
+        if is_forked && lost.is_empty() && kept.is_empty() {
+            let why = "some logs have two histories; `kelpie status` names the sides, and `accept-loss --keep` \
+                       chooses one";
+            return Err(Refusal::Unsafe { why: why.into() }.into());
         }
         self.request(Request::AcceptLoss { lost }, epoch_seen).await?;
 
@@ -215,9 +221,11 @@ impl Node {
                 (Salvaged::Done, true) => return Ok(()),
                 // A side that was chosen may have failed for some passing reason.
                 (Salvaged::Forked, true) if kept.is_empty() || round == SALVAGE_ROUNDS => {
-                    let why = "the loss is accepted, but the logs that have two histories were left as they are; \
-                               `kelpie status` names the sides, and `accept-loss --keep` chooses one";
-                    return Err(Refusal::Unsafe { why: why.into() }.into());
+                    // A refusal would say that nothing has changed.
+                    tracing::warn!(
+                        "the loss is accepted, but the logs that have two histories are left as they are"
+                    );
+                    break;
                 }
                 _ => self.rt().sleep(SALVAGE_PAUSE).await,
             }

@@ -417,6 +417,10 @@ impl kelpie_peers::Membership for Members {
         self.0.is_contested()
     }
 
+    fn holds_up_takeovers(&self) -> bool {
+        self.0.holds_up_takeovers()
+    }
+
     fn waived_life(&self, node: NodeId) -> Option<kelpie_types::Life> {
         self.0.waived_life(node)
     }

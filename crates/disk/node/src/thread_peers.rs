@@ -115,6 +115,10 @@ impl kelpie_peers::Membership for Members {
         self.0.bulletin.borrow().is_contested
     }
 
+    fn holds_up_takeovers(&self) -> bool {
+        self.0.bulletin.borrow().holds_up_takeovers
+    }
+
     fn waived_life(&self, node: NodeId) -> Option<kelpie_types::Life> {
         self.0.bulletin.borrow().waivers.get(&node).copied()
     }

@@ -7,6 +7,7 @@
 pub mod branches;
 mod check;
 pub mod epochs;
+pub mod fences;
 pub mod histories;
 pub mod last_frames;
 pub mod log;

@@ -60,6 +60,16 @@ fn a_logs_branches_need_their_rules() {
 }
 
 #[test]
+fn nothing_sent_before_an_accepted_loss_harms_what_was_read_after() {
+    holds(kelpie_model::fences::SUITE);
+}
+
+#[test]
+fn fences_need_their_rules() {
+    needs_its_rules(kelpie_model::fences::SUITE);
+}
+
+#[test]
 fn merging_spoils_no_backup() {
     holds(kelpie_model::merging::SUITE);
 }

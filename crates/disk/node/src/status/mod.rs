@@ -157,6 +157,7 @@ impl Node {
             problems.extend(roll.drives_that_may_have_lost_data(&of_those_out));
         }
         problems.extend(roll.advice_to_resume(&stranded, |node| self.membership.waived_life(node)));
+        problems.extend(roll.advice_to_lagging_voters());
         problems.extend(roll.waits(&stranded));
         problems.extend(roll.absences());
         problems.extend(roll.awaited_drives());

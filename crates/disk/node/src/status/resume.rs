@@ -1,15 +1,40 @@
-//! When a status advises `kelpie cluster resume`.
+//! When a status advises going on without missing hosts: `kelpie cluster resume`, or `confirm-history`.
 
 use kelpie_epoch::Member;
 use kelpie_types::{COPIES, Life, NodeId};
 
-use super::{RollCall, Stranded};
+use super::{RollCall, Stranded, list_some};
 use crate::report::NodeReport;
 
 /// Enough for a few racks. The list of nodes has the rest.
 const NAMES_MAX: usize = 100;
 
 impl RollCall<'_> {
+    /// A rebooted voter declines a later epoch while three of the voters that it knows are silent, since those may have
+    /// begun an era. It disputes nothing, so only the reports show that.
+    pub fn advice_to_lagging_voters(&self) -> Option<String> {
+        self.unheard().nth(COPIES - 1)?;
+        let newest = self.answers().map(|report| report.epoch).max()?;
+        // To a node that is behind, the voters seem to have decided already.
+        let is_waiting = self.awaited.as_ref().is_some_and(|it| it.behind.is_empty());
+        (is_waiting || newest > self.view.number).then_some(())?;
+        let (ahead, mut behind): (Vec<_>, Vec<_>) = self.answered().partition(|(_, it)| it.epoch == newest);
+        behind.retain(|(member, _)| self.view.voters.contains(&member.id));
+        // Three would vouch for it.
+        (ahead.len() < COPIES).then_some(())?;
+        let [ahead, behind] = [ahead, behind].map(|side| list_some(side.iter().map(|(it, _)| &it.name)));
+        let command = match newest == self.view.number {
+            true => "say so here with `kelpie cluster confirm-history`",
+            false => "run `kelpie cluster confirm-history` there",
+        };
+        Some(format!(
+            "{} can't take on epoch {newest} while so many former voters are silent, and no removal can be agreed \
+             before that. Start any that are off. Failing that, if the folders of {} are not from a drill, or from after \
+             a backup that was restored, {command}",
+            behind?, ahead?
+        ))
+    }
+
     /// The way on that removes nobody, if something waits for a missing host and the command would change that.
     pub fn advice_to_resume(
         &self,

@@ -286,7 +286,7 @@ impl Model for Epochs {
             }),
             Property::sometimes("attested voters decide without the rest", |model: &Self, state: &State| {
                 let count = |test: fn(&Host) -> bool| state.hosts.iter().filter(|it| test(it)).count();
-                let enough = 3 + usize::from(model.scenario.margin);
+                let enough = usize::from(model.voter_count(0)).min(3 + usize::from(model.scenario.margin));
                 !model.scenario.attestations
                     || (state.decided[0].is_some()
                         && count(|it| it.promised.is_some()) == enough

@@ -3,7 +3,7 @@
 //! Both go on from one backup of six hosts, of which five vote. Each may stop and start its members, remove those that
 //! are stopped, take in new hosts and lose its power. They may meet in any state.
 
-use kelpie_epoch::Rivalry;
+use kelpie_epoch::{Rivalry, is_majority};
 use kelpie_types::COPIES;
 use stateright::{Model, Property};
 
@@ -28,6 +28,10 @@ pub enum Rule {
     CopiesCountForNothing,
     /// A history yields although its voters have proved their memory ever since the two parted.
     OnlyANewEraYields,
+    /// A few hosts go on beside the rest of their members, so long as those have removed none of its voters.
+    MinorityYields,
+    /// Hosts that were given up never count, even if they have given up the others in turn.
+    OutcastsCount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +42,8 @@ pub enum Scenario {
     Drill,
     /// It has done anything at all, and two of its hosts turn up.
     Strays,
+    /// The hosts have been split, and each side may give up the other.
+    Split,
 }
 
 impl Scenario {
@@ -46,16 +52,19 @@ impl Scenario {
             Self::Ghosts => "rival_ghosts",
             Self::Drill => "rival_drill",
             Self::Strays => "rival_strays",
+            Self::Split => "rival_split",
         }
     }
 }
 
-pub const QUICK: &[Scenario] = &[Scenario::Ghosts, Scenario::Drill, Scenario::Strays];
+pub const QUICK: &[Scenario] = &[Scenario::Ghosts, Scenario::Drill, Scenario::Strays, Scenario::Split];
 pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::GhostsYield, Scenario::Ghosts),
     (Rule::ThreeMustShow, Scenario::Strays),
     (Rule::CopiesCountForNothing, Scenario::Drill),
     (Rule::OnlyANewEraYields, Scenario::Drill),
+    (Rule::MinorityYields, Scenario::Ghosts),
+    (Rule::OutcastsCount, Scenario::Split),
 ];
 
 pub fn explore(scenario: Scenario, without: Option<Rule>, search: Search) -> Report {
@@ -97,6 +106,24 @@ impl History {
     fn voters(self) -> Hosts {
         each(self.members).take(VOTERS).sum()
     }
+
+    fn is_minority(self) -> bool {
+        !is_majority(count(self.running), count(self.members))
+    }
+
+    /// Whether these must stop, if they are ghosts and the other is the real cluster. No host runs in both.
+    ///
+    /// With three of its voters among the ghosts, the cluster has been restored, and its other hosts are the strays.
+    fn must_stop_for(self, real: Self) -> bool {
+        let running = real.running & !self.running & !self.removed;
+        let is_shown = real.removed & self.voters() != 0
+            || self.is_minority()
+            || count(running & !self.members) >= COPIES;
+        self.has_own_era
+            && is_shown
+            && count(running) >= COPIES
+            && count(real.voters() & self.running) < COPIES
+    }
 }
 
 impl Meeting {
@@ -109,6 +136,10 @@ impl Meeting {
         let rivalry = Rivalry {
             has_own_era: mine.has_own_era || !self.keeps(Rule::OnlyANewEraYields),
             gave_up_own_voter: theirs.removed & mine.voters() != 0,
+            barred_own_voter: theirs.removed & mine.voters() != 0 && self.keeps(Rule::OutcastsCount),
+            is_minority: mine.is_minority() && self.keeps(Rule::MinorityYields),
+            is_larger: count(mine.running) > count(theirs.running),
+            outcasts: count(theirs.running & mine.removed),
             strangers: count(theirs.running & !mine.members & !mine.removed)
                 + usize::from(!self.keeps(Rule::ThreeMustShow)),
             absentees: count(theirs.running & mine.members & !here),
@@ -117,28 +148,30 @@ impl Meeting {
         rivalry.is_superseded() && self.keeps(Rule::GhostsYield)
     }
 
-    /// The side that changes its members. To keep the model small, the other only stops and starts them.
-    fn changing_side(&self) -> usize {
-        if self.scenario == Scenario::Ghosts { REAL } else { OTHER }
+    /// The sides that change their members. To keep the model small, any other only stops and starts them.
+    fn changing_sides(&self) -> &'static [usize] {
+        match self.scenario {
+            Scenario::Ghosts => &[REAL],
+            Scenario::Drill | Scenario::Strays => &[OTHER],
+            Scenario::Split => &[REAL, OTHER],
+        }
     }
 
-    /// After a power cut, three copies whose originals are all away have the bits of a real cluster beside its ghosts.
+    /// It stops only where it has the very bits of ghosts that must: the same state, with the two names swapped.
     fn real_cluster_goes_on(&self, &[real, other]: &State) -> bool {
-        let is_beyond_telling = match self.scenario {
-            Scenario::Ghosts => false,
-            Scenario::Drill => real.has_own_era && count(other.running & !real.running) >= COPIES,
-            Scenario::Strays => count(other.running) >= COPIES,
-        };
-        is_beyond_telling || !self.yields(real, other)
+        self.scenario == Scenario::Split || real.must_stop_for(other) || !self.yields(real, other)
     }
 
-    /// With three of its voters among the ghosts, the cluster has been restored, and its other hosts are the strays.
     fn ghosts_stop(&self, &[real, ghosts]: &State) -> bool {
-        let is_due = self.scenario == Scenario::Ghosts
-            && count(real.running) >= COPIES
-            && (real.removed & ghosts.voters() != 0 || count(real.running & !IN_BACKUP) >= COPIES)
-            && count(real.voters() & ghosts.running) < COPIES;
-        !is_due || self.yields(ghosts, real)
+        self.scenario != Scenario::Ghosts || !ghosts.must_stop_for(real) || self.yields(ghosts, real)
+    }
+
+    fn a_split_ends(&self, &[one, other]: &State) -> bool {
+        let has_given_up =
+            |this: History, that: History| count(this.running) >= COPIES && that.members & !this.removed == 0;
+        !(has_given_up(one, other) && has_given_up(other, one))
+            || self.yields(one, other)
+            || self.yields(other, one)
     }
 }
 
@@ -153,15 +186,21 @@ impl Model for Meeting {
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         for (side, history) in state.iter().enumerate() {
-            let taken = if self.scenario == Scenario::Ghosts { state[1 - side].running } else { 0 };
+            let taken = if matches!(self.scenario, Scenario::Ghosts | Scenario::Split) {
+                state[1 - side].running
+            } else {
+                0
+            };
             actions.extend(each(history.members & !taken).map(|host| (side, Step::StopOrStart(host))));
         }
-        let side = self.changing_side();
-        let stopped = state[side].members & !state[side].running & IN_BACKUP;
-        if count(state[side].removed) < COPIES {
-            actions.extend(each(stopped).map(|host| (side, Step::Remove(host))));
+        for &side in self.changing_sides() {
+            let stopped = state[side].members & !state[side].running & IN_BACKUP;
+            if count(state[side].removed) < COPIES {
+                actions.extend(each(stopped).map(|host| (side, Step::Remove(host))));
+            }
+            actions.extend((self.scenario != Scenario::Split).then_some((side, Step::Join)));
         }
-        actions.extend([(side, Step::Join), (REAL, Step::PowerCut)]);
+        actions.push((REAL, Step::PowerCut));
     }
 
     fn next_state(&self, state: &State, (side, step): Self::Action) -> Option<State> {
@@ -182,11 +221,12 @@ impl Model for Meeting {
         vec![
             Property::always("the real cluster goes on", Self::real_cluster_goes_on),
             Property::always("ghosts stop once they meet three real hosts", Self::ghosts_stop),
+            Property::always("of two sides that gave each other up, one stops", Self::a_split_ends),
             Property::sometimes(
                 "both sides could serve, and one has removed three hosts",
                 |model: &Self, state: &State| {
                     state.iter().all(|it| count(it.running) >= COPIES)
-                        && count(state[model.changing_side()].removed) == COPIES
+                        && model.changing_sides().iter().all(|&side| count(state[side].removed) == COPIES)
                 },
             ),
         ]

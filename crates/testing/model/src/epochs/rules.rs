@@ -24,7 +24,7 @@ pub enum Rule {
     WordCoversNoCopy,
     /// With that word, two of three voters are a quorum.
     WordNeedsThree,
-    /// Three of five are, although nobody has waived the margin.
+    /// Any three are, although nobody has waived the margin.
     WordNeedsAMargin,
     /// Any number of voters may be excused for being emptied or removed.
     AtMostTwoGone,

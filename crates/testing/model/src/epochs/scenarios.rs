@@ -100,6 +100,14 @@ const FIVE_WITH_MARGIN: Scenario = Scenario {
     ..FIVE_ROLLED_BACK
 };
 
+/// One voter alone has stored the removal of the other two, and is then rolled back.
+const THREE_WITH_MARGIN: Scenario = Scenario {
+    name: "three_voters_two_retired_one_false_word",
+    attestations: true,
+    margin: true,
+    ..THREE_TWO_RETIRED
+};
+
 /// Checked by the tests.
 pub const QUICK: &[Scenario] = &[
     DOWN_TO_ONE,
@@ -115,6 +123,7 @@ pub const QUICK: &[Scenario] = &[
     THREE_ATTESTED,
     FIVE_ATTESTED,
     FIVE_WITH_MARGIN,
+    THREE_WITH_MARGIN,
 ];
 
 pub const DEEP: &[Scenario] = &[
@@ -148,6 +157,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::WordCoversNoCopy, FOUR_ATTESTED),
     (Rule::WordNeedsThree, THREE_ATTESTED),
     (Rule::WordNeedsAMargin, FIVE_WITH_MARGIN),
+    (Rule::WordNeedsAMargin, THREE_WITH_MARGIN),
     (Rule::AtMostTwoGone, THREE_GONE),
     (Rule::OnlyProbedIncarnations, THREE),
     (Rule::VoteOnlyInOwnEpoch, THREE),

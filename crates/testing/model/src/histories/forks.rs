@@ -23,7 +23,14 @@ impl Cluster {
     pub(super) fn has_latecomers(&self, heard: Nodes, branch: BranchId) -> bool {
         let folders = || each(heard).map(|node| &self.folders[node]);
         let notes_on_branch = folders().filter(|it| it.is_on(branch)).filter_map(|it| it.stranding);
+        let is_seated = |&node: &usize| {
+            let mut seats =
+                self.folders[node].roster.iter().flat_map(|it| it.sets()).filter_map(|set| set[node]);
+            self.folders[node].is_on(branch) && seats.any(|seat| self.is_seated(node, seat))
+        };
+        let proven = each(heard).filter(is_seated).map(|node| self.folders[node].end());
         let end = Stranding::end_of(branch, folders().filter_map(|folder| folder.stranding))
+            .map(|noted| proven.fold(noted, usize::max))
             .or_else(|| Stranding::end_of_copies(notes_on_branch));
         end.is_some_and(|end| folders().any(|folder| folder.is_on(branch) && folder.end() > end))
     }

@@ -1,6 +1,6 @@
 //! Recoveries that go on from the wrong history of a log, or see two where there is one.
 
-use kelpie_node_api::{ClusterCommand, DiskCommand};
+use kelpie_node_api::{ClusterCommand, DiskCommand, Error, Status};
 use kelpie_sim::{Cluster, Layout};
 use kelpie_sim_env::Filter;
 
@@ -90,17 +90,25 @@ fn accept_a_loss_beside_a_gateway(seed: u64) -> Vec<String> {
         cluster.machine(gateway).set_filter(Some(Filter::OutgoingLarge));
         spared.iter().for_each(|&node| cluster.start(node));
         cluster.sleep(secs(4)).await;
-        asked.administer(accept_loss(&cluster, dead)).await;
+        let outcome = asked.administer(accept_loss(&cluster, dead)).await;
         cluster.world.heal();
         drop(guest);
         cluster.sleep(secs(30)).await;
-        asked.status().await.unwrap().problems
+        let Status { problems, nodes, .. } = asked.status().await.unwrap();
+        if matches!(outcome, Some(Err(Error::Refused(_) | Error::Unavailable))) {
+            assert_eq!(nodes.len(), cluster.size(), "a command that was refused has removed nodes");
+        }
+        if outcome != Some(Ok(())) {
+            assert_eq!(asked.administer(accept_loss(&cluster, dead)).await, Some(Ok(())), "{problems:?}");
+        }
+        // The three may have had every copy of some object.
+        assert!(read_slots(&cluster).await.iter().any(Option::is_some));
+        problems
     })
 }
 
-// Known issue: bug 1730.
+/// Bug 1730.
 #[test]
-#[should_panic(expected = "accepting the loss has forked the log")]
 fn accepting_a_loss_while_the_gateway_loses_large_messages_leaves_one_history() {
     for seed in 0..SEEDS {
         let problems = accept_a_loss_beside_a_gateway(seed);

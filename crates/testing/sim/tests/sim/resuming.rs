@@ -318,10 +318,11 @@ fn three_hosts_resume_only_all_together() {
             assert!(matches!(resume_without_margin(&cluster, 0).await, Err(Error::Refused(_))));
             expect_no_service(&cluster, 0).await;
             start(&cluster, &[2]).await;
-            if !trust_drives {
-                assert_eq!(status(&cluster, 0).await.health, Health::Unavailable);
-                assert_eq!(resume(&cluster, 0).await, Ok(()));
-            }
+            assert_eq!(resume(&cluster, 0).await, Ok(()));
+            expect_no_service(&cluster, 0).await;
+            assert_eq!(status(&cluster, 0).await.health, Health::Unavailable);
+            assert!(cluster.server(0).is_confirmation_advised().await);
+            assert_eq!(resume_without_margin(&cluster, 0).await, Ok(()));
             expect_health(&cluster, 2).await;
         });
     }

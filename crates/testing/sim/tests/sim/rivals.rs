@@ -1,6 +1,10 @@
 //! Two histories of one cluster meet, each with enough hosts to serve.
 
-use kelpie_node_api::{ClusterCommand, Error, Health};
+mod given_up;
+mod margins;
+mod minorities;
+
+use kelpie_node_api::{ClusterCommand, DiskCommand, Error, Health};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::resuming::{cut_power, open_in_time, resume, resume_without_margin, start, status};
@@ -12,6 +16,44 @@ fn names(cluster: &Cluster, nodes: &[usize]) -> Vec<String> {
 
 async fn read(cluster: &Cluster, via: usize) -> Option<u64> {
     Some(read_number(&open_in_time(cluster, "disk", via).await?, 0).await)
+}
+
+fn all_but(cluster: &Cluster, nodes: &[usize]) -> Vec<usize> {
+    cluster.nodes().filter(|node| !nodes.contains(node)).collect()
+}
+
+async fn voters(cluster: &Cluster) -> Vec<usize> {
+    status(cluster, 0).await.voters.iter().map(|name| cluster.index_of(name)).collect()
+}
+
+fn cut_off(cluster: &Cluster, side: &[usize]) {
+    for other in all_but(cluster, side) {
+        side.iter().for_each(|&one| cluster.world.cut(&cluster.machine(one), &cluster.machine(other)));
+    }
+}
+
+/// Saves 1 on a disk whose log all of `keepers` keep. Gives its export at the first of them, which needs no catalog.
+async fn save_on(cluster: &Cluster, keepers: &[usize]) -> String {
+    loop {
+        execute(cluster, "disk", DiskCommand::Create { size: SIZE }).await;
+        let found = locate(cluster, "disk").await.0;
+        if keepers.iter().all(|node| found.contains(node)) {
+            break;
+        }
+        execute(cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+    }
+    let export = reserve_at(cluster, "disk", keepers[0]).await;
+    write_block(&cluster.server(keepers[0]).open(&export).await.unwrap(), 0, 1).await;
+    cluster.sleep(2 * QUIET).await;
+    export
+}
+
+async fn rejoin(cluster: &Cluster, nodes: &[usize]) {
+    for &node in nodes {
+        cluster.machine(node).kill();
+        cluster.prepare_to_rejoin(node).await;
+        cluster.start(node);
+    }
 }
 
 async fn expect_superseded(cluster: &Cluster, ghosts: &[usize]) {
@@ -65,7 +107,7 @@ fn one_host_that_was_rolled_back_long_ago_does_not_resume_with_two_that_slept() 
     }
 }
 
-/// Bug 1930. The real hosts come at any moment of the ghosts' resume.
+/// Bug 1722. The real hosts come at any moment of the ghosts' resume.
 #[test]
 fn the_real_cluster_takes_nothing_from_hosts_that_resumed_on_a_false_word() {
     for delay in 0..12 {
@@ -134,6 +176,71 @@ fn an_operator_can_keep_a_superseded_history_once_the_other_is_stopped() {
     });
 }
 
+/// Bug 2233. The real hosts never call n3, which they have removed.
+#[test]
+fn a_ghost_that_was_restarted_is_not_confirmed_while_the_real_hosts_run() {
+    Cluster::simulate(0, five_hosts(), async |cluster| {
+        raise_ghosts_and_meet_them(&cluster).await;
+        (0..5).for_each(|node| cluster.machine(node).power_cut());
+        cut_off(&cluster, &[3]);
+        start(&cluster, &[3]).await;
+        cluster.sleep(secs(20)).await;
+        cluster.world.heal();
+        let outcome = cluster.server(3).administer(ClusterCommand::ConfirmHistory).await.unwrap();
+        assert!(matches!(outcome, Err(Error::Refused(_))), "a ghost is revived: {outcome:?}");
+        expect_superseded(&cluster, &[3]).await;
+    });
+}
+
+// Known issue: bug 1726.
+#[test]
+#[should_panic(expected = "a drill has stopped the real cluster")]
+fn a_drill_with_three_hosts_of_its_own_does_not_stop_the_real_cluster() {
+    Cluster::simulate(0, five_hosts(), async |cluster| {
+        // Here all that follows the backup is the drill, and the five go back to the folders that they really have.
+        move_on(&cluster, &[2, 3, 4], &[0, 1, 2, 3, 4]).await;
+        start(&cluster, &[0, 1, 2, 3, 4]).await;
+        cluster.until_healthy(RECOVERY).await;
+        start(&cluster, &[5, 6, 7]).await;
+        cluster.sleep(secs(15)).await;
+        let found = read(&cluster, 0).await;
+        (5..8).for_each(|node| cluster.machine(node).power_cut());
+        administer(&cluster, ClusterCommand::ConfirmHistory).await;
+        assert_eq!(read(&cluster, 0).await, Some(1));
+        assert_eq!(found, Some(1), "a drill has stopped the real cluster");
+    });
+}
+
+/// Bug 2115. Three of the voters that n4 knows are silent, and might have begun an era.
+#[test]
+fn the_status_leads_a_voter_that_declines_the_newest_epoch_out_of_its_wait() {
+    Cluster::simulate(0, five_hosts(), async |cluster| {
+        write_block(&create(&cluster, "disk", 0).await, 0, 1).await;
+        let before = cluster.machine(4).drive().copy();
+        (2..4).for_each(|node| cluster.destroy(node));
+        cluster.sleep(secs(30)).await;
+        cluster.until_healthy(RECOVERY).await;
+        write_block(&cluster.server(0).open("disk").await.unwrap(), 0, 2).await;
+        cluster.machine(4).power_cut();
+        cluster.machine(4).drive().restore(&before);
+        cluster.destroy(1);
+        start(&cluster, &[0, 1, 4]).await;
+        cluster.sleep(secs(20)).await;
+
+        for (node, advice) in
+            [(0, "here with `kelpie cluster confirm-history`"), (4, "confirm-history` there")]
+        {
+            let problems = status(&cluster, node).await.problems;
+            assert!(problems.iter().any(|it| it.contains(advice)), "no way out: {problems:?}");
+        }
+        assert_eq!(cluster.server(0).administer(ClusterCommand::ConfirmHistory).await, Some(Ok(())));
+        cluster.sleep(secs(20)).await;
+        administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &[2, 3]), yes: true }).await;
+        cluster.until_healthy(RECOVERY).await;
+        assert_eq!(read(&cluster, 4).await, Some(2));
+    });
+}
+
 /// Bug 1725.
 #[test]
 fn hosts_that_were_given_up_do_not_resume_unasked_and_stop_on_learning_of_it() {
@@ -151,9 +258,7 @@ fn hosts_that_were_given_up_do_not_resume_unasked_and_stop_on_learning_of_it() {
         let guest = open_reserved(&cluster, "disk", left[0]).await;
         write_block(&guest, 0, 2).await;
 
-        for (&one, &other) in lost.iter().flat_map(|one| left.iter().map(move |other| (one, other))) {
-            cluster.world.cut(&cluster.machine(one), &cluster.machine(other));
-        }
+        cut_off(&cluster, &lost);
         start(&cluster, &lost).await;
         assert!(
             open_in_time(&cluster, &export, lost[0]).await.is_none(),
@@ -170,11 +275,7 @@ fn hosts_that_were_given_up_do_not_resume_unasked_and_stop_on_learning_of_it() {
         assert!(problems.iter().any(|it| it.contains("another history")), "{problems:?}");
         assert_eq!(read_number(&guest, 0).await, 2);
 
-        for &node in &lost {
-            cluster.machine(node).kill();
-            cluster.prepare_to_rejoin(node).await;
-            cluster.start(node);
-        }
+        rejoin(&cluster, &lost).await;
         cluster.sleep(secs(30)).await;
         assert_eq!(cluster.until_healthy(RECOVERY).await.nodes.len(), 6);
         assert_eq!(read_number(&open_reserved(&cluster, "disk", lost[0]).await, 0).await, 2);

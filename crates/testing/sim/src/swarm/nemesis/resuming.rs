@@ -38,7 +38,7 @@ impl Nemesis {
         cluster.nodes().filter(|index| !missing.contains(index)).for_each(|index| self.start(index));
         cluster.sleep(BOOT_TIME).await;
 
-        let has_margin = was_healthy && (missing.is_empty() || (missing.len() == 1 && spare == 2));
+        let has_margin = was_healthy && missing.len() < spare;
         let command = if has_margin { ClusterCommand::Resume } else { ClusterCommand::ResumeWithoutMargin };
         let outcome = cluster.any_server().await.administer(command).await;
         tracing::info!("resuming ended with {outcome:?}");

@@ -1,0 +1,190 @@
+//! Hosts that `accept-loss` has given up, and that run again.
+
+use kelpie_node_api::Control;
+
+use super::*;
+
+async fn give_up(cluster: &Cluster, via: usize, lost: &[usize]) {
+    let command = ClusterCommand::AcceptLoss { lost: names(cluster, lost) };
+    assert_eq!(cluster.server(via).administer(command).await, Some(Ok(())));
+}
+
+/// Four keepers of a disk are given up, and boot out of the cluster's reach. Says whether they serve it until they
+/// meet the others.
+fn do_four_resume_unasked(hosts: usize, do_they_vote: bool) -> bool {
+    Cluster::simulate(0, Layout { trust_drives: true, ..Layout::of(hosts) }, async |cluster| {
+        let voters = voters(&cluster).await;
+        let lost = &if do_they_vote { voters } else { all_but(&cluster, &voters) }[..4];
+        let (export, left) = (save_on(&cluster, lost).await, all_but(&cluster, lost));
+        lost.iter().for_each(|&node| cluster.machine(node).power_cut_losing_all());
+        cluster.sleep(secs(10)).await;
+        give_up(&cluster, left[0], lost).await;
+        let guest = open_reserved(&cluster, "disk", left[0]).await;
+        write_block(&guest, 0, 2).await;
+
+        cut_off(&cluster, lost);
+        start(&cluster, lost).await;
+        let is_served = open_in_time(&cluster, &export, lost[0]).await.is_some();
+        cluster.world.heal();
+        cluster.sleep(secs(30)).await;
+        let running = Vec::from_iter(lost.iter().copied().filter(|&node| cluster.try_server(node).is_some()));
+        if !running.is_empty() {
+            expect_superseded(&cluster, &running).await;
+        }
+        assert_eq!(read_number(&guest, 0).await, 2);
+        is_served
+    })
+}
+
+/// Bug 1725.
+#[test]
+fn four_hosts_that_were_given_up_do_not_resume_unasked() {
+    assert_eq!([(8, true), (9, false)].map(|(hosts, vote)| do_four_resume_unasked(hosts, vote)), [false; 2]);
+}
+
+// Known issue: bug 1725.
+#[test]
+#[should_panic(expected = "they resume unasked")]
+fn nor_do_four_that_were_most_of_the_cluster() {
+    assert!(!do_four_resume_unasked(7, true), "they resume unasked");
+}
+
+/// Six hosts are split in two, and each side gives up the other. The side with three voters, which is given first,
+/// saves 2 and needs no salvage. The other salvages the disk, and saves 3.
+async fn give_each_other_up(cluster: &Cluster) -> [Vec<usize>; 2] {
+    let first = voters(cluster).await[..3].to_vec();
+    save_on(cluster, &first).await;
+    release(cluster, "disk", first[0]).await;
+    let second = all_but(cluster, &first);
+    cut_off(cluster, &first);
+    cluster.sleep(secs(10)).await;
+    for (side, other, number) in [(&first, &second, 2), (&second, &first, 3)] {
+        give_up(cluster, side[0], other).await;
+        write_block(&open_in_time(cluster, "disk", side[0]).await.unwrap(), 0, number).await;
+    }
+    cluster.sleep(secs(20)).await;
+    [first, second]
+}
+
+/// Bug 1725.
+#[test]
+fn two_sides_that_gave_each_other_up_both_stop_and_either_can_be_kept() {
+    for (kept, is_rebooted) in [(0, true), (1, true), (0, false), (1, false)] {
+        Cluster::simulate(0, Layout::of(6), async |cluster| {
+            let sides = give_each_other_up(&cluster).await;
+            if is_rebooted {
+                sides[0].iter().for_each(|&node| cluster.machine(node).power_cut());
+                start(&cluster, &sides[0]).await;
+                assert_eq!(
+                    cluster.server(sides[0][0]).administer(ClusterCommand::ConfirmVoter).await,
+                    Some(Ok(()))
+                );
+            }
+            cluster.world.heal();
+            cluster.sleep(secs(30)).await;
+            for side in &sides {
+                expect_superseded(&cluster, side).await;
+            }
+
+            sides[1 - kept].iter().for_each(|&node| cluster.machine(node).kill());
+            let via = sides[kept][0];
+            assert_eq!(cluster.server(via).administer(ClusterCommand::ConfirmHistory).await, Some(Ok(())));
+            assert_eq!(read(&cluster, via).await, Some(2 + kept as u64));
+        });
+    }
+}
+
+/// Bug 2231. Only the smaller side has salvaged the disk, and a salvage outranks any history that has had fewer.
+#[test]
+fn no_rejoin_lets_the_other_sides_salvage_replace_a_saved_write() {
+    Cluster::simulate(0, Layout::of(11), async |cluster| {
+        let ghosts = voters(&cluster).await.split_off(2);
+        let real = all_but(&cluster, &ghosts);
+        save_on(&cluster, &[&real[..3], &ghosts[..2]].concat()).await;
+        release(&cluster, "disk", real[0]).await;
+        cut_off(&cluster, &ghosts);
+        cluster.sleep(secs(10)).await;
+        for (side, other) in [(&real, &ghosts), (&ghosts, &real)] {
+            give_up(&cluster, side[0], other).await;
+        }
+        write_block(&open_in_time(&cluster, "disk", real[0]).await.unwrap(), 0, 2).await;
+        cluster.world.heal();
+        cluster.sleep(secs(30)).await;
+        assert_eq!(read(&cluster, real[0]).await, Some(2), "the larger side has stopped");
+        ghosts.iter().for_each(|&node| cluster.machine(node).kill());
+        for &node in &ghosts {
+            if cluster.try_prepare_to_rejoin(node).await.is_err() {
+                cluster.destroy(node);
+            }
+        }
+        // With a keeper late after a power cut, the log's first takeover comes once they have been admitted.
+        let voters = status(&cluster, real[0]).await.voters;
+        let mut late = locate(&cluster, "disk").await.0;
+        late.retain(|&node| !voters.contains(&cluster.member(node).name));
+        cut_power(&cluster);
+        start(&cluster, &all_but(&cluster, &late[..1])).await;
+        cluster.sleep(secs(20)).await;
+        start(&cluster, &late[..1]).await;
+        cluster.sleep(secs(30)).await;
+        let found = read(&cluster, real[0]).await;
+        drop(cluster.server(real[0]).administer(ClusterCommand::AcceptLoss { lost: Vec::new() }).await);
+        assert_eq!([found, read(&cluster, real[0]).await], [Some(2); 2], "wrong answer");
+    });
+}
+
+/// The three have a last write that the salvage lacks. The power fails, and a loss is accepted again, at any moment of
+/// their return.
+#[test]
+fn logs_that_a_rejoin_has_kept_change_no_block_that_was_read_since() {
+    for delay in [0, 1, 2, 4, 8] {
+        Cluster::simulate(0, Layout::of(8), async |cluster| {
+            let lost = all_but(&cluster, &voters(&cluster).await);
+            let export = save_on(&cluster, &lost).await;
+            let mut spared = locate(&cluster, "disk").await.0;
+            spared.retain(|node| !lost.contains(node));
+            let guest = cluster.server(lost[0]).open(&export).await.unwrap();
+            spared.iter().for_each(|&node| cluster.machine(node).kill());
+            write_block(&guest, 0, 2).await;
+            lost.iter().for_each(|&node| cluster.machine(node).kill());
+            start(&cluster, &spared).await;
+            give_up(&cluster, 0, &lost).await;
+            assert_eq!(read(&cluster, 0).await, Some(1));
+
+            start(&cluster, &lost).await;
+            cluster.world.heal();
+            rejoin(&cluster, &lost).await;
+            cluster.sleep(secs(delay)).await;
+            cut_power(&cluster);
+            start(&cluster, &all_but(&cluster, &[])).await;
+            assert_eq!(read(&cluster, 0).await, Some(1), "wrong answer, with a delay of {delay}");
+            give_up(&cluster, 0, &[]).await;
+            assert_eq!(cluster.until_healthy(RECOVERY).await.nodes.len(), 8);
+            assert_eq!(read(&cluster, lost[0]).await, Some(1), "wrong answer, with a delay of {delay}");
+        });
+    }
+}
+
+/// Bug 2234. One survivor is stopped before it has the forced epoch, and the other is then rebooted.
+#[test]
+fn the_second_of_two_survivors_follows_an_epoch_that_was_forced_just_before_a_reboot() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        (2..5).for_each(|node| cluster.machine(node).power_cut());
+        let epoch = async |node| cluster.server(node).call(async |it| it.metrics().await.epoch).await;
+        let before = epoch(0).await;
+        let interrupt = async {
+            while epoch(0).await == before && epoch(1).await == before {
+                cluster.sleep(secs(1) / 10_000).await;
+            }
+            cluster.machine(1).power_cut_losing_all();
+        };
+        let (asked, lost) = (cluster.server(0), names(&cluster, &[2, 3, 4]));
+        let slow = secs(1) / 10;
+        cluster.machine(1).drive().set_latency(slow..=slow);
+        futures::join!(asked.administer(ClusterCommand::AcceptLoss { lost }), interrupt);
+        cluster.machine(0).power_cut();
+        start(&cluster, &[0, 1]).await;
+        cluster.sleep(secs(20)).await;
+        assert!(epoch(0).await > before);
+        assert_eq!(epoch(1).await, epoch(0).await, "it waits for `confirm-history`");
+    });
+}
