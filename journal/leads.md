@@ -61,12 +61,3 @@ None of these was run to a result.
 ## From the work on dropping copies
 
 - While the scrubber read twice as much of the log, which only changed timing, seed 19 of the store's `a_full_drive_loses_nothing` was left with 23 pages more than an empty store should have. It wasn't traced.
-
-## The margin, and rival histories
-
-These come from reading the fixes of bugs [1722](bugs/1722-resume-after-a-rollback.md), [1726](bugs/1726-ghosts-outlast-the-real-cluster.md) and [1729](bugs/1729-rejoin-erases-last-copies.md). None has been run. The first two could cost a saved write with one rollback and no `--yes`.
-
-- Three former voters that went `out` in turn, and one rolled-back folder, may make a margin of four.
-- Three seats have no margin. Try a cluster that grew from three, with two founders `out` and the third rolled back.
-- A log that `--rejoin` has kept may change a block that was read after `accept-loss`, if a power cut or a second salvage comes before it is dropped.
-- A superseded node advises `--rejoin`, which is untried on a folder that has an era of its own.

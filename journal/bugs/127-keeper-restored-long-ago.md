@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: If a host is restored and left off, and later starts with two more restored hosts and two that have been off since, while no other answers, a disk can be served as of the backups. That takes a snapshot of a volume, or a file system without birth times. Start a restored host at once, or empty it.
+Known issue: If a host is restored and left off, and later starts with two more restored hosts and two that have been off since, while no other answers, a disk can be served as of the backups. That takes a cluster that then had under ten hosts, and a snapshot of a volume or a file system without birth times. Start a restored host at once, or empty it.
 
 In full: if a host is restored from a backup and left switched off, and later starts together with two more restored hosts and two that have been off since those backups, while no other host answers, a disk that those five once kept can be served as of the backups, if three of the five were voters then, and one of the three backups is a snapshot of the volume or the file system has no birth times. Restore by copying files, and start a restored host at once, or empty it.
 
@@ -46,6 +46,8 @@ It wasn't kept, since by that rule one voter that never returns from a power cut
 [Waiting for an operator after every power cut](136-five-voters-rolled-back-with-former-ones.md#what-was-tried) closes it too.
 
 The first fix had a takeover hear every member after any return from `out`. Swarm seed 75 then waited for an operator after a plain power cut.
+
+Ghosts now also need [most of their time's hosts](../../docs/epochs.md#a-majority-of-the-hosts), so five or fewer can only bring back a cluster that had at most nine. The expected failure has five, and still fails. `rivals::minorities::ghosts_that_are_no_majority_serve_nothing_and_begin_no_era` has ten, and served the old disk before that guard.
 
 ## Cost
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: A cluster of three or four nodes serves nothing after a power cut until you run `kelpie cluster confirm-voter`. The same follows when one of three, or two of four, are rebooted, emptied or restored. With `--trust-drives`, reboots and power cuts need no command.
+Known issue: A cluster of three or four nodes serves nothing after a power cut until you run `kelpie cluster confirm-voter`. The same follows when one of three, or two of four, are rebooted, emptied or restored. With `--trust-drives`, four nodes need no command after reboots and power cuts.
 
 ## How it showed
 

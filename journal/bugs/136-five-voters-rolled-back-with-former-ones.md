@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: If two hosts go back to old backups, and reach only the other three voters of that time, they can bring the old cluster back. One of those three must have been removed since, and start on a backup or an empty folder, and one backup must be a snapshot of a volume. Restore by copying files, on a file system with birth times, wipe removed hosts, and give new ones new names.
+Known issue: If two hosts go back to old backups, and reach only the other three voters of that time, they can bring the old cluster back if it had under ten hosts. One of those three must have been removed since, and start on a backup or an empty folder, and one backup must be a snapshot of a volume. Restore by copying files, on a file system with birth times, wipe removed hosts, and give new ones new names.
 
 In full: if two hosts go back to an old backup and reach only the other three voters of that time, of which one was removed later and starts on a backup too or on an empty folder, they bring the old cluster back, if one of those backups is a snapshot of the volume or the file system has no birth times. Restore by copying files, wipe removed hosts, and give new ones new names.
 
@@ -44,6 +44,8 @@ Both of these were built, and run against membership's quick tests and 49 of the
 - **Five voters wait for `confirm-voter` whenever three are unproven.** Both expected failures then make no second epoch, and that of [bug 127](127-keeper-restored-long-ago.md) reads nothing stale. [Bug 130](130-removed-a-second-time.md) stays, since a removal counts as that word.
   But every cluster of any size then serves nothing after any power cut, against S13 and O6. Six other tests of membership and nine of the simulator fail, among them `a_power_cut_from_which_all_return_needs_no_operator_despite_two_losses`.
 - **They wait only if a voter is gone as well.** That closes the case of the empty folder alone. A power cut that costs one drive then needs an operator, so that same test fails, with `two_voters_may_forget_anything` and one more.
+
+Ghosts now also need [most of their time's hosts](../../docs/epochs.md#a-majority-of-the-hosts), so five or fewer can only bring back a cluster that had at most nine. The expected failure has five, and still fails. `rivals::minorities::ghosts_that_are_no_majority_serve_nothing_and_begin_no_era` has ten, and served the old disk before that guard.
 
 ## Cost
 

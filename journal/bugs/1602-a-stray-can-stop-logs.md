@@ -15,6 +15,10 @@ It is what the fix of [bug 916](916-a-drill-that-made-no-epoch.md) leaves. One s
 Such a drill begins no era, so its folders aren't refused. Its logs did begin branches, and beside one of those the four real keepers look rolled back.
 [No rule can tell the two cases apart](../../docs/fault-model.md#two-histories-of-one-log).
 
+## What was tried
+
+A weak takeover that waits for an epoch to list its keepers was built, so that every branch follows an era. No such drill could then be made, in 100 placements. But one absent voter then stops every disk after each power cut, and `after_a_power_cut_a_disk_needs_its_keepers_and_any_three_voters` fails. That trades a rare stop for a common one, so it wasn't kept.
+
 ## Tests
 
-None that is expected to fail. `eras::forks::the_folder_of_a_drill_that_made_no_epoch_costs_no_saved_write` requires the stop, and that emptying the stray ends it.
+`eras::forks::the_folder_of_a_drill_that_made_no_epoch_stops_no_log` is expected to fail. `eras::forks::the_folder_of_a_drill_that_made_no_epoch_costs_no_saved_write` requires the stop, and that emptying the stray ends it.

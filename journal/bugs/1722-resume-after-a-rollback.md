@@ -12,12 +12,14 @@ Three attested voters or keepers were a quorum. Three of five share only one wit
 
 ## Fix
 
-Going on takes four of five (`quorum_with_margin`), and all of a set of three or four. `resume --yes` waives that for the processes that are running, and is stored nowhere. The models of histories and epochs have the rule, though they were written after the code.
+Going on takes four (`QUORUM_WITH_MARGIN`), so [three have no margin](2230-three-voters-have-no-margin.md). `resume --yes` waives that for the processes that are running, and is stored nowhere. The models of histories and epochs have the rule, though they were written after the code.
 [Bug 1726](1726-ghosts-outlast-the-real-cluster.md)'s fix ends the two clusters.
 
-It costs availability: a disk with two keepers away now waits for the operator even with `--trust-drives`, and so does a cluster of four with one away. A node that still runs 0.2.0 asks for no margin.
-Two unseen rollbacks can still defeat a plain resume. One of 21 runs of the first case ended with the two sides merged and a saved block gone. That run's cause wasn't established. A waiver now counts only for keepers that an epoch lists, so that ghosts begin no branch which the real cluster would take for the newer.
+It costs availability: a disk with two keepers away now waits for the operator even with `--trust-drives`, and so does a cluster of four with one away. A node that still runs 0.2.0 [asks for no margin](2235-an-old-node-resumes-without-a-margin.md).
+Two unseen rollbacks can still defeat a plain resume.
+
+One of 21 runs of the first case ended with the two sides merged and a saved block gone. The simulator repeats that, with the margin taken out, by holding up agreement while the three resume. They then begin a branch of the log but no era, so nothing keeps the sides apart, and the real cluster takes their branch for the newer. A waiver now counts only for keepers that an epoch lists.
 
 ## Tests
 
-`rivals::one_host_that_was_rolled_back_long_ago_does_not_resume_with_two_that_slept`, `rivals::the_real_cluster_takes_nothing_from_hosts_that_resumed_on_a_false_word` and `resuming::four_of_five_go_on_and_bear_a_rollback_that_left_no_sign`. No run of them without the fix is recorded.
+`rivals::one_host_that_was_rolled_back_long_ago_does_not_resume_with_two_that_slept`, `rivals::the_real_cluster_takes_nothing_from_hosts_that_resumed_on_a_false_word` and `resuming::four_of_five_go_on_and_bear_a_rollback_that_left_no_sign`. Each gives a wrong answer with the margin and that listing taken out.

@@ -16,4 +16,4 @@ An empty file in the folder keeps it until an epoch lists the node's start (`mem
 
 ## Tests
 
-`resuming::a_rollback_that_was_noticed_is_remembered_until_the_host_has_caught_up`. No run of it without the fix is recorded.
+`resuming::a_rollback_that_was_noticed_is_remembered_until_the_host_has_caught_up`. It fails if the file is ignored.

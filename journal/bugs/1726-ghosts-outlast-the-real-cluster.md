@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: A drill on the real network that has three hosts of its own, or copies of three absent members, can stop a cluster that has lost power since. Stop the drill, and run `kelpie cluster confirm-history`. No test repeats it.
+Known issue: A drill on the real network that has three hosts of its own, or copies of three absent members, can stop a cluster that has lost power since. Stop the drill, and run `kelpie cluster confirm-history`.
 
 ## How it showed
 
@@ -16,10 +16,19 @@ Since eras, a node stopped only if three of its own voters differed from it, and
 
 ## Fix
 
-A node that is [superseded](../../docs/epochs.md#meeting-another-history) serves nothing and erases nothing. `model/epochs/rivals.rs` runs the shipping rule.
-What ghosts serve before three real hosts answer is still stale: that is [bug 136](136-five-voters-rolled-back-with-former-ones.md). A drill of three hosts on the real network now keeps health from being `ok`.
-By reasoning, a drill that has been joined by three new hosts looks to the real cluster as that does to ghosts, and so stops it. And a `Confirm` from any node of the same history reinstates a node, without its own look at the rivals.
+A node that is [superseded](../../docs/epochs.md#meeting-another-history) serves nothing and erases nothing. Bugs [2232](2232-a-minority-serves-beside-the-rest.md) and [2233](2233-confirm-history-revives-a-ghost.md) were gaps in that rule.
+What ghosts serve before three real hosts answer is still stale: that is [bug 136](136-five-voters-rolled-back-with-former-ones.md). A drill of three hosts on the real network keeps health from being `ok`.
+
+## What is left, and why
+
+Five hosts are backed up. One history takes in three new hosts, and removes three of the five. The other goes on from the backup after a power cut. The three newcomers then meet the five.
+
+If the first history was real, the five are ghosts, and must stop. If it was a drill, they are the cluster, and should go on. No bit on any drive and no message differs, so they do the same in both, and right data comes first.
+
+The rule that never yields was run, and is what 0.2.0 has: its ghosts serve stale blocks. Telling a copy from its original by their addresses was only thought through. A cluster may move to new machines while the old ones keep their folders, so that would leave ghosts running too.
 
 ## Tests
 
-`rivals::ghosts_stop_for_good_once_three_real_hosts_answer`, and for the way out, `an_operator_can_keep_a_superseded_history_once_the_other_is_stopped`. No run of them without the fix is recorded.
+The model of rivals runs the shipping rule, over strays, drills and ghosts. The real cluster stops only in states in which, with the two names swapped, ghosts must. Each takes three running hosts whose originals take no part in the real cluster. So neither two strays nor copies of running members ever stop it.
+
+`rivals::ghosts_stop_for_good_once_three_real_hosts_answer` fails with the yielding taken out. `a_drill_with_three_hosts_of_its_own_does_not_stop_the_real_cluster` is expected to fail, and first checks the way out.

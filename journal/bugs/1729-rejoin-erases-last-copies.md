@@ -16,4 +16,4 @@ They are kept. Under the new id they fill no seat, but a takeover or a salvage r
 
 ## Tests
 
-`resuming::hosts_that_rejoin_keep_the_last_copies_of_a_saved_write`. Two tests of `salvage::early_returns` read the older blocks before the fix, and now require every saved write.
+`resuming::hosts_that_rejoin_keep_the_last_copies_of_a_saved_write` fails if the logs are erased. Two tests of `salvage::early_returns` read the older blocks before the fix, and now require every saved write.

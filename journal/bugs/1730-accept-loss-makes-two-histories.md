@@ -1,10 +1,6 @@
 # Bug 1730: `accept-loss` leaves a disk stopped with "two histories", though nothing was restored
 
-Status: open.
-
-Harm: stop.
-
-Known issue: If a disk's gateway loses large packets as three of its keepers die, `accept-loss` can remove them, exit 1, and leave the disk stopped with "two histories". If nothing was restored, empty no host: mend the network, and name every running node in `accept-loss --keep`.
+Status: fixed.
 
 ## How it showed
 
@@ -14,20 +10,16 @@ The disk stayed stopped after the network was mended, and a repeat was refused. 
 
 ## Cause
 
-`accept_loss` in `node/src/cluster.rs` returns a refusal after it has made the epoch, which explains the exit code.
+The first guess was that two salvages began rival branches. A trace showed no salvage at all, and one branch.
 
-The fork hasn't been traced. The finder's guess is that the gateway's salvage begins a branch and can't finish, another node's begins a second, and `BranchId::may_rival` takes them for rivals.
-In the three simulated runs whose sides were read, one side was the gateway and the two surviving keepers. The other was two nodes that hadn't kept the log before, so a move of the log seems to play a part.
+Keepers note how far a stranded log goes, and take any that later has more for an exchanged folder. But that note fences nobody, so the old writer's records could go on arriving at some keepers and not at others.
 
 ## Fix
 
-No fix has been tried. These are left to try:
+What a keeper has counts as noted if a writer has seated its present incarnation, since then its folder wasn't exchanged (`stranded_at` in `log/forks.rs`). The others raise their notes at their next look. If those keepers reboot before that, the operator still has to choose.
 
-- Trace the rosters of both sides in the test below. If both branches come of one accepted loss, have the later supersede the earlier without dropping records that only the earlier has. That changes a rule of the log, so the model comes first.
-- Have `accept-loss` give no refusal once it has removed a node.
+`accept-loss` with no nodes is refused beside a real fork before it changes anything. If it meets one after it has made its epoch, it exits 3.
 
 ## Tests
 
-`accepting_a_loss_while_the_gateway_loses_large_messages_leaves_one_history`, in `sim/mistaken_histories.rs`, is expected to fail. It tries up to 32 seeds, of which 26 forked the log.
-
-Two variations were run once, and not kept as tests. With no messages lost, none of the 32 forked. After each of the 26 forks, keeping the history of all running nodes gave the disk back with its last writes.
+`mistaken_histories::accepting_a_loss_while_the_gateway_loses_large_messages_leaves_one_history` forked the log in 26 of its 32 seeds, and now does in none. It also checks that a refusal removed nobody, and that a repeat ends. The model of histories has the rule, but no writer that outlasts a stranding.

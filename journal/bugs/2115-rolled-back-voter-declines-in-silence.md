@@ -1,10 +1,6 @@
 # Bug 2115: a rolled-back voter declines the newest epoch, and status gives no way out
 
-Status: open.
-
-Harm: stop.
-
-Known issue: If two voters of five are gone but not removed, and then a third is emptied and a fourth rolled back, agreement and all disks wait. `status` advises a removal that is refused. Run `kelpie cluster confirm-history` on the host with the newest epoch, and then follow `status`.
+Status: fixed.
 
 ## How it showed
 
@@ -18,12 +14,10 @@ Seen in a debugger: n4 weighs epoch 7 over 800 times, and never adopts or disput
 
 From reading: only n0 vouches for the epoch. It gives nothing up, but three of n4's voters are silent and may have begun an era. So `Evidence::verdict` gives `Decline`, of which nothing is recorded.
 
-## What is left to try
+## Fix
 
-Advise `confirm-history` when a voter keeps declining an epoch. Nothing has been built.
-
-With its fetches marked as confirmed in a debugger, n4 took epoch 7 at once. Health was ok after `confirm-voter` and `member remove n2 n3`. That `confirm-history` does the same is from reading: the command itself wasn't run.
+The wait is needed, as in bug 1000: the three silent voters could have begun an era, and n0 would then be a stray. But `status` now names the voter that is behind, and `confirm-history`, on both sides (`node/src/status/resume.rs`).
 
 ## Tests
 
-`kelpie-sim --seed 216 --chores` is expected to fail.
+`rivals::the_status_leads_a_voter_that_declines_the_newest_epoch_out_of_its_wait` found no such advice before the fix. It follows the advice until health is `ok`, and reads the last write.
