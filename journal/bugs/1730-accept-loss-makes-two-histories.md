@@ -16,7 +16,7 @@ Keepers note how far a stranded log goes, and take any that later has more for a
 
 ## Fix
 
-What a keeper has counts as noted if a writer has seated its present incarnation, since then its folder wasn't exchanged (`stranded_at` in `log/forks.rs`). The others raise their notes at their next look. If those keepers reboot before that, the operator still has to choose.
+What a keeper has counts as noted if it has run ever since a writer last called on it, since then its folder wasn't exchanged (`stranded_at` in `log/forks.rs`). The others raise their notes at their next look. If those keepers restart before that, the operator still has to choose.
 
 `accept-loss` with no nodes is refused beside a real fork before it changes anything. If it meets one after it has made its epoch, it exits 3.
 

@@ -12,8 +12,8 @@ Only an era's voters were told of it beforehand, and two survivors have one vote
 
 ## Fix
 
-With up to three survivors, each must have stored the invitation before the epoch is forced.
+If fewer than three survivors answer, every member that is left must have stored the invitation before the epoch is forced.
 
 ## Tests
 
-`rivals::given_up::the_second_of_two_survivors_follows_an_epoch_that_was_forced_just_before_a_reboot`, and seed 3 of `salvage::random_schedules`, which failed before the fix.
+`rivals::given_up::the_second_of_two_survivors_follows_an_epoch_that_was_forced_just_before_a_reboot` was written after the fix. Seed 3 of `salvage::random_schedules` failed before the fix.

@@ -726,6 +726,16 @@ mod tests {
     }
 
     #[test]
+    fn a_set_of_six_has_a_margin_only_with_five() {
+        for (fifth, goes_on) in [(Worth::Nothing, false), (Worth::Heard, true)] {
+            assert_eq!(
+                resume::may_go_on(&[&[Worth::Attested; 4][..], &[fifth, Worth::Nothing]].concat()),
+                goes_on
+            );
+        }
+    }
+
+    #[test]
     fn an_operators_word_covers_only_the_seats_that_were_seated() {
         for (third, verdict) in
             [(Unproven, Verdict::Attested), (OffBranch, TooFew), (Lost, TooFew), (Silent, TooFew)]

@@ -40,9 +40,9 @@ impl Standing {
         self.joining.or(self.roster.as_ref().map(|roster| roster.ancestry.branch())).unwrap_or_default()
     }
 
-    /// Whether a writer has seated its present incarnation, so that its folder hasn't been exchanged since.
-    fn is_seated(&self) -> bool {
-        self.roster.iter().flat_map(|roster| roster.all_seats()).any(|seat| Some(seat) == self.seat)
+    /// Whether it has run ever since a writer last called on it, so that its folder hasn't been exchanged.
+    fn is_unstopped(&self) -> bool {
+        self.stranding.is_some_and(|note| note == Stranding::of_unstopped(note.end))
     }
 
     /// Whether it may have more than a stranded branch had: an empty folder stood in for this one, which so was never
@@ -66,7 +66,7 @@ impl Answers {
 
     /// Nothing fences a stranded log's writer, so its records may go on arriving after the note was made.
     fn stranded_at(&self, branch: BranchId) -> Option<LogEnd> {
-        let proven = self.by_node.values().filter(|it| it.is_on(branch) && it.is_seated());
+        let proven = self.by_node.values().filter(|it| it.is_on(branch) && it.is_unstopped());
         Stranding::end_of(branch, self.by_node.values().filter_map(|standing| standing.stranding))
             .map(|noted| proven.map(|it| it.end).fold(noted, Ord::max))
             .or_else(|| self.restored_to(branch))

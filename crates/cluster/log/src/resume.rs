@@ -3,7 +3,7 @@
 //! These rules have no I/O, and `crates/testing/model` runs them as they are.
 
 use kelpie_epoch::QUORUM_WITH_MARGIN;
-use kelpie_types::COPIES;
+use kelpie_types::{COPIES, KEEPERS};
 
 use crate::ancestry::Ancestry;
 
@@ -48,8 +48,11 @@ pub enum Worth {
 /// Whether a set of seats may go on: a quorum has forgotten nothing, and is sure or has a margin.
 pub fn may_go_on(set: &[Worth]) -> bool {
     let count = |least| set.iter().filter(|&&worth| worth >= least).count();
-    let has_margin = count(Worth::Heard) >= QUORUM_WITH_MARGIN;
-    count(Worth::Sure) >= COPIES || (count(Worth::Attested) >= COPIES && has_margin)
+    // A salvage can leave more seats than usual, and no more of those may be missing.
+    let surplus = set.len().saturating_sub(KEEPERS);
+    let has_quorum = |least| count(least) >= COPIES + surplus;
+    let has_margin = count(Worth::Heard) >= QUORUM_WITH_MARGIN + surplus;
+    has_quorum(Worth::Sure) || (has_quorum(Worth::Attested) && has_margin)
 }
 
 /// Whether the keepers that were absent when the `chosen` branch began are no loss, although they aren't on it.

@@ -123,15 +123,16 @@ impl Node {
         invitations.take(wanted).count().await >= witnesses_needed(next.voters.len())
     }
 
-    /// The same for a forced era. So few survivors can't vouch for it to each other, so each must have noted it.
+    /// The same for a forced era. So few survivors can't vouch for it to each other, so every member that is
+    /// left must have noted it, even one that was away for the census.
     pub async fn invite_survivors(
         self: &Rc<Self>,
         ledger: &Ledger,
         delta: &Delta,
         survivors: &[Member],
     ) -> bool {
-        match delta.era.filter(|_| survivors.len() <= QUORUM) {
-            Some(era) => self.invite(survivors.iter(), era).all(std::future::ready).await,
+        match delta.era.filter(|_| survivors.len() < QUORUM) {
+            Some(era) => self.invite(ledger.apply(delta).members.iter(), era).all(std::future::ready).await,
             None => self.invite_witnesses(ledger, delta).await,
         }
     }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kelpie_epoch::{Release, State};
-use kelpie_membership::{Request, RequestError, StartError};
+use kelpie_membership::{Margin, Request, RequestError, StartError};
 
 use crate::cluster::{Cluster, secs};
 
@@ -126,4 +126,27 @@ fn a_voter_that_is_taken_back_during_the_upgrade_never_sees_the_new_format() {
         is_upgraded
     });
     assert!((1..80).contains(&upgrades.count()), "the race always ended alike");
+}
+
+/// Bug 2235. The old release would take three attested answers for a quorum.
+#[test]
+fn no_word_counts_unwaived_beside_a_release_that_keeps_no_margin() {
+    let mut cluster = all_on_new_release(1, 5);
+    let epoch = cluster.newest().number;
+    for index in 0..5 {
+        cluster.machine(index).power_cut();
+        cluster.hosts[index].config.trust_drives = true;
+    }
+    install(&mut cluster, 2, OLD);
+    (0..2).for_each(|index| cluster.start(index));
+    cluster.run_for(secs(10));
+    let resume = |margin| {
+        let (membership, process) = (cluster.membership(0), cluster.machine(0).process().unwrap());
+        cluster.world.run(process.spawn(async move { membership.resume(margin).await })).unwrap()
+    };
+    let outcome = resume(Margin::Kept);
+    assert!(matches!(&outcome, Err(RequestError::Refused(why)) if why.contains("on n2 keeps no margin")));
+    assert!((0..2).all(|index| !cluster.membership(index).is_attested()) && cluster.newest().number == epoch);
+    assert_eq!(resume(Margin::Waived), Ok(()));
+    assert!((0..2).all(|index| cluster.membership(index).is_attested()));
 }

@@ -70,22 +70,21 @@ fn two_of_three_founders_that_were_removed_do_not_resume_with_one_rollback() {
     }
 }
 
-/// Bug 2235. Such a node would take three attested answers for a quorum.
+// Known issue: bug 2237.
 #[test]
-fn no_word_counts_unwaived_beside_a_release_that_keeps_no_margin() {
-    Cluster::simulate(
-        0,
-        Layout { newest_format: 10, trust_drives: true, ..Layout::of(5) },
-        async |cluster| {
-            write_block(&create(&cluster, "disk", 0).await, 0, 1).await;
-            cluster.sleep(QUIET).await;
-            cut_power(&cluster);
-            start(&cluster, &[0, 1, 2, 3]).await;
-            let refusal = resume(&cluster, 0).await.unwrap_err().to_string();
-            assert!(refusal.contains("keeps no margin") && refusal.contains("resume --yes"), "{refusal}");
-            assert_eq!(read(&cluster, 0).await, None);
-            assert_eq!(resume_without_margin(&cluster, 0).await, Ok(()));
-            assert_eq!(read(&cluster, 0).await, Some(1));
-        },
-    );
+#[should_panic(expected = "one rollback has undone a saved write")]
+fn two_voters_that_slept_and_two_on_new_drives_do_not_go_on_with_one_rollback() {
+    Cluster::simulate(0, five_hosts(), async |cluster| {
+        write_block(&create(&cluster, "disk", 0).await, 0, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        let backup = cluster.machine(0).drive().copy();
+        (3..5).for_each(|node| cluster.machine(node).power_cut());
+        (5..9).for_each(|host| cluster.start(cluster.add(host)));
+        for node in [None, Some(2), Some(1)] {
+            node.inspect(|&node| cluster.destroy(node));
+            cluster.sleep(secs(30)).await;
+            cluster.until_healthy(RECOVERY).await;
+        }
+        expect_nothing_stale(&cluster, &backup, &[1, 2, 3, 4]).await;
+    });
 }
