@@ -39,6 +39,8 @@ pub struct Bounds {
     pub disks_per_shard: usize,
     /// The commands in a disk's log that no checkpoint covers.
     pub pending_commands: usize,
+    /// Beyond those, the records of clients that come and go.
+    pub pending_attachments: usize,
     /// A disk that has made this many small checkpoints in a row makes its next ones in its node's rounds.
     pub small_checkpoints: u32,
     /// The time between those.
@@ -66,6 +68,7 @@ impl Bounds {
         clones: 131_072,
         disks_per_shard: 8192,
         pending_commands: 32_768,
+        pending_attachments: 32_768,
         small_checkpoints: 3,
         write_back_round: Duration::from_secs(60),
         pins: 131_072,

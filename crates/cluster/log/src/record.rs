@@ -1,7 +1,7 @@
 //! What a log holds.
 
 use bytes::Bytes;
-use kelpie_types::{Life, Position};
+use kelpie_types::{Life, Position, codec};
 use serde::{Deserialize, Serialize};
 
 /// One writer's turn at a log. Later turns compare higher.
@@ -23,7 +23,8 @@ pub struct Payload {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RecordKind {
     Data,
-    /// A new writer has committed all that it inherited.
+    /// All before it was committed when it was appended, as a new writer's inheritance is. With a position for its
+    /// head it is a **receipt**, which says that only of the records up to there.
     Start,
     /// Its body is the state after the records up to `through`.
     Checkpoint {
@@ -48,6 +49,17 @@ impl Record {
     /// Enough to identify it, since an author proposes one record for a position.
     pub fn stub(&self) -> Self {
         Self { payload: Payload::default(), ..*self }
+    }
+
+    /// How far it shows that the log had been committed.
+    pub fn proves_committed(&self) -> Position {
+        let before = Position(self.position.0.saturating_sub(1));
+        match self.kind {
+            RecordKind::Start if self.payload.head.is_empty() => before,
+            RecordKind::Start => codec::decode(&self.payload.head).unwrap_or(Position::ZERO).min(before),
+            RecordKind::Checkpoint { through, .. } => through.min(before),
+            RecordKind::Data => Position::ZERO,
+        }
     }
 
     /// A keeper with a full drive refuses these, and still takes the records that can free space.

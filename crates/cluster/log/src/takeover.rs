@@ -36,6 +36,8 @@ pub enum TakeoverError {
     HasWriter { node: NodeId, cut_off: bool },
     #[error("too few of the log's keepers answered")]
     Unavailable,
+    #[error("too few of the log's keepers have room for its records")]
+    NoRoom,
     #[error("this node has the log, and can't replay it")]
     Stopped,
 }
@@ -265,11 +267,16 @@ impl Logs {
         }
         let mut unheard = answers.roster.as_ref().map(Roster::nodes).unwrap_or_default();
         unheard.retain(|node| !answers.by_node.contains_key(node) && answers.view.is_up(*node));
+        let _memory =
+            self.0.takeovers.admit_tail(prefix.iter().map(|it| u64::from(it.held.weight)).sum()).await;
         let records = self.fetch_records(log, &prefix, &unheard).await?;
         let records =
             records.into_iter().zip(prefix).map(|(record, wanted)| (record, wanted.sources)).collect();
-        let replay = writer.inherit(Inheritance { mark, records, must_store }).await;
-        Ok((writer, replay.map_err(|_| TakeoverError::Unavailable)?))
+        let replay = writer
+            .inherit(Inheritance { mark, records, must_store, may_lack_room: answers.may_lack_room() })
+            .await;
+        let failure = if writer.lacks_room() { TakeoverError::NoRoom } else { TakeoverError::Unavailable };
+        Ok((writer, replay.map_err(|_| failure)?))
     }
 
     pub(crate) async fn fetch_mark(&self, log: LogId, answers: &Answers) -> Result<Mark, TakeoverError> {

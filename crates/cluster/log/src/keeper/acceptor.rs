@@ -12,8 +12,8 @@ use super::Keeper;
 use super::kept::Kept;
 use crate::claim::Claim;
 use crate::messages::{
-    Append, Ask, AskWithEnd, Authority, Brief, Confirm, Dismiss, Holdings, Install, LogRecords, Refusal,
-    Standing,
+    Append, Ask, AskWithEnd, Authority, Brief, Confirm, Dismiss, Errand, Holdings, Install, LogRecords,
+    Refusal, Standing,
 };
 use crate::record::Generation;
 use crate::roster::{Roster, Seat};
@@ -169,7 +169,7 @@ impl Keeper {
         let _permit = self.bulk_limit.admit(&append, self.peers.rt()).await;
         let mut replies = Vec::with_capacity(append.logs.len());
         for log in append.logs {
-            replies.push(self.accept(from, log).await);
+            replies.push(self.accept(from, log, append.errand).await);
         }
         if replies.iter().any(Result::is_ok) {
             self.sync().await;
@@ -177,9 +177,9 @@ impl Keeper {
         replies
     }
 
-    async fn accept(&self, from: NodeId, log: LogRecords) -> Result<(), Refusal> {
+    async fn accept(&self, from: NodeId, log: LogRecords, errand: Errand) -> Result<(), Refusal> {
         let LogRecords { authority, records, are_stubs } = log;
-        if !self.make_room_for_records(authority, &records).await {
+        if !self.make_room_for_records(authority, &records, errand).await {
             return Err(if self.wal.has_long_queue() { Refusal::Busy } else { Refusal::NoRoom });
         }
         let was_empty = self.obey(authority, |kept| {

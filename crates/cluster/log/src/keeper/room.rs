@@ -8,7 +8,7 @@ use kelpie_wal::Key;
 use super::Keeper;
 use super::kept::MARK;
 use crate::claim::Claim;
-use crate::messages::{AskRoom, Authority};
+use crate::messages::{AskRoom, Authority, Errand};
 use crate::record::{Mark, Record, RecordKind};
 
 impl Keeper {
@@ -22,7 +22,12 @@ impl Keeper {
         self.wal.has_room(bytes as usize, claim.must_leave()) || self.wal.room_for_guests() > u64::from(bytes)
     }
 
-    pub(super) async fn make_room_for_records(&self, authority: Authority, records: &[Record]) -> bool {
+    pub(super) async fn make_room_for_records(
+        &self,
+        authority: Authority,
+        records: &[Record],
+        errand: Errand,
+    ) -> bool {
         let is_new = |record: &&Record| {
             !self
                 .logs
@@ -31,13 +36,17 @@ impl Keeper {
                 .is_some_and(|it| it.can_note(record, authority.generation))
         };
         let new = || records.iter().filter(is_new);
-        let claim = || new().map(|record| self.claim_of(authority, record)).min().unwrap_or(Claim::Free);
+        let claim =
+            || new().map(|record| self.claim_of(authority, record, errand)).min().unwrap_or(Claim::Free);
         self.make_room(new().map(Record::weight).sum(), claim).await
     }
 
     /// What a takeover has inherited ranks higher, since not even a delete can commit before that.
-    fn claim_of(&self, authority: Authority, record: &Record) -> Claim {
+    fn claim_of(&self, authority: Authority, record: &Record, errand: Errand) -> Claim {
         match (record.kind, record.author == authority.generation) {
+            _ if record.carries_bulk() && errand == Errand::Copy => Claim::Write,
+            // A receipt goes with a write.
+            (RecordKind::Start, true) if !record.payload.head.is_empty() => Claim::Write,
             (RecordKind::Data, true) if record.carries_bulk() => Claim::Write,
             (RecordKind::Data, true) => (self.claim_of_head)(authority.log, &record.payload.head),
             (RecordKind::Data, false) if record.carries_bulk() => Claim::Grow,

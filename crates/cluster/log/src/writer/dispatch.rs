@@ -294,7 +294,7 @@ impl Shared {
         }
         self.answered(seat, positions, reply == Some(Ok(())));
         match (reply, positions.last()) {
-            (Some(Err(Refusal::NoRoom)), Some(&last)) => {
+            (Some(Err(Refusal::NoRoom)), Some(&last)) if last > self.state.borrow().tail.committed() => {
                 self.state.borrow_mut().refused_for_room = last;
                 self.no_room.notify();
             }

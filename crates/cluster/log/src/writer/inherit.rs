@@ -22,13 +22,14 @@ pub(crate) struct Inheritance {
     pub records: Vec<(Record, Nodes)>,
     /// The seats that must store the new roster, besides a majority.
     pub must_store: Vec<Seat>,
+    pub may_lack_room: bool,
 }
 
 impl Writer {
     pub(crate) async fn inherit(&self, inheritance: Inheritance) -> Result<Replay, Deposed> {
-        let Inheritance { mark, records, must_store } = inheritance;
+        let Inheritance { mark, records, must_store, may_lack_room } = inheritance;
         self.store_roster(mark, &must_store).await?;
-        self.commit_prefix(records).await?;
+        self.commit_prefix(records, may_lack_room).await?;
         Ok(self.replay())
     }
 
@@ -66,9 +67,12 @@ impl Writer {
     /// Evacuates the log if its keepers turn out to have no room for the records.
     async fn evacuate_if_need_be(&self) -> Result<(), Deposed> {
         let shared = &self.shared;
-        while !shared.state.borrow().roster.is_evacuating {
+        loop {
             self.stalled_for_room().await?;
-            if shared.begin_evacuation().await {
+            let is_evacuating = shared.state.borrow().roster.is_evacuating;
+            if is_evacuating || !shared.begin_evacuation().await {
+                shared.trust_receipts();
+            } else {
                 let stamp = shared.state.borrow().roster.stamp;
                 let is_stored =
                     |state: &State| state.quorum.is_met_in_each_set(state.members.briefed_on(stamp));
@@ -76,15 +80,18 @@ impl Writer {
                 self.leave_evacuated_set();
             }
         }
-        std::future::pending().await
     }
 
     /// Step 6.
-    async fn commit_prefix(&self, records: Vec<(Record, Nodes)>) -> Result<(), Deposed> {
+    async fn commit_prefix(&self, records: Vec<(Record, Nodes)>, may_lack_room: bool) -> Result<(), Deposed> {
         let (shared, rt) = (&self.shared, self.shared.rt());
         for (record, sources) in records {
             let state = &mut *shared.state.borrow_mut();
             state.tail.push(record, state.members.those(|member| sources.contains(&member.seat.node)));
+        }
+        // Before anything is sent, or old records would take the part of the reserve that the newest need.
+        if may_lack_room && !Box::pin(shared.is_there_room_for_tail()).await {
+            shared.trust_receipts();
         }
         self.tasks.borrow_mut().extend([
             rt.task(shared.clone().send_new_records()),

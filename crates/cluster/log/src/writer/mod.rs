@@ -11,6 +11,7 @@
 //! | `moving`     | replaces members; `copying` gives the tail to those that lack it |
 //! | `following`  | takes the log to this node's keepers, and tells its homes        |
 //! | `room`       | asks full keepers for their room, and evacuates the log from them |
+//! | `receipts`   | spares a takeover the room for what was committed before          |
 //! | `shedding`   | leaves committed records' bodies to the keepers, and recalls them |
 //! | `confirming` | proves to reads that there is no later writer                    |
 //! | `checking`   | finds out whether the members are in reach, and still seated     |
@@ -25,6 +26,7 @@ mod inherit;
 mod marks;
 mod members;
 mod moving;
+mod receipts;
 mod room;
 mod shared;
 mod shedding;
@@ -58,6 +60,8 @@ pub struct Writer {
     tasks: RefCell<Vec<Task>>,
     /// Present once the log has been asked to follow this node.
     following: RefCell<Option<Task>>,
+    /// What that proved, and the size of the bodies that have been appended since.
+    last_receipt: Cell<(Position, usize)>,
     /// This node's last turn ended for lack of room.
     pub(crate) follows_abandonment: Cell<bool>,
 }
@@ -70,6 +74,7 @@ impl Writer {
             shared,
             tasks: RefCell::default(),
             following: RefCell::default(),
+            last_receipt: Cell::default(),
             follows_abandonment: Cell::new(false),
         }
     }
@@ -81,6 +86,7 @@ impl Writer {
 
     /// Gives the record the next position, and sends it on its way.
     pub fn append(&self, payload: Payload) -> Position {
+        self.give_receipt_if_due(payload.body.len());
         self.shared.append(RecordKind::Data, payload)
     }
 

@@ -101,6 +101,11 @@ impl State {
         self.refused_for_room > self.tail.committed()
     }
 
+    fn can_commit_on(&self, nodes: &[NodeId]) -> bool {
+        let able = self.members.those(|member| !member.gone && nodes.contains(&member.seat.node));
+        self.quorum.is_met(able, &self.members)
+    }
+
     /// The weight of the uncommitted records that the node would have to be sent whole.
     fn weight_lacked_by(&self, node: NodeId) -> u64 {
         let bits = self.members.those(|member| !member.gone && member.seat.node == node);
@@ -135,7 +140,23 @@ impl Shared {
         true
     }
 
-    async fn recruit_with_room(&self, stamp: Stamp) -> Option<Vec<Seat>> {
+    /// Whether the keepers can take what they lack of the uncommitted records, or an evacuation may find some that can.
+    pub(super) async fn is_there_room_for_tail(&self) -> bool {
+        let has_quorum = |state: &State| {
+            state
+                .tail
+                .uncommitted_entries()
+                .all(|it| !it.record.carries_bulk() || state.quorum.is_met(it.had, &state.members))
+        };
+        if has_quorum(&self.state.borrow()) {
+            return true;
+        }
+        let roomy = self.nodes_with_room().await;
+        let state = self.state.borrow();
+        state.can_commit_on(&roomy) || (roomy.len() >= COPIES && !state.roster.is_evacuating)
+    }
+
+    async fn nodes_with_room(&self) -> Vec<NodeId> {
         let view = self.logs.peers().view();
         let sitting = self.state.borrow().members.seats(|member| !member.gone);
         let mut nodes: Vec<_> =
@@ -149,12 +170,15 @@ impl Shared {
                 roomy.push(node);
             }
         }
-        {
-            let state = self.state.borrow();
-            let able = state.members.those(|member| !member.gone && roomy.contains(&member.seat.node));
-            if roomy.len() < COPIES || state.quorum.is_met(able, &state.members) {
-                return None;
-            }
+        roomy
+    }
+
+    async fn recruit_with_room(&self, stamp: Stamp) -> Option<Vec<Seat>> {
+        let view = self.logs.peers().view();
+        let sitting = self.state.borrow().members.seats(|member| !member.gone);
+        let roomy = self.nodes_with_room().await;
+        if roomy.len() < COPIES || self.state.borrow().can_commit_on(&roomy) {
+            return None;
         }
         let offers = roomy.iter().map(async |&node| match sitting.iter().find(|seat| seat.node == node) {
             Some(&seat) => Some(seat),

@@ -62,7 +62,10 @@ impl Shared {
 impl State {
     fn want(&self, position: Position) -> Option<Wanted> {
         let entry = self.tail.get(position)?;
-        let holders = self.members.iter().filter(|(bit, member)| entry.held & bit != 0 && member.is_usable());
+        let holders = self
+            .members
+            .iter()
+            .filter(|(bit, member)| (entry.held | entry.had) & bit != 0 && member.is_usable());
         let (author, weight) = (entry.record.author, entry.weight() as u32);
         let sources = Nodes::from_iter(holders.map(|(_, member)| member.seat.node));
         Some(Wanted { held: Held { position, author, accepted: author, weight }, sources })

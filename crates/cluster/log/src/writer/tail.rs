@@ -147,6 +147,14 @@ impl Tail {
         self.base.0 + 1..=self.committed.0
     }
 
+    /// For records that an earlier writer committed, whether or not they have been sent again.
+    pub fn commit_through(&mut self, position: Position) {
+        assert!(self.committed <= position && position <= self.last(), "only the tail can be committed");
+        (self.committed, self.dispatched) = (position, self.dispatched.max(position));
+        let sent = self.uncommitted_entries().take_while(|entry| entry.record.position <= self.dispatched);
+        self.in_flight = sent.map(Entry::weight).sum();
+    }
+
     /// Commits as far as `is_enough` allows, and says whether that was any distance.
     pub fn advance(&mut self, is_enough: impl Fn(Bits) -> bool) -> bool {
         let (before, mut last_enough) = (self.committed, None);

@@ -322,6 +322,7 @@ impl Session {
             tracing::warn!(disk = %base.meta.disk, "write-back has stopped: too few hosts have room");
             gateway.budget.freed.notify();
         }
+        self.writer.give_receipt();
         if frees || has_replaced {
             free_early(gateway, folded, steps, through).await;
         }

@@ -106,6 +106,9 @@ impl Disk {
             }
             Takeover::Salvage { kept } => logs.salvage(log, &kept).await,
         };
+        if matches!(taken, Err(TakeoverError::NoRoom)) {
+            self.writes.note_abandonment(self.gateway.rt().now());
+        }
         let (writer, mut replay) = taken.inspect_err(|&error| self.last_failure.set(error))?;
         self.attachment().inspect(|attachment| writer.set_name(&attachment.name));
         branch_if_due(&self.gateway, &writer, &mut replay).await.map_err(|_| TakeoverError::Unavailable)?;
@@ -190,7 +193,7 @@ impl Disk {
             Err(TakeoverError::Stopped) => {
                 return Err(self.stopped().map_or(Setback::Delay, |it| Setback::Refused(refusal(&it))));
             }
-            Err(TakeoverError::Unavailable) => {
+            Err(TakeoverError::Unavailable | TakeoverError::NoRoom) => {
                 let fate =
                     gateway.catalog.fate(self.id, gateway.rt().now() + RETRY_MAX + peers.slack()).await;
                 return Err(if fate == Ok(Fate::Dead) { Setback::Deleted } else { Setback::Delay });

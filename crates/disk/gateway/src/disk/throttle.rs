@@ -136,7 +136,9 @@ impl Session {
     /// them, and while write-back is held up they would make a tail too long to take over.
     pub async fn admit_command(&self, claim: Claim) -> Result<(), Deposed> {
         self.writer.admit(claim).await?;
-        while self.tail.commands() >= self.rt.bounds().pending_commands {
+        let bounds = self.rt.bounds();
+        let for_opening = if claim == Claim::Open { bounds.pending_attachments } else { 0 };
+        while self.tail.commands() >= bounds.pending_commands + for_opening {
             self.rt.reached(Bound::PendingCommands);
             self.settle_all().await?;
         }

@@ -65,7 +65,7 @@ impl Disk {
                 Err(TakeoverError::HasWriter { node, .. }) => {
                     gateway.peers.call_unless_dead(node, request, ANSWER_TIMEOUT).await.ok().flatten()
                 }
-                Err(TakeoverError::Unavailable) => {
+                Err(TakeoverError::Unavailable | TakeoverError::NoRoom) => {
                     let is_deleted =
                         gateway.catalog.fate(self.id, rt.now() + RETRY_MAX).await == Ok(Fate::Dead);
                     is_deleted.then_some(Reply::Refused(Refusal::NoSuchDisk))

@@ -1,5 +1,5 @@
 //! What full keepers call for: accepting a record again without storing it again, abandoning records, leaving out
-//! those that were never committed, and evacuating a log.
+//! those that were never committed, trusting those that were, and evacuating a log.
 
 use super::scenarios::Task;
 use super::state::{
@@ -113,6 +113,16 @@ impl Log {
             actions.push(Action::Write(generation, Step::Commit));
         }
         let writer = state.writer(generation);
+        let may_trust = self.scenario.lacks_room
+            && writer.phase == Phase::CommittingPrefix
+            && (!state.is_provisional(writer.roster) || !self.keeps(Rule::OnlyStrongTrustsCommits));
+        if may_trust
+            && writer.committed < writer.proposed
+            && state.history[usize::from(writer.committed) + 1] != Record::HOLE
+            && state.history[usize::from(writer.committed) + 1].author() < generation
+        {
+            actions.push(Action::Write(generation, Step::TrustCommit));
+        }
         let may_abandon = if self.keeps(Rule::AbandonAfterStart) {
             self.task(state, generation) == Some(Task::Abandon)
         } else {

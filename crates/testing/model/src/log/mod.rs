@@ -75,6 +75,8 @@ enum Step {
     LeaveOutAbandoned,
     /// The same, leaving out what can't have been committed.
     LeaveOutUncommitted,
+    /// Counts the next inherited record as committed, because an earlier writer committed it.
+    TrustCommit,
     /// Only for a writer that may abandon records. The others commit as soon as they can.
     Commit,
     Abandon,
@@ -138,7 +140,7 @@ impl Log {
                 self.stop_fencing(state, generation, end)?
             }
             Step::Evacuate => state.evacuate(generation),
-            Step::Commit => state.commit_next(generation),
+            Step::Commit | Step::TrustCommit => state.commit_next(generation),
             Step::Abandon => state.abandon(generation),
             Step::ConfirmRoster => state.confirm_roster(generation),
             Step::Mark => state.mark(generation),

@@ -72,6 +72,8 @@ pub enum Rule {
     OnlyTrustedSeatsLack,
     /// A weak takeover leaves records out too, though its roster may seat keepers that have forgotten them.
     OnlyStrongLeavesOut,
+    /// A weak takeover too does without committing again what was committed before.
+    OnlyStrongTrustsCommits,
     /// A record is left out if either set of a joint roster lacks it.
     EverySetLacks,
     /// The new set commits by itself before both have stored the roster that says so.

@@ -128,34 +128,76 @@ fn writes_that_only_one_keeper_took_do_not_stop_the_next_takeover() {
     });
 }
 
-/// Two hosts of five are full, and a third dies with a long tail. Says whether the disk opens before there is room.
-fn opens_with_room_on_two_hosts() -> bool {
+/// Two hosts of five are full, and a third dies with a long tail, which was written `depth` writes at a time. Says
+/// whether the disk opens before there is room.
+fn opens_with_room_on_two_hosts(depth: usize) -> bool {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
         let guest = create(&cluster, "disk", 0).await;
         let drives = [3, 4].map(|index| cluster.machine(index).drive());
         drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
-        for number in 0..400 {
-            guest.write(number * 4 * BLOCK as u64, block(number + 1).repeat(4)).await.unwrap();
+        let write = |&number: &u64| guest.write(number * 4 * BLOCK as u64, block(number + 1).repeat(4));
+        for numbers in Vec::from_iter(0..400).chunks(depth) {
+            futures::future::try_join_all(numbers.iter().map(write)).await.unwrap();
         }
         cluster.machine(0).kill();
-        let opens = cluster.server(1).open("disk").await.is_ok();
-        drives[0].mend();
-        let guest = cluster.server(1).open("disk").await.expect("three hosts have room");
-        for number in 0..400 {
-            assert_eq!(read_number(&guest, number * 4 * BLOCK as u64).await, number + 1);
+        let expect_writes = async |guest: kelpie_sim::Guest| {
+            for number in 0..400 {
+                assert_eq!(read_number(&guest, number * 4 * BLOCK as u64).await, number + 1);
+            }
+        };
+        let mut opens = true;
+        for node in [1, 3] {
+            match cluster.server(node).open("disk").await {
+                Ok(guest) => expect_writes(guest).await,
+                Err(_) => opens = false,
+            }
         }
+        drives[0].mend();
+        expect_writes(cluster.server(1).open("disk").await.expect("three hosts have room")).await;
         opens
     })
+}
+
+#[test]
+fn a_disk_outlives_its_gateway_when_only_two_hosts_have_room() {
+    assert!(opens_with_room_on_two_hosts(1), "a takeover waits for room on a third host");
+}
+
+#[test]
+fn disks_are_read_and_deleted_after_a_host_of_a_full_cluster_has_died() {
+    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
+        let names = ["a", "b", "c", "d"];
+        let guests = futures::future::join_all(names.map(|name| create(&cluster, name, 0))).await;
+        for drive in cluster.nodes().map(|node| cluster.machine(node).drive()) {
+            drive.set_capacity(drive.used_space() + (16 << 20));
+        }
+        let fill = async |guest: &kelpie_sim::Guest| {
+            let mut saved = 0;
+            while guest.write(saved * 4 * BLOCK as u64, block(saved + 1).repeat(4)).await.is_ok() {
+                saved += 1;
+            }
+            saved
+        };
+        let saved = futures::future::join_all(guests.iter().map(fill)).await;
+        cluster.machine(0).kill();
+        for (name, saved) in names.into_iter().zip(saved) {
+            let guest = cluster.server(1).open(name).await.expect("a takeover waits for room");
+            for number in 0..saved {
+                assert_eq!(read_number(&guest, number * 4 * BLOCK as u64).await, number + 1);
+            }
+        }
+        execute(&cluster, "a", DiskCommand::Delete { with_snapshots: false }).await;
+    });
 }
 
 // Known issue: bug 165.
 #[test]
 #[should_panic(expected = "a takeover waits for room on a third host")]
-fn a_disk_outlives_its_gateway_when_only_two_hosts_have_room() {
-    assert!(opens_with_room_on_two_hosts(), "a takeover waits for room on a third host");
+fn a_disk_outlives_a_gateway_that_dies_in_a_burst_when_only_two_hosts_have_room() {
+    assert!(opens_with_room_on_two_hosts(400), "a takeover waits for room on a third host");
 }
 
 #[test]
 fn a_disk_whose_tail_only_two_hosts_have_room_for_is_whole_once_a_third_has() {
-    opens_with_room_on_two_hosts();
+    opens_with_room_on_two_hosts(400);
 }

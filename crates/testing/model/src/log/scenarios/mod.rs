@@ -258,6 +258,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::AbandonedUntouched, ABANDON),
     (Rule::OnlyTrustedSeatsLack, LEAVE_OUT),
     (Rule::OnlyStrongLeavesOut, LEAVE_OUT),
+    (Rule::OnlyStrongTrustsCommits, LEAVE_OUT),
     (Rule::EverySetLacks, THREE_EVACUATION),
     (Rule::EvacuationStoredFirst, EVACUATION),
     (Rule::EvacuationIsFinal, THREE_EVACUATION),

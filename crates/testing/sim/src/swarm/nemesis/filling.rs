@@ -7,7 +7,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kelpie_env::Bounds;
 use kelpie_node::Node;
 use kelpie_node_api::{Control, DiskCommand, Error, Refusal, Volume};
 use kelpie_sim_env::{Drive, Random};
@@ -94,7 +93,7 @@ impl Nemesis {
             self.strike(fault).await;
         }
         let writes = join_all(disks.iter().map(|name| write_until_refused(&cluster, name, filling)));
-        let outcomes = self.restarting(writes).await;
+        let outcomes = self.attending(writes).await;
         tracing::info!("gateways, and the writes that they saved: {outcomes:?}");
         let was_refused = outcomes.iter().any(|&(_, saved)| saved < WRITTEN_MAX / filling.write_size);
         stage.work.borrow_mut().fillings += u64::from(was_refused);
@@ -102,14 +101,6 @@ impl Nemesis {
             cluster.machine(gateway).kill();
         }
 
-        // Known issues: a lost keeper's records need room elsewhere (bug 165), and so does a disk at its bound on
-        // commands (bug 166), which the second attachment meets where that is scaled down.
-        let has_few_commands = stage.plan.layout.bounds.pending_commands < Bounds::STANDARD.pending_commands;
-        if filling.fault == Some(Fault::Destroy) || has_few_commands {
-            stage.dally(Duration::from_secs(30)).await;
-            self.undo();
-            self.until_healthy().await;
-        }
         let ending = async {
             join_all(
                 disks
@@ -122,7 +113,7 @@ impl Nemesis {
                 carry_out(&Commands::new(&stage, name), DiskCommand::Delete { with_snapshots: false }).await;
             }
         };
-        let ended = self.restarting(cluster.rt().timeout(RECOVERY, ending)).await;
+        let ended = self.attending(cluster.rt().timeout(RECOVERY, ending)).await;
         ended.expect("stuck: a disk can't be read and deleted while drives are full");
         if filling.fault.is_none() && filling.room > MIB {
             self.until_healthy().await;
@@ -131,14 +122,9 @@ impl Nemesis {
         self.until_healthy().await;
     }
 
-    async fn restarting<T>(&mut self, work: impl Future<Output = T>) -> T {
-        let restart = async {
-            loop {
-                self.cluster.sleep(Duration::from_secs(1)).await;
-                self.restart_the_dead();
-            }
-        };
-        kelpie_env::race(Box::pin(work), restart).await
+    /// Among three hosts, one that was destroyed can't come back without the operator.
+    async fn attending<T>(&mut self, work: impl Future<Output = T>) -> T {
+        kelpie_env::race(Box::pin(work), self.attend()).await
     }
 }
 

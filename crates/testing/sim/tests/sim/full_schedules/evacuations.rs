@@ -149,8 +149,8 @@ fn run(seed: u64) {
         let saved = join(take_over(&cluster, taker, WRITES + 1), trouble).await;
         let later = saved.0.then_some(WRITES + 1).into_iter().chain(saved.1.then_some(WRITES + 2));
         let opens = orphan.expect_writes(&cluster, later).await;
-        // Those three may leave it waiting for room, which is bug 220.
-        assert!(opens || matches!(fault, Reboot | TwoEmptied | TwoRolledBack), "stuck after {fault:?}");
+        // Those two may leave it waiting for room, which is bug 220.
+        assert!(opens || matches!(fault, TwoEmptied | TwoRolledBack), "stuck after {fault:?}");
     });
 }
 
@@ -159,8 +159,9 @@ fn no_fault_during_an_evacuation_loses_a_saved_write() {
     (0..6).for_each(run);
 }
 
-/// Among six hosts, the one that the tail is being sent to comes straight back. Says whether the disk then opens.
-fn opens_after_the_newcomer(reboots: bool) -> bool {
+/// Among six hosts, the one that the tail is being sent to comes straight back. The disk must then be read. Says whether
+/// it can be written too.
+fn is_written_after_the_newcomer(reboots: bool) -> bool {
     Cluster::simulate(1, layout(6), async |cluster| {
         let orphan = Orphan::new(&cluster).await;
         let trouble = async {
@@ -175,7 +176,8 @@ fn opens_after_the_newcomer(reboots: bool) -> bool {
             restart(&cluster, newcomer).await;
         };
         join(take_over(&cluster, orphan.roomy[0], WRITES + 1), trouble).await;
-        orphan.expect_writes(&cluster, std::iter::empty()).await
+        assert!(orphan.expect_writes(&cluster, std::iter::empty()).await, "the disk can't be opened");
+        take_over(&cluster, orphan.roomy[0], WRITES + 1).await
     })
 }
 
@@ -183,12 +185,17 @@ fn opens_after_the_newcomer(reboots: bool) -> bool {
 #[test]
 #[should_panic(expected = "an evacuation can't seat a keeper anew")]
 fn an_evacuation_outlasts_the_reboot_of_its_newcomer() {
-    assert!(opens_after_the_newcomer(true), "an evacuation can't seat a keeper anew");
+    assert!(is_written_after_the_newcomer(true), "an evacuation can't seat a keeper anew");
 }
 
 #[test]
 fn an_evacuation_outlasts_the_restart_of_its_newcomer() {
-    assert!(opens_after_the_newcomer(false));
+    assert!(is_written_after_the_newcomer(false));
+}
+
+#[test]
+fn a_disk_is_read_after_the_reboot_of_its_evacuations_newcomer() {
+    is_written_after_the_newcomer(true);
 }
 
 /// Four keepers of five lack the tail, but two of those can't vouch for never having had it.

@@ -228,8 +228,8 @@ fn a_disk_can_be_taken_over_after_very_many_refused_deletes_in_a_full_cluster() 
 }
 
 /// Write-back has no room, and clients come and go. Says whether the last of them got in.
-fn opens_after_many_clients(clients: usize) -> bool {
-    let bounds = Bounds { pending_commands: 16, ..Bounds::STANDARD };
+fn opens_after_many_clients(clients: usize, follows_commands: bool) -> bool {
+    let bounds = Bounds { pending_commands: 8, pending_attachments: 8, ..Bounds::STANDARD };
     Cluster::simulate(
         1,
         Layout { bounds, drives: 1, cache_size: 256 << 20, ..Layout::of(3) },
@@ -242,6 +242,8 @@ fn opens_after_many_clients(clients: usize) -> bool {
                 guest.write(nth * 4 * BLOCK as u64, block(1).repeat(4)).await.unwrap();
             }
             drop(guest);
+            let limits = DiskCommand::SetLimits { limits: Default::default() };
+            while follows_commands && cluster.server(0).execute("disk", limits.clone()).await.is_ok() {}
             for client in 0..clients {
                 let Ok(guest) = cluster.server(client % 3).open("disk").await else {
                     execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
@@ -258,12 +260,17 @@ fn opens_after_many_clients(clients: usize) -> bool {
 #[test]
 #[should_panic(expected = "an attachment waits for write-back")]
 fn a_disk_can_be_opened_any_number_of_times_while_the_drives_are_full() {
-    assert!(opens_after_many_clients(32), "an attachment waits for write-back");
+    assert!(opens_after_many_clients(32, false), "an attachment waits for write-back");
 }
 
 #[test]
 fn a_disk_can_be_opened_a_few_times_while_the_drives_are_full() {
-    assert!(opens_after_many_clients(4));
+    assert!(opens_after_many_clients(4, false));
+}
+
+#[test]
+fn a_disk_can_be_opened_after_any_number_of_commands_while_the_drives_are_full() {
+    assert!(opens_after_many_clients(2, true));
 }
 
 /// Half of an object is on its homes, and half on stand-ins. Says whether the older half can be read.
