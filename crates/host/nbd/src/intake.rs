@@ -16,7 +16,7 @@ use crate::block_status::EXTENTS_SIZE_MAX;
 use crate::gate::Arrival;
 use crate::inbox::Inbox;
 use crate::piece::{OVERHEAD, Piece, Verdict};
-use crate::request::{Agreement, Failure, is_oversized};
+use crate::request::{Agreement, Failure, is_change, is_oversized};
 
 const PIECE_SIZE_MAX: usize = 1 << 20;
 /// Whatever the allowance. While the cache is full, each piece of a write waits for a write-back of its own.
@@ -64,21 +64,40 @@ pub struct Intake {
     alone: bool,
     closed: bool,
     fenced: bool,
+    /// Present once changes are dropped: what is left of the last one's payload.
+    to_drop: Option<usize>,
 }
 
 impl Intake {
     pub fn new(inbox: Inbox, agreement: Agreement) -> Self {
-        Self { inbox, agreement, current: None, alone: false, closed: false, fenced: false }
+        Self { inbox, agreement, current: None, alone: false, closed: false, fenced: false, to_drop: None }
     }
 
     /// Reads no more. A long read that has begun is still seen through.
     pub fn close(&mut self) {
         self.closed = true;
-        let cut_short = self.current.take_if(|current| current.request.command == Command::Write);
-        if let Some(verdict) = cut_short.and_then(|current| current.verdict) {
-            // Otherwise the pieces that did arrive would answer for the whole write.
-            verdict.set(Some(IoError::ShuttingDown.into()));
-        }
+        self.cut_write_short();
+    }
+
+    /// Says how much of its payload is unread, if no piece was being filled.
+    fn cut_write_short(&mut self) -> usize {
+        let Some(write) = self.current.take_if(|it| it.request.command == Command::Write) else { return 0 };
+        // Otherwise the pieces that did arrive would answer for the whole write.
+        write.verdict.inspect(|verdict| verdict.set(Some(IoError::ShuttingDown.into())));
+        if write.refusal.is_some() { write.to_skip } else { write.request.length as usize - write.done }
+    }
+
+    /// From now on changes are neither begun nor answered. It must just have said [`Next::Full`].
+    pub fn drop_changes(&mut self) {
+        assert!(self.current.as_ref().is_none_or(|it| it.filling.is_none()), "it is between pieces");
+        self.to_drop = Some(self.cut_write_short());
+        self.current.take_if(|current| is_change(&current.request));
+    }
+
+    /// Whether the reply to a long unbroken read may have begun and not ended, with so many pieces `running`.
+    pub fn is_amid_reply(&self, running: usize) -> bool {
+        let has_begun = self.current.as_ref().is_some_and(|current| current.done > 0);
+        (self.alone && running > 0) || (has_begun && self.next_command() == Some(Command::Read))
     }
 
     pub fn is_closed(&self) -> bool {
@@ -120,7 +139,10 @@ impl Intake {
         load: Load,
     ) -> Poll<Result<Next, Hangup>> {
         self.current.take_if(|current| current.is_abandoned(self.agreement));
-        if self.current.is_none() && !self.closed {
+        while self.current.is_none() && !self.closed {
+            if let Some(to_drop) = &mut self.to_drop {
+                ready!(self.inbox.poll_skip(cx, stream, to_drop))?;
+            }
             let header = ready!(self.inbox.poll_array(cx, stream))?;
             self.begin(Request::decode(&header).ok_or(Hangup::Protocol("bad request magic"))?, volume);
         }
@@ -156,6 +178,10 @@ impl Intake {
     fn begin(&mut self, request: Request, volume: &impl Volume) {
         if request.command == Command::Disconnect {
             self.closed = true;
+            return;
+        }
+        if self.to_drop.is_some() && is_change(&request) {
+            self.to_drop = Some(if request.command == Command::Write { request.length as usize } else { 0 });
             return;
         }
         let refusal = if self.fenced {

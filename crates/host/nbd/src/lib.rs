@@ -9,6 +9,7 @@
 
 mod backlog;
 mod block_status;
+mod bypass;
 mod gate;
 mod handoff;
 mod handshake;

@@ -15,6 +15,7 @@ use tokio::time::{Sleep, sleep};
 
 use crate::Hangup;
 use crate::backlog::{Backlog, Situation};
+use crate::bypass::Bypass;
 use crate::gate::Gate;
 use crate::inbox::Inbox;
 use crate::intake::{Intake, Load, Next};
@@ -22,7 +23,7 @@ use crate::long_read::ReadSpools;
 use crate::outbox::Outbox;
 use crate::overtaking::Lane;
 use crate::piece::{Finished, Piece, Workshop};
-use crate::read_ahead::ReadAhead;
+use crate::read_ahead::{ReadAhead, STUCK_AFTER};
 use crate::request::{Agreement, Failure};
 use crate::spool::Spool;
 use crate::window::Counts;
@@ -68,6 +69,7 @@ pub async fn transmit(
         is_relay: agreement.relay_size.is_some(),
         next_look: Box::pin(sleep(LOOK_EVERY)),
         full_since: None,
+        bypass: Bypass::default(),
         gate: Gate::default(),
         witness: Witness::new(&workshop.volume),
         workshop: &workshop,
@@ -124,6 +126,7 @@ struct Connection<'a, S, V, F> {
     next_look: Pin<Box<Sleep>>,
     /// Since when the next piece has had no room.
     full_since: Option<tokio::time::Instant>,
+    bypass: Bypass,
     gate: Gate,
     witness: Witness,
     workshop: &'a Workshop<V>,
@@ -157,9 +160,20 @@ where
         }
         self.intake.inbox.allowance = self.account.allowance();
         let stopped_at = self.start_pieces(cx, run)?;
+        if matches!(stopped_at, Poll::Ready(Next::Full))
+            && self.waits_for_room()
+            && self.bypass.open(&mut self.account)
+        {
+            self.intake.drop_changes();
+            yield_turn(cx);
+        }
         let has_yielded = self.intake.inbox.end_turn();
         let (was_running, was_held) = (self.running.len(), self.account.held());
         self.finish_pieces(cx)?;
+        if self.bypass.is_spent() && !self.intake.is_closed() {
+            self.close();
+            yield_turn(cx);
+        }
         let some_finished = self.running.len() < was_running;
         self.input.note_finished(was_running - self.running.len());
         let is_starved = stopped_at.is_pending() && !has_yielded;
@@ -200,6 +214,16 @@ where
             _ => {}
         }
         self.poll_linger(cx).map(|()| Err(Hangup::TooSlow))
+    }
+
+    /// Whether it is a relay's, and is stuck behind writes that only room on the drives can end.
+    fn waits_for_room(&self) -> bool {
+        let volume = &self.workshop.volume;
+        self.is_relay
+            && !self.gate.is_holding()
+            && self.full_since.is_some_and(|since| since.elapsed() >= STUCK_AFTER)
+            && volume.outage() == OutagePolicy::Wait
+            && volume.lacks_space()
     }
 
     /// `is_starved` says that it has read all that has come.
@@ -278,6 +302,7 @@ where
             self.gate.release(&self.lane, |(piece, input)| {
                 is_trying_disk |= input.is_ok();
                 self.workshop.unbegun.update(|count| count + 1);
+                self.bypass.note_start(&piece);
                 self.running.push(run(piece, self.workshop, input));
             })?;
             // Otherwise nothing would show that the disk is back.
@@ -285,7 +310,7 @@ where
                 && (is_trying_disk || self.backlog.has_just_probed())
                 && !self.gate.is_holding();
             let load = Load {
-                running: self.running.len(),
+                running: self.running.len() - self.bypass.passed(),
                 is_wanted: self.gate.wants_more(&self.lane)
                     || (self.witness.wants_whole_write() && self.intake.is_between_pieces()),
                 drain: self.backlog.refusal(self.input.queued_since()).filter(|_| may_refuse),
@@ -323,10 +348,17 @@ where
     fn finish_pieces(&mut self, cx: &mut Context<'_>) -> Result<(), Hangup> {
         loop {
             let finished = match self.running.poll_next_unpin(cx) {
-                Poll::Ready(Some(finished)) => finished,
+                Poll::Ready(Some(finished)) => match self.bypass.note_end(finished) {
+                    Some(finished) => finished,
+                    None => continue,
+                },
                 // The set gives way when its futures do. Another connection could then pass those not yet polled.
                 Poll::Pending if self.workshop.unbegun.get() > 0 => continue,
-                _ => return Ok(()),
+                _ if self.intake.is_amid_reply(self.running.len() - self.bypass.passed()) => return Ok(()),
+                _ => match self.bypass.take_ended(&mut self.account) {
+                    Some(finished) => finished,
+                    None => return Ok(()),
+                },
             };
             self.answer_last_failure()?;
             match finished.result {

@@ -474,18 +474,47 @@ fn a_write_that_is_held_behind_a_late_success_fails_in_time() {
     });
 }
 
-// Known issue: bug 2064.
 #[test]
-#[should_panic(expected = "a read waits behind writes to other blocks")]
 fn a_read_passes_writes_that_wait_for_room() {
     run(async |node, disk| {
         disk.claim_to_wait();
         let mut driver = Driver::start(&node.socket_with("disk", kelpie_node_api::OutagePolicy::Wait)).await;
         disk.hold(0..32 * MIB);
+        disk.claim_to_lack_space();
         assert_eq!(driver.ask(IN, 48 * MIB / 512, 512).await, OK);
         (0..16).for_each(|index| driver.submit(3 * index, OUT, u64::from(index) * MIB / 512, MIB));
         driver.submit(48, IN, 48 * MIB / 512, 512);
         let answer = tokio::time::timeout(std::time::Duration::from_secs(20), driver.answer()).await;
         assert!(answer.is_ok(), "a read waits behind writes to other blocks");
+    });
+}
+
+#[test]
+fn writes_that_reads_have_passed_land_in_order_once_there_is_room() {
+    run(async |node, disk| {
+        disk.claim_to_wait();
+        let mut driver = Driver::start(&node.socket_with("disk", kelpie_node_api::OutagePolicy::Wait)).await;
+        disk.hold(0..32 * MIB);
+        disk.claim_to_lack_space();
+        // All share one buffer, so the read is of what that holds. The last write covers most of the first.
+        let data: Vec<u8> = (0..3 * MIB / 2).map(|index| (index % 251) as u8).collect();
+        driver.put(DATA, &data);
+        disk.store(48 * MIB, &data);
+        let mut expected = vec![0; 24 << 20];
+        for index in 0..16 {
+            let offset = if index < 15 { usize::from(index) * data.len() } else { 512 };
+            driver.submit(3 * index, OUT, offset as u64 / 512, data.len() as u64);
+            expected[offset..][..data.len()].copy_from_slice(&data);
+        }
+        for _ in 0..2 {
+            driver.submit(48, IN, 48 * MIB / 512, data.len() as u64);
+            assert_eq!(driver.answer().await, (48, OK, data.len() as u32 + 1));
+            assert!(driver.get(DATA, data.len() as u64) == data);
+        }
+        disk.hold(0..0);
+        for _ in 0..16 {
+            assert_eq!(driver.answer().await.1, OK);
+        }
+        assert!(disk.contents(0, expected.len()) == expected);
     });
 }
