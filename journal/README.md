@@ -32,6 +32,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [judging-losses](judging-losses.md) | needed and gone, not needed, or unknown |
 | [recovery](recovery.md) | pushed by whoever has the data |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |
+| [room](room.md) | who may use the last of a full drive, and tails that don't fit |
 | [balance](balance.md) | fitted weights, full drives, an even repair, and filling a host |
 | [lost-data](lost-data.md) | noticing objects that have no copy |
 | [checking](checking.md) | reading each copy once, and a scrubber with a deadline |

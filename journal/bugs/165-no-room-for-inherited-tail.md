@@ -1,10 +1,10 @@
 # Bug 165: a disk stops if a keeper is lost while no other host has room for its latest writes
 
-Status: open.
+Status: partly fixed.
 
 Harm: stop.
 
-Known issue: If one of a disk's keepers dies or reboots along with its gateway, and fewer than three hosts have room for its latest writes, it can't be opened or deleted until that host is back or room is made. Nothing is lost.
+Known issue: If a disk's gateway and one of its keepers die in the middle of a burst of writes, and fewer than three hosts have room for that burst, the disk can't be opened or deleted until that host is back or room is made. Nothing is lost.
 
 ## How it showed
 
@@ -15,11 +15,30 @@ It is what [bug 44](44-two-full-keepers.md)'s fix leaves. Among five hosts two a
 The tail may have been committed, so the takeover must put it on three hosts, and only two have room. After reboots the same goes for writes that were refused, since keepers that may have forgotten can't prove that.
 An evacuation also needs five hosts to go to, since no seat can be replaced until it is over.
 
-## What was tried
+## Fix
 
-Nothing was built. Reads can't simply be served from the two copies: the last records may never have had a third, and two more losses would then take back what a read had shown. A delete needs no copies, but its record must follow the tail.
-A takeover could learn how far the log was committed if appends carried that, and then only the last 8 MiB would need room.
+Paxos needn't choose again what is known to have been chosen. A START shows that all before it was committed, and so does a checkpoint for what it covers.
+A writer now also appends a **receipt** after each 64 KiB of writes: a START whose head says how far the log is committed. When write-back finds no room, it appends a plain START.
+
+A strong takeover that finds no room for the tail, and nowhere to evacuate it to, counts the proven part as committed (`log/writer/receipts.rs`). Those records are then just as they would be had their writer lived: on the seats that committed them, and copied when there is room.
+A weak takeover may not, since it seats keepers that may have forgotten. The model has both (`TrustCommit`, `OnlyStrongTrustsCommits`).
+
+Copies of committed writes no longer use the reserve, which the unproven ones need. A write that fails while its disk's takeover lacks room gets `ENOSPC`.
+
+## What is left
+
+The writes that were in flight, and up to 64 KiB before them, have no receipt. If they don't fit in half of a full keeper's reserve, which all its logs share, the disk waits.
+
+For reads that can't be helped. Say that a record is on two live keepers, and the third is silent. If the third has it, it may have been answered, so it can't be dropped. If the third lacks it, a read that showed it would be taken back by the loss of those two. The taker can't tell which, and has no room for a third copy. Right data comes first.
+A delete needs no copies, but its record must follow the tail. A way round that wasn't built.
+
+## Cost
+
+A record of some 70 bytes for each 64 KiB that is logged, in the same message. 0.2.0 takes it for any other START, so it needs no new format.
 
 ## Tests
 
-`full_keepers::a_disk_outlives_its_gateway_when_only_two_hosts_have_room` is expected to fail. `a_disk_whose_tail_only_two_hosts_have_room_for_is_whole_once_a_third_has` passes.
+In `full_keepers`, `a_disk_outlives_its_gateway_when_only_two_hosts_have_room` was an expected failure. `disks_are_read_and_deleted_after_a_host_of_a_full_cluster_has_died` is new, and wasn't run without the fix.
+`a_disk_outlives_a_gateway_that_dies_in_a_burst_when_only_two_hosts_have_room` is expected to fail.
+
+The swarm's `--fill` no longer makes room before it reads, on seeds that destroy a node. Five of 100 then stuck, all among three hosts, where the voters were waiting for the operator. That is now called meanwhile.

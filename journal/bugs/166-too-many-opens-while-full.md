@@ -1,10 +1,10 @@
 # Bug 166: after thousands of connections or commands on full drives, a disk can't be opened
 
-Status: open.
+Status: partly fixed.
 
 Harm: stop.
 
-Known issue: While drives are too full for a disk's write-back, each connection and command leaves a record in its log. After 32,768 of those, or fewer if the keepers' drives are full too, the disk can't be opened until room is made.
+Known issue: While drives are too full for a disk's write-back, each connection leaves records in its log. After 65,536 of those it can't be opened until room is made. If the keepers' drives are full too, that comes after some thousands, and stops the opening of their other disks; deletes have a reserve beyond it.
 
 ## How it showed
 
@@ -16,11 +16,21 @@ Only a checkpoint trims the log, and it must first store every earlier write. So
 
 By reading, keepers whose own drives are full run out sooner, since those records and each takeover's START come out of a reserve of 1 MiB. Deletes would then stop too, for every disk on those keepers. That hasn't been run.
 
-## What was tried
+## Fix
 
-Nothing was built. A higher bound would only postpone it. Either a checkpoint must be able to cover commands and leave earlier writes in the log, or a connection must be able to read without a record.
-Until then the swarm makes room before it reads, on the seeds that scale this bound down.
+Commands can no longer take what connections need. Those have 32,768 records beyond the commands' bound, and a part of the keepers' reserve that commands and trims must leave. They in turn leave 128 KiB to deletes and takeovers ([bug 612](612-creates-take-the-keepers-reserve.md)).
+
+## What is left
+
+Connections themselves still add up, and so does the START of each takeover, which could at last use up the deletes' part too. Three ways to end that were thought through, and none was built.
+
+| Way | Why not |
+|---|---|
+| Let a connection read without a record | The record is what ends the last client and its URL. And each takeover would still leave a START. |
+| Have a takeover replace a run of such records by one | Paxos allows it, but committed positions would be used again. Staged objects are named by those, and proofs of garbage are dated by them, so a late message could free live data. |
+| A checkpoint that covers commands and leaves earlier writes | It is sound. But marks, fences' answers, moves and the model would all need logs with gaps, in a new format. |
 
 ## Tests
 
-`a_disk_can_be_opened_any_number_of_times_while_the_drives_are_full`, with a bound of 16, is expected to fail. Its control, with four connections, passes.
+`a_disk_can_be_opened_after_any_number_of_commands_while_the_drives_are_full` is new, and wasn't run without the fix. The swarm no longer makes room before it reads on seeds with a small bound on commands; its bound on connections is 1,024.
+`a_disk_can_be_opened_any_number_of_times_while_the_drives_are_full`, with a bound of 16 in all, is expected to fail.

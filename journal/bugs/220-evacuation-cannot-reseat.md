@@ -1,10 +1,10 @@
 # Bug 220: a disk stops if a host reboots while its log is being evacuated to it
 
-Status: open.
+Status: partly fixed.
 
 Harm: stop.
 
-Known issue: While a disk's log is being moved off full keepers, a reboot or loss of the hosts that it is going to can stop the disk until room is made on the full ones. `status` says only that keeper seats are waiting.
+Known issue: While a disk's log is being moved off full keepers, a reboot of a host that it is going to can stop the disk's writes until room is made on the full ones. The loss of two such hosts can stop its reads too.
 
 ## How it showed
 
@@ -28,6 +28,13 @@ Of 54 other schedules, one still stopped after a reboot. Calling off only an eva
 
 The disk stopped before bug 44's fix too, so that is kept.
 
+Relabelling the rebooted seat in a strong takeover was thought through, and not built. Its roster would have to be provisional, so one failure halfway would leave the disk waiting for the dead gateway even once there was room.
+
+## Fix
+
+The takeover now [trusts what was committed before](165-no-room-for-inherited-tail.md), so the disk is opened and read. Its writes still need three of the new set, and lack room.
+
 ## Tests
 
-`full_schedules::evacuations::an_evacuation_outlasts_the_reboot_of_its_newcomer` is expected to fail. Its control, with a restart, passes, and both read every write afterwards.
+In `full_schedules::evacuations`, `a_disk_is_read_after_the_reboot_of_its_evacuations_newcomer` is what the expected failure checked before. The random schedules no longer excuse a reboot.
+`an_evacuation_outlasts_the_reboot_of_its_newcomer` now writes too, and is expected to fail. Its control, with a restart, passes.

@@ -1,12 +1,6 @@
 # Bug 612: creating disks on full drives uses up the room for opening and deleting others
 
-Status: partly fixed.
-
-Harm: stop.
-
-Known issue: Some thousands of `snapshot create` or `disk create` on full `--data` drives use up the keepers' reserve. No disk can then be opened or deleted until room is made on those file systems.
-
-In full: while the drives of `--data` are full, some thousands of `snapshot create`, or of `disk create` if a few hosts still have room, use up what the keepers reserve. Then no disk can be opened or deleted until room is made on those file systems. Nothing is lost.
+Status: fixed.
 
 ## How it showed
 
@@ -16,29 +10,30 @@ A tester of the core found it, with no fault. A guest filled five hosts, and `di
 
 A keeper took a new log as long as it had any room at all, although its reserve of 1 MiB is there for fences and commands.
 
+A first fix made only new logs leave half of the reserve. Any command, trim or pointer to a staged write could still take all of it, since a keeper couldn't tell those from a delete. So could logs that moved in, and marks that grew.
+
 ## Fix
 
-A new log must leave half of the reserve, as inherited writes must.
+Every put has a [claim](../../docs/log.md#full-keepers), which says how much of the reserve it must leave. The node gives its keeper a function that reads the claim from a record's head, so no stored layout changes. [The decision](../room.md) has the options.
+
+A refused command is abandoned like a refused write, in a shard of the catalog too. Its writer then asks for room before it appends another.
+A shard of over 16 KiB puts its checkpoints off while they don't fit, and any checkpoint of over 64 KiB waits until there is room for its mark too.
 
 ## Cost
 
-Creates are refused sooner on full drives, and the error still blames nodes that don't answer. They share their half with inherited writes, so [bug 165](165-no-room-for-inherited-tail.md) can come sooner after many of them.
+On full keepers, commands stop after 512 KiB, which was about 1,000 snapshots with long names. They then exit 3 after their usual wait, and the message now names room as a possible cause. It isn't a refusal, since that would need a record.
+The first one to be turned away holds up its disk or shard for about a second. A log doesn't regain a keeper that is below half of its reserve.
 
-## What is left
-
-The attack below found two more ways. Snapshots may use all of the reserve, since a keeper can't tell their records from a delete's; no fix for that was built.
-Making a log that moves leave half too was tried, but its test needed thousands of moves, and didn't end in 280 s with or without that. So it wasn't kept.
-
-That change was built a second time, and run against a simulation of uneven room: five full hosts, of which three were then given more, and creates until they failed.
-With 256 to 768 KiB more, some 500 creates went through, and a disk could still be opened and another deleted 40 s later, with the change or without it.
-With 1 to 2 MiB more, both got past 1,750 creates, and hadn't ended after 500 s on a busy machine. So nothing shows that the change helps, and it would keep logs from regaining keepers on full drives. It was dropped again.
+Protocol: `AskRoom`, from format 11. Until then, a writer that has been refused waits for guests' room before another command, and tries trims and opens without asking.
 
 ## Tests
 
-In `regressions::keepers_reserve`, `disks_that_are_created_on_full_drives_leave_room_to_open_and_delete_others` failed without the fix, in an earlier form that had fewer disks and failures.
-`snapshots_that_are_taken_on_full_drives_leave_room_to_open_and_delete_disks` is expected to fail. The way by uneven room has no test.
+In `regressions::keepers_reserve`, `snapshots_that_are_taken_on_full_drives_leave_room_to_open_and_delete_disks` was an expected failure. The tests with trims, and with commands on a disk that can't be written back, are new, and weren't run without the fix.
+Uneven room, and a large shard's checkpoints, have no test of their own.
 
-## Attack
+On three real nodes with full drives, snapshots and then creates were repeated until they kept failing. Every disk was then opened and read, one was trimmed and one deleted. With room again, every byte was right.
+
+## The attack on the first fix
 
 A tester **broke** the fix in two ways, on real processes and with no fault. The original script passed, in one run, and so did one with clones.
 

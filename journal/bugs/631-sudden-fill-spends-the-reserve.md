@@ -1,12 +1,6 @@
 # Bug 631: if another program suddenly fills roomy drives, no disk opens and nothing can be deleted
 
-Status: partly fixed.
-
-Harm: stop.
-
-Known issue: If another program fills most hosts' `--data` drives at once, during a surge of writes, the keepers' reserve can be used up. No disk can then be opened or deleted until room is made.
-
-In full: if another program fills the `--data` drives of most hosts all at once, just as a surge of writes has been taken for which the logs' files have yet to grow, those writes can use up the keepers' reserve. No disk can then be opened or deleted until room is made by other means. Nothing is lost.
+Status: fixed.
 
 ## How it showed
 
@@ -16,25 +10,19 @@ The check of the promises found it. Five hosts had 8 GiB each, `fallocate` took 
 
 The WAL counts on growing into a quarter of the drive's free space. Above 4 GiB that figure was up to a second old. So it took guests' writes that only its reserves had room for.
 
+A first fix fetched that figure for each such put. But the drive could still fill between the look and the files' growth.
+
 ## Fix
 
-A put that doesn't fit in the prepared segments, beside the reserves, is judged by a figure that is fetched there and then.
+Only space that the files already have admits a put. One that doesn't fit waits in `Wal::make_room`, which has the janitor add segments, and is refused if the drive turns out to be full.
 
-## What is left, and why
-
-The drive can still fill between that look and the files' growth. Space is prepared ahead of a steady writer, so this takes a surge that has outrun it.
-Never counting on growth would close the gap, but the files grow in answer to what is queued, so healthy drives would refuse every surge. That needs another way to ask for growth, which wasn't built.
+Two things would then have made the reserve seem spent on a healthy drive. The cleaner's reserve allowed for the largest segment, however little was live; it is now bounded by that too. And a segment of over eight times the largest added more to that reserve than it brought, so none is made.
 
 ## Cost
 
-One `fstatvfs` on the event loop for each such put, as on a drive with under 4 GiB free. It wasn't measured.
+A surge that outruns the prepared space waits for a new segment about 2 MiB sooner, since it can't borrow the reserves meanwhile. That wasn't measured. The `fstatvfs` for each such put has gone.
 
 ## Tests
 
-`space::a_burst_leaves_the_reserve_alone_if_another_program_has_just_filled_the_drive` failed without the fix. The original case, which had failed 5 times of 5, passed.
-`a_burst_leaves_the_reserve_alone_if_another_program_fills_the_drive_before_the_files_have_grown` is expected to fail.
-
-## Attack
-
-A tester shrank five nodes' 8 GiB tmpfs drives to 1 MiB free, and three guests at once queued writes of 16 KiB, 64 KiB or 1 MiB, in one run each. Idle disks opened and read back right, and a delete succeeded.
-On the older programs, with 16 KiB, an idle disk couldn't be opened. Nothing was found. The gap that is left wasn't aimed at, and the cost wasn't measured.
+In `space`, `a_burst_leaves_the_reserve_alone_if_another_program_fills_the_drive_before_the_files_have_grown` was an expected failure.
+`a_put_that_waits_for_growth_is_refused_if_the_drive_turns_out_to_be_full` and `the_reserve_is_there_throughout_as_the_files_shrink_after_a_surge` are new.

@@ -1,10 +1,6 @@
 # Bug 721: a drain whose data can't fit fills every other host, and guests get `ENOSPC`
 
-Status: partly fixed.
-
-Harm: stop.
-
-Known issue: If a node is down, `member drain` of it isn't refused when the other hosts lack room for its copies, so recovery can fill them and guests' writes can fail. Nor is any drain refused when only the node's own rack lacks the room, as with three racks, each of which keeps a copy: that rack fills, and the drain never ends. Nothing is lost. Run `drain --cancel`, and make room.
+Status: fixed.
 
 ## How it showed
 
@@ -16,23 +12,26 @@ Only the number of hosts was checked.
 
 ## Fix
 
-The node that takes the command asks the others for their usage, and refuses if the hosts that would remain can't hold all copies short of the fiftieth that is left for guests (`node/cluster.rs`). No host is counted on for more than one copy of everything.
+The node that takes the command asks the others for their usage, and refuses if the hosts that would remain can't hold all copies short of the fiftieth that is left for guests (`node/capacity.rs`). No host is counted on for more than one copy of everything, and no rack for more than placement gives it.
+A node that is down is taken to have as much for each of its partitions as the others have. `status` counts racks in the same way, when it warns that a host's loss couldn't be repaired.
 
 ## Cost
 
-One round of reports for each drain. It is an estimate, made once: a host that doesn't answer is taken to have room, racks aren't considered, and writes or a second drain at the same moment can still fill the rest. `drain --cancel` ends that.
+One round of reports for each drain. It is an estimate, made once: another host that doesn't answer is taken to have room, and writes or a second drain at the same moment can still fill the rest. `drain --cancel` ends that.
 
 ## Tests
 
 `a_drain_is_refused_if_the_other_hosts_have_no_room_for_its_copies`. With the check switched off, after the fix had been committed, it failed: the drain was accepted.
 The tester's script, with real processes, no longer shows the fault.
 
-## Attack
+## The attack on the first fix
 
 A tester ran drains on real processes, beside a VM's checked writes. Two that fitted, one with only 18M of 400M to spare on each host, ended with no error. A second drain, begun 3 s after a first and with no room for both, was refused.
 
-The drain of a node that is down isn't checked, since its usage is unknown. With four hosts 82% full, it filled the other three in two runs of two, as before the fix. The VM's light load got no error.
-No fix has been tried, since a refusal would rest on a guess at that node's usage. `a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room` is expected to fail.
+The drain of a node that is down wasn't checked, since its usage is unknown. With four hosts 82% full, it filled the other three in two runs of two, as before the fix. The VM's light load got no error.
+`a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room` was an expected failure until that was fixed.
 
 Another tester drained one of six hosts in three racks, all up and 56% full. The drain was accepted, the other host of that rack filled, and the drain didn't end, although the other four had room. The VM got no error.
-No fix has been tried. `a_drain_on_three_racks_is_refused_or_ends` is expected to fail.
+`a_drain_on_three_racks_is_refused_or_ends` was an expected failure until that was fixed.
+
+Those two weren't run again on real processes. `a_drain_that_fits_is_accepted_on_three_racks_and_of_a_node_that_is_down` is their control.

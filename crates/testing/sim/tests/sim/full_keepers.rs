@@ -201,3 +201,23 @@ fn a_disk_outlives_a_gateway_that_dies_in_a_burst_when_only_two_hosts_have_room(
 fn a_disk_whose_tail_only_two_hosts_have_room_for_is_whole_once_a_third_has() {
     opens_with_room_on_two_hosts(400);
 }
+
+// Known issue: bug 2300.
+#[test]
+#[should_panic(expected = "a trim waits for a withheld write")]
+fn a_trim_passes_a_write_that_the_keepers_have_refused() {
+    Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let (guest, rt) = (create(&cluster, "disk", 0).await, cluster.rt());
+        for drive in cluster.nodes().map(|node| cluster.machine(node).drive()) {
+            drive.set_capacity(drive.used_space());
+        }
+        for number in 0..4096 {
+            let mut write = std::pin::pin!(guest.write(number * 4 * BLOCK as u64, block(1).repeat(4)));
+            if rt.timeout(secs(5), write.as_mut()).await.is_err() {
+                let trimmed = rt.timeout(secs(10), guest.zero(SIZE - SLOT, SLOT)).await;
+                return assert_eq!(trimmed, Ok(Ok(())), "a trim waits for a withheld write");
+            }
+        }
+        unreachable!("the drives never filled");
+    });
+}

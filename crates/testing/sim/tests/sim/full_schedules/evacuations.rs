@@ -177,7 +177,9 @@ fn is_written_after_the_newcomer(reboots: bool) -> bool {
         };
         join(take_over(&cluster, orphan.roomy[0], WRITES + 1), trouble).await;
         assert!(orphan.expect_writes(&cluster, std::iter::empty()).await, "the disk can't be opened");
-        take_over(&cluster, orphan.roomy[0], WRITES + 1).await
+        let guest = open(&cluster, "disk").await;
+        let writes = (0..WRITES).map(|number| guest.write(number * PIECE, piece(number + 1)));
+        futures::future::try_join_all(writes).await.is_ok()
     })
 }
 

@@ -206,3 +206,28 @@ fn a_disk_whose_tail_was_shed_is_told_of_the_lack_of_space() {
         expect_blocks(&disk.guest, &disk.live).await;
     });
 }
+
+// Known issue: bug 632.
+#[test]
+#[should_panic(expected = "shed records outgrow the cache")]
+fn a_gateway_stays_within_its_cache_however_many_records_it_has_shed() {
+    const CACHE_SIZE: u64 = 1 << 20;
+    Cluster::simulate(0, Layout { drives: 1, cache_size: CACHE_SIZE, ..Layout::of(3) }, async |cluster| {
+        let hog = create(&cluster, "hog", 2).await;
+        fill_the_drives(&cluster);
+        let mut offset = 0;
+        while hog.write(offset, block(9).repeat(4)).await.is_ok() {
+            offset += 4 * BLOCK as u64;
+        }
+        let mut guests = Vec::new();
+        for name in (0..64).map(|nth| format!("disk{nth}")) {
+            let guest = create(&cluster, &name, 1).await;
+            for nth in 0..56 {
+                write_block(&guest, nth * BLOCK as u64, 9).await;
+            }
+            drop(guest);
+            guests.push(cluster.server(0).open(&name).await.unwrap());
+        }
+        assert!(dirty_bytes(&cluster, 0).await <= CACHE_SIZE, "shed records outgrow the cache");
+    });
+}
