@@ -289,8 +289,10 @@ impl Agenda {
         let judge = |accusations| verdict::judge(ledger, accusations, &self.absent).condemned;
         let of_silence = self.accusations_of(ledger, |suspects| suspects.silent.clone());
         let (silent, mut condemned) = (judge(&of_silence), judge(accusations));
-        // A node that answers heartbeats may be of some use, which beats having too few hosts to write.
-        condemned.retain(|node| silent.contains(node) || draft.can_spare(*node));
+        // A node that answers heartbeats, or whose own reports still arrive, may be of some use by way of others.
+        // That beats having too few hosts to write.
+        let is_gone = |node: &NodeId| silent.contains(node) && !self.reports.contains_key(node);
+        condemned.retain(|node| is_gone(node) || draft.can_spare(*node));
         if condemned.is_empty() {
             self.condemned_since = None;
             return false;
@@ -298,17 +300,20 @@ impl Agenda {
         if now - *self.condemned_since.get_or_insert(now) < SETTLE {
             return false;
         }
-        let (silent, blocked): (Vec<_>, Vec<_>) =
-            condemned.into_iter().partition(|node| silent.contains(node));
+        let (gone, running): (Vec<_>, Vec<_>) = condemned.into_iter().partition(is_gone);
         // A node that has just announced itself is alive, whatever was true of its last life.
-        for node in silent {
+        for node in gone {
             if !draft.has_touched(node) {
                 draft.set_state(node, State::Down);
             }
         }
-        for node in blocked {
-            if !draft.has_touched(node) && draft.can_spare(node) {
-                draft.mark_sick(node, Sickness::Network);
+        for node in running {
+            if draft.has_touched(node) || !draft.can_spare(node) {
+                continue;
+            }
+            match silent.contains(&node) {
+                true => draft.set_state(node, State::Down),
+                false => draft.mark_sick(node, Sickness::Network),
             }
         }
         true

@@ -351,9 +351,8 @@ fn a_check_reaches_a_home_beyond_a_cut_although_the_last_search_for_a_detour_was
     }
 }
 
-// Known issue: bug 2102.
+/// Bug 2102.
 #[test]
-#[should_panic(expected = "too few hosts are up to write back")]
 fn hosts_that_all_reach_one_other_are_not_all_marked_down() {
     Cluster::simulate(0, Layout::of(5), async |cluster| {
         for _ in 0..40 {
