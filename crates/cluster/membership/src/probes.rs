@@ -2,7 +2,8 @@
 //!
 //! A probe is a large call, which the neighbour answers only after a large call back. So it fails if either
 //! end can't connect to the other, or if large packets are lost in either direction, and both ends see the
-//! same. Probes have a lane of their own, and a late answer counts, so a busy node passes.
+//! same. Probes have a lane of their own, and a late answer counts. But they wait for the CPU like any call, so a
+//! link's rounds are longer while the heartbeats say that either end is busy.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -27,11 +28,14 @@ const PROBE_TIMEOUT: Duration = ROUND.saturating_mul(UNANSWERED_BLOCKED);
 const UNANSWERED_WORKING: u32 = 3;
 /// How many answers in a row show that a link which was blocked has been mended.
 const ANSWERS_MENDED: u32 = 3;
+/// A probe takes a main thread up to this many turns, and one that is all but stuck takes [`PROBE_TIMEOUT`] for each.
+const BUSY_STRETCH: u32 = 8;
 
 /// Counts rounds and not seconds, so that a node which was paused has nothing to hold against anybody.
 #[derive(Default)]
 struct Link {
     rounds_to_skip: u32,
+    rounds_since_probe: u32,
     /// Probes sent since the last answer.
     unanswered: u32,
     /// Answers since the link last stopped working.
@@ -39,12 +43,17 @@ struct Link {
 }
 
 impl Link {
-    /// Counts a round, and says whether a probe is to be sent in it.
-    fn begin_round(&mut self) -> bool {
+    /// Counts a round, and says whether a probe is to be sent in it. Unanswered ones are `stretch` rounds apart.
+    fn begin_round(&mut self, stretch: u32) -> bool {
         if let Some(left) = self.rounds_to_skip.checked_sub(1) {
             self.rounds_to_skip = left;
             return false;
         }
+        self.rounds_since_probe += 1;
+        if self.unanswered > 0 && self.rounds_since_probe < stretch {
+            return false;
+        }
+        self.rounds_since_probe = 0;
         self.unanswered = self.unanswered.saturating_add(1);
         if self.unanswered > UNANSWERED_WORKING {
             self.answers = 0;
@@ -107,12 +116,18 @@ impl Node {
                 // That is for the heartbeats to judge. Once they are heard again, probes start afresh.
                 if findings.deaf || findings.suspects.contains(&node) {
                     *link = Link::default();
-                } else if link.begin_round() {
+                } else if link.begin_round(self.stretch(node)) {
                     let address = self.address_of(ledger.member(node).expect("neighbours are members"));
                     rt.spawn(self.clone().probe(node, address));
                 }
             }
         }
+    }
+
+    /// How many times as long as usual the link to `node` is given.
+    fn stretch(&self, node: NodeId) -> u32 {
+        let busy = &self.findings.borrow().busy;
+        if busy.contains(&node) || busy.contains(&self.identity.node) { BUSY_STRETCH } else { 1 }
     }
 
     async fn probe(self: Rc<Self>, node: NodeId, address: Address) {
@@ -122,7 +137,7 @@ impl Node {
         let is_sick = self.ledger().sickness(self.identity.node) == Some(Sickness::Network);
         if let Some(link) = self.links.borrow_mut().by_node.get_mut(&node) {
             let rounds_to_skip = if is_sick { 0 } else { ROUNDS_SKIPPED };
-            *link = Link { rounds_to_skip, unanswered: 0, answers: link.answers.saturating_add(1) };
+            *link = Link { rounds_to_skip, answers: link.answers.saturating_add(1), ..Link::default() };
         }
         if is_sick {
             self.changed.notify();
@@ -132,7 +147,7 @@ impl Node {
     /// Says whether `node` answered, after calling back if it was asked to.
     pub async fn send_probe(self: &Rc<Self>, node: NodeId, address: &Address, call_back: bool) -> bool {
         let probe = Ask::Probe { call_back, padding: Bytes::from_static(&FULL_PACKET) };
-        let reply = self.ask(address, probe, PROBE_TIMEOUT + self.timeout_slack()).await;
+        let reply = self.ask(address, probe, PROBE_TIMEOUT * self.stretch(node) + self.timeout_slack()).await;
         reply.is_ok_and(|reply| reply.from.node == node && matches!(reply.body, Answer::Probed(true)))
     }
 }

@@ -37,6 +37,8 @@ pub struct Findings {
     pub suspects: Vec<NodeId>,
     /// The nodes that any datagram has lately come from. A replay could add one, so no verdict goes by this.
     pub running: Vec<NodeId>,
+    /// The neighbours whose main threads have lately had long queues, and this node if its own has.
+    pub busy: Vec<NodeId>,
     /// At least half of the neighbours answer, so this node would not be marked down.
     pub well_heard: bool,
     /// Nobody answers.

@@ -18,6 +18,10 @@ pub(super) const MISSES_SUSPECT: u64 = 5;
 const MISSES_HEARD: u64 = 2;
 /// The node stops answering pings when its main thread has ignored this many beats.
 pub(super) const BEATS_STUCK: u64 = 20;
+/// The node is busy for this many beats after its main thread has missed one.
+const BEATS_BUSY: u64 = 10;
+/// The first format in which an answer can say so.
+const BUSY_FORMAT: u32 = 11;
 
 #[derive(Serialize, Deserialize)]
 struct Datagram {
@@ -34,6 +38,8 @@ struct Datagram {
 enum Body {
     Ping(Challenge),
     Answer(Challenge),
+    /// An answer from a node that will be late with calls, for want of CPU.
+    BusyAnswer(Challenge),
 }
 
 /// The pinger's life and beat, which an answer echoes.
@@ -51,6 +57,8 @@ struct Watch {
     answered: Option<u64>,
     /// The beat in which that answer came. Silence counts from here, since a queue delays answers and doesn't end them.
     heard: Option<u64>,
+    /// What that answer said.
+    is_busy: bool,
 }
 
 pub(super) struct Watcher {
@@ -60,6 +68,8 @@ pub(super) struct Watcher {
     beat: u64,
     /// For how many beats in a row the main thread has left the findings unread.
     beats_ignored: u64,
+    /// The first beat in which this node is no longer busy.
+    busy_until: u64,
     /// For how many beats in a row nobody has answered.
     beats_deaf: u64,
     watches: BTreeMap<NodeId, Watch>,
@@ -76,6 +86,7 @@ impl Watcher {
             plan: plan.clone(),
             beat: 0,
             beats_ignored: 0,
+            busy_until: 0,
             beats_deaf: 0,
             watches: BTreeMap::new(),
             senders: BTreeMap::new(),
@@ -90,7 +101,7 @@ impl Watcher {
         // A witness wasn't being pinged, so its silence means nothing if it becomes a neighbour.
         before.retain(|&id, _| self.plan.neighbours.iter().any(|peer| peer.id == id));
         for peer in plan.neighbours.iter().chain(&plan.witnesses) {
-            let fresh = Watch { excused: self.beat, answered: None, heard: None };
+            let fresh = Watch { excused: self.beat, answered: None, heard: None, is_busy: false };
             self.watches.entry(peer.id).or_insert_with(|| before.remove(&peer.id).unwrap_or(fresh));
         }
         self.plan = plan;
@@ -115,11 +126,15 @@ impl Watcher {
         }
         match body {
             Body::Ping(challenge) if self.beats_ignored < BEATS_STUCK => {
-                self.send(&Peer { id: from, address }, Body::Answer(challenge));
+                let says_busy = self.is_busy() && self.plan.format >= BUSY_FORMAT;
+                let answer = if says_busy { Body::BusyAnswer } else { Body::Answer };
+                self.send(&Peer { id: from, address }, answer(challenge));
             }
             // A node whose calls are refused must be marked down.
-            Body::Answer(_) if !lineage.is_same_history() => {}
-            Body::Answer(Challenge { life, beat }) if life == self.link.life && beat <= self.beat => {
+            Body::Answer(_) | Body::BusyAnswer(_) if !lineage.is_same_history() => {}
+            Body::Answer(Challenge { life, beat }) | Body::BusyAnswer(Challenge { life, beat })
+                if life == self.link.life && beat <= self.beat =>
+            {
                 // A node that is too slow for calls is of no use, and must be replaced like a dead one.
                 let patience = MISSES_SUSPECT + self.link.slack_beats.load(Relaxed);
                 if let Some(watch) = self.watches.get_mut(&from)
@@ -127,12 +142,13 @@ impl Watcher {
                     && self.beat - beat < patience
                 {
                     (watch.answered, watch.heard) = (Some(beat), Some(self.beat));
+                    watch.is_busy = matches!(body, Body::BusyAnswer(_));
                 }
                 if stamp.number == self.plan.stamp.number && stamp != self.plan.stamp {
                     self.rival = Some(stamp);
                 }
             }
-            Body::Ping(_) | Body::Answer(_) => {}
+            Body::Ping(_) | Body::Answer(_) | Body::BusyAnswer(_) => {}
         }
     }
 
@@ -154,12 +170,16 @@ impl Watcher {
             running: self.senders.keys().copied().collect(),
             epoch: self.plan.stamp.number,
             suspects: if hears_nobody { Vec::new() } else { self.suspects() },
+            busy: self.busy_nodes(),
             well_heard: 2 * heard >= neighbours.len(),
             deaf,
             rival: self.rival.take(),
         };
         let taken = self.link.findings.try_send(findings).is_ok();
         self.beats_ignored = if taken { 0 } else { self.beats_ignored + 1 };
+        if !taken {
+            self.busy_until = self.beat + BEATS_BUSY;
+        }
 
         self.beat += 1;
         self.ping(neighbours);
@@ -167,6 +187,18 @@ impl Watcher {
             self.ping(witnesses.iter().filter(|witness| !neighbours.contains(witness)));
         }
         self.ping(strays.get(self.beat as usize % strays.len().max(1)));
+    }
+
+    fn is_busy(&self) -> bool {
+        self.beat < self.busy_until
+    }
+
+    fn busy_nodes(&self) -> Vec<NodeId> {
+        let neighbours = self.plan.neighbours.iter().map(|peer| peer.id);
+        neighbours
+            .filter(|id| self.watches[id].is_busy)
+            .chain(self.is_busy().then_some(self.link.node))
+            .collect()
     }
 
     fn count_heard(&self, peers: &[Peer]) -> usize {
