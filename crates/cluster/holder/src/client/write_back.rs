@@ -37,6 +37,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(5);
 /// Finding an object's holders, in the units of a [`YieldBudget`].
 const PLACEMENT_COST: usize = 4;
 const PAUSE: Duration = Duration::from_millis(200);
+/// No disk has this id. Messages that are queued under it go in the order in which they came.
+const SHARED_TURN: DiskId = DiskId(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -363,7 +365,9 @@ impl Round<'_> {
     /// Waits for the disk's turn, and moves to the other queue if somebody begins to wait for it.
     async fn room_for(&self, disk: DiskId, bytes: usize) -> Permit {
         let peers = &self.objects.peers;
-        let admit = |transfer| peers.egress().admit(peers.rt(), transfer, disk, bytes);
+        // Memory is freed only as a checkpoint ends, and those that took turns would all end last.
+        let flow = || if (self.terms.urgency)() == Urgency::Guests { SHARED_TURN } else { disk };
+        let admit = |transfer| peers.egress().admit(peers.rt(), transfer, flow(), bytes);
         let becomes_urgent = self.terms.until_urgent(peers.rt()).map(|()| None);
         if !self.terms.is_urgent()
             && let Some(permit) = race(admit(Transfer::WriteBack).map(Some), becomes_urgent).await

@@ -103,6 +103,19 @@ fn no_write_fails_while_the_cluster_could_serve_every_queue_in_time() {
     });
 }
 
+/// Bug 2333. The queues take the cluster about 10 s.
+#[test]
+fn a_surge_that_fills_every_gateways_memory_at_once_fails_no_write() {
+    Cluster::simulate(0, Layout { cache_size: 32 << 20, ..Layout::of(NODES) }, async |cluster| {
+        let mut guests = Vec::new();
+        for disk in 0..NODES * 16 {
+            guests.push(create(&cluster, &format!("disk{disk}"), disk % NODES).await);
+        }
+        cluster.nodes().for_each(|node| cluster.machine(node).drive().set_bandwidth(12 << 20));
+        goodput(&cluster, &guests, 52, secs(10)).await;
+    });
+}
+
 /// Bug 1873.
 #[test]
 fn writes_that_wait_for_a_gateways_memory_cost_it_no_cpu() {
