@@ -41,6 +41,8 @@ struct RoundTrips<Peer> {
     known: Option<(Duration, Instant)>,
     /// The slack that is fading, and since when.
     peak: (Duration, Instant),
+    /// Until when some one peer counts as slow.
+    hot_until: Instant,
 }
 
 struct Answer<Peer> {
@@ -51,7 +53,12 @@ struct Answer<Peer> {
 
 impl<Peer> Default for Congestion<Peer> {
     fn default() -> Self {
-        Self(Mutex::new(RoundTrips { answers: VecDeque::new(), known: None, peak: Default::default() }))
+        Self(Mutex::new(RoundTrips {
+            answers: VecDeque::new(),
+            known: None,
+            peak: Default::default(),
+            hot_until: Instant::default(),
+        }))
     }
 }
 
@@ -83,6 +90,20 @@ impl<Peer: PartialEq> Congestion<Peer> {
     pub fn timeout_slack(&self, now: Instant) -> Duration {
         let mut round_trips = self.lock();
         round_trips.present_slack(now).max(HOT_PEER_FACTOR * round_trips.lasting_slack(now))
+    }
+
+    /// The slack for a peer that is probably dead: time for two round trips, in case it isn't.
+    pub fn least_slack(&self, now: Instant) -> Duration {
+        self.slack(now) * 2 / ROUND_TRIPS_ALLOWED
+    }
+
+    pub fn note_hot_spot(&self, until: Instant) {
+        let hot_until = &mut self.lock().hot_until;
+        *hot_until = until.max(*hot_until);
+    }
+
+    pub fn has_hot_spot(&self, now: Instant) -> bool {
+        now < self.lock().hot_until
     }
 
     fn lock(&self) -> MutexGuard<'_, RoundTrips<Peer>> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use kelpie_epoch::Sickness;
 use kelpie_types::{LogId, Map, NodeId, Set};
+use tokio::sync::SemaphorePermit;
 
 use crate::answers::{Answers, Verdict};
 use crate::messages::{IsWriting, Writing};
@@ -85,7 +86,14 @@ impl Logs {
 
     /// Step 1 of a takeover. It fails if the log has a writer that is alive and reaches its keepers.
     /// Also names the writer that it found to be cut off, if any.
-    pub(crate) async fn probe(&self, log: LogId) -> Result<(Answers, Option<NodeId>), TakeoverError> {
+    ///
+    /// It gives the `permit` up if the writer is marked down. The queue is for when every host's logs need a takeover,
+    /// and one host's are too few to swamp the cluster.
+    pub(crate) async fn probe(
+        &self,
+        log: LogId,
+        permit: &mut Option<SemaphorePermit<'_>>,
+    ) -> Result<(Answers, Option<NodeId>), TakeoverError> {
         let (mut given_up_on, mut cut_off) = (None, None);
         let mut purpose = Purpose::Look;
         loop {
@@ -100,6 +108,7 @@ impl Logs {
             let Some((generation, node)) = answers.writer().filter(in_the_way) else {
                 if is_partial { continue } else { return Ok((answers, cut_off)) }
             };
+            permit.take_if(|_| !self.peers().view().is_up(node));
             // Whether the writer is cut off matters only to a node that could take its place.
             let could_take_over = is_partial || answers.verdict() != Verdict::TooFew;
             let question = IsWriting { log, check_keepers: could_take_over };
@@ -121,6 +130,7 @@ impl Logs {
                 }
                 Err(_) => "doesn't answer",
             };
+            permit.take_if(|_| !self.peers().view().is_up(node));
             if could_take_over {
                 let writer = self.peers().view().name_of(node);
                 tracing::info!(%log, writer, "taking a log over, since its writer {cause}");

@@ -57,7 +57,7 @@ impl Logs {
     ) -> Result<T, Unanswered> {
         let mut unanswered = Unanswered { maybe_done: false };
         let mut failed = None;
-        let mut pause = PAUSE_MIN;
+        let (mut pause, mut busy_pause) = (PAUSE_MIN, PAUSE_MAX);
         while self.rt().now() < deadline {
             let hint = self.0.owner_hints.get(log);
             let owner = match hint {
@@ -78,12 +78,13 @@ impl Logs {
             unanswered.maybe_done = true;
             if matches!(outcome, Err(CallError::Busy)) {
                 // It hasn't failed, and looking for another would only add to the load.
-                let _ = self.rt().deadline(deadline, self.peers().back_off(PAUSE_MAX)).await;
+                let _ = self.rt().deadline(deadline, self.peers().back_off(busy_pause)).await;
+                busy_pause = (2 * busy_pause).min(PAUSE_MAX.max(4 * self.peers().fleet_pause(owner)));
                 continue;
             }
             // The caller's time has run out, and the owner most likely only has a long queue.
             if self.rt().now() >= deadline
-                && self.peers().is_congested()
+                && self.peers().is_slow(owner)
                 && self.peers().view().is_up(owner)
                 && self.peers().silence(owner) < OWNER_SILENCE
             {

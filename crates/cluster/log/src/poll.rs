@@ -51,12 +51,14 @@ impl Logs {
     ///
     /// After a power cut every log would ask the same five, and leave them no CPU to agree on that epoch.
     async fn spare_voters(&self, answers: &Answers) -> bool {
-        if !answers.awaits_listing(&self.peers().view()) || self.peers().lasting_slack().is_zero() {
+        let peers = self.peers();
+        let is_slow = !peers.lasting_slack().is_zero() || (peers.is_fleet() && peers.is_strained());
+        if !answers.awaits_listing(&peers.view()) || !is_slow {
             return false;
         }
         let mut views = self.peers().views();
         let listed = async { views.wait_for(|view| !answers.awaits_listing(view)).await.is_ok() };
-        self.rt().timeout(LISTING_PATIENCE, listed).await.unwrap_or(false)
+        self.rt().timeout(LISTING_PATIENCE + peers.timeout_slack(), listed).await.unwrap_or(false)
     }
 
     fn ask_keeper<C: Call>(&self, node: NodeId, ask: C) -> impl Future<Output = Result<C::Reply, CallError>> {

@@ -190,11 +190,11 @@ impl Logs {
             return Err(TakeoverError::Unavailable);
         }
         // Shards don't queue, since a disk's takeover may be waiting for one.
-        let _permit = match log.disk() {
+        let mut permit = match log.disk() {
             Some(_) => Some(self.0.takeovers.admit(self.peers()).await),
             None => None,
         };
-        let (answers, cut_off) = self.probe(log).await?;
+        let (answers, cut_off) = self.probe(log, &mut permit).await?;
         self.judge(log, &answers, mode)?;
 
         let generation = self.next_generation();

@@ -38,6 +38,8 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(200);
 const LOOKS_PER_SILENCE: u32 = 4;
 /// A node that has answered nothing for this long is presumed dead. That only decides when to try without it.
 const DEAD_AFTER: Duration = Duration::from_secs(2);
+/// Or for this long, if it is marked down. It may only be far away, and need a new connection.
+const DEAD_AFTER_IF_DOWN: Duration = Duration::from_millis(1250);
 /// Even then, each call gives it this long.
 const LAST_WORD: Duration = Duration::from_millis(200);
 
@@ -146,6 +148,13 @@ impl Peers {
         if to == self.me() {
             return self.wait(to, queue, limit, self.call_myself(request)).await;
         }
+        if let (Limit::Strict(limit), None) = (limit, queue)
+            && self.is_hopeless(to, limit)
+        {
+            self.rt().sleep(limit).await;
+            self.sound(to);
+            return Err(CallError::TimedOut);
+        }
         self.wait(to, queue, limit, self.send_until_answered(to, &request)).await
     }
 
@@ -168,12 +177,19 @@ impl Peers {
         async move {
             let (rt, backlogs, mut reply) = (this.rt(), &this.0.backlogs, pin!(reply));
             let (Limit::Strict(usual) | Limit::WithSlack(usual)) = limit;
-            let mut deadline = began + usual;
+            let (mut deadline, mut slack) = (began + usual, Duration::ZERO);
             let reply = loop {
-                if let Ok(reply) = rt.deadline(deadline, reply.as_mut()).await {
-                    break reply;
+                // Boxed, since every call would otherwise carry this rare wait's state.
+                let marked_down = match slack.is_zero() {
+                    true => std::future::pending().left_future(),
+                    false => Box::pin(this.until_marked_down(to)).right_future(),
+                };
+                match rt.deadline(deadline, select(reply.as_mut(), marked_down)).await {
+                    Ok(Either::Left((reply, _))) => break reply,
+                    Ok(Either::Right(_)) => deadline = rt.now(),
+                    Err(_) => {}
                 }
-                let slack = if let Limit::WithSlack(_) = limit { this.slack_for(to) } else { Duration::ZERO };
+                slack = if let Limit::WithSlack(_) = limit { this.slack_for(to) } else { Duration::ZERO };
                 let later = queue.map_or(began, |queue| backlogs.last_progress(queue, began)) + usual + slack;
                 if later <= deadline {
                     break Err(CallError::TimedOut);
@@ -186,7 +202,7 @@ impl Peers {
             }
             let is_telling = |&error: &CallError| match (error, limit) {
                 (CallError::Busy, _) => false,
-                (CallError::TimedOut, Limit::Strict(_)) => !this.is_congested(),
+                (CallError::TimedOut, Limit::Strict(_)) => !this.is_slow(to),
                 _ => true,
             };
             if reply.as_ref().is_err_and(is_telling) {
@@ -276,10 +292,13 @@ impl Peers {
         let timeout = timeout + 2 * self.slack_for(to);
         // A node whose answers take longer than `LAST_WORD` would otherwise never be heard.
         let patient = async {
-            self.outwait(to, LAST_WORD).await;
+            if self.view().is_up(to) {
+                self.outwait(to, LAST_WORD).await;
+            }
             let pinging = async {
                 loop {
                     if !self.0.promptness.answered_within(to, LAST_WORD + self.slack()) {
+                        self.0.promptness.note_patient_ping(to);
                         drop(self.shared_ping(to, Path::Usual, DEAD_AFTER));
                     }
                     self.outwait(to, LAST_WORD).await;
@@ -316,7 +335,12 @@ impl Peers {
                     Either::Right((_, direct)) => direct.await,
                 },
             };
-            if is_final(&reply) || (around && seems_dead()) || self.rt().now() >= deadline {
+            // Calls with short limits fail for a distant node too, and so would make a silence of its answers.
+            let may_be_distant = !self.view().is_up(to)
+                && matches!(reply, Err(CallError::TimedOut))
+                && self.0.promptness.patient_silence(to) < DEAD_AFTER_IF_DOWN;
+            if is_final(&reply) || (around && seems_dead() && !may_be_distant) || self.rt().now() >= deadline
+            {
                 return reply;
             }
             if std::mem::replace(&mut around, true) {
@@ -334,8 +358,8 @@ impl Peers {
     /// Waits for `time`, and then for whatever slack the node has by then.
     pub async fn outwait(&self, node: NodeId, time: Duration) {
         self.rt().sleep(time).await;
-        if self.is_congested() {
-            self.rt().sleep(self.slack_for(node)).await;
+        if self.is_slow(node) {
+            Box::pin(self.sleep_with_slack(node, |slack| slack)).await;
         }
     }
 
@@ -343,8 +367,12 @@ impl Peers {
     pub async fn until_silent(&self, node: NodeId, silence: Duration) -> CallError {
         let (way, began) = (self.way_to(node), self.rt().now());
         loop {
-            let pause = (silence + self.slack_for(node)) / LOOKS_PER_SILENCE;
-            self.rt().sleep(pause).await;
+            let pause_with = |slack| (silence + slack) / LOOKS_PER_SILENCE;
+            match self.slack_for(node) {
+                Duration::ZERO => self.rt().sleep(pause_with(Duration::ZERO)).await,
+                _ => Box::pin(self.sleep_with_slack(node, pause_with)).await,
+            }
+            let pause = pause_with(self.slack_for(node));
             // Calls wait longest when nodes are busiest, so they don't each bring pings of their own.
             let is_silent = if self.way_to(node) != way {
                 // That the new way works is no help to a call that went by the old one.

@@ -111,6 +111,7 @@ impl Peers {
 
     /// Says that `node` has failed to answer, so that another way to it is looked for. Cheap to repeat.
     pub fn miss(&self, node: NodeId) {
+        self.sound(node);
         if node == self.me() || !self.may_be_alive(node) {
             return;
         }
@@ -199,8 +200,7 @@ impl Peers {
             let (began, limit) = (self.rt().now(), DIRECT_PATIENCE + 3 * DETOUR_PATIENCE);
             let answers = self.ping_by(Way::Listed, node, limit).await;
             // That explains the calls that failed, and an echo would only add to the load.
-            let is_slow =
-                *present == Way::Listed && (self.rt().now() - began > PROMPT || self.is_congested());
+            let is_slow = *present == Way::Listed && (self.rt().now() - began > PROMPT || self.is_slow(node));
             match answers && (is_slow || self.echoes(Way::Listed, node, DIRECT_PATIENCE).await) {
                 true => Some(Way::Listed),
                 false => std::future::pending().await,

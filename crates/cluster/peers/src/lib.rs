@@ -14,6 +14,7 @@ mod calls;
 mod detours;
 mod egress;
 mod envelope;
+mod hot_spots;
 mod inquiries;
 mod liveness;
 mod promptness;
@@ -38,7 +39,7 @@ use detours::Detours;
 pub use egress::{Egress, Permit, Transfer};
 pub use envelope::{Call, Handling, Kind};
 use inquiries::Inquiries;
-use kelpie_env::{Address, Congestion, Lane, Local, Network, Rt};
+use kelpie_env::{Address, Congestion, Lane, Local, Network, Rt, Signal};
 use kelpie_epoch::{View, Views};
 use kelpie_types::{EpochId, Map, NodeId};
 use liveness::PingsUnderWay;
@@ -113,6 +114,8 @@ struct Inner {
     long_calls: Rc<LongCalls>,
     inquiries: Inquiries,
     pings: PingsUnderWay,
+    /// Notified when an epoch has marked some node down.
+    marked_down: Rc<Signal>,
     congestion: Arc<Congestion<NodeId>>,
     promptness: Promptness,
     backlogs: Backlogs,
@@ -135,6 +138,7 @@ impl Peers {
             promptness: Promptness::new(rt.clone()),
             inquiries: Inquiries::default(),
             pings: PingsUnderWay::default(),
+            marked_down: liveness::watch_for_deaths(&rt, views.clone()),
             backlogs: Backlogs::default(),
             reply_memory: Rc::default(),
             rt,
@@ -263,7 +267,11 @@ impl Peers {
     /// The same, before a node is given up. Heartbeats go on however busy a node is, so one that they have had
     /// marked down gets no more than the least.
     pub fn slack_for(&self, node: NodeId) -> Duration {
-        if self.0.views.borrow().is_up(node) { self.timeout_slack() } else { self.slack() }
+        if self.0.views.borrow().is_up(node) {
+            self.timeout_slack().max(self.hot_slack(node))
+        } else {
+            self.0.congestion.least_slack(self.rt().now()).max(self.hot_slack(node) / 2)
+        }
     }
 
     /// See [`Congestion::timeout_slack`].
@@ -279,6 +287,11 @@ impl Peers {
     /// Whether most nodes are so slow that work which can wait should.
     pub fn is_congested(&self) -> bool {
         self.slack() >= CONGESTED_SLACK
+    }
+
+    /// Whether `node` is that slow, be it alone or with most others.
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.is_congested() || !self.hot_slack(node).is_zero()
     }
 
     /// Waits before another try: for about `pause`, and the slack.

@@ -11,6 +11,7 @@ use kelpie_env::{Instant, Rt};
 use kelpie_types::{Map, NodeId};
 
 use crate::Kind;
+use crate::hot_spots::Heat;
 use crate::reachability::locked;
 use crate::slow_calls::SlowCalls;
 
@@ -50,6 +51,9 @@ struct Node {
     last_pinged: Option<Instant>,
     /// Since when those have been waiting, or any calls failing, with no answer to any.
     silent_since: Option<Instant>,
+    /// The first and last pings since its last answer that left time for a distant node to answer.
+    patient_pings: Option<(Instant, Instant)>,
+    heat: Heat,
     last_answer: Instant,
     last_given_up: Instant,
     estimates: Map<Kind, Estimate>,
@@ -99,6 +103,10 @@ impl Node {
         self.silent_since.filter(|_| current).map(|since| now - since)
     }
 
+    fn first_patient_ping(&self, now: Instant) -> Option<Instant> {
+        self.patient_pings.filter(|&(_, last)| now - last < SILENCE_MEMORY).map(|(first, _)| first)
+    }
+
     fn begin_instant_call(&mut self, now: Instant) {
         if self.silence(now).is_none() {
             self.silent_since = Some(now);
@@ -115,6 +123,7 @@ impl Node {
         match call.ending {
             Ending::Answered => {
                 self.answers += 1;
+                self.patient_pings = None;
                 (self.last_answer, self.waiting, self.silent_since) = (now, 0, None);
             }
             Ending::Failed if is_overtaken && is_instant(call.kind) => {}
@@ -213,6 +222,23 @@ impl Promptness {
     /// Whether a call has lately been made that a living node would answer at once.
     pub fn pinged_within(&self, node: NodeId, period: Duration) -> bool {
         self.with_node(node, |node| node.last_pinged).is_some_and(|at| self.0.rt.now() - at < period)
+    }
+
+    pub fn with_heat<T>(&self, node: NodeId, work: impl FnOnce(&mut Heat) -> T) -> T {
+        self.with_node(node, |node| work(&mut node.heat))
+    }
+
+    pub fn note_patient_ping(&self, node: NodeId) {
+        let now = self.0.rt.now();
+        self.with_node(node, |node| {
+            node.patient_pings = Some((node.first_patient_ping(now).unwrap_or(now), now))
+        });
+    }
+
+    /// For how long those have gone unanswered.
+    pub fn patient_silence(&self, node: NodeId) -> Duration {
+        let now = self.0.rt.now();
+        self.with_node(node, |node| node.first_patient_ping(now)).map_or(Duration::ZERO, |first| now - first)
     }
 
     pub fn silence(&self, node: NodeId) -> Duration {

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_node_api::{DiskSummary, PATIENCE};
 use kelpie_types::{DiskId, LogId};
 
@@ -45,8 +45,7 @@ impl Catalog {
             let count = waiting.borrow().len().min(PARENTS_PER_ROUND);
             let round: Vec<_> = waiting.borrow_mut().drain(..count).collect();
             let parents = round.iter().map(|&(parent, _)| parent).collect();
-            let shards = join_all((0..SHARDS).map(|shard| self.clones_in(LogId(shard), &parents))).await;
-            if let Some(shards) = shards.into_iter().collect::<Option<Vec<_>>>() {
+            if let Some(shards) = self.clones_in_all(&parents).await {
                 for (parent, reply) in round {
                     let clones = shards.iter().flatten().filter(|(of, _)| *of == parent);
                     let _ = reply.send(clones.map(|(_, clone)| clone.clone()).collect());
@@ -58,6 +57,14 @@ impl Catalog {
             waiting.borrow_mut().retain(|(_, reply)| !reply.is_canceled());
         }
         is_running.set(false);
+    }
+
+    /// No guest waits for this, so a fleet's nodes ask one shard at a time, and don't all begin with the same.
+    async fn clones_in_all(&self, parents: &BTreeSet<DiskId>) -> Option<Vec<Vec<(DiskId, DiskSummary)>>> {
+        let (first, at_once) =
+            if self.peers.is_fleet() { (self.peers.me().0 % SHARDS, 1) } else { (0, SHARDS) };
+        let ask = async |nth| self.clones_in(LogId((first + nth) % SHARDS), parents).await.ok_or(());
+        stream::iter(0..SHARDS).map(ask).buffered(at_once as usize).try_collect().await.ok()
     }
 
     /// Each with its parent.

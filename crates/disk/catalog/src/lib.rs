@@ -18,7 +18,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use kelpie_log::Logs;
 use kelpie_peers::Peers;
-use kelpie_types::{LogId, Map};
+use kelpie_types::{LogId, Map, Set};
 pub use messages::{Fate, Link, Listed, Listing, claim_of};
 pub use rename::PreparedRename;
 use shard::Shard;
@@ -33,6 +33,8 @@ pub struct Catalog {
     owned: RefCell<BTreeMap<LogId, Rc<owner::Owned>>>,
     /// One takeover of a shard at a time.
     turns: RefCell<Map<LogId, Rc<tokio::sync::Mutex<()>>>>,
+    /// The shards that this node gave up because it is none of their homes. Its old callers mustn't bring them back.
+    left_to_homes: RefCell<Set<LogId>>,
     clone_searches: clones::CloneSearches,
 }
 
@@ -50,6 +52,7 @@ impl Catalog {
             logs,
             owned: RefCell::default(),
             turns: RefCell::default(),
+            left_to_homes: RefCell::default(),
             clone_searches: Default::default(),
         })
     }

@@ -29,6 +29,7 @@ const CONFIRM_TIMEOUT: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A shard that can't commit in this time has its chores left for the next look.
 const CHORES_PATIENCE: Duration = Duration::from_secs(2);
+const HANDOVER_DELAY: Duration = Duration::from_secs(2);
 
 /// A shard whose log this node writes.
 pub(crate) struct Owned {
@@ -110,6 +111,10 @@ fn replay(log: LogId, Replay { state, records, .. }: Replay, rt: &Rt) -> Result<
 
 impl Catalog {
     pub(crate) async fn answer(self: Rc<Self>, _: NodeId, request: Request) -> Option<Answer> {
+        // The caller will turn to a keeper.
+        if self.left_to_homes.borrow().contains(&request.shard) && self.is_far_from_home(request.shard) {
+            return None;
+        }
         let owned = self.own(request.shard, Claim::Takeover).await?;
         self.peers
             .rt()
@@ -193,10 +198,12 @@ impl Catalog {
             changed: Signal::default(),
         });
         self.owned.borrow_mut().insert(log, owned.clone());
+        self.left_to_homes.borrow_mut().remove(&log);
         let (this, kept) = (self.clone(), owned.clone());
         self.peers.rt().spawn(async move {
             let ending =
                 race(race(kept.writer.deposed(), this.keep_trimmed(&kept)), this.until_unfit_to_own());
+            let ending = race(ending, this.until_far_from_home(log, &kept));
             let is_blocked = race(ending.map(|()| false), kept.until_blocked().map(|it| it.is_ok())).await;
             this.owned.borrow_mut().retain(|_, owned| !Rc::ptr_eq(owned, &kept));
             if is_blocked {
@@ -219,6 +226,23 @@ impl Catalog {
     async fn until_unfit_to_own(&self) {
         if self.peers.views().wait_for(|view| !self.may_own(view)).await.is_ok() {
             tracing::info!("giving up a shard of the catalog, since this node is sick or out");
+        }
+    }
+
+    fn is_far_from_home(&self, log: LogId) -> bool {
+        self.peers.is_fleet() && !self.peers.view().keepers(log.partition()).contains(&self.peers.me())
+    }
+
+    /// The founder would otherwise own every shard for good, and be called by all the nodes for all their disks.
+    async fn until_far_from_home(&self, log: LogId, owned: &Owned) {
+        let mut views = self.peers.views();
+        while views.wait_for(|_| self.is_far_from_home(log)).await.is_ok() {
+            self.peers.rt().sleep(HANDOVER_DELAY).await;
+            // Only then is one of its homes sure to be able to take it.
+            if self.is_far_from_home(log) && owned.writer.is_settled() {
+                self.left_to_homes.borrow_mut().insert(log);
+                return tracing::info!("leaving catalog shard {} to its keepers", log.0);
+            }
         }
     }
 

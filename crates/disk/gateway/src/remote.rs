@@ -37,6 +37,12 @@ impl Gateway {
                 Ok(reply) => return Ok(reply),
                 Err(unanswered) => maybe_done |= unanswered.maybe_done && changes,
             }
+            // Every disk in the queue for a takeover would otherwise keep asking the catalog, and then its keepers again.
+            if (self.peers.is_congested() || self.peers.is_fleet())
+                && rt.deadline(deadline, self.own_takeover(disk)).await != Ok(false)
+            {
+                continue;
+            }
             match self.catalog.fate(disk, deadline.min(rt.now() + CATALOG_TIMEOUT + self.peers.slack())).await
             {
                 // Its log is gone, so only the catalog can tell whether this very command deleted it.

@@ -57,7 +57,7 @@ impl Node {
 
     fn spare_adoptions(&self, attempts: &Attempts) -> usize {
         let under_way = attempts.borrow().values().filter(|&&attempt| attempt == Attempt::UnderWay).count();
-        let budget = if self.peers.is_congested() { ADOPTIONS_WHEN_CONGESTED } else { ADOPTIONS_AT_ONCE };
+        let budget = if self.peers.is_strained() { ADOPTIONS_WHEN_CONGESTED } else { ADOPTIONS_AT_ONCE };
         budget.saturating_sub(under_way)
     }
 
@@ -76,7 +76,7 @@ impl Node {
                 self.adopt(log).await;
                 let again = self.rt().now() + self.rt().jitter(ADOPTION_PAUSE + self.peers.slack());
                 attempts.borrow_mut().insert(log, Attempt::PausedUntil(again));
-                if self.peers.is_congested() {
+                if self.peers.is_strained() {
                     return;
                 }
             }

@@ -8,6 +8,7 @@
 //! take the CPU whose lack made them slow.
 
 use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -82,6 +83,7 @@ struct Pings {
     /// When somebody began to wait for it.
     waiting_since: Instant,
     last_sent: Instant,
+    last_answered: Instant,
     unanswered: u32,
     first_unanswered: Instant,
 }
@@ -141,8 +143,17 @@ impl Lateness {
     /// [`PING_INTERVAL`] or so. A holder that is working through a queue isn't late.
     pub fn is_overdue(self: &Rc<Self>, node: NodeId, sent_at: Instant) -> bool {
         let waited = self.now() - sent_at.max(self.last_stored(node));
-        waited >= PING_INTERVAL + self.peers.lasting_slack()
-            && (self.is_silent(node) || waited >= self.overdue_after())
+        waited >= self.quiet_time() && (self.is_silent(node) || waited >= self.overdue_after())
+    }
+
+    /// For how long a holder is sent no ping after any sign of life. It goes by the round trip, so that a call costs no
+    /// more pings in a slow cluster than in a quick one. Otherwise they would slow it further, and it would stay so.
+    fn quiet_time(&self) -> Duration {
+        PING_INTERVAL.max(self.round_trip() * ROUND_TRIPS_MAX) + self.peers.lasting_slack()
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.round_trip.get().unwrap_or_default()
     }
 
     /// Whether it has left several pings unanswered. This sends another when one is due.
@@ -152,16 +163,20 @@ impl Lateness {
         }
         let (now, mut all) = (self.now(), self.pings.borrow_mut());
         let pings = all.entry(node).or_default();
-        if now - pings.last_sent >= PING_TIMEOUT {
+        if now - pings.last_answered < self.quiet_time() {
+            return false;
+        }
+        let interval_max = self.peers.fleet_pause(node).max(PING_TIMEOUT / 2);
+        if now - pings.last_sent >= 2 * interval_max + self.quiet_time() {
             *pings = Pings { waiting_since: now, ..Pings::default() };
         }
-        let round_trips = self.round_trip.get().unwrap_or_default() * ROUND_TRIPS_MAX;
+        let round_trips = self.round_trip() * ROUND_TRIPS_MAX;
         // The last needs its time to be answered too.
         let is_silent =
             pings.unanswered > UNANSWERED_PINGS_MAX && now - pings.first_unanswered >= round_trips;
         // The longer the wait has been, the less a moment more matters.
         let waited = now - pings.waiting_since.max(self.last_stored(node));
-        if now - pings.last_sent >= (waited / 2).clamp(PING_INTERVAL, PING_TIMEOUT / 2) {
+        if now - pings.last_sent >= (waited / 2).clamp(PING_INTERVAL, interval_max).max(self.round_trip()) {
             if pings.unanswered == 0 {
                 pings.first_unanswered = now;
             }
@@ -173,9 +188,24 @@ impl Lateness {
 
     async fn ping(self: Rc<Self>, node: NodeId) {
         let sent_at = self.now();
-        if self.peers.ping(node, PING_TIMEOUT.max(self.overdue_after())).await {
+        // A late answer counts, or a round trip that had outgrown the limit would never be learnt.
+        let mut answer = pin!(self.peers.ping(node, PROBE_TIMEOUT_MIN.max(2 * self.overdue_after())));
+        let is_answered =
+            match self.peers.rt().timeout(PING_TIMEOUT.max(self.overdue_after()), &mut answer).await {
+                Ok(is_answered) => is_answered,
+                Err(_) => {
+                    if !self.peers.is_congested() {
+                        self.peers.miss(node);
+                    }
+                    answer.await
+                }
+            };
+        if is_answered {
             self.round_trip.record(self.now() - sent_at);
-            self.pings.borrow_mut().entry(node).and_modify(|pings| pings.unanswered = 0);
+            self.pings
+                .borrow_mut()
+                .entry(node)
+                .and_modify(|pings| (pings.unanswered, pings.last_answered) = (0, self.now()));
         }
     }
 
@@ -185,7 +215,8 @@ impl Lateness {
 
     pub fn overdue_after(&self) -> Duration {
         let scaled = |time: Duration| (time * OVERDUE_FACTOR).clamp(OVERDUE_MIN, OVERDUE_MAX);
-        self.write_time.get().map_or(OVERDUE_AT_FIRST, scaled) + self.peers.lasting_slack()
+        (self.write_time.get().map_or(OVERDUE_AT_FIRST, scaled) + self.peers.lasting_slack())
+            .max(self.quiet_time())
     }
 
     /// How long a write may take at a holder that is no busier than the others.
@@ -240,7 +271,8 @@ impl Lateness {
             let late_for = failing_since.map_or(Duration::ZERO, |since| now - since);
             self.suspects.borrow_mut().entry(node).or_default().late_for = late_for;
             let interval = if is_prompt { probation_end - now } else { late_for / 4 };
-            let interval = interval.clamp(PROBE_INTERVAL_MIN, PROBE_INTERVAL_MAX);
+            let interval =
+                interval.clamp(PROBE_INTERVAL_MIN, PROBE_INTERVAL_MAX.max(self.peers.fleet_pause(node)));
             self.peers.rt().sleep(interval + self.peers.lasting_slack()).await;
         }
         self.suspects.borrow_mut().remove(&node);

@@ -64,8 +64,9 @@ impl Objects {
         let disk = parts[0].change.object.disk;
         let room = self.peers.egress().admit(self.peers.rt(), Transfer::WriteBack, disk, weight).await;
         let changes = parts.iter().map(|part| part.change.clone()).collect();
+        let limit = PATIENCE + self.peers.slack_for(node);
         let mut call =
-            pin!(self.peers.call_untimed(node, Merge { epoch, changes, space: Space::Normal }, PATIENCE));
+            pin!(self.peers.call_untimed(node, Merge { epoch, changes, space: Space::Normal }, limit));
         let prompt_reply = self.peers.rt().timeout(SILENCE, &mut call).await;
         // Write-back to other nodes mustn't wait for this one.
         drop(room);

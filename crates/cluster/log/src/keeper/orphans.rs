@@ -147,7 +147,7 @@ impl Keeper {
             // A writer that is alive sees the same epochs, and puts its log in order by itself.
             let head_start = if self.epoch_vouches_for_writer(kept, &view) { GRACE } else { Duration::ZERO };
             let delay = if need == Need::Pointers { HOMECOMING_DELAY } else { Duration::ZERO };
-            if now - since >= head_start + delay + STAGGER * rank as u32 {
+            if now - since >= head_start + delay + (STAGGER + self.peers.slack()) * rank as u32 {
                 orphans.push(kept.log);
             }
         });

@@ -1,6 +1,6 @@
 //! Becoming a disk's writer, and becoming it again for as long as a guest needs that.
 
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -216,6 +216,14 @@ impl Disk {
 }
 
 impl Gateway {
+    /// Waits for any takeover of the disk that is under way here, and says whether this node is then its writer.
+    pub(crate) async fn own_takeover(&self, disk: DiskId) -> bool {
+        let known = self.disks.borrow().get(&disk).and_then(Weak::upgrade);
+        let Some(disk) = known.filter(|disk| disk.takeover.try_lock().is_err()) else { return false };
+        drop(disk.takeover.lock().await);
+        disk.live_session().is_some()
+    }
+
     /// Takes up a disk that has no writer, and returns when its log is in order or can't be had.
     pub async fn adopt(self: &Rc<Self>, disk: DiskId) {
         let orphan = self.disk(disk);

@@ -38,21 +38,47 @@ fn questions_about_a_silent_hosts_many_logs_leave_room_in_the_control_lanes() {
     }
 }
 
+/// How long one node takes to open all of a dead gateway's disks.
+fn takeover_time(nodes: usize, disks: usize, round_trip: Duration) -> Duration {
+    Cluster::simulate(0, Layout::of(nodes), async |cluster| {
+        let (names, mut guests) = (Vec::from_iter((0..disks).map(|nth| format!("disk{nth}"))), Vec::new());
+        for name in &names {
+            guests.push(create(&cluster, name, 0).await);
+        }
+        let other = create(&cluster, "other", 1).await;
+        join_all(guests.iter().map(|guest| write_block(guest, 0, 1))).await;
+        // Each end adds it, in each direction.
+        cluster.nodes().for_each(|node| cluster.machine(node).set_extra_latency(round_trip / 4));
+        write_slots(&other, 100, 1).await;
+        cluster.machine(0).set_isolated(true);
+        let began = cluster.rt().now();
+        let open = async |name: &String| {
+            while cluster.server(1).open(name).await.is_err() {
+                assert!(cluster.rt().now() - began < RECOVERY, "the disk is never taken over");
+            }
+        };
+        join_all(names.iter().map(open)).await;
+        cluster.rt().now() - began
+    })
+}
+
+/// Bug 1601.
+#[test]
+fn congestion_adds_a_fixed_number_of_round_trips_to_a_takeover() {
+    for (nodes, disks, millis) in [(5, 1, 400), (12, 1, 800), (12, 20, 100), (12, 20, 400)] {
+        let round_trip = Duration::from_millis(millis);
+        let took = takeover_time(nodes, disks, round_trip);
+        assert!(
+            took <= secs(5) + 60 * round_trip,
+            "{disks} disks took {took:?}, with {round_trip:?} for a call"
+        );
+    }
+}
+
 // Known issue: bug 1601.
 #[test]
 #[should_panic(expected = "the takeover took")]
 fn a_dead_gateways_disk_is_taken_over_in_time_on_a_congested_network() {
-    Cluster::simulate(0, Layout::of(5), async |cluster| {
-        let (guest, other) = (create(&cluster, "disk", 0).await, create(&cluster, "other", 1).await);
-        write_block(&guest, 0, 1).await;
-        cluster.nodes().for_each(|node| cluster.machine(node).set_extra_latency(Duration::from_millis(100)));
-        write_slots(&other, 100, 1).await;
-        cluster.machine(0).set_isolated(true);
-        let began = cluster.rt().now();
-        while cluster.server(1).open("disk").await.is_err() {
-            assert!(cluster.rt().now() - began < RECOVERY, "the disk is never taken over");
-        }
-        let took = cluster.rt().now() - began;
-        assert!(took <= secs(5), "the takeover took {took:?}");
-    });
+    let took = takeover_time(5, 1, Duration::from_millis(400));
+    assert!(took <= secs(5), "the takeover took {took:?}");
 }

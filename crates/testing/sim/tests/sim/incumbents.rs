@@ -250,9 +250,8 @@ fn a_disk_is_deleted_once_its_silent_gateway_is_removed_or_replaced() {
     }
 }
 
-// Known issue: bug 1732.
+/// Bug 1732.
 #[test]
-#[should_panic(expected = "the gateway went unheard")]
 fn a_second_client_hears_of_the_first_although_its_distant_gateway_is_marked_down() {
     Cluster::simulate(0, Layout::of(7), async |cluster| {
         let guest = idle_guest(&cluster).await;

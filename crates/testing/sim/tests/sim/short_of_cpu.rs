@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use kelpie_env::race;
 use kelpie_node_api::{Control, DiskCommand, NodeState};
-use kelpie_sim::{Cluster, Layout};
-use kelpie_sim_env::CpuCosts;
+use kelpie_sim::{Cluster, Guest, Layout};
+use kelpie_sim_env::{CpuCosts, Filter};
 
 use crate::rig::*;
 
@@ -50,8 +50,15 @@ async fn without_blame<T>(cluster: &Cluster, work: impl Future<Output = T>) -> T
 }
 
 /// Gives how many disks were served within `limit` of the power's return, how long that took, and how many
-/// messages.
-fn power_cut(seed: u64, nodes: usize, disks: usize, shares: u32, limit: Duration) -> (usize, Duration, u64) {
+/// messages. Guests that make `rewrites` before the cut have their logs follow them.
+fn power_cut(
+    seed: u64,
+    nodes: usize,
+    disks: usize,
+    shares: u32,
+    rewrites: usize,
+    limit: Duration,
+) -> (usize, Duration, u64) {
     Cluster::simulate(seed, Layout::of(nodes), async |cluster| {
         let mut exports = Vec::new();
         for disk in 0..disks {
@@ -62,6 +69,10 @@ fn power_cut(seed: u64, nodes: usize, disks: usize, shares: u32, limit: Duration
             exports.push((gateway, export, guest));
         }
         join_all(exports.iter().map(|(.., guest)| write_block(guest, 0, 1))).await;
+        for _ in 0..rewrites {
+            cluster.sleep(secs(4)).await;
+            join_all(exports.iter().map(|(.., guest)| write_block(guest, 0, 1))).await;
+        }
         cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
         starve(&cluster, shares);
         cluster.nodes().for_each(|node| cluster.start(node));
@@ -88,8 +99,34 @@ fn power_cut(seed: u64, nodes: usize, disks: usize, shares: u32, limit: Duration
 
 #[test]
 fn a_starved_cluster_serves_every_disk_after_a_power_cut() {
-    let (served, time, messages) = power_cut(0, 12, 240, 30, secs(60));
+    let (served, time, messages) = power_cut(0, 12, 240, 30, 0, secs(60));
     assert_eq!(served, 240, "after {time:?} and {messages} messages");
+}
+
+/// Bug 2332.
+#[test]
+fn no_node_stays_swamped_once_most_disks_are_served_after_a_power_cut() {
+    let (served, time, messages) = power_cut(0, 16, 320, 100, 3, secs(100));
+    assert_eq!(served, 320, "after {time:?} and {messages} messages");
+}
+
+/// Bug 2332.
+#[test]
+fn a_large_clusters_founder_does_not_keep_every_shard_of_the_catalog() {
+    Cluster::simulate(0, Layout::of(30), async |cluster| {
+        let list_everywhere = async || {
+            let list = async |node| cluster.server(node).call(async |node| node.disks().await).await;
+            assert!(join_all((1..30).map(list)).await.into_iter().all(|disks| disks.unwrap().is_ok()));
+        };
+        for _ in 0..10 {
+            list_everywhere().await;
+            cluster.sleep(secs(1)).await;
+        }
+        let before = cluster.machine(0).received().messages;
+        list_everywhere().await;
+        let received = cluster.machine(0).received().messages - before;
+        assert!(received < 29 * 16, "the founder got {received} messages");
+    });
 }
 
 #[test]
@@ -136,12 +173,50 @@ fn a_starved_node_is_not_blamed_for_its_drive() {
     }
 }
 
-// Known issue: bug 1060.
+/// Bug 2330.
 #[test]
-#[should_panic(expected = "a healthy node is marked down")]
 fn a_node_that_is_far_busier_than_the_others_is_not_blamed_for_its_network() {
     Cluster::simulate(0, Layout::of(12), async |cluster| {
         hog(&cluster, 4, secs(5));
         without_blame(&cluster, cluster.sleep(secs(60))).await;
+    });
+}
+
+#[test]
+fn a_busy_node_that_takes_no_data_is_still_marked_down() {
+    Cluster::simulate(0, Layout::of(7), async |cluster| {
+        hog(&cluster, 4, secs(2));
+        cluster.machine(4).set_filter(Some(Filter::ALL[0]));
+        cluster.sleep(secs(100)).await;
+        let status = cluster.server(0).status().await.unwrap();
+        let down = status.nodes.iter().filter(|node| node.state != NodeState::Up);
+        assert_eq!(Vec::from_iter(down.map(|node| node.name.clone())), [cluster.member(4).name.clone()]);
+    });
+}
+
+/// Bug 2331.
+#[test]
+fn overloaded_hosts_do_not_spend_their_cpu_on_pings() {
+    const NODES: usize = 12;
+    Cluster::simulate(0, Layout::of(NODES), async |cluster| {
+        let (rt, random, mut guests) = (cluster.rt(), cluster.random(), Vec::new());
+        for disk in 0..30 * NODES {
+            guests.push(create(&cluster, &format!("disk{disk}"), disk % NODES).await);
+        }
+        starve(&cluster, 100);
+        let (end, writes) = (rt.now() + secs(40), Cell::new(0));
+        let write_on = async |guest: &Guest| {
+            while rt.now() < end {
+                guest.write(random.below(8) * SLOT, block(1)).await.unwrap();
+                writes.update(|count| count + 1);
+            }
+        };
+        join_all(guests.iter().map(write_on)).await;
+        let pings_of = async |node| {
+            let metrics = cluster.server(node).call(async |node| node.metrics().await).await.unwrap();
+            metrics.peer_calls.get("ping").copied().unwrap_or(0)
+        };
+        let pings: u64 = join_all(cluster.nodes().map(pings_of)).await.into_iter().sum();
+        assert!(pings < writes.get() / 2, "{pings} pings for {} writes", writes.get());
     });
 }
