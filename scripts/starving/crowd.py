@@ -1,57 +1,64 @@
-"""Guests that go through a power cut, in a process of their own."""
+"""Guests in processes of their own."""
 
 import asyncio
+import gc
 import multiprocessing
-from functools import partial
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
-from time import monotonic as now
-from typing import Any
+from typing import Concatenate, ParamSpec, TypeVar
 
-from .fleet import Fleet, each
-from .guests import Guest
+from .fleet import Fleet
+from .guests import Guest, Tally
 
-# A process competes with hundreds of the nodes' threads, and gets a few percent of a core. With thousands of guests, it
+# A process that competes with hundreds of the nodes' threads gets a few percent of a core. With thousands of guests, it
 # would take longer to go round them than a node waits for a handshake.
 GUESTS_MAX = 200
-COMMANDS_AT_ONCE, REQUESTS_AT_ONCE = 2, 4
+FORK = multiprocessing.get_context("fork")
+Arguments = ParamSpec("Arguments")
+Outcome = TypeVar("Outcome")
 
 
 class Crowd:
-    """It reports when its disks are reserved, and when written. It is then told when the power came back.
+    """One process, which does the jobs that it is sent."""
 
-    Its last report is what the guests saw whose hosts aren't absent.
-    """
-
-    def __init__(self, fleet: Fleet, guests: list[Guest], absent: set[int], patience: float) -> None:
-        self.fleet, self.guests, self.absent, self.patience = fleet, guests, absent, patience
-        context = multiprocessing.get_context("fork")
-        self.pipe, other_end = context.Pipe()
-        self.served = context.RawValue("i", 0)
-        context.Process(target=lambda: asyncio.run(self.live(other_end)), daemon=True).start()
+    def __init__(self, fleet: Fleet, numbers: range, slots: int) -> None:
+        self.fleet, self.tally = fleet, Tally()
+        self.guests = [Guest(number, number % fleet.size, slots, self.tally) for number in numbers]
+        self.pipe, other_end = FORK.Pipe()
+        self.served = FORK.RawValue("i", 0)
+        # Or each process would copy all the others' guests, as its collector visits them.
+        gc.freeze()
+        FORK.Process(target=lambda: asyncio.run(self.work(other_end)), daemon=True).start()
         other_end.close()
 
-    async def report(self) -> Any:
-        return await asyncio.to_thread(self.pipe.recv)
+    async def work(self, pipe: Connection) -> None:
+        while True:
+            job, args, kwargs = pipe.recv()
+            pipe.send((await job(self, *args, **kwargs), self.tally))
+            self.tally.answers, self.tally.waits = Counter(), []
 
-    async def live(self, pipe: Connection) -> None:
-        async def write(index: int, guest: Guest) -> None:
-            await guest.request(guest.offsets[index], True, 60)
 
-        await each(self.guests, lambda guest: guest.create_disk(self.fleet), COMMANDS_AT_ONCE)
-        pipe.send(None)
-        # Guests that go on writing, so that their logs follow them.
-        for index in range(3):
-            await asyncio.gather(each(self.guests, partial(write, index), REQUESTS_AT_ONCE), asyncio.sleep(4))
-        pipe.send(None)
-        began, waits = pipe.recv(), []
+class Crowds:
+    """All the guests, and what they have seen."""
 
-        async def wake(guest: Guest) -> None:
-            guest.hang_up()
-            while not (await guest.request(guest.offsets[0], False) and await guest.request(guest.offsets[3], True)):
-                pass
-            waits.append(now() - began)
-            self.served.value += 1
+    def __init__(self, fleet: Fleet, disks: int, slots: int) -> None:
+        self.each = [Crowd(fleet, range(disks)[at : at + GUESTS_MAX], slots) for at in range(0, disks, GUESTS_MAX)]
+        self.tally, self.readers = Tally(), ThreadPoolExecutor(len(self.each))
 
-        present = [guest for guest in self.guests if guest.node not in self.absent]
-        await asyncio.wait([asyncio.gather(*map(wake, present))], timeout=self.patience)
-        pipe.send((waits, self.guests[0].tally.answers))
+    async def do(
+        self,
+        job: Callable[Concatenate[Crowd, Arguments], Awaitable[Outcome]],
+        *args: Arguments.args,
+        **kwargs: Arguments.kwargs,
+    ) -> list[Outcome]:
+        """Has every crowd do the job at once."""
+        for crowd in self.each:
+            crowd.pipe.send((job, args, kwargs))
+        loop = asyncio.get_running_loop()
+        reports = await asyncio.gather(*(loop.run_in_executor(self.readers, crowd.pipe.recv) for crowd in self.each))
+        for _, tally in reports:
+            self.tally.answers += tally.answers
+            self.tally.waits += tally.waits
+        return [outcome for outcome, _ in reports]

@@ -52,9 +52,9 @@ def nbd_port(node: int) -> int:
 
 
 class Fleet:
-    def __init__(self, kelpie: str, folder: Path) -> None:
+    def __init__(self, kelpie: str, folder: Path, cores: list[int]) -> None:
         self.kelpie, self.folder, self.secret = kelpie, folder, folder / "secret"
-        self.size = 0
+        self.size, self.cores = 0, ",".join(map(str, cores))
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.secret.touch(0o600)
         self.secret.write_bytes(subprocess.check_output([kelpie, "secret"]))
@@ -92,7 +92,8 @@ class Fleet:
             "join": ",".join(f"127.0.0.1:{peer_port(founder)}" for founder in range(3)),
         }
         # With `nice`, so that the guests keep time.
-        command = ["nice", "-n5", self.kelpie, "node", *(f"--{key}={value}" for key, value in options.items())]
+        command = ["taskset", "-c", self.cores, "nice", "-n5", self.kelpie, "node"]
+        command += [f"--{key}={value}" for key, value in options.items()]
         with open(self.folder / f"{name}.log", "a") as log:
             self.processes[node] = subprocess.Popen([*command, *NODE_FLAGS, *flags], stdout=log, stderr=log)
 
