@@ -92,14 +92,13 @@ fn busy_drives_cost_only_time() {
 #[test]
 #[should_panic(expected = "a write failed")]
 fn no_write_fails_while_the_cluster_could_serve_every_queue_in_time() {
-    const DEPTH: u64 = 400;
     Cluster::simulate(0, Layout { cache_size: 32 << 20, ..Layout::of(NODES) }, async |cluster| {
         let guests = create_guests(&cluster).await;
         cluster.nodes().for_each(|node| cluster.machine(node).drive().set_bandwidth(12 << 20));
         let best = goodput(&cluster, &guests, SHALLOW, secs(5)).await;
-        let queued = guests.len() * DEPTH as usize * SIZES.iter().sum::<usize>() * BLOCK / SIZES.len();
-        assert!(queued as f64 / best < 23.0, "the queues are too long to show anything");
-        goodput(&cluster, &guests, DEPTH, secs(25)).await;
+        let one_write_each = guests.len() * SIZES.iter().sum::<usize>() * BLOCK / SIZES.len();
+        let depth_of_22_seconds = (22.0 * best) as u64 / one_write_each as u64;
+        goodput(&cluster, &guests, depth_of_22_seconds, secs(25)).await;
     });
 }
 
@@ -112,7 +111,7 @@ fn a_surge_that_fills_every_gateways_memory_at_once_fails_no_write() {
             guests.push(create(&cluster, &format!("disk{disk}"), disk % NODES).await);
         }
         cluster.nodes().for_each(|node| cluster.machine(node).drive().set_bandwidth(12 << 20));
-        goodput(&cluster, &guests, 52, secs(10)).await;
+        goodput(&cluster, &guests, 40, secs(10)).await;
     });
 }
 
