@@ -7,11 +7,12 @@
 //!
 //! One node that is slow or dead doesn't move the median, and is given up as soon as ever.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use crate::Instant;
+use crate::heat::Heat;
 
 /// The latest answers of so many peers are kept.
 const PEERS_MAX: usize = 31;
@@ -41,6 +42,8 @@ struct RoundTrips<Peer> {
     known: Option<(Duration, Instant)>,
     /// The slack that is fading, and since when.
     peak: (Duration, Instant),
+    /// Only of the peers whose last answer was slow.
+    heats: BTreeMap<Peer, Heat>,
     /// Until when some one peer counts as slow.
     hot_until: Instant,
 }
@@ -57,15 +60,21 @@ impl<Peer> Default for Congestion<Peer> {
             answers: VecDeque::new(),
             known: None,
             peak: Default::default(),
+            heats: BTreeMap::new(),
             hot_until: Instant::default(),
         }))
     }
 }
 
-impl<Peer: PartialEq> Congestion<Peer> {
+impl<Peer: Copy + Ord> Congestion<Peer> {
     /// Only for calls that wait for no drive and no third node.
     pub fn note_answer(&self, from: Peer, asked_at: Instant, now: Instant) {
-        let RoundTrips { answers, known, .. } = &mut *self.lock();
+        let RoundTrips { answers, known, heats, hot_until, .. } = &mut *self.lock();
+        if let Some(heat) = Heat::after_answer(heats.remove(&from), asked_at, now) {
+            let round_trip = heat.lasting_round_trip(now).unwrap_or_default();
+            *hot_until = (now + round_trip * ROUND_TRIPS_ALLOWED).max(*hot_until);
+            heats.insert(from, heat);
+        }
         answers.retain(|answer| answer.from != from);
         if answers.len() == PEERS_MAX {
             answers.pop_front();
@@ -97,11 +106,12 @@ impl<Peer: PartialEq> Congestion<Peer> {
         self.slack(now) * 2 / ROUND_TRIPS_ALLOWED
     }
 
-    pub fn note_hot_spot(&self, until: Instant) {
-        let hot_until = &mut self.lock().hot_until;
-        *hot_until = until.max(*hot_until);
+    /// The peer's own latest round trip, if it keeps being slow.
+    pub fn lasting_round_trip(&self, peer: Peer, now: Instant) -> Option<Duration> {
+        self.lock().heats.get(&peer)?.lasting_round_trip(now)
     }
 
+    /// Whether any peer has just had one.
     pub fn has_hot_spot(&self, now: Instant) -> bool {
         now < self.lock().hot_until
     }

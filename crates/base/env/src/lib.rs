@@ -9,6 +9,7 @@ pub mod birthmark;
 mod bounds;
 mod congestion;
 mod files;
+mod heat;
 mod network;
 mod pace;
 mod racing;

@@ -88,6 +88,7 @@ impl Logs {
                 && self.peers().view().is_up(owner)
                 && self.peers().silence(owner) < OWNER_SILENCE
             {
+                self.0.owner_hints.remember(log, owner);
                 break;
             }
             self.0.owner_hints.take(log);

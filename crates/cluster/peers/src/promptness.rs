@@ -11,7 +11,6 @@ use kelpie_env::{Instant, Rt};
 use kelpie_types::{Map, NodeId};
 
 use crate::Kind;
-use crate::hot_spots::Heat;
 use crate::reachability::locked;
 use crate::slow_calls::SlowCalls;
 
@@ -53,7 +52,6 @@ struct Node {
     silent_since: Option<Instant>,
     /// The first and last pings since its last answer that left time for a distant node to answer.
     patient_pings: Option<(Instant, Instant)>,
-    heat: Heat,
     last_answer: Instant,
     last_given_up: Instant,
     estimates: Map<Kind, Estimate>,
@@ -222,10 +220,6 @@ impl Promptness {
     /// Whether a call has lately been made that a living node would answer at once.
     pub fn pinged_within(&self, node: NodeId, period: Duration) -> bool {
         self.with_node(node, |node| node.last_pinged).is_some_and(|at| self.0.rt.now() - at < period)
-    }
-
-    pub fn with_heat<T>(&self, node: NodeId, work: impl FnOnce(&mut Heat) -> T) -> T {
-        self.with_node(node, |node| work(&mut node.heat))
     }
 
     pub fn note_patient_ping(&self, node: NodeId) {

@@ -48,7 +48,6 @@ impl Peers {
             let bytes = call.ok_or(absent)?.await?;
             if let Some(asked_at) = timed_from {
                 this.0.congestion.note_answer(to, asked_at, this.rt().now());
-                this.note_round_trip(to, asked_at);
             }
             match codec::decode_shared::<Result<(EpochId, C::Reply), Rejection>>(&bytes) {
                 Ok(Ok((epoch, reply))) => {
