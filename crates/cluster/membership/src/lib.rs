@@ -318,6 +318,11 @@ impl Membership {
         self.0.congestion.clone()
     }
 
+    /// Says that this thread has handled a message, and so isn't stuck.
+    pub fn note_work(&self) {
+        self.0.note_work();
+    }
+
     /// The nodes whose heartbeats this one has heard in about the last second. Those have a thread of their own, and
     /// go on however busy a node is.
     pub fn heard(&self) -> Vec<NodeId> {

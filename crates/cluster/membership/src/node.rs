@@ -99,6 +99,7 @@ pub struct Node {
     pub foreign_caller: Cell<Option<Address>>,
     pub unanswered: RefCell<Unanswered>,
     pub congestion: std::sync::Arc<Congestion<NodeId>>,
+    pub has_worked: std::sync::Arc<std::sync::atomic::AtomicBool>,
     pub relaying: RefCell<Relaying>,
     pub refusals: RefCell<Refusals>,
 
@@ -127,6 +128,10 @@ impl Node {
 
     pub fn timeout_slack(&self) -> Duration {
         self.congestion.timeout_slack(self.now())
+    }
+
+    pub fn note_work(&self) {
+        self.has_worked.store(true, std::sync::atomic::Ordering::Relaxed);
     }
 
     pub fn ledger(&self) -> Rc<Ledger> {
@@ -282,6 +287,7 @@ impl Node {
     }
 
     fn met(self: &Rc<Self>, peer: &Sender) {
+        self.note_work();
         if !self.is_ours(peer) {
             return;
         }

@@ -251,6 +251,7 @@ impl Node {
             moved: RefCell::default(),
             unanswered: RefCell::default(),
             congestion: Default::default(),
+            has_worked: inbox.has_worked.clone(),
             fetches: Default::default(),
             relaying: RefCell::default(),
             refusals: RefCell::default(),

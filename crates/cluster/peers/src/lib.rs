@@ -83,7 +83,7 @@ pub trait Membership {
     fn congestion(&self) -> Arc<Congestion<NodeId>> {
         Arc::default()
     }
-    /// If it runs on another thread, takes in all that has changed there, including the view.
+    /// Called for every message. If it runs on another thread, takes in all that has changed there, including the view.
     fn catch_up(&self) {}
     /// Where the node was last met, if that isn't its address in the epoch.
     fn moved_to(&self, node: NodeId) -> Option<Address>;

@@ -433,6 +433,10 @@ impl kelpie_peers::Membership for Members {
         self.0.congestion()
     }
 
+    fn catch_up(&self) {
+        self.0.note_work();
+    }
+
     fn moved_to(&self, node: NodeId) -> Option<Address> {
         self.0.moved_to(node)
     }

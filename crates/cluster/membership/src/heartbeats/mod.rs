@@ -11,7 +11,7 @@ mod watcher;
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -57,6 +57,8 @@ pub struct Hint {
 pub struct Inbox {
     pub findings: Beats,
     pub hints: mpsc::Receiver<Hint>,
+    /// To be set whenever the main thread handles a message. Its queue may be long, but then it isn't stuck.
+    pub has_worked: Arc<AtomicBool>,
 }
 
 /// Takes each beat's findings, and tells the heartbeats how congested the cluster is.
@@ -81,6 +83,7 @@ pub struct Heartbeats {
     plans: watch::Receiver<Option<Plan>>,
     findings: mpsc::Sender<Findings>,
     hints: mpsc::Sender<Hint>,
+    has_worked: Arc<AtomicBool>,
     slack_beats: Arc<AtomicU64>,
 }
 
@@ -96,10 +99,19 @@ impl Heartbeats {
         let (findings, findings_out) = mpsc::channel(1);
         let (hints, hints_out) = mpsc::channel(HINTS_QUEUED);
         let slack_beats = Arc::<AtomicU64>::default();
+        let has_worked = Arc::<AtomicBool>::default();
         let beats = Beats { findings: findings_out, slack_beats: slack_beats.clone() };
-        let heartbeats =
-            Self { node: identity.node, life: identity.life, address, plans, findings, hints, slack_beats };
-        (heartbeats, plan, Inbox { findings: beats, hints: hints_out })
+        let heartbeats = Self {
+            node: identity.node,
+            life: identity.life,
+            address,
+            plans,
+            findings,
+            hints,
+            has_worked: has_worked.clone(),
+            slack_beats,
+        };
+        (heartbeats, plan, Inbox { findings: beats, hints: hints_out, has_worked })
     }
 
     /// Silent until the node has joined. Ends when the [`Membership`](crate::Membership) is gone.

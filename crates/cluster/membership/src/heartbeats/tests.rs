@@ -96,6 +96,17 @@ fn a_node_whose_main_thread_is_stuck_stops_answering() {
     assert!(!watcher.exchange(&mut [&mut stuck]).is_empty());
 }
 
+/// Bug 2330.
+#[test]
+fn a_node_whose_main_thread_works_through_a_long_queue_goes_on_answering() {
+    let (mut watcher, mut busy) = (Rig::new(0, 1), Rig::new(1, 2));
+    for _ in 0..2 * BEATS_STUCK {
+        busy.inbox.has_worked.store(true, Relaxed);
+        busy.watcher.beat(false);
+    }
+    assert!(!watcher.exchange(&mut [&mut busy]).is_empty());
+}
+
 /// Bug 1582.
 #[test]
 fn answers_that_queue_count_for_as_long_as_calls_would_wait() {

@@ -66,7 +66,7 @@ pub(super) struct Watcher {
     socket: Rc<dyn Datagrams>,
     plan: Plan,
     beat: u64,
-    /// For how many beats in a row the main thread has left the findings unread.
+    /// For how many beats in a row the main thread has left the findings unread, and done nothing else.
     beats_ignored: u64,
     /// The first beat in which this node is no longer busy.
     busy_until: u64,
@@ -176,7 +176,8 @@ impl Watcher {
             rival: self.rival.take(),
         };
         let taken = self.link.findings.try_send(findings).is_ok();
-        self.beats_ignored = if taken { 0 } else { self.beats_ignored + 1 };
+        let has_worked = self.link.has_worked.swap(false, Relaxed);
+        self.beats_ignored = if taken || has_worked { 0 } else { self.beats_ignored + 1 };
         if !taken {
             self.busy_until = self.beat + BEATS_BUSY;
         }
