@@ -1,10 +1,6 @@
 # Bug 1732: a second client of a distant gateway that is marked down isn't told of the first
 
-Status: open.
-
-Harm: error.
-
-Known issue: If a gateway is marked down and over 100 ms away, a second URL of its disk isn't refused as in use: it fails after 25 s for another reason, or takes the disk over. Let UDP through between all nodes.
+Status: fixed.
 
 ## How it showed
 
@@ -12,12 +8,13 @@ An outside test of suspected bugs put a gateway behind 120 ms each way, with no 
 
 ## Cause
 
-Probably that a node which is down gets 0.2 s to answer (`LAST_WORD` in `peers/calls.rs`). In the simulator it goes unheard too, but there the second client takes the disk over, and the first is fenced.
+A node that was marked down got 0.2 s to answer, so a distant one always went unheard. In the simulator the second client then took the disk over, and the first was fenced.
 
 ## Fix
 
-None yet. A longer wait would be added to every takeover from a host that is really dead.
+Such a node must have left pings unanswered for 1.25 s. Only pings with a longer limit than that count, since a distant node fails the others too. The wait is shared by all of a node's disks, and a refused connection ends it at once.
+It adds about a second to the first takeover from a host that is silent and already marked down.
 
 ## Tests
 
-`a_second_client_hears_of_the_first_although_its_distant_gateway_is_marked_down` is expected to fail.
+`incumbents::a_second_client_hears_of_the_first_although_its_distant_gateway_is_marked_down`, which failed before the fix.

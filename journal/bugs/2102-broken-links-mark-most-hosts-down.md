@@ -1,10 +1,6 @@
 # Bug 2102: steady broken links mark up to four hosts of five down
 
-Status: open.
-
-Harm: stop.
-
-Known issue: If most hosts of a small cluster lose their links to each other but all reach one, they can be marked down together, and writes wait for some 13 s.
+Status: fixed.
 
 ## How it showed
 
@@ -12,12 +8,13 @@ An outside test under recorded load cut all six links among four hosts of five. 
 
 ## Cause
 
-From reading: `Agenda::mark_down` spares the last three hosts only from accusations of blocked links, and not of silence. Yet the accused are themselves reporting, by way of the fifth. Write-back uses only hosts that are up.
+`Agenda::mark_down` spared the last three hosts only from accusations of blocked links, and not of silence. Yet the accused were themselves reporting to the fifth. Write-back uses only hosts that are up.
 
-## What is left to try
+## Fix
 
-Apply `can_spare` to any accused host whose own reports arrive. Nothing has been tried.
+A host whose own reports arrive is marked down only if three others stay up. A report is kept for 1.5 s, and silence takes 2.5 s to notice, so a dead host is found as soon as before.
+Two of the four are still marked down while their links are broken.
 
 ## Tests
 
-`links::hosts_that_all_reach_one_other_are_not_all_marked_down` is expected to fail.
+`links::hosts_that_all_reach_one_other_are_not_all_marked_down`, which failed before the fix.

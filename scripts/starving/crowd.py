@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import math
 import multiprocessing
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -14,7 +15,7 @@ from .guests import Guest, Tally
 
 # A process that competes with hundreds of the nodes' threads gets a few percent of a core. With thousands of guests, it
 # would take longer to go round them than a node waits for a handshake.
-GUESTS_MAX = 200
+GUESTS_MAX, CROWDS_MIN = 200, 8
 FORK = multiprocessing.get_context("fork")
 Arguments = ParamSpec("Arguments")
 Outcome = TypeVar("Outcome")
@@ -44,7 +45,8 @@ class Crowds:
     """All the guests, and what they have seen."""
 
     def __init__(self, fleet: Fleet, disks: int, slots: int) -> None:
-        self.each = [Crowd(fleet, range(disks)[at : at + GUESTS_MAX], slots) for at in range(0, disks, GUESTS_MAX)]
+        size = min(GUESTS_MAX, math.ceil(disks / CROWDS_MIN))
+        self.each = [Crowd(fleet, range(disks)[at : at + size], slots) for at in range(0, disks, size)]
         self.tally, self.readers = Tally(), ThreadPoolExecutor(len(self.each))
 
     async def do(
