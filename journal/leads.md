@@ -19,7 +19,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - Closing spool files on a hung drive may take all the blocking threads, and stalled clients may hold most of the spool (bug 142).
 - On full drives, a piece with one unreadable leaf may refuse `Unwritten` for its other leaves (bug 400).
 - An evacuation whose destinations fill may stall as in bug 220. One schedule that filled three of them, each after 1 MiB of the tail, did not.
-- A writer that hasn't heard that it was `out` may evacuate a log onto itself, and a power cut just then may leave that needing `accept-loss` (bug 381).
 - A node that starts itself again closes its sockets on its own thread, so a lingering descriptor could hold it until the watchdog ends it. And one that is closing a FUSE file that came over vhost-user may not be able to exit until that file's server does (bug 108).
 - Reading `/proc/PID/stat` waits for a lock that a process holds while it starts another program. On older kernels, or with a FUSE file to close, a VM may be able to hold that, and so its node's thread (bug 176).
 - QEMU may be able to slow its node with an eventfd that very many epolls watch, or by having it mark all of a 4 TiB guest's log again and again. On a host with swap, it may be able to page out what the node is about to touch (bug 178).
@@ -42,7 +41,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 None of these was run to a result.
 
 - Bug 510 may have a vhost-user side.
-- A keeper's entry that can't be decoded is taken for damage, and a survey turns any error into "data is lost".
+- A survey turns any error into "data is lost".
 - If a socket's path has changed hands while both its note and the list are stale, a waiting vhost-user QEMU may be hung up on.
 - An export over an old image may lose that file's owner and mode.
 - A node that starts itself again after its package was upgraded may run the new program.

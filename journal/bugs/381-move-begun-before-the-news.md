@@ -15,7 +15,7 @@ The gateway had heard nothing, so no keeper had told it of a newer epoch, and it
 
 A keeper refuses to begin a move whose destination has a node that its own, newer epoch shows to have gone since (`Roster::has_outdated_proposal`). The writer chooses again once it has that epoch. A set's date is the epoch that it was chosen by.
 
-That only holds briefs back, as the network may, so the models are unchanged. A takeover's first roster and an evacuation are exempt, since their destinations can't be changed. Whether an evacuation can still be misdated is among the [leads](../leads.md).
+That only holds briefs back, as the network may, so the models are unchanged. A takeover's first roster and an evacuation are exempt, since their destinations can't be changed. A misdated evacuation was [bug 2201](2201-evacuation-by-an-outdated-taker.md).
 
 The gateway is a newcomer itself, and as far behind, so it stores the joint roster all the same, and a takeover that hears every member finds that. So a takeover passes over a joint roster that is known to be old, if the highest
 that its first set has is that set alone (`Answers::before_stillborn_move`). Any takeover that doesn't hear the newcomers does the same, so the models cover it. The newcomers are still heard, and a later roster of theirs still wins.

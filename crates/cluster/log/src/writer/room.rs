@@ -48,10 +48,11 @@ impl Writer {
         let rooms = join_all(seats.iter().map(|seat| shared.room_at(seat.node))).await;
         let state = shared.state.borrow();
         let fits = |&bytes: &u64| {
-            let roomy = seats.iter().zip(&rooms).filter(|&(_, &room)| room >= Some(bytes));
+            let roomy =
+                seats.iter().zip(&rooms).filter(|(_, room)| room.is_some_and(|(room, _)| room >= bytes));
             state.quorum.is_met(roomy.map(|(&seat, _)| state.members.bit(seat)).sum(), &state.members)
         };
-        rooms.iter().copied().flatten().filter(fits).max().unwrap_or(0)
+        rooms.iter().flatten().map(|&(room, _)| room).filter(fits).max().unwrap_or(0)
     }
 
     /// Asks whether a commit quorum would take a record with this claim, and a body of so many bytes.
@@ -115,9 +116,10 @@ impl State {
 }
 
 impl Shared {
-    async fn room_at(&self, node: NodeId) -> Option<u64> {
+    /// Its room, and the newest epoch that it knows.
+    async fn room_at(&self, node: NodeId) -> Option<(u64, u64)> {
         let ask = Ask { log: self.log, fence: None, durable: false };
-        self.logs.peers().call_reliably(node, ask, PATIENCE).await.ok().map(|standing| standing.room)
+        self.logs.peers().call_reliably(node, ask, PATIENCE).await.ok().map(|it| (it.room, it.epoch))
     }
 
     /// Begins to move the log to keepers that have room for the inherited tail, if its own lack that and there are such.
@@ -151,33 +153,36 @@ impl Shared {
         if has_quorum(&self.state.borrow()) {
             return true;
         }
-        let roomy = self.nodes_with_room().await;
+        let (roomy, _) = self.nodes_with_room().await;
         let state = self.state.borrow();
         state.can_commit_on(&roomy) || (roomy.len() >= COPIES && !state.roster.is_evacuating)
     }
 
-    async fn nodes_with_room(&self) -> Vec<NodeId> {
+    /// Also says whether any that was asked knows a later epoch than they were chosen by.
+    async fn nodes_with_room(&self) -> (Vec<NodeId>, bool) {
         let view = self.logs.peers().view();
         let sitting = self.state.borrow().members.seats(|member| !member.gone);
         let mut nodes: Vec<_> =
             sitting.iter().map(|seat| seat.node).filter(|&node| view.is_up(node)).collect();
         nodes.extend(view.first_up(self.log.partition(), RUNNERS_UP));
         let rooms = join_all(nodes.iter().map(|&node| self.room_at(node))).await;
+        let is_outdated = rooms.iter().flatten().any(|&(_, epoch)| epoch > view.number);
         let mut roomy: Vec<NodeId> = Vec::new();
         for (node, room) in nodes.into_iter().zip(rooms) {
-            let has_room = room >= Some(self.state.borrow().weight_lacked_by(node));
+            let has_room = room.is_some_and(|(room, _)| room >= self.state.borrow().weight_lacked_by(node));
             if has_room && roomy.len() < KEEPERS && !roomy.iter().any(|&other| view.same_host(other, node)) {
                 roomy.push(node);
             }
         }
-        roomy
+        (roomy, is_outdated)
     }
 
     async fn recruit_with_room(&self, stamp: Stamp) -> Option<Vec<Seat>> {
         let view = self.logs.peers().view();
         let sitting = self.state.borrow().members.seats(|member| !member.gone);
-        let roomy = self.nodes_with_room().await;
-        if roomy.len() < COPIES || self.state.borrow().can_commit_on(&roomy) {
+        let (roomy, is_outdated) = self.nodes_with_room().await;
+        // No keeper may refuse an evacuation, and one onto a node that has since gone would pass for an old roster.
+        if is_outdated || roomy.len() < COPIES || self.state.borrow().can_commit_on(&roomy) {
             return None;
         }
         let offers = roomy.iter().map(async |&node| match sitting.iter().find(|seat| seat.node == node) {

@@ -219,3 +219,30 @@ fn a_tail_is_not_left_out_on_the_word_of_keepers_that_have_forgotten_it() {
         });
     }
 }
+
+/// Bug 2201. The taker was paused until health was ok without it, and the news of that is held up.
+#[test]
+fn an_evacuation_by_a_taker_that_has_not_heard_that_it_was_out_stops_no_log() {
+    const TAKER: usize = 6;
+    for is_power_cut in [true, false] {
+        Cluster::simulate(0, Layout { repair_after: secs(60), ..layout(7) }, async |cluster| {
+            cluster.server(TAKER).process.pause();
+            cluster.machine(TAKER).set_isolated(true);
+            cluster.sleep(secs(150)).await;
+            let orphan = Orphan::new(&cluster).await;
+            cluster.halt_agreement(true);
+            cluster.machine(TAKER).set_isolated(false);
+            cluster.machine(TAKER).process().unwrap().resume();
+            let is_saved = take_over(&cluster, TAKER, WRITES + 1).await;
+
+            cluster.halt_agreement(false);
+            if is_power_cut {
+                cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+                orphan.full.iter().for_each(Drive::mend);
+                cluster.nodes().for_each(|node| cluster.start(node));
+            }
+            let opens = orphan.expect_writes(&cluster, is_saved.then_some(WRITES + 1).into_iter()).await;
+            assert!(opens, "the disk is still stopped");
+        });
+    }
+}
