@@ -23,7 +23,7 @@ But a keeper's file that is behind its marker counts as damaged, which changes e
 - **A voter's refutation ends with the boot.** A rollback that only the marker showed is covered by `--trust-drives` after the next reboot. The voter seems to have nothing like the keeper's stored tenure. The word is false then.
 - **Rot in a keeper's last frame is covered by a true word,** as it looks like a torn write. If the write's other two keepers are the missing hosts, a resume would undo it. The runbook says that a damaged folder isn't covered, without this exception.
 - **`accept-loss --keep` needs every member to answer** (`forks.rs`, `history_of`), even one that is `out`. In a large fleet, some host would have to be removed first. That is a wait, and no loss.
-- **`Logs::remains` counts unproven keepers as whole, with no word.** One that was rolled back unseen, beside two absent ones, can hide a committed clone from the search.
+- **`Logs::remains` counts unproven keepers as whole, with no word.** One that was rolled back unseen, beside two absent ones, can hide a committed clone from the search. That function went with bug 1380's fix: only a shard's owner now answers the search, and it has passed a takeover.
 - **Pruning** (`backup/src/prune.rs`). If a backup is abandoned and collected, then writes its manifest and is killed, a name may be left with no record. Collections would then fail until it is removed. The writing side wasn't read.
 - No fault was seen in `inode`'s comparison of two snapshots, in `epoch/src/adoption.rs`, or in the proof under [An epoch that fewer than three hosts have](../docs/fault-model.md#an-epoch-that-fewer-than-three-hosts-have).
   That proof shows only that the membership's records are the same in both histories. It doesn't rule out telling them apart by logs or stores.

@@ -61,9 +61,12 @@ These are as first built. [Blanking](last-frames.md) has since ended the first, 
 
 - A bad body in the very last frame passes for a torn tail if the node stopped before the seal: within
   0.1 s of its last write, or 1 s of the seal before.
-- If both tables of a frame are lost, what it replaced or removed may come back. `damaged` is then set.
+- If both tables of a frame are lost, what it replaced or removed may come back. `damaged` is then set, which wasn't enough: bug [2200](bugs/2200-damage-brings-an-undone-checkpoint-back.md).
 - On a full drive, garbage behind live segments is won back only by rewriting all of them.
 - A read that the drive refuses stops the node if the cleaner made it, and fails `open`.
+
+**An entry that can't be decoded is taken for damage.** That was suspected of losing a later release's data, and by reading it can't. A new layout is written only once the folder has its format, and `Node::open` refuses a newer folder before it opens these files.
+Every head has passed a checksum, so only a bug is left. The keeper then counts as lost, which is the safe side.
 
 **A bound that didn't always hold.** With the code of 6bce5f9, `writing_ten_times_the_cache_keeps_memory_and_log_bounded` failed once in a full run: a keeper had 161 MiB of files, and the test allows 160.
 It didn't in 48 runs made to measure how often. We infer that the space prepared ahead is the cause, since that follows the rate of writing and not the cache's size. That was half of it.

@@ -91,6 +91,7 @@ async fn run(thread: Thread, me: NodeId, opened: oneshot::Sender<Result<OpenedKe
             is_attested.set(bulletin.is_attested);
             // So the files name an era before the keeper hears any call of it.
             bulletin.file_label.inspect(|&epoch| wal.set_epoch(epoch));
+            wal.set_format(bulletin.epoch.format.max(format));
             if bulletin.epoch.format >= ENDS_FORMAT {
                 wal.begin_blanking();
             }

@@ -172,6 +172,15 @@ impl Wal {
         }
     }
 
+    /// The newest format that entries may be put in, as the caller last said. It is zero until then.
+    pub fn format(&self) -> u32 {
+        self.shared.state.borrow().format
+    }
+
+    pub fn set_format(&self, format: u32) {
+        self.shared.state.borrow_mut().format = format;
+    }
+
     /// The cluster whose logs it has, once it has been labelled.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.shared.state.borrow().cluster

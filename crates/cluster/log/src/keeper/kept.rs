@@ -9,6 +9,7 @@ use kelpie_types::{LogId, NodeId, Position, codec};
 use kelpie_wal::{Key, Wal};
 use serde::{Deserialize, Serialize};
 
+use super::disowned::{DISOWNING_FORMAT, Disowned};
 use super::pointers::FormerPeers;
 use super::stranded::{Finding, SetAside};
 use crate::ancestry::{BranchId, Stranding};
@@ -81,6 +82,8 @@ pub(super) struct Stub {
 pub(super) struct Kept {
     pub log: LogId,
     pub duty: Duty,
+    /// It is stored with the duty.
+    disowned: Disowned,
     pub mark: Option<MarkHead>,
     pub records: BTreeMap<Position, Stub>,
     /// When its writer was last heard of.
@@ -108,6 +111,7 @@ impl Kept {
         Self {
             log,
             duty: Duty::default(),
+            disowned: Disowned::default(),
             mark: None,
             records: BTreeMap::new(),
             heard_at: Instant::default(),
@@ -164,7 +168,7 @@ impl Kept {
 
     pub fn save_duty(&self, wal: &Wal) {
         self.consent.take();
-        wal.put(self.key(DUTY), self.duty.encode(), Bytes::new());
+        wal.put(self.key(DUTY), self.disowned.encode_with(&self.duty), Bytes::new());
     }
 
     pub fn promise(&mut self, wal: &Wal, generation: Generation, writer: NodeId) {
@@ -190,6 +194,7 @@ impl Kept {
     /// Readies it for a seat in the branch, and gives the tenure. It keeps only what is known to be of that branch.
     pub fn join(&mut self, wal: &Wal, branch: BranchId, new_tenure: impl FnOnce() -> u64) -> u64 {
         let is_on_branch = self.is_on(branch);
+        self.disown_unless_on(wal, branch);
         if !is_on_branch || self.duty.roster.is_none() {
             self.duty.joining = Some(branch);
         }
@@ -335,6 +340,10 @@ impl Kept {
         if record.position <= floor || record.position > LAST_RECORD {
             return;
         }
+        if self.disowned.has_records_of(accepted) {
+            self.disowned.accepted = None;
+            self.save_duty(wal);
+        }
         let weight = record.weight() as u32;
         let stub =
             Stub { author: record.author, accepted, kind: record.kind, head: record.payload.head, weight };
@@ -346,6 +355,10 @@ impl Kept {
         let head = mark.head;
         if head.through > LAST_RECORD || self.mark.is_some_and(|mine| mine.through >= head.through) {
             return;
+        }
+        if self.disowned.has_mark(&head) {
+            self.disowned.mark = None;
+            self.save_duty(wal);
         }
         wal.put(self.key(MARK), codec::encode(&head), mark.state);
         self.mark = Some(head);
@@ -359,11 +372,31 @@ impl Kept {
     }
 
     pub fn retire(&mut self, wal: &Wal, roster: Roster) {
+        self.disown_unless_on(wal, roster.ancestry.branch());
         (self.duty.tenure, self.duty.stranding) = (None, None);
         (self.duty.roster, self.duty.joining) = (Some(roster), None);
         self.duty.reaccepted.clear();
         self.save_duty(wal);
         self.drop_contents(wal);
+    }
+
+    /// For contents that are about to be dropped if they are of another branch.
+    fn disown_unless_on(&mut self, wal: &Wal, branch: BranchId) {
+        if !self.is_on(branch) && wal.format() >= DISOWNING_FORMAT {
+            let Disowned { mark, accepted } = self.disowned;
+            self.disowned = Disowned {
+                mark: self.mark.map(|mark| (mark.through, mark.author)).or(mark),
+                accepted: self.records.values().map(|stub| stub.accepted).max().max(accepted),
+            };
+        }
+    }
+
+    fn drop_disowned(&mut self, wal: &Wal) {
+        let disowned = self.disowned;
+        if self.mark.take_if(|mark| disowned.has_mark(mark)).is_some() {
+            wal.remove(self.log, MARK..=MARK);
+        }
+        self.drop_records(wal, |_, stub| disowned.has_records_of(stub.accepted));
     }
 
     fn drop_contents(&mut self, wal: &Wal) {
@@ -421,13 +454,14 @@ pub(super) fn load(wal: &Wal, entries: Vec<(Key, Bytes)>) -> (BTreeMap<LogId, Ke
     for (key, head) in entries {
         let kept = logs.entry(key.log).or_insert_with(|| Kept::new(key.log));
         let loaded = match key.position {
-            DUTY => Duty::decode(&head).map(|duty| kept.duty = duty),
+            DUTY => Disowned::decode_with_duty(&head).map(|both| (kept.disowned, kept.duty) = both),
             MARK => codec::decode(&head).map(|mark| kept.mark = Some(mark)),
             position => codec::decode(&head).map(|stub| drop(kept.records.insert(position, stub))),
         };
         intact &= loaded.is_ok();
     }
     for kept in logs.values_mut() {
+        kept.drop_disowned(wal);
         kept.apply_reacceptances();
         kept.drop_leftovers(wal);
     }

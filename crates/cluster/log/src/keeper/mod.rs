@@ -3,6 +3,7 @@
 mod acceptor;
 mod bulk;
 mod contents;
+mod disowned;
 mod format9;
 mod kept;
 mod loading;
