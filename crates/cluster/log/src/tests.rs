@@ -197,11 +197,12 @@ fn a_pointer_is_dropped_only_once_no_former_peer_is_left_behind_and_never_by_a_h
     assert!(leavers.iter().all(|&id| !keeps_pointer(id)));
 }
 
-/// For a second, one log floods drives of 256 MiB/s while another makes lone appends of these lengths in turn.
+/// For a second, one log floods keepers that can take 256 MiB/s while another makes lone appends of these lengths in turn.
 /// Gives the ninth decile of their waits, and the bytes of the flood.
 fn appends_beside_bulk(lengths: &'static [usize]) -> (Duration, u64) {
     let (rig, quiet) = Rig::new(0);
-    rig.nodes.iter().for_each(|node| node.machine.drive().set_bandwidth(256 << 20));
+    // Half of that goes to blanking.
+    rig.nodes.iter().for_each(|node| node.machine.drive().set_bandwidth(512 << 20));
     let (logs, other) = (rig.nodes[0].logs.clone(), LogId(LOG.0 + 1));
     let (mut waits, bulk_bytes) = rig.on(0, async move {
         logs.create(other, Bytes::new()).await.unwrap();
@@ -234,7 +235,7 @@ fn appends_beside_bulk(lengths: &'static [usize]) -> (Duration, u64) {
     (waits[waits.len() * 9 / 10], bulk_bytes)
 }
 
-/// On a drive of 256 MiB/s, a frame of 4 MiB takes 16 ms.
+/// At 256 MiB/s, a frame of 4 MiB takes 16 ms.
 #[test]
 fn a_small_append_waits_behind_only_a_little_of_another_logs_bulk() {
     let (ninth_decile, bulk_bytes) = appends_beside_bulk(&[4096]);

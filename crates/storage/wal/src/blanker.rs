@@ -13,9 +13,9 @@ use crate::manifest::Listing;
 use crate::space::{self, SEGMENT_SIZE_MIN};
 use crate::state::Shared;
 
-/// While the writer has space in hand, an append waits behind no more than this.
+/// While little is queued, an append waits behind no more than this.
 const BYTES_PER_WRITE: u64 = SEGMENT_SIZE_MIN;
-/// Once it runs low, so many are made at once. That is two of the longest frames, so that it can catch up.
+/// Once the writer runs low, up to so many are made at once. That is two of the longest frames, so that it can catch up.
 const WRITES_IN_HASTE: usize = 8;
 
 pub type Spare = (Listing, Rc<dyn File>);
@@ -68,7 +68,10 @@ impl Blanker {
     }
 
     pub async fn step(&mut self, shared: &Shared) -> Result<Finished, FileError> {
-        let (began, count) = (shared.rt.now(), if is_in_haste(shared) { WRITES_IN_HASTE } else { 1 });
+        // No more than is queued, or it would hold a small append up for longer than other logs' bulk is allowed to.
+        let queued = shared.state.borrow().queue.cost().div_ceil(BYTES_PER_WRITE) as usize;
+        let count = if is_in_haste(shared) { queued.clamp(1, WRITES_IN_HASTE) } else { 1 };
+        let began = shared.rt.now();
         let (mut listings, mut writes) = (Vec::new(), Vec::new());
         for segment in &mut self.queue {
             while segment.done < segment.listing.size && writes.len() < count {
