@@ -172,7 +172,7 @@ fn a_put_that_finds_no_space_waits_for_some() {
 fn the_queue_is_bounded() {
     let mut rig = Rig::new(0);
     let mut queued = 0;
-    assert!(rig.world.run(rig.wal.make_room(70 << 20, RESERVE)));
+    assert!(rig.world.run(rig.wal.make_room((63 * MIB + MIB / 2) as usize, RESERVE)));
     while rig.wal.room(1 << 20) == Room::Plenty && queued < 100 {
         queued += 1;
         rig.put(key(1, queued), MIB);
