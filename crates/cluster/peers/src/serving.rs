@@ -148,7 +148,7 @@ impl Peers {
         }
         let replaces_blocks = [Kind::Merge as u8, Kind::Free as u8].contains(&header.kind);
         if self.0.membership.is_contested()
-            || (header.kind == Kind::Ask as u8 && self.0.membership.holds_up_takeovers())
+            || self.holds_up(header.kind)
             || (replaces_blocks && self.predates_accepted_loss(header.epoch.number))
         {
             return envelope::reject(Rejection::Busy);
@@ -220,6 +220,10 @@ impl Peers {
         })
     }
 
+    fn holds_up(&self, kind: u8) -> bool {
+        [Kind::Ask as u8, Kind::AskWithEnd as u8].contains(&kind) && self.0.membership.holds_up_takeovers()
+    }
+
     pub(crate) fn call_myself<C: Call>(&self, request: C) -> impl Future<Output = Outcome<C>> + use<C> {
         let (sender, receiver) = oneshot::channel();
         let mut task = None;
@@ -227,7 +231,7 @@ impl Peers {
         let work: Option<Local<()>> = match (self.0.handlers.typed::<C>(), self.sibling_for(C::KIND as u8)) {
             // Its own keeper's answer would be as stale for it as for anybody else. Its report says why it waits.
             _ if C::KIND != Kind::Report && self.is_contested() => None,
-            _ if C::KIND == Kind::Ask && self.0.membership.holds_up_takeovers() => None,
+            _ if self.holds_up(C::KIND as u8) => None,
             (Some(handler), _) => {
                 Some(Box::pin(async move { drop(sender.send(handler(me, request).await)) }))
             }
