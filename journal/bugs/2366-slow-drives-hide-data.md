@@ -12,12 +12,14 @@ A drive that was left aside came back only after probes of under 300 ms, whateve
 
 ## Fix
 
-A drive that has answered a probe since, however slowly, serves again as soon as it is needed (`drives/need.rs`). It is needed if a reader keeps coming back for the same blocks for 2 s, or the cluster has found an object with no copy. It may then take 3 s over an operation, until it is quick again.
+A drive that has answered a probe since, however slowly, serves again as soon as it is needed (`drives/need.rs`). It is needed if a reader keeps coming back for the same blocks for 2 s, or if it has been given up, and three hosts may have lost copies since the last all-clear. It may then take 3 s over an operation, until it is quick again.
 
 Two other ways were only thought about. Taking every slow drive back would have one dying drive slow its whole node for ever. Reading from a drive that is aside would have needed a second form of each kind of read, and wouldn't unite a copy with its newer patches.
 
-Such a read waits about 2 s. If nothing reads the data, `status` still calls it lost until the next survey.
+Such a read waits about 2 s.
+
+The first version went by `losses.found`, which a survey doesn't set. Its test passed without any fix, since too few of its drives were slow.
 
 ## Tests
 
-`slow_drives_serve_once_a_read_or_the_cluster_has_no_other_copy` fails without the fix. SCRIPT
+`slow_drives_serve_once_a_read_or_the_cluster_has_no_other_copy` fails without the fix. The outside test's script no longer shows the bug.

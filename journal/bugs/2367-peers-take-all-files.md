@@ -16,4 +16,4 @@ A node makes dedicated connections with at most a sixteenth of its limit, and ot
 
 ## Tests
 
-`a_node_that_can_open_no_file_for_a_while_waits_and_goes_on` fails without the fix. The share has no test of its own. SCRIPT
+`a_node_that_can_open_no_file_for_a_while_waits_and_goes_on` fails without the fix. The share has no test of its own. The outside test's script no longer shows the bug.

@@ -1,6 +1,10 @@
 # Bug 2368: at the limit on tasks, a node takes sound drives for failed
 
-Status: fixed.
+Status: partly fixed.
+
+Harm: report.
+
+Known issue: A node that is started with room for only about a dozen more tasks can panic, where it should say that it lacks threads. Raise the limit. No test repeats it.
 
 ## How it showed
 
@@ -16,4 +20,4 @@ Such an operation is repeated every 20 ms, and the log says once that the limit 
 
 ## Tests
 
-`a_write_that_the_kernel_has_no_thread_for_is_repeated`, which wasn't run without the fix. SCRIPT
+`a_write_that_the_kernel_has_no_thread_for_is_repeated`, which wasn't run without the fix. In the outside test's script, no drive is blamed any more, and the panics remain.

@@ -16,4 +16,4 @@ It waits while a drive is left aside, until that serves or is given up. So the n
 
 ## Tests
 
-`a_round_of_scrubbing_leaves_out_no_drive_that_stalls_for_a_while` fails without the fix. SCRIPT
+`a_round_of_scrubbing_leaves_out_no_drive_that_stalls_for_a_while` fails without the fix. The outside test's script now ends early, since it waits for a round to end while the drive hangs.

@@ -177,7 +177,7 @@ impl HolderThread {
 
     fn adopt(&self, epoch: Epoch) {
         self.holder.store().set_cluster(epoch.cluster);
-        self.holder.store().set_all_are_needed(epoch.losses.found);
+        self.holder.store().note_losses(!epoch.losses.is_empty(), epoch.losses.is_grave());
         self.views.send_replace(View::new(epoch));
     }
 

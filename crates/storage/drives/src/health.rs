@@ -119,6 +119,7 @@ impl Drives {
         let mut has_late_merges = false;
         // It was brought back though it was slow, and has yet to be quick.
         let mut is_tolerated = false;
+        let mut all_clears_at_giving_up = None;
         loop {
             let has_work = || {
                 let is_busy = volume.is_in_use.get() || !volume.store.stall().is_zero();
@@ -160,9 +161,13 @@ impl Drives {
             // If all have stalled, the first to answer is better than none.
             let is_needed = self.serving().iter().all(|other| other.store.stall() >= STALL);
             let is_quick = probes.good.get() >= if is_needed { 1 } else { PROBES_TO_RETURN };
+            let losses = self.losses.get();
+            all_clears_at_giving_up =
+                drive.is_given_up.get().then(|| all_clears_at_giving_up.unwrap_or(losses.all_clears));
+            let may_have_last_copies = losses.are_grave && all_clears_at_giving_up == Some(losses.all_clears);
             let answers = probes.last_right.get() > Some(last_served) && stalled_looks < SLOW_LOOKS;
             is_tolerated =
-                !is_quick && answers && (self.all_are_needed.get() || volume.need.is_felt(self.rt.now()));
+                !is_quick && answers && (may_have_last_copies || volume.need.is_felt(self.rt.now()));
             if is_quick || is_tolerated {
                 tracing::info!(drive = self.path_of(drive), is_quick, "a drive works again");
                 self.set_state(drive, DriveState::Ok, None);

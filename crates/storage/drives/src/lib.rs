@@ -109,7 +109,7 @@ pub struct Drives {
     /// Held while a command is carried out.
     commands: tokio::sync::Mutex<()>,
     revision: Cell<u64>,
-    all_are_needed: Cell<bool>,
+    losses: Cell<need::Losses>,
 }
 
 impl Drives {
@@ -124,7 +124,7 @@ impl Drives {
         let (entries, has_forgotten) = registry::load(&*data_folder, &config).await?;
         let failures = failures::Failures::load(&*data_folder).await;
         let drives = Rc::new(Self {
-            all_are_needed: Cell::new(false),
+            losses: Cell::default(),
             // So that a command from before a restart is superseded. JSON carries 53 bits exactly.
             revision: Cell::new(rt.random() >> 12),
             rt,

@@ -25,6 +25,14 @@ pub struct Need {
     last_felt: Cell<Option<Instant>>,
 }
 
+/// The cluster's. While they are grave, it needs each drive that was given up since the last all-clear.
+#[derive(Clone, Copy, Default)]
+pub struct Losses {
+    are_any: bool,
+    pub are_grave: bool,
+    pub all_clears: u64,
+}
+
 struct Refused {
     first: Instant,
     last: Instant,
@@ -57,8 +65,13 @@ impl Drives {
         }
     }
 
-    /// While the cluster finds no copy of something, it needs every drive that answers at all.
-    pub fn set_all_are_needed(&self, are_needed: bool) {
-        self.all_are_needed.set(are_needed);
+    /// For each epoch: whether it lists any loss, and whether something may have no copy left.
+    pub fn note_losses(&self, are_any: bool, are_grave: bool) {
+        let was = self.losses.get();
+        self.losses.set(Losses {
+            are_any,
+            are_grave,
+            all_clears: was.all_clears + u64::from(was.are_any && !are_any),
+        });
     }
 }

@@ -615,7 +615,11 @@ fn slow_drives_serve_once_a_read_or_the_cluster_has_no_other_copy() {
         Cluster::simulate(0, Layout { repair_after: secs(60), ..layout(3) }, async |cluster| {
             drop(Disk::filled(&cluster).await);
             let slow = Duration::from_millis(450);
-            cluster.nodes().for_each(|index| device(&cluster, index).set_latency(slow..=slow));
+            for machine in cluster.nodes().map(|index| cluster.machine(index)) {
+                ["/drives/1", PATH, "/drives/3"]
+                    .iter()
+                    .for_each(|path| machine.mounted(path).unwrap().set_latency(slow..=slow));
+            }
             cluster.sleep(secs(10)).await;
             assert_eq!(drive(&cluster, PATH).await.state, DriveState::Stalled);
             if !is_read {
