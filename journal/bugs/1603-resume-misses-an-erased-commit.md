@@ -21,3 +21,5 @@ Files that 0.2.0 made keep the old rule until `cluster upgrade`. A plain resume 
 
 `last_frames::a_resume_without_a_margin_notices_a_last_frame_that_was_wholly_erased` was an expected failure. It now also brings the other hosts back, and reads the saved write.
 `wal/tests/wal/ends.rs` has zeros, rubbish and bad sectors, and a frame that begins a segment. The model `last_frames` finds the loss without `OnlyBlankIsUnwritten`.
+The outside test's script no longer shows the loss, in one run, but it uses a plain resume, which the margin had already made safe.
+With `--yes` put in, the disk waited and then had the write, and with nothing zeroed it was served at once, in one run each.

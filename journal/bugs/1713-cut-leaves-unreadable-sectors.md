@@ -23,3 +23,4 @@ The cost is that three drives which each destroy the same answered last write [g
 
 `last_frames::disks_return_after_a_cut_that_leaves_the_sectors_in_mid_write_unreadable` was an expected failure. `last_frames_that_cannot_be_read_count_as_lost_beside_an_emptied_keeper` has the other side, in both formats,
 and `ends::a_long_last_frame_may_be_all_on_bad_sectors_but_a_sealed_one_may_not` the limit. Those two weren't run without the fix. The model `last_frames` fails without `UnreadableIsADoubt` or `DoubtsCountBesideALoss`.
+The outside test's script now ends with health `ok` 7 s after the cut, in one run.
