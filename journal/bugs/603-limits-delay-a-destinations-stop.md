@@ -1,12 +1,6 @@
 # Bug 603: a disk's limits make a migration's destination take 30 s to stop
 
-Status: partly fixed.
-
-Harm: stop.
-
-Known issue: If a disk's limits are holding back writes at a migration's source, the destination's node can take 30 s to stop, and its other guests are cut off meanwhile. Raise the limits, or end the migration, first.
-
-In full: if a disk's limits are holding back writes at a migration's source, and the destination is reading the same blocks, the destination's node can take 30 s to stop, and leave that read unanswered. Its other guests are cut off meanwhile. Raise the limits, or end the migration, before you stop that node.
+Status: fixed.
 
 ## How it showed
 
@@ -20,7 +14,7 @@ The destination lifted its own limits, but it forwards reads to the source, and 
 
 When a node lifts its limits it sends each forwarded read or flush again, marked `is_stopping`, and the writer doesn't hold those back. The writer's own requests stay limited. In the original case the node now answers all 200, and stops in 0.8 s.
 
-Such a read still waits for an earlier write of the source's to the same blocks, which the limits may be holding. Letting it pass would change the order of overlapping requests, and letting the write go would lift the source's own limits. Neither was tried.
+Such a read still waits for an earlier write of the source's to the same blocks, which the limits may be holding. Letting it pass would change the order of overlapping requests, and letting the write go would lift the source's own limits. So a second after the stop began, reads that a throttled writer still has go unanswered, like any request that a stopping node hasn't read. The client repeats them when it has connected again.
 
 ## Cost
 
@@ -29,14 +23,14 @@ Such a read still waits for an earlier write of the source's to the same blocks,
 ## Tests
 
 `a_stopping_destination_does_not_wait_for_the_sources_limits` and `a_stopping_destinations_flush_does_not_wait_for_the_sources_limits` fail without the fix.
-`a_stopping_destination_does_not_wait_for_the_sources_limited_writes` is expected to fail.
+`a_stopping_destination_does_not_wait_for_the_sources_limited_writes` was an expected failure. That case wasn't run again on real processes.
 
-## Attack
+## The attack on the first fix
 
 A tester stopped a real destination with 200 reads queued. It took 0.8 s and every answer was right, also with a write behind them, or with the source busy on other blocks. Under a cap on bandwidth it was as quick, and answered three reads of 3 MiB out of eight before it hung up.
 
 - **One flush behind the reads made the stop take 26.5 s,** in two runs of two. A forwarded flush ignored `is_stopping`, and waited behind what the reads' first copies were charged. All requests were answered. Flushes are now exempt too, and that stop takes 0.8 s.
 
-That charge also stays with the source, whose next read took 25 s. With the source writing to a block that was being read, the stop took 30 s and left one read unanswered, as the Fix warns. No existing test was changed.
+That charge also stays with the source, whose next read took 25 s. With the source writing to a block that was being read, the stop took 30 s and left one read unanswered. No existing test was changed.
 
-A tester reran the flush on the committed fix: the stop took 0.8 s, with all 201 answers right, also with 200 limited writes to another block queued at the source. Without a flush it was as quick, and the source's next read still took 25 s. The known issue wasn't run again.
+A tester reran the flush on the committed fix: the stop took 0.8 s, with all 201 answers right, also with 200 limited writes to another block queued at the source. Without a flush it was as quick, and the source's next read still took 25 s.

@@ -619,14 +619,12 @@ fn a_destinations_flush_does_not_wait_for_the_sources_limits() {
     });
 }
 
-// Known issue: bug 603.
 #[test]
-#[should_panic(expected = "the read waited for the limits")]
 fn a_stopping_destination_does_not_wait_for_the_sources_limited_writes() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let (source, destination) = begin_migration(&cluster).await;
         let writes = futures::future::join_all((0..60).map(|_| source.write(0, block(1))));
-        let read = destination.read(0, BLOCK);
+        let read = async { assert_eq!(destination.read(0, BLOCK).await, Err(IoError::ShuttingDown)) };
         assert!(time_to_stop(&cluster, writes, read).await < secs(2), "the read waited for the limits");
     });
 }

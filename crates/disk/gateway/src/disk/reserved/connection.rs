@@ -168,7 +168,12 @@ impl Volume for Connection {
             return Err(IoError::OutOfRange);
         }
         let there = async |writer| self.router.read_at(writer, offset, length).await;
-        self.run(Need::Writer, async |local| local.read(offset, length).await, there).await
+        let read = self.run(Need::Writer, async |local| local.read(offset, length).await, there);
+        let given_up = async {
+            Box::pin(self.router.until_stop_is_held_up()).await;
+            Err(IoError::ShuttingDown)
+        };
+        kelpie_env::race(read, given_up).await
     }
 
     async fn write(&self, offset: u64, data: Bytes) -> Result<(), IoError> {

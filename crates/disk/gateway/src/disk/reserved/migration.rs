@@ -30,6 +30,9 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long it then gives the other node to take the log, before its own requests may want it again.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A stopping node waits this long for reads that are behind a throttled writer's own writes.
+const STOP_PATIENCE: Duration = Duration::from_secs(1);
+
 /// A read for the writer to make. One of no bytes only confirms that the sender's pass is good.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ForwardedRead {
@@ -111,6 +114,21 @@ impl Router {
                 return Some(parts).filter(|parts| parts.iter().map(Bytes::len).sum::<usize>() == length);
             }
             start = cut;
+        }
+    }
+
+    /// Returns if this node is stopping, and is kept waiting by the limits at another. It can't lift those, nor may a read
+    /// pass the writes that they hold. So the read goes unanswered, and its client repeats it after the restart.
+    pub(super) async fn until_stop_is_held_up(&self) {
+        let gateway = &self.disk.gateway;
+        if !gateway.are_limits_lifted.get() {
+            gateway.lifting_limits.notified().await;
+        }
+        loop {
+            gateway.rt().sleep(STOP_PATIENCE).await;
+            if self.local().is_none() && self.is_throttled() {
+                return;
+            }
         }
     }
 
