@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: While a disk's log is being moved off full keepers, a reboot of a host that it is going to can stop the disk's writes until room is made on the full ones. The loss of two such hosts can stop its reads too.
+Known issue: While a disk's log is being moved off full keepers, the loss of two hosts that it is going to can stop the disk until room is made on the full ones. So can a reboot of one, if the disk's gateway died in a burst of writes.
 
 ## How it showed
 
@@ -32,9 +32,11 @@ Relabelling the rebooted seat in a strong takeover was thought through, and not 
 
 ## Fix
 
-The takeover now [trusts what was committed before](165-no-room-for-inherited-tail.md), so the disk is opened and read. Its writes still need three of the new set, and lack room.
+The takeover now [trusts what was committed before](165-no-room-for-inherited-tail.md), so the disk opens. Write-back trims the tail, the evacuation ends, and the rebooted keeper is seated anew.
+
+That leaves a burst, which has no receipt, and a weak takeover, which may trust none.
 
 ## Tests
 
-In `full_schedules::evacuations`, `a_disk_is_read_after_the_reboot_of_its_evacuations_newcomer` is what the expected failure checked before. The random schedules no longer excuse a reboot.
-`an_evacuation_outlasts_the_reboot_of_its_newcomer` now writes too, and is expected to fail. Its control, with a restart, passes.
+In `full_schedules::evacuations`, `an_evacuation_outlasts_the_reboot_of_its_newcomer` was an expected failure, and now writes too. The random schedules no longer excuse a reboot.
+`the_evacuation_of_a_burst_outlasts_the_reboot_of_its_newcomer` is expected to fail. Its control, with a restart, passes.

@@ -3,10 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use kelpie_node::Node;
-use kelpie_node_api::{Control, Volume};
-use kelpie_sim::{Cluster, Layout};
+use kelpie_node_api::{Control, IoError, Volume};
+use kelpie_sim::{Cluster, Guest, Layout};
 use kelpie_sim_env::{Drive, DriveImage};
 
 use super::{fill, restart, sleep_up_to};
@@ -28,6 +28,10 @@ enum Fault {
 
 fn piece(number: u64) -> Vec<u8> {
     block(number).repeat(PIECE as usize / BLOCK)
+}
+
+async fn write_at_once(guest: &Guest, count: u64) -> Result<Vec<()>, IoError> {
+    try_join_all((0..count).map(|number| guest.write(number * PIECE, piece(number + 1)))).await
 }
 
 /// Opens the disk, and saves one more write. Says whether it did.
@@ -60,6 +64,11 @@ struct Orphan {
 
 impl Orphan {
     async fn new(cluster: &Cluster) -> Self {
+        Self::ending_in_burst_of(0, cluster).await
+    }
+
+    /// The writes of a burst have no receipt.
+    async fn ending_in_burst_of(burst: u64, cluster: &Cluster) -> Self {
         let guest = create(cluster, "disk", 0).await;
         let mut keepers = draw_log(cluster, "disk", &guest, 0).await;
         let spares = cluster.nodes().filter(|node| !keepers.contains(node)).collect();
@@ -70,6 +79,7 @@ impl Orphan {
         for number in 0..4 * WRITES {
             guest.write(number % WRITES * PIECE, piece(number % WRITES + 1)).await.unwrap();
         }
+        write_at_once(&guest, burst).await.unwrap();
         cluster.machine(0).kill();
         Self { full, roomy: keepers, spares, backups }
     }
@@ -159,11 +169,11 @@ fn no_fault_during_an_evacuation_loses_a_saved_write() {
     (0..6).for_each(run);
 }
 
-/// Among six hosts, the one that the tail is being sent to comes straight back. The disk must then be read. Says whether
-/// it can be written too.
-fn is_written_after_the_newcomer(reboots: bool) -> bool {
+/// Among six hosts, the one that the tail is being sent to comes straight back. Says whether the disk is then read and
+/// written.
+fn serves_after_the_newcomer(reboots: bool, burst: u64) -> bool {
     Cluster::simulate(1, layout(6), async |cluster| {
-        let orphan = Orphan::new(&cluster).await;
+        let orphan = Orphan::ending_in_burst_of(burst, &cluster).await;
         let trouble = async {
             let (newcomer, machine) = (orphan.spares[0], cluster.machine(orphan.spares[0]));
             let before = machine.received().total_bytes();
@@ -176,28 +186,26 @@ fn is_written_after_the_newcomer(reboots: bool) -> bool {
             restart(&cluster, newcomer).await;
         };
         join(take_over(&cluster, orphan.roomy[0], WRITES + 1), trouble).await;
-        assert!(orphan.expect_writes(&cluster, std::iter::empty()).await, "the disk can't be opened");
-        let guest = open(&cluster, "disk").await;
-        let writes = (0..WRITES).map(|number| guest.write(number * PIECE, piece(number + 1)));
-        futures::future::try_join_all(writes).await.is_ok()
+        orphan.expect_writes(&cluster, std::iter::empty()).await
+            && write_at_once(&open(&cluster, "disk").await, WRITES).await.is_ok()
     })
+}
+
+#[test]
+fn an_evacuation_outlasts_the_reboot_of_its_newcomer() {
+    assert!(serves_after_the_newcomer(true, 0));
 }
 
 // Known issue: bug 220.
 #[test]
 #[should_panic(expected = "an evacuation can't seat a keeper anew")]
-fn an_evacuation_outlasts_the_reboot_of_its_newcomer() {
-    assert!(is_written_after_the_newcomer(true), "an evacuation can't seat a keeper anew");
+fn the_evacuation_of_a_burst_outlasts_the_reboot_of_its_newcomer() {
+    assert!(serves_after_the_newcomer(true, 2 * WRITES), "an evacuation can't seat a keeper anew");
 }
 
 #[test]
 fn an_evacuation_outlasts_the_restart_of_its_newcomer() {
-    assert!(is_written_after_the_newcomer(false));
-}
-
-#[test]
-fn a_disk_is_read_after_the_reboot_of_its_evacuations_newcomer() {
-    is_written_after_the_newcomer(true);
+    assert!(serves_after_the_newcomer(false, 2 * WRITES));
 }
 
 /// Four keepers of five lack the tail, but two of those can't vouch for never having had it.
