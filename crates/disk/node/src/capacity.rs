@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use kelpie_epoch::{Member, State, View};
-use kelpie_node_api::Refusal;
+use kelpie_membership::Request;
+use kelpie_node_api::{Error, Refusal};
 use kelpie_types::{COPIES, NodeId, Partition, Set};
 
 use crate::Node;
@@ -42,6 +43,10 @@ impl<'a> Capacity<'a> {
     }
 }
 
+fn takes_data(member: &Member) -> bool {
+    member.state != State::Out && !member.draining
+}
+
 /// What a node that can't be asked has, going by its share of the partitions and by what the `others` have.
 fn estimate_used(view: &View, node: NodeId, others: &Set<NodeId>, used_by_others: u64) -> u64 {
     let (mut own, mut theirs) = (0, 0);
@@ -53,17 +58,35 @@ fn estimate_used(view: &View, node: NodeId, others: &Set<NodeId>, used_by_others
 }
 
 impl Node {
+    pub(crate) async fn begin_drain(&self, view: &View, node: NodeId, epoch_seen: u64) -> Result<(), Error> {
+        let request = |on, epoch| self.request(Request::Drain { node, on }, epoch);
+        let is_new = view.member(node).is_some_and(takes_data);
+        self.check_room_without(view, node).await.or_else(|it| if is_new { Err(it) } else { Ok(()) })?;
+        request(true, epoch_seen).await?;
+        // Of two drains that were checked side by side, the one that was granted last sees the other now.
+        let granted = self.peers.view();
+        let has_begun =
+            |it: &Member| it.id != node && it.draining && view.member(it.id).is_some_and(takes_data);
+        if is_new
+            && granted.members.iter().any(has_begun)
+            && let Err(refusal) = self.check_room_without(&granted, node).await
+        {
+            request(false, granted.number).await.map_err(|_| Error::Unknown)?;
+            return Err(refusal.into());
+        }
+        Ok(())
+    }
+
     /// Refuses a drain that would fill the other hosts, and so stop guests' writes. Another host that doesn't answer may
     /// have any amount of room, and a failing one must still be possible to drain.
-    pub(crate) async fn check_room_without(&self, view: &View, node: NodeId) -> Result<(), Refusal> {
-        let takes_data = |member: &Member| member.state != State::Out && !member.draining;
+    async fn check_room_without(&self, view: &View, node: NodeId) -> Result<(), Refusal> {
         let reports = self.reports(view, |member| member.state == State::Up, &[]).await;
         let (mut own, mut others, mut used_by_others) = (None, Set::default(), 0);
         let mut capacity = Capacity::default();
         for (member, report) in view.members.iter().zip(reports) {
             let usage = report.filter(|report| !report.holder.is_loading).map(|report| report.holder.usage());
             if member.id == node {
-                own = if takes_data(member) { usage.map(|usage| usage.used) } else { Some(0) };
+                own = usage.map(|usage| usage.used);
                 continue;
             }
             if let Some(usage) = usage {

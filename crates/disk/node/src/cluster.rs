@@ -82,7 +82,7 @@ impl Node {
             ClusterCommand::Drain { node, on } => {
                 let node = id_of(&view, &node)?;
                 if on {
-                    self.check_room_without(&view, node).await?;
+                    return self.begin_drain(&view, node, epoch_seen).await;
                 }
                 Request::Drain { node, on }
             }

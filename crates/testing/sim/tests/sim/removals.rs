@@ -231,6 +231,26 @@ fn a_drain_of_a_node_that_is_down_is_refused_if_the_other_hosts_have_no_room() {
 }
 
 #[test]
+fn of_two_drains_at_once_that_fit_only_singly_one_is_refused() {
+    Cluster::simulate(1, Layout { drive_sizes: vec![100 << 20; 5], ..Layout::of(5) }, async |cluster| {
+        fill_mebibytes(&cluster, &create(&cluster, "disk", 0).await, 96, 1).await;
+        cluster.until_healthy(RECOVERY).await;
+        let drain = async |node: usize| {
+            let command = ClusterCommand::Drain { node: format!("n{node}"), on: true };
+            cluster.server(node - 3).administer(command).await.unwrap()
+        };
+        let outcomes = futures::future::join_all([3, 4].map(drain)).await;
+        let is_refused = |it: &Result<(), Error>| matches!(it, Err(Error::Refused(Refusal::Unsafe { .. })));
+        assert!(outcomes.iter().any(is_refused), "{outcomes:?}");
+        let status = cluster.until_healthy(RECOVERY).await;
+        assert_eq!(
+            status.nodes.iter().filter(|node| node.draining).count(),
+            outcomes.iter().flatten().count()
+        );
+    });
+}
+
+#[test]
 fn a_drain_that_fits_is_accepted_on_three_racks_and_of_a_node_that_is_down() {
     for is_down in [false, true] {
         let layout = Layout { racks: 3, drive_sizes: vec![100 << 20; 6], ..Layout::of(6) };

@@ -213,12 +213,7 @@ fn a_disk_whose_tail_was_shed_is_told_of_the_lack_of_space() {
 fn a_gateway_stays_within_its_cache_however_many_records_it_has_shed() {
     const CACHE_SIZE: u64 = 1 << 20;
     Cluster::simulate(0, Layout { drives: 1, cache_size: CACHE_SIZE, ..Layout::of(3) }, async |cluster| {
-        let hog = create(&cluster, "hog", 2).await;
-        fill_the_drives(&cluster);
-        let mut offset = 0;
-        while hog.write(offset, block(9).repeat(4)).await.is_ok() {
-            offset += 4 * BLOCK as u64;
-        }
+        let _hog = write_until_refused(&cluster).await;
         let mut guests = Vec::new();
         for name in (0..64).map(|nth| format!("disk{nth}")) {
             let guest = create(&cluster, &name, 1).await;
@@ -230,4 +225,26 @@ fn a_gateway_stays_within_its_cache_however_many_records_it_has_shed() {
         }
         assert!(dirty_bytes(&cluster, 0).await <= CACHE_SIZE, "shed records outgrow the cache");
     });
+}
+
+// Known issue: bug 2301.
+#[test]
+#[should_panic(expected = "trims have run out of room")]
+fn a_disk_can_be_trimmed_any_number_of_times_while_the_drives_are_full() {
+    Cluster::simulate(0, Layout { drives: 1, cache_size: 64 << 20, ..Layout::of(3) }, async |cluster| {
+        let hog = write_until_refused(&cluster).await;
+        for _ in 0..1024 {
+            let trims = (0..64).map(|nth| hog.zero(SIZE - SLOT + nth * BLOCK as u64, BLOCK as u64));
+            futures::future::try_join_all(trims).await.expect("trims have run out of room");
+        }
+    });
+}
+
+async fn write_until_refused(cluster: &Cluster) -> Guest {
+    let (hog, mut offset) = (create(cluster, "hog", 2).await, 0);
+    fill_the_drives(cluster);
+    while hog.write(offset, block(9).repeat(4)).await.is_ok() {
+        offset += 4 * BLOCK as u64;
+    }
+    hog
 }

@@ -72,11 +72,15 @@ fn snapshots_that_are_taken_on_full_drives_leave_room_to_open_and_delete_disks()
 fn trims_on_full_drives_leave_room_to_open_and_delete_disks() {
     open_and_delete_after_script(1, async |cluster| {
         let (hog, mut failures) = (cluster.server(0).open("hog").await.unwrap(), 0);
-        while failures < 10 {
+        // Several times what the reserve holds.
+        for _round in 0..4096 {
             let trims = (0..64).map(|nth| hog.zero(SIZE - SLOT + nth * BLOCK as u64, BLOCK as u64));
             let outcomes = futures::future::join_all(trims).await;
             assert!(outcomes.iter().all(|it| matches!(it, Ok(()) | Err(IoError::NoSpace))), "{outcomes:?}");
             failures += u32::from(outcomes.iter().any(Result::is_err));
+            if failures == 10 {
+                break;
+            }
         }
         assert_eq!(read_number(&hog, 0).await, 1);
     });
