@@ -44,6 +44,33 @@ The time of a rebalancing on real drives wasn't measured.
 | All of a disk's objects, and its log | `gateway/disk/chores.rs`, `gateway/disk/takeover.rs`, `node/adoption.rs` | A tombstone in the catalog. |
 | A log's records up to a checkpoint | `log/writer/marks.rs` | Three hosts have synced the changes, and the checkpoint is committed. |
 | A log's records after a salvage | `log/salvage.rs` | The operator's word. |
+| A keeper's records and mark, when its log has moved or its node has rejoined | `log/keeper/acceptor.rs` | A later roster of one set leaves it out, and a quorum of that set has stored it. |
+| The same, if they are of another branch | `log/keeper/acceptor.rs` | Three trusted seats are on the other, and its own has no more salvages or is a removed node's. |
+| The same, when the keeper is given a seat in another branch | `log/keeper/kept.rs` | A takeover has chosen that branch. In a fork, that takes the operator's word. |
+| An older author's records beyond a mark | `log/keeper/kept.rs` | The mark is committed, so they can never join the log. |
+| A record or mark that is damaged | `log/keeper/recall.rs`, `loading.rs` | It is surely ruined, and not just unreadable. The keeper takes a new tenure, so it counts as a loss. |
+| An empty seat of a log whose creation failed | `log/keeper/acceptor.rs` | Its creator's word, and it holds no roster, mark or record. |
+| A pointer | `log/keeper/pointers.rs` | Three homes durably know as much, and every former peer has moved on. |
+| All of a founder's logs | `membership/refounding.rs` | It stored no epoch, or has given up a cluster that never had three hosts. |
 | A drive, by `drive remove` | `drives/commands.rs` | Nothing on it is erased. |
 
-A keeper's seat, when its log moves or its node rejoins, goes by [the log's rules](../docs/log.md).
+This list was checked against every call that removes from a store or a keeper's file. One proof turned out too weak: [one keeper's checkpoint](bugs/2272-undone-mark-frees-restored-blocks.md) could be of an undone history.
+
+## Random schedules
+
+The simulator's plain seeds can't lose data by these four bugs: a host that has rotted counts as one of their two losses until it is emptied, and its copies are excused.
+So `returning::random_returns` has a schedule of its own. Up to three hosts or drives go in turn, are repaired without, and come back together, damaged and slow. Seeds 0 to 199 pass, and the tests keep eight.
+With the reading switched off, both hosts and drives lose a saved block, which `sabotage::confirm_unread_in_random_schedules` checks.
+
+## Older suspicions
+
+| Suspicion | Outcome |
+|---|---|
+| A patch on a second drive is dropped unoffered (bug 666) | Refuted. A `Redundant` removes one store's copy, and `a_write_is_found_in_a_patch_that_has_yet_to_be_united_with_the_best_copy` shows the other staying. |
+| After a restore, a surplus copy goes on coverage alone | Ended by `Redundant`. `--restores` excuses no block that a stray costs. |
+| Seed 1347 had health `ok` with two copies | It can't be replayed. Every plain seed now checks the copies at each `ok`. |
+| Seed 17 of `--restores` gave an undone block | It can't be replayed either. The judge has no excuse for that, and no seed has shown it since bug 917's fix. |
+| A keeper's entry that can't be decoded, or a frame with both tables lost, brings back removed records | By reading, either changes every tenure of that keeper, so it is a loss that shows. What comes back is what a rollback would bring, and that is borne even unseen. A newer release's entries are kept out by the folder's format. |
+| A rollback that only a marker showed is trusted after a reboot | It was bug 1723, and is fixed. |
+| A removal counts unproven keepers as whole | True, and it takes a third loss that shows nowhere: one silent rollback beside the two that leave. The keepers have the bits of a plain power cut, after which such a removal must be harmless. |
+| Two hosts of seven were said to have the last copies of two named disks, and of four nameless ones | Not reproduced. Half of the seeds of `--restores` that have no losses now end with a power cut and the removal of two hosts, after snapshots, clones and deletions. None has named a disk, and all read whole afterwards. Bugs 204 and 1705 gave such alarms for named and for deleted disks, and are fixed. The run's own data is gone, so that is an inference. |

@@ -55,6 +55,6 @@ While recovery hasn't joined them, a block that takes one node's base *and* anot
 
 Write-back and freeing by a surviving writer aren't fenced at the holders. One that is no keeper, is held up until after the salvage, and hears nothing of that, could replace a block that had been read.
 
-After a restore, a surplus copy is dropped on coverage alone, since no holder can tell that from a power cut. Only the survey has copies compared then.
+After a restore, a surplus copy is dropped on coverage alone, since no holder can tell that from a power cut. Only the survey has copies compared then. Every drop has since come to [need a proof](dropping-copies.md).
 
 All three were only reasoned.

@@ -2,10 +2,6 @@
 
 Suspicions that nobody has yet shown or ruled out. Each needs a test that shows it, and then a [number](bugs/README.md), or a reason why it can't happen. Those that could lose data come first.
 
-## Lost or wrong data
-
-- A node that rejoins screens only its best copy of an object, and then drops them all. So a patch on a second drive, which there is no room to unite with that copy, may be dropped unoffered (bug 666).
-
 ## Stops and needless errors
 
 - Health may stay degraded until a clone, or its deleted parent, is freed. One trial of `kelpie-audit run --scenario moving --seed 1` at 580ceb4c, on an overloaded machine, wasn't healthy for 120 s, and gave no wrong answer. Seven more passed, six of them on a later build.

@@ -16,7 +16,7 @@ In a scratch test of the store, 61 of 200 kills did that. Each time the peer sti
 The next writer repeats those writes into a new branch's object, and frees nothing of the old one until every shard of the catalog has answered its search for clones. Meanwhile the holders reported a loss, without asking whether the blocks were needed.
 
 An outside test of recovery then saw the alarm on six hosts after 24 of 53 cuts, for up to 7 s, and no disk needed the blocks. In the simulator the torn blocks stay for as long as the catalog doesn't answer, and a test under recorded load saw them stay for 140 s while a shard waited for a host.
-Among 600 nodes, some shards had [no owner for minutes](../worst-day.md). That fits, but the large run's own blocks can no longer be examined.
+Among 600 nodes, some shards had [no owner for minutes](../worst-day.md). A search counts only if all 16 shards answer in the same round (`catalog/clones.rs`), so one such shard keeps the torn blocks of every disk. The test below holds the catalog back for two minutes: the damage stays, and goes once it answers. That fits, but the large run's own blocks can no longer be examined.
 
 ## Fix
 

@@ -20,7 +20,8 @@ There is a way back that undoes nothing. A node whose loss an operator has accep
 
 ## What was tried
 
-Nothing was built for the refusal itself. `confirm-voter` could refuse while a member is silent, but it is also the way back for a cluster that has lost hosts for good, and would need a flag for that.
+Nothing was built for the refusal itself. `confirm-voter` could refuse while a member is silent, but it is also the way back for a cluster that has lost hosts for good, and would need a flag for that. Nor would it help snapshots of volumes, which take no confirmation.
+The refusal can't go: a host that was left out of the restore has the same bits, and letting that one in is [bug 1728](1728-later-folder-is-taken-up.md).
 
 ## Cost
 
@@ -41,4 +42,4 @@ A tester ran the first case again, twice. Four hosts stopped with the new advice
 **The advice doesn't say that it undoes whatever has been saved since.** With one late host, `member remove --yes` let the disks open, and twelve each got a saved write. That host was then started, and gave the same advice.
 Restoring all again took back all twelve writes, in two runs of two, while emptying it kept them and lost nothing. So "nothing is lost" holds only while no disk has been written since the confirmation.
 
-The refusal and the known issue now say that a second restore undoes what has been saved since.
+The refusal no longer advises a second restore. The runbook offers one, and says that it undoes what has been saved since.

@@ -403,6 +403,10 @@ mod tests {
             let evidence = drives.best(object).unwrap().0.store.evidence(object).await.unwrap();
             let reconciled = drives.reconcile(object, &evidence, async |_: &[_]| Vec::new()).await;
             assert_eq!(reconciled.expect("no other node could drop its copy").lacking, []);
+            let all = Coverage::span(Position::ZERO, Position(2));
+            let proof = drives.prove_redundant(object, &all, async |_| Some(BTreeSet::new())).await;
+            assert!(proof.unwrap().remove());
+            assert_eq!(drives.pieces(object).len(), 1, "a patch went on the proof for another copy");
             assert_eq!(drives.has_any_write_intact(object, &[(1, Position(1))].into()).await, Ok(false));
         });
     }

@@ -194,7 +194,7 @@ impl Site {
         let (server, leaving) = (self.customers.server(), nodes.clone());
         let stakes = server.call(async move |node| node.stakes(&leaving).await).await;
         let mut stakes = stakes.expect("a sound node runs on").expect("those are members");
-        // What strays have left of undone disks' logs has too few keepers, and only the absent hosts can rule out more.
+        // What a stray has left of undone disks is listed too, which is bug 2276.
         for disks in [&mut stakes.latest_writes, &mut stakes.last_copies] {
             disks.retain(|disk| disk.name.is_some() || !self.has_kept_a_stray);
         }

@@ -1,6 +1,6 @@
 //! A whole cluster is restored but for one host, which starts on its later folder before any log has been recovered.
 
-use kelpie_node_api::{ClusterCommand, DiskCommand};
+use kelpie_node_api::{ClusterCommand, Control, DiskCommand};
 use kelpie_sim::{Cluster, Layout};
 use kelpie_sim_env::{Drive, DriveImage, Machine};
 
@@ -223,4 +223,35 @@ fn a_later_folder_destroys_no_block_that_snapshots_of_volumes_restored() {
 #[should_panic(expected = "undone writes are back")]
 fn a_later_folder_brings_back_no_write_that_snapshots_of_volumes_undid() {
     after_a_fork(Plan { is_written_back: false, ..BY_VOLUMES }, empty);
+}
+
+// Known issue: bug 2276.
+#[test]
+#[should_panic(expected = "undone disks are at stake")]
+fn a_removal_does_not_warn_of_the_undone_disks_on_a_later_folder() {
+    Cluster::simulate(0, Layout::of(7), async |cluster| {
+        cluster.sleep(secs(30)).await;
+        let backups = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drive().copy()));
+        for nth in 0..8 {
+            write_slots(&create(&cluster, &format!("undone{nth}"), 0).await, 1, NEWER).await;
+        }
+        let later = cluster.machine(0).drive().copy();
+        cluster.nodes().for_each(|it| cluster.machine(it).power_cut());
+        cluster.nodes().for_each(|it| cluster.machine(it).drive().restore(&backups[it]));
+        cluster.nodes().for_each(|it| cluster.start(it));
+        cluster.until_healthy(RECOVERY).await;
+        cluster.machine(0).power_cut();
+        cluster.machine(0).drive().restore(&later);
+        cluster.start(0);
+        cluster.sleep(secs(30)).await;
+        cluster.until_healthy(RECOVERY).await;
+
+        cluster.nodes().for_each(|it| cluster.machine(it).power_cut());
+        (0..5).for_each(|it| cluster.start(it));
+        cluster.sleep(secs(15)).await;
+        let gone = [5, 6].map(|it| cluster.member(it).name.clone());
+        let stakes =
+            cluster.server(1).call(async move |node| node.stakes(&gone).await).await.unwrap().unwrap();
+        assert_eq!([stakes.last_copies, stakes.latest_writes].concat(), [], "undone disks are at stake");
+    });
 }
