@@ -18,6 +18,8 @@ The power cut began an era that the restored cluster has never heard of, so the 
 
 Letting in any folder whose node was given up, if neither history leads to the other. That lets a drill's folder in too, and `the_folder_of_a_drill_cannot_rejoin_once_its_host_is_given_up` failed.
 
+The message now says what to do if `--rejoin` changes nothing.
+
 ## Tests
 
 `salvage::old_logs::a_host_that_was_left_out_of_a_restore_rejoins_though_it_has_an_era_of_its_own` is expected to fail.

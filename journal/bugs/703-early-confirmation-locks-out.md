@@ -29,8 +29,8 @@ Snapshots of volumes start an era too, and need no `confirm-voter`, so the refus
 
 ## Tests
 
-`hosts_that_an_early_confirmation_has_locked_out_give_advice_that_loses_nothing` fails without the fix. It follows the advice, and reads every slot.
-`hosts_that_an_early_confirmation_has_locked_out_rejoin_with_their_copies_once_they_are_given_up` takes the other way, and reads every slot and a disk that was written meanwhile.
+`hosts_that_an_early_confirmation_has_locked_out_are_not_told_to_undo_writes_and_can_be_restored_again` takes the runbook's second restore, and reads every slot.
+`hosts_that_an_early_confirmation_has_locked_out_rejoin_with_their_copies_once_they_are_given_up` follows the advice, and reads every slot and a disk that was written meanwhile.
 `hosts_that_were_restored_with_their_cluster_may_start_after_its_confirmation` is expected to fail.
 
 ## Attack

@@ -116,8 +116,8 @@ pub enum StartError {
          So say {}; nothing was changed. Erase nothing yet: check that those hosts are the real cluster, and not copies \
          that were being tried out. If they are copies, stop them and start this node again. If `kelpie check` finds all \
          the data, set this node's files aside and start it empty. If not, it may have last copies: name it in \
-         `kelpie cluster accept-loss`, and start it once with --rejoin, which keeps all that has been saved since. Or \
-         restore them all again, which undoes that, and start every host before you confirm the voters",
+         `kelpie cluster accept-loss`, and start it once with --rejoin, which keeps all that has been saved since. If \
+         it still says this, its files are a drill's or have been through a later power cut: put back its own backup",
         voters.join(", ")
     )]
     Undone { voters: Vec<String> },

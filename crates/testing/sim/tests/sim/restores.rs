@@ -168,12 +168,12 @@ async fn confirm_before_all_have_started(cluster: &Cluster) -> (Vec<DriveImage>,
 }
 
 #[test]
-fn hosts_that_an_early_confirmation_has_locked_out_give_advice_that_loses_nothing() {
+fn hosts_that_an_early_confirmation_has_locked_out_are_not_told_to_undo_writes_and_can_be_restored_again() {
     Cluster::simulate(1, Layout::of(10), async |cluster| {
         let (backups, reasons) = confirm_before_all_have_started(&cluster).await;
         assert!(reasons.len() >= 3, "too few are locked out to have last copies: {reasons:?}");
         for reason in reasons {
-            assert!(reason.contains("restore them all again"), "{reason}");
+            assert!(reason.contains("Erase nothing") && !reason.contains("all again"), "{reason}");
         }
         restore_all(&cluster, &backups).await;
         expect_slots(&open(&cluster, "disk").await, SLOTS, MONDAY).await;
@@ -181,7 +181,7 @@ fn hosts_that_an_early_confirmation_has_locked_out_give_advice_that_loses_nothin
     });
 }
 
-/// The other advice, which keeps what has been saved since.
+/// Their advice, which keeps what has been saved since.
 #[test]
 fn hosts_that_an_early_confirmation_has_locked_out_rejoin_with_their_copies_once_they_are_given_up() {
     Cluster::simulate(1, Layout::of(10), async |cluster| {
