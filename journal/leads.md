@@ -55,4 +55,5 @@ None of these was run to a result.
 
 ## From the work on dropping copies
 
+- The judge of losses asks each node alone, so the survey may call a disk lost while a stand-in's patch is yet to be joined to an older copy, as a takeover did in bug [2277](bugs/2277-one-rollback-forks-a-sound-disk.md). It waits for recovery first, which may rule that out.
 - While the scrubber read twice as much of the log, which only changed timing, seed 19 of the store's `a_full_drive_loses_nothing` was left with 23 pages more than an empty store should have. It wasn't traced.

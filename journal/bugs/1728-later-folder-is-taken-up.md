@@ -30,11 +30,12 @@ If three keepers have such notes, a folder that has more than all of them is a s
 | A note in each log | Built. It takes the place of the note of a stranded log, under an id that no branch has. 0.2.0 stores such a note and takes it for void, so no format changed. |
 
 The first draft also stopped a disk of which three keepers were restored while the other two ran on, and an older test caught that. A restore of the cluster stops every node, so a keeper that has run since the log's last writer now voids the rule.
+The second counted copies only if they filled three seats of the highest roster, which the model never did. An outside test drained a host after the backup, and two later folders got through. Now they also count unless three keepers are no copies.
 
-It costs an operator's choice where there was none: if every keeper of a log has restarted, three or four are on copies, and another has a record that those lack. That can be a write which was never answered, if folders were moved by copying after a power cut.
+It costs an operator's choice where there was none: if every keeper of a log has restarted, three or four are on copies, and another has a record that those lack. That can be a write which was never answered, if folders were [moved by copying](2279-moved-folders-fork-busy-disks.md).
 
 Snapshots of volumes make no notes. But a checkpoint is committed on three keepers, so one that fewer have reached shows that some went back. Only then does the takeover ask the holders for what it names.
-After two losses they have it, and the disk goes on. If every node lacks some block, the takeover has the keepers note the fork, by a message that is new in format 11.
+After two losses they have it, and the disk goes on. If [all nodes together](2277-one-rollback-forks-a-sound-disk.md) lack some block, the takeover has the keepers note the fork, by a message that is new in format 11.
 We first thought that this would put a walk of the inode after every power cut, but no plain power cut leaves such a checkpoint. Snapshots that were made host by host can, and such a disk now waits for `accept-loss --keep` where it used to open with errors.
 
 ## What is left

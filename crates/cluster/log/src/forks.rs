@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use kelpie_types::{NodeId, Position};
+use kelpie_types::{COPIES, NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::ancestry::{BranchId, Stranding};
@@ -75,8 +75,10 @@ impl Answers {
     fn restored_to(&self, branch: BranchId) -> Option<LogEnd> {
         // Once a salvage has begun, the operator has chosen.
         let counts = |it: &&Standing| it.is_on(branch) && it.branch().salvages == branch.salvages;
+        // Copies of hosts that the log had left say nothing against three keepers that are none.
+        let originals = || self.survivors().filter(|(_, it)| it.is_on(branch) && !it.started_on_copy).count();
         Stranding::end_of_copies(self.by_node.values().filter(counts).filter_map(|it| it.stranding))
-            .filter(|_| self.may_all_have_forgotten_a_move(|it| it.started_on_copy))
+            .filter(|_| originals() < COPIES || self.may_all_have_forgotten_a_move(|it| it.started_on_copy))
     }
 
     /// Whether it has records that no member had when the branch was found stranded. Its host was heard then, so it

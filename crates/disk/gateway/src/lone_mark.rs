@@ -37,11 +37,17 @@ impl Gateway {
     async fn first_loss(&self, through: Position, checkpoint: Checkpoint) -> Result<Loss, Unreadable> {
         let meta = checkpoint.load(self).await?.without_deleted_snapshots();
         let census = Census { meta: &meta, as_of: through, pages: self };
-        for object in self.objects.missing(census.named(&Region::ALL).await?, &[]).await.into_keys() {
+        for (object, version) in self.objects.missing(census.named(&Region::ALL).await?, &[]).await {
             let live = census.pins_on(object, meta.readable_inodes()).await?;
             let needed = Needed { object, live, snapshots: Vec::new(), is_dirty: false };
             match self.objects.judge_loss(&needed, &[], false).await.loss {
                 Loss::None => {}
+                // That is each node's word alone, and a read joins a stand-in's patch to a home's older copy.
+                Loss::Gone => match self.objects.is_covered_in_pieces(object, version).await {
+                    Some(true) => {}
+                    Some(false) => return Ok(Loss::Gone),
+                    None => return Ok(Loss::Unknown(Unsure::NoAnswer)),
+                },
                 loss => return Ok(loss),
             }
         }

@@ -2,10 +2,10 @@
 
 use futures::future::join_all;
 use kelpie_drives::Presence;
-use kelpie_types::{BlockMask, NodeId, ObjectId, Pin};
+use kelpie_types::{BlockMask, Coverage, NodeId, ObjectId, Pin, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
-use crate::messages::{Inspect, Missed};
+use crate::messages::{Inspect, ListPieces, Missed};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Loss {
@@ -89,6 +89,21 @@ impl Objects {
         let may_be_replaced = needed.is_dirty && !remains.harms_snapshots;
         remains.loss = unsure.max(may_be_replaced.then_some(Unsure::Tail)).map_or(Loss::Gone, Loss::Unknown);
         remains
+    }
+
+    /// Whether all the members' copies and patches together cover the version, as they do after any two losses. `None`
+    /// if some member doesn't answer.
+    pub async fn is_covered_in_pieces(&self, object: ObjectId, version: Position) -> Option<bool> {
+        let view = self.peers.view();
+        let ask = |node| self.peers.call_while_alive(node, ListPieces(object), PATIENCE, SILENCE);
+        let mut joint = Coverage::default();
+        // The homes again, since a patch that has just left the others has gone there.
+        for nodes in [view.members.iter().map(|it| it.id).collect(), view.homes(object.partition())] {
+            for pieces in join_all(nodes.into_iter().map(ask)).await {
+                pieces.ok()?.iter().for_each(|piece| joint.merge(piece));
+            }
+        }
+        Some(joint.version() >= version)
     }
 
     async fn why_unsure(&self, node: NodeId, object: ObjectId) -> Unsure {

@@ -255,3 +255,90 @@ fn a_removal_does_not_warn_of_the_undone_disks_on_a_later_folder() {
         assert_eq!([stakes.last_copies, stakes.latest_writes].concat(), [], "undone disks are at stake");
     });
 }
+
+#[test]
+fn one_rollback_forks_no_disk_whose_data_is_in_patches() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        write_slots(&create(&cluster, "disk", 0).await, 4 * SLOTS, OLDER).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        cluster.sleep(secs(30)).await;
+        let backup = cluster.machine(2).drive().copy();
+        (3..5).for_each(|it| cluster.machine(it).power_cut());
+        let guest = cluster.server(0).open("disk").await.unwrap();
+        for slot in 0..4 * SLOTS {
+            write_block(&guest, slot * SLOT + BLOCK as u64, NEWER).await;
+        }
+        cluster.sleep(secs(30)).await;
+        cluster.nodes().for_each(|it| cluster.machine(it).power_cut());
+        cluster.machine(2).drive().restore(&backup);
+        cluster.nodes().for_each(|it| cluster.start(it));
+        cluster.sleep(secs(20)).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.until_healthy(RECOVERY).await;
+        let guest = open(&cluster, "disk").await;
+        for slot in 0..4 * SLOTS {
+            assert!(
+                guest.read(slot * SLOT, 2 * BLOCK).await.unwrap() == [block(OLDER), block(NEWER)].concat()
+            );
+        }
+    });
+}
+
+/// Backs five hosts up, lives what is `undone`, and restores those from `first` on.
+async fn restore_the_last_hosts(cluster: &Cluster, first: usize, undone: impl AsyncFnOnce()) {
+    save_older(cluster, true).await;
+    let backups = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drive().copy()));
+    undone().await;
+    write_slots(&open(cluster, "disk").await, SLOTS, NEWER).await;
+    cluster.sleep(secs(30)).await;
+    cluster.nodes().for_each(|it| cluster.machine(it).power_cut());
+    (first..5).for_each(|it| cluster.machine(it).drive().restore_files(&backups[it]));
+    cluster.nodes().for_each(|it| cluster.start(it));
+    confirm_if_asked(cluster).await;
+}
+
+#[test]
+fn two_later_folders_are_told_though_their_logs_have_left_a_restored_host() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        let drain = async || {
+            administer(&cluster, ClusterCommand::Drain { node: "n4".into(), on: true }).await;
+            cluster.sleep(secs(30)).await;
+        };
+        restore_the_last_hosts(&cluster, 2, drain).await;
+        (0..2).for_each(|it| cluster.destroy(it));
+        (0..2).for_each(|it| cluster.start(it));
+        confirm_if_asked(&cluster).await;
+        expect_whole(&cluster, OLDER).await;
+    });
+}
+
+// Known issue: bug 2278.
+#[test]
+#[should_panic(expected = "an undone disk is back")]
+fn keeping_the_backup_brings_back_no_disk_that_only_a_later_folder_has() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        let undone = async || write_slots(&create(&cluster, "undone", 0).await, SLOTS, NEWER).await;
+        restore_the_last_hosts(&cluster, 1, undone).await;
+        keep(&cluster, 1..5).await;
+        cluster.sleep(secs(60)).await;
+        let disks = cluster.server(1).call(async |node| node.disks().await).await.unwrap().unwrap();
+        assert_eq!(Vec::from_iter(disks.iter().map(|it| &it.name)), ["disk"], "an undone disk is back");
+    });
+}
+
+// Known issue: bug 2279.
+#[test]
+#[should_panic(expected = "two histories")]
+fn moving_three_folders_after_an_unanswered_write_needs_no_choice() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        save_older(&cluster, true).await;
+        let guest = cluster.server(0).open("disk").await.unwrap();
+        (2..5).for_each(|it| cluster.machine(it).power_cut());
+        assert!(cluster.rt().timeout(secs(1), guest.write(SLOTS * SLOT, block(NEWER))).await.is_err());
+        (0..2).for_each(|it| cluster.machine(it).power_cut());
+        (2..5).map(|it| cluster.machine(it).drive()).for_each(|drive| drive.restore_files(&drive.copy()));
+        cluster.nodes().for_each(|it| cluster.start(it));
+        confirm_if_asked(&cluster).await;
+        expect_whole(&cluster, OLDER).await;
+    });
+}

@@ -1,0 +1,23 @@
+# Bug 2278: `accept-loss --keep` of the restored hosts brings back a disk that the restore undid
+
+Status: open.
+
+Harm: report.
+
+Known issue: If a host was left out of a restore, `accept-loss --keep` of the others lists disks that only it had as `recovered-…`, with their data lost, and health isn't `ok`. Delete those, or empty that host instead.
+
+## How it showed
+
+In an outside test of [bug 1728](1728-later-folder-is-taken-up.md)'s fix, 2 runs of 2. The restored disks were right.
+
+## Cause
+
+By reading: only the later folder has such a log, so it has no fork, and the salvage that every accepted loss brings takes it up. A disk with a writer and no name is then listed.
+
+## Fix
+
+None was tried. `--keep` could pass over logs that none of its nodes has, but it also salvages the cluster's other stranded logs, whose keepers it doesn't name.
+
+## Tests
+
+`left_out::keeping_the_backup_brings_back_no_disk_that_only_a_later_folder_has` is expected to fail.
