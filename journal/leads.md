@@ -30,7 +30,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - Throttled writes that are dropped with their connection are still charged to the disk's limits.
 - An import that loses a race for a name may say that there is no such disk, since the winner has deleted its draft. That was so for 73 of 180 losers. Each of the 120 races had one winner, with the right image, and left no draft.
 - Under io_uring, a hung FUSE drive blocks the holder's thread, without the node going down.
-- When a proxy delayed connections to a gateway by 120 ms each way, that gateway was marked down but kept its disk. A second connection, at another node, was told after 25 s that too few nodes answer, not that the disk has a client, and the two nodes took the log from each other again and again. That showed in 2 tries of 2, and not at 50 or 80 ms. No data was at risk. It wasn't traced, but fits the limit of 0.2 s for a node that is marked down (bug 117).
 
 ## From testers' reading
 

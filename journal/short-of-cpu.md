@@ -121,6 +121,15 @@ No finished run had a failed request or a wrong read.
 
 **The floods exit 0, but don't test the goal.** The rig ends its search for the best rate at the first 8 s step that falls behind, which was the first or second after set-up. The cluster then kept up with twice that rate, so it wasn't overloaded. Why those steps were slow wasn't looked into.
 
+## Hot spots
+
+The tail of a power cut, and the voter that was marked down, were later repeated in the simulator: [bugs 2330](bugs/2330-busy-node-blamed-for-its-network.md) and [2332](bugs/2332-one-node-stays-swamped.md). A limit for each peer is now used after all, with a ping that outlasts failed calls to give the sample.
+It applies from 12 members, so random seeds, which have at most 11, never use it.
+
+The flood now takes longer steps, spreads its guests over processes, and is run again if the fleet keeps up.
+
+One power cut was run with those rules: 135 nodes of a debug build and 2,250 disks, which got about 3.3 cores of a busy machine. No request failed and no node was marked down, but the last disk took 65.5 s, so it missed the goal.
+
 ## Not measured
 
 - What each rule gains by itself. The rows above are cumulative, and most add several rules. The last also starts all hosts at the same moment: started in turn, the last came 10 s after the first, and were rightly marked down.

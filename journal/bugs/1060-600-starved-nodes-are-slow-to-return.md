@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: Hundreds of nodes that are short of CPU are slow to return from a power cut. Some requests can fail, and the busiest nodes can be marked down.
+Known issue: After a power cut of many hosts that are short of CPU, the disks of the few that own the catalog's shards can take over a minute to return.
 
 ## How it showed
 
@@ -14,12 +14,13 @@ In two runs of `scripts/starve power-cut --nodes 600 --disks 19000` at 3669c76b.
 
 - **The load generator,** which is fixed. One process had every guest, and nodes hung up on its late handshakes.
 - **Every poll of a log asked the five voters,** until an epoch listed the keepers' reboots. That left them no CPU to agree on one. In congestion, a poll now waits for that epoch first.
-- **Not found:** why the last 1% take 55 s more. About two minutes after the cut, 2 of the catalog's 16 shards had no owner that answered, and a few nodes were reached only by way of others. Shards' owners may be the next hot spot.
+- **One node stayed swamped,** mostly the founder, which owned the whole catalog. That is [bug 2332](2332-one-node-stays-swamped.md).
+- **Busy nodes were blamed for their networks,** which is [bug 2330](2330-busy-node-blamed-for-its-network.md).
+- **Open: a shard's owner serves its own guests last.** Each disk that is back updates its listing, and each node searches for clones. No guest waits for those calls, but they have the same share of the owner's CPU.
+  With 60 simulated nodes on a hundredth of a core each, 590 of 600 disks were served in 20 s, and the last after 80 s. One node was saturated throughout, and had five shards. No request failed. Pacing those calls by the owner's round trip hasn't been tried.
 
-Nor is it known why the first voter is sometimes marked down among 180 nodes, for "data doesn't get through". At 50118369 that happened [once](../short-of-cpu.md#on-a-machine-with-no-other-work), with `--missing 4 --trust-drives`.
-
-[The journal](../short-of-cpu.md#after-the-data-path-was-rebuilt) has the runs. The goal is for 40,000 disks, which haven't been run.
+[The journal](../short-of-cpu.md#after-the-data-path-was-rebuilt) has the runs. 600 real nodes haven't been run since those two fixes, nor ever 40,000 disks.
 
 ## Tests
 
-`short_of_cpu::a_node_that_is_far_busier_than_the_others_is_not_blamed_for_its_network` is expected to fail. It shows only the node that is marked down. The command for 600 nodes exits 1.
+`short_of_cpu::the_disks_of_a_starved_owner_of_shards_are_served_within_a_minute_of_a_power_cut` is expected to fail.

@@ -37,6 +37,9 @@ In the simulator, six hosts each lost their core for half of the time, and one f
 
 So a shortage of CPU and one frozen host are enough, once the mean wait is about 5 s. Why the slowest wait five times the mean wasn't traced. With a hundredth of a core, answers also miss the limit of 30 s.
 
+Those runs were before the fix of [bug 2331](2331-pings-halve-an-overloaded-cluster.md). The last row's longest wait is now 40 s. By reading, a request goes through the node's run queue three times beside its 25 s: to begin, for its timer, and to fail.
+So a queue of over 1.7 s breaks the limit, and the event loop has no way to put a task first.
+
 ## Tests
 
 `stolen_cpu::an_overwhelmed_cluster_fails_no_request_before_its_time` is the last row, and requires each error to be a timeout after 25 s. `an_overwhelmed_cluster_answers_every_request_in_thirty_seconds` is the same run, and is expected to fail.

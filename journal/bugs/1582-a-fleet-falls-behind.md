@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: In an overloaded cluster, some gateways' guests wait several times as long as the rest, and can get I/O errors. A host that is seconds slower than the others is marked down. `--outage wait` avoids the errors.
+Known issue: On overloaded drives the slowest writes wait about twice the mean, so some fail once that is about 15 s. `--outage wait` avoids the errors. A host whose network is seconds slower than the others' is marked down.
 
 ## How it showed
 
@@ -22,7 +22,10 @@ Four nodes of one machine were also marked down for 7 to 11 s between two loads.
   In the simulator, two of twelve hosts whose round trips grew to 3.6 s were marked down. That fits the fleet's pings of 3.6 and 4.6 s, but the fleet wasn't run again.
 - **Waiting writes woke each other,** which is [bug 1873](1873-deep-queues-collapse-a-gateway.md).
 - **Some gateways crowded the others out,** which is [bug 2057](2057-gateways-crowd-each-other-out.md).
-- **Open: waits are still uneven.** With full links or busy drives, the simulator's longest wait is two to four times the median.
+- **Pings fed the overload** ([bug 2331](2331-pings-halve-an-overloaded-cluster.md)). That may be why the fleet fell behind at a rate that it could carry, and recovered after a pause.
+- **Everybody was calling the first node,** which owned the catalog ([bug 2332](2332-one-node-stays-swamped.md)).
+- **Checkpoints all ended last** ([bug 2333](2333-checkpoints-all-end-last.md)).
+- **Open: waits are still uneven,** most of all just after a surge. On busy simulated drives no write failed at a mean wait of 13.5 s, and 3% did at 15.3 s. Giving older writes more of the drives was tried, and didn't help.
 
 ## Fix
 

@@ -28,4 +28,4 @@ Where round trips are under 0.75 ms, a frozen holder is suspected as soon as bef
 
 ## Tests
 
-`short_of_cpu::overloaded_hosts_do_not_spend_their_cpu_on_pings`.
+`short_of_cpu::overloaded_hosts_do_not_spend_their_cpu_on_pings`. Without the fix it had 13,278 pings for 10,642 writes.

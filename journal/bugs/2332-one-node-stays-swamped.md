@@ -41,4 +41,4 @@ The cost is that a takeover which needs a slow node waits up to 20 s for it befo
 
 ## Tests
 
-`short_of_cpu::no_node_stays_swamped_once_most_disks_are_served_after_a_power_cut` and `a_large_clusters_founder_does_not_keep_every_shard_of_the_catalog`. With the first's load, the old code had served 269 of 320 disks after 100 s.
+`short_of_cpu::no_node_stays_swamped_once_most_disks_are_served_after_a_power_cut` and `a_large_clusters_founder_does_not_keep_every_shard_of_the_catalog`. Both fail with the rules for 12 members turned off.

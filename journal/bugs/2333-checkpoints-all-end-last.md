@@ -30,4 +30,4 @@ We had expected priority by age to be the cure. It helps only with memory held b
 
 ## Tests
 
-`overload::a_surge_that_fills_every_gateways_memory_at_once_fails_no_write`.
+`overload::a_surge_that_fills_every_gateways_memory_at_once_fails_no_write`. Its first form had shorter queues, and passed without the fix. With its present load, 560 writes failed without it, and none in four seeds with it.

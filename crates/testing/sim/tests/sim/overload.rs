@@ -102,7 +102,7 @@ fn no_write_fails_while_the_cluster_could_serve_every_queue_in_time() {
     });
 }
 
-/// Bug 2333. The queues take the cluster about 10 s.
+/// Bug 2333. The queues take the cluster about 11 s.
 #[test]
 fn a_surge_that_fills_every_gateways_memory_at_once_fails_no_write() {
     Cluster::simulate(0, Layout { cache_size: 32 << 20, ..Layout::of(NODES) }, async |cluster| {
@@ -111,7 +111,7 @@ fn a_surge_that_fills_every_gateways_memory_at_once_fails_no_write() {
             guests.push(create(&cluster, &format!("disk{disk}"), disk % NODES).await);
         }
         cluster.nodes().for_each(|node| cluster.machine(node).drive().set_bandwidth(12 << 20));
-        goodput(&cluster, &guests, 40, secs(10)).await;
+        goodput(&cluster, &guests, 48, secs(10)).await;
     });
 }
 

@@ -129,6 +129,14 @@ fn a_large_clusters_founder_does_not_keep_every_shard_of_the_catalog() {
     });
 }
 
+// Known issue: bug 1060.
+#[test]
+#[should_panic(expected = "disks are still waiting")]
+fn the_disks_of_a_starved_owner_of_shards_are_served_within_a_minute_of_a_power_cut() {
+    let (served, ..) = power_cut(0, 60, 600, 100, 3, secs(60));
+    assert!(served == 600, "{} disks are still waiting", 600 - served);
+}
+
 #[test]
 fn hosts_that_are_too_busy_to_report_are_not_to_be_given_up() {
     Cluster::simulate(0, Layout::of(5), async |cluster| {
