@@ -41,4 +41,6 @@ A record of some 70 bytes for each 64 KiB that is logged, in the same message. 0
 In `full_keepers`, `a_disk_outlives_its_gateway_when_only_two_hosts_have_room` was an expected failure. `disks_are_read_and_deleted_after_a_host_of_a_full_cluster_has_died` is new, and wasn't run without the fix.
 `a_disk_outlives_a_gateway_that_dies_in_a_burst_when_only_two_hosts_have_room` is expected to fail.
 
+An outside test found that a migration, or an open through another node, led to the same stop while one host was down, with `EIO`. Neither of its two scripts shows that with receipts.
+
 The swarm's `--fill` no longer makes room before it reads, on seeds that destroy a node. Five of 100 then stuck, all among three hosts, where the voters were waiting for the operator. That is now called meanwhile.

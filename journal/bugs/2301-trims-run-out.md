@@ -15,6 +15,8 @@ An outside test of full drives sent scattered trims of 64 KiB, all of unwritten 
 Each trim is a record, and only a checkpoint takes records away. So they reach their part of the keepers' reserve, or the 16 MiB by which they may overdraw the gateway's memory.
 Before [bug 612](612-creates-take-the-keepers-reserve.md)'s fix, nothing kept them from the part that deletes need.
 
+In the simulator, a disk with a short tail took a million trims on full drives, and then refused them too. That wasn't traced.
+
 ## What was tried
 
 Nothing was built. A trim of a hole could do without a record, but that would only postpone it. It needs what [bug 166](166-too-many-opens-while-full.md) does: a checkpoint that leaves earlier writes in the log.

@@ -13,8 +13,8 @@ An outside test of full drives drained two of five hosts at once, where there wa
 ## Fix
 
 If the epoch that grants a drain shows another that has begun since the check, the check is made again. If it then fails, the drain is cancelled and refused, as with maintenance.
-A node that dies between the grant and that check leaves the drain in place.
+Both may give way, and either can then be repeated. A node that dies between the grant and that check leaves the drain in place.
 
 ## Tests
 
-`of_two_drains_at_once_that_fit_only_singly_one_is_refused`, which wasn't run without the fix.
+`of_two_drains_at_once_that_fit_only_singly_one_is_refused`, which wasn't run without the fix. The script that first showed the bug no longer does.

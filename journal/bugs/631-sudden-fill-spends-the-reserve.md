@@ -26,3 +26,5 @@ A surge that outruns the prepared space waits for a new segment about 2 MiB soon
 
 In `space`, `a_burst_leaves_the_reserve_alone_if_another_program_fills_the_drive_before_the_files_have_grown` was an expected failure.
 `a_put_that_waits_for_growth_is_refused_if_the_drive_turns_out_to_be_full` and `the_reserve_is_there_throughout_as_the_files_shrink_after_a_surge` are new.
+
+Five real nodes' drives were shrunk to what they held, in the middle of four guests' surges, four times over. Every failed write got `ENOSPC`, all disks opened, a delete worked each time, and every byte was right.

@@ -33,7 +33,8 @@ Each record still has an entry in the gateway's tail, its dirty map and the log'
 
 ## Cost
 
-A read of a shed block takes a call to a keeper, and fetches up to 256 KiB. While drives stay full, each shed disk fetches its tail about every 5 s, as far as the 128 MiB allow. Many long takeovers at one node now queue.
+A read of a shed block takes a call to a keeper, and fetches up to 256 KiB. While drives stay full, each shed disk fetches its tail about every 5 s, as far as the 128 MiB allow. An outside test measured 72 MB/s for that.
+The first trim of a shed disk whose tail is at its limit waits for its turn at write-back, which took 14 s among 26 such disks, and by that rate would fail among 46. The first writes after room is made queue likewise, and so do many long takeovers at one node.
 
 ## Tests
 
@@ -41,3 +42,5 @@ In `regressions::full_takeovers`, `a_gateway_stays_within_its_cache_however_many
 `a_gateway_stays_within_its_cache_however_many_records_it_has_shed` is expected to fail.
 
 On real processes the original case, with writes of 16 KiB, took 352 MiB, and 401 at its peak. When that node was killed, the two that adopted its logs stayed under 200 MiB. Every byte was right once there was room.
+
+An outside test restarted a gateway with 20 tails of 50 MiB and a cache of 256M. It peaked at 1,119 MiB before takeovers shared a bound, and at 699 since, against the 768 that are allowed.

@@ -17,7 +17,7 @@ A node that is down is taken to have as much for each of its partitions as the o
 
 ## Cost
 
-One round of reports for each drain. It is an estimate, made once: another host that doesn't answer is taken to have room, and writes or a second drain at the same moment can still fill the rest. `drain --cancel` ends that.
+One round of reports for each drain. It is an estimate, made once: another host that doesn't answer is taken to have room, and writes can still fill the rest. `drain --cancel` ends that.
 
 ## Tests
 

@@ -247,6 +247,9 @@ fn of_two_drains_at_once_that_fit_only_singly_one_is_refused() {
             status.nodes.iter().filter(|node| node.draining).count(),
             outcomes.iter().flatten().count()
         );
+        // Each may have seen the other, and given way.
+        let in_turn = [drain(3).await, drain(4).await];
+        assert!(in_turn.contains(&Ok(())) && in_turn.iter().any(is_refused), "{in_turn:?}");
     });
 }
 

@@ -8,20 +8,8 @@ use crate::rig::*;
 const CREATE: DiskCommand = DiskCommand::Create { size: SIZE };
 const BUSY_DISKS: u64 = 4;
 
+/// Fills the drives, and then has a script give commands until they keep failing.
 fn open_and_delete_after(seed: u64, command: fn(u64) -> (String, DiskCommand)) {
-    open_and_delete_after_script(seed, async |cluster| {
-        let (mut tries, mut failures) = (0, 0);
-        while failures < 60 {
-            let (disk, command) = command(tries);
-            failures += u32::from(cluster.server(tries as usize % 3).execute(&disk, command).await.is_err());
-            tries += 1;
-            assert!(tries < 20_000, "the keepers never ran out");
-        }
-    });
-}
-
-/// Fills the drives, and then runs a script, which goes on until it keeps failing.
-fn open_and_delete_after_script(seed: u64, script: impl AsyncFnOnce(&Cluster)) {
     Cluster::simulate(seed, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
         write_block(&create(&cluster, "idle", 0).await, 0, 7).await;
         for nth in 0..BUSY_DISKS {
@@ -38,7 +26,13 @@ fn open_and_delete_after_script(seed: u64, script: impl AsyncFnOnce(&Cluster)) {
             assert!(written < 4096, "the drives never filled");
         }
         drop(hog);
-        script(&cluster).await;
+        let (mut tries, mut failures) = (0, 0);
+        while failures < 60 {
+            let (disk, command) = command(tries);
+            failures += u32::from(cluster.server(tries as usize % 3).execute(&disk, command).await.is_err());
+            tries += 1;
+            assert!(tries < 20_000, "the keepers never ran out");
+        }
         let guest = cluster.server(1).open("idle").await.expect("commands have taken the keepers' reserve");
         assert_eq!(read_number(&guest, 0).await, 7);
         let deleted =
@@ -70,19 +64,30 @@ fn snapshots_that_are_taken_on_full_drives_leave_room_to_open_and_delete_disks()
 
 #[test]
 fn trims_on_full_drives_leave_room_to_open_and_delete_disks() {
-    open_and_delete_after_script(1, async |cluster| {
-        let (hog, mut failures) = (cluster.server(0).open("hog").await.unwrap(), 0);
-        // Several times what the reserve holds.
-        for _round in 0..4096 {
+    Cluster::simulate(1, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let (hog, mut written) = (create(&cluster, "hog", 0).await, 0);
+        // The tail is too long for the stores' reserves, so no checkpoint takes the trims away.
+        for machine in cluster.nodes().map(|index| cluster.machine(index)) {
+            machine.drives().iter().for_each(|drive| drive.set_capacity(drive.used_space()));
+            machine.drive().set_capacity(machine.drive().used_space() + (32 << 20));
+        }
+        while hog.write(written << 14, block(1).repeat(4)).await.is_ok() {
+            written += 1;
+        }
+        let (mut rounds, mut failures) = (0, 0);
+        while failures < 10 {
             let trims = (0..64).map(|nth| hog.zero(SIZE - SLOT + nth * BLOCK as u64, BLOCK as u64));
             let outcomes = futures::future::join_all(trims).await;
             assert!(outcomes.iter().all(|it| matches!(it, Ok(()) | Err(IoError::NoSpace))), "{outcomes:?}");
             failures += u32::from(outcomes.iter().any(Result::is_err));
-            if failures == 10 {
-                break;
-            }
+            rounds += 1;
+            assert!(rounds < 600, "the keepers never ran out");
         }
-        assert_eq!(read_number(&hog, 0).await, 1);
+        drop(hog);
+        let guest = cluster.server(1).open("hog").await.expect("trims have taken the keepers' reserve");
+        assert_eq!(read_number(&guest, (written - 1) << 14).await, 1);
+        drop(guest);
+        execute(&cluster, "hog", DiskCommand::Delete { with_snapshots: false }).await;
     });
 }
 
