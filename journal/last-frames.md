@@ -38,6 +38,6 @@ It was chosen before the race and kept, since a tally would make bug 1422 more c
 - **The simulator's bit flips skip blank pages,** as they skip zeros. Otherwise most would have hit nothing.
 
 The first version wrote 8 MiB of pattern at once whenever the writer ran low. On a simulated drive of 256 MiB/s, a small append beside another log's bulk then waited 33 ms at the ninth decile, where a test allows 8.
-It now writes no more at once than is queued. That test's drives were also made twice as fast, since the bulk that it demands can't pass through half of one.
+It now writes no more at once than is queued. That leaves 14 ms, which is bug [2202](bugs/2202-appends-wait-behind-blanking.md).
 
 One wrong guess cost a build: the keeper took the format from its view, which is empty until the node has joined. It takes the folder's.

@@ -33,6 +33,8 @@ type Operation = Box<dyn FnOnce(Ending)>;
 pub struct DriveCounters {
     pub bytes_read: u64,
     pub bytes_written: u64,
+    /// Those of them that were a keeper's pattern for unused space.
+    pub bytes_blanked: u64,
     pub syncs: u64,
 }
 

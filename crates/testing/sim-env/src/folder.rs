@@ -118,6 +118,11 @@ impl Mount {
         }
         let written = if let Edit::Write(range, _) = &edit { range.clone() } else { 0..0 };
         self.device.counters.borrow_mut().bytes_written += written.end - written.start;
+        if let Edit::Write(_, pages) = &edit
+            && pages.values().next().is_some_and(|page| crate::Drive::is_unused(page))
+        {
+            self.device.counters.borrow_mut().bytes_blanked += written.end - written.start;
+        }
         inode.borrow_mut().edit(executor.serial(), edit);
         if self.device.has_page_cache.get() {
             inode.borrow_mut().make_resident(written);

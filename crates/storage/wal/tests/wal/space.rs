@@ -51,8 +51,9 @@ fn a_slow_log_pins_neither_space_nor_much_copying() {
     let (live, drive_written) = (rig.wal.live_bytes(), rig.drive.counters().bytes_written);
     println!("{live} live, {used_max} used at most, {drive_written} written for {written}");
     assert!(used_max < 2 * live + 24 * MIB);
-    // Each page is blanked before it is written.
-    assert!(drive_written / 2 < 2 * written);
+    let blanked = rig.drive.counters().bytes_blanked;
+    assert!(drive_written - blanked < 2 * written);
+    assert!(blanked < drive_written - blanked + 2 * used_max, "{blanked} blanked");
     rig.reopen_and_check();
 }
 
