@@ -73,4 +73,4 @@ With the reading switched off, both hosts and drives lose a saved block, which `
 | A keeper's entry that can't be decoded, or a frame with both tables lost, brings back removed records | By reading, either changes every tenure of that keeper, so it is a loss that shows. What comes back is what a rollback would bring, and that is borne even unseen. A newer release's entries are kept out by the folder's format. |
 | A rollback that only a marker showed is trusted after a reboot | It was bug 1723, and is fixed. |
 | A removal counts unproven keepers as whole | True, and it takes a third loss that shows nowhere: one silent rollback beside the two that leave. The keepers have the bits of a plain power cut, after which such a removal must be harmless. |
-| Two hosts of seven were said to have the last copies of two named disks, and of four nameless ones | Not reproduced. Half of the seeds of `--restores` that have no losses now end with a power cut and the removal of two hosts, after snapshots, clones and deletions. None has named a disk, and all read whole afterwards. Bugs 204 and 1705 gave such alarms for named and for deleted disks, and are fixed. The run's own data is gone, so that is an inference. |
+| Two hosts of seven were said to have the last copies of two named disks, and of four nameless ones | The nameless ones fit [bug 2280](bugs/2280-unborn-disk-is-at-stake.md), which is fixed. The named ones weren't reproduced. Half of the seeds of `--restores` that have no losses now end with a power cut and the removal of two hosts, after snapshots, clones and deletions. None has named a disk, and all read whole afterwards. Bugs 204 and 1705 gave such alarms for named and for deleted disks, and are fixed. The run's own data is gone, so that is an inference. |

@@ -11,7 +11,7 @@ and the next tester found another order of events. The simulator's random faults
 |---|---|
 | One more fault in the usual seeds | Not built. Their judge takes a disk's history for one line, and their nemesis has a budget of two losses. It would also have changed the schedule of every seed that a bug's page names. |
 | More scripts | They show only the orders that somebody has thought of, which is how we got here. |
-| **A schedule and a judge of their own** | Built, as `kelpie-sim --restores`, in `crates/testing/sim/src/restores`. It has none of the other faults. |
+| **A schedule and a judge of their own** | Built, as `kelpie-sim --restores`, in `crates/testing/sim/src/restores`. |
 
 A seed has five to ten hosts, with up to two drives each, and eight names for disks. Every history uses the same names, so that ids and positions collide. One customer at a time writes, and makes and deletes disks, snapshots and clones. Once or twice:
 
@@ -20,11 +20,13 @@ A seed has five to ten hosts, with up to two drives each, and eight names for di
 3. The cluster may go on, and then be restored, by files or by volumes. If logs are stranded, half of the seeds run `accept-loss`.
 4. One or two hosts start on a folder or a drive of a history that was undone or drilled, a quarter of them as the power returns. Those that the cluster shuns are wiped.
 
-It ends with a power cut, so that no cache or writer hides a wrong block.
+It ends with a power cut, so that no cache or writer hides a wrong block. Half of the seeds with no losses then lose two hosts for good, and remove them.
+
+Half of the seeds lose, repeat and hold up 0.1% or 1% of their messages. Backups and power cuts often come in the middle of a write or a command, hosts start up to some minutes late, and one may be left out of a restore by files.
 
 **The judge** keeps, for each disk and snapshot, the set of whole images that it may be. A backup that is made host by host widens that to every image between the first turn and the last, and each read rules some out.
 So a disk must come back as of one moment, and can never change its mind. A write that was saved since must always be readable.
-An older block may be an error only after backups that were made host by host, or later files of the very epoch that was restored, and `check` must then name its disk.
+An older block may be an error only after backups that were made host by host, if its disk was in use between them or in the 90 s before, and only until it has once been read. `check` must then name the disk, and health must not be `ok`. A stray excuses nothing.
 
 ## What it finds on the old rules
 
@@ -58,7 +60,7 @@ This was run with `fa0616ac`'s rules for restores, at `9bd1cafb`, with the sched
 
 ## What it doesn't do
 
-No request is in flight during a backup or a restore, no disk is reserved, and no message is lost. Restored hosts all start together. A stray takes the place of the same host's files, and never moves to another host.
+No disk is reserved, and only one request is in flight at a time. A late host has no later epoch than the others (bug 703). A stray takes the place of the same host's files, and never moves to another host.
 
 ## On the new rules
 
@@ -70,3 +72,10 @@ Seed 396 ran out of real time in that sweep, at idle priority, and passed by its
 
 At `6fad4a4a`, the 480 seeds from 100,000 to 100,479 pass, where the goal is 20,000. They took 47 minutes, three at a time at idle priority on a loaded machine. The sweep went on for 13 more with no failure, but how far wasn't recorded.
 Seed 100,414 ran out of real time, and passed by itself in 67 s of CPU in a release build. It has 792 unreadable reads, whose retries probably take that time.
+
+## With the narrower excuse, and more faults
+
+About 420 different seeds were run, and the first 256 of them on several commits, for about 1,000 runs in all. The goal is 20,000, and a seed now takes 10 s of CPU on average in a debug build, and up to 69 s.
+None gave a wrong block, or lost one that had been saved or read since. They found bugs [2276](bugs/2276-undone-disks-are-at-stake.md) and [2280](bugs/2280-unborn-disk-is-at-stake.md), and a second way to [2278](bugs/2278-keep-brings-back-an-undone-disk.md).
+
+The first draft required a new snapshot to open if its disk had. But a snapshot waits for write-back, and that for any inode page which the backups lack, so a damaged disk's snapshots are excused too.

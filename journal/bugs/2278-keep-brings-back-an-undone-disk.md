@@ -4,11 +4,13 @@ Status: open.
 
 Harm: report.
 
-Known issue: If a host was left out of a restore, `accept-loss --keep` of the others lists disks that only it had as `recovered-…`, with their data lost, and health isn't `ok`. Delete those, or empty that host instead.
+Known issue: If a host was left out of a restore, `accept-loss --keep` of the others lists disks that only it had as `recovered-…`, with their data lost, and health isn't `ok`. Three later folders that are kept do the same. Delete those disks, or empty such hosts instead.
 
 ## How it showed
 
 In an outside test of [bug 1728](1728-later-folder-is-taken-up.md)'s fix, 2 runs of 2. The restored disks were right.
+
+One seed of `--restores` got there with no command. Two later folders of the restored epoch were kept, with the logs of undone disks, and a third then made a quorum of one. That is beyond the two strays that are borne, so the seeds' operator deletes such a disk after three.
 
 ## Cause
 

@@ -215,8 +215,10 @@ impl Node {
     }
 
     pub(crate) async fn work_out_stakes(&self, view: &View, leaving: &[NodeId]) -> Stakes {
-        let (Inventory { answers, logs, listed, unread_shards }, mut disks) =
-            self.settled_inventory(view, leaving).await;
+        let (inventory, mut disks) = self.settled_inventory(view, leaving).await;
+        let is_unborn = |disk: &&DiskId| inventory.is_blank(**disk) && !inventory.listed.contains_key(disk);
+        let unborn = BTreeSet::from_iter(disks.iter().filter(is_unborn).map(|disk| disk.0));
+        let Inventory { answers, logs, listed, unread_shards } = inventory;
         let refer =
             |disk: DiskId| DiskRef { name: listed.get(&disk).and_then(|it| it.name.clone()), id: disk.0 };
 
@@ -257,6 +259,12 @@ impl Node {
                 }
             }
             self.strike_off_deleted(&mut stakes).await;
+            // What is left of the catalog then has every publication, so these were cut short as they were created.
+            if stakes.catalog_shards.is_empty() {
+                for disks in [&mut stakes.last_copies, &mut stakes.latest_writes] {
+                    disks.retain(|disk| !unborn.contains(&disk.id));
+                }
+            }
         }
         for disks in
             [&mut stakes.last_copies, &mut stakes.latest_writes, &mut stakes.unexamined, &mut stakes.in_use]

@@ -16,7 +16,9 @@ use backups::{Backup, HostCopy, Method};
 use customers::{Customers, Record};
 use kelpie_env::race;
 use kelpie_node::StagingPolicy;
-use kelpie_node_api::{ClusterCommand, Control, DriveState, Health, NodeState, NodeStatus, Stakes};
+use kelpie_node_api::{
+    ClusterCommand, Control, DiskCommand, DriveState, Health, NodeState, NodeStatus, Stakes,
+};
 use kelpie_sim_env::{Conditions, Random};
 use ledger::Ledger;
 
@@ -516,6 +518,18 @@ impl Site {
         tracing::info!("removing {names} ended with {outcome:?}");
     }
 
+    /// Strays that were kept still have the logs of undone disks, and a third completes those, which is bug 2278.
+    async fn delete_disks_of_three_strays(&self, server: &Server) {
+        if !self.has_kept_a_stray || self.customers.record.borrow().tally.stray_folders <= 2 {
+            return;
+        }
+        let disks = server.call(async |node| node.disks().await).await.expect("a sound node runs on");
+        for disk in disks.iter().flatten().filter(|disk| disk.name.starts_with("recovered-")) {
+            let outcome = server.execute(&disk.name, DiskCommand::Delete { with_snapshots: true }).await;
+            tracing::info!("deleting {} ended with {outcome:?}", disk.name);
+        }
+    }
+
     /// Waits for health, and gives the operator's word on the voters whenever the status asks for it.
     async fn settle(&self) {
         let (cluster, began) = (&self.cluster, self.cluster.rt().now());
@@ -525,6 +539,9 @@ impl Site {
             confirm_if_advised(&server).await;
             if cluster.rt().now() > began + SETTLING / 2 {
                 self.admit_wiped_hosts(&server).await;
+            }
+            if cluster.rt().now() > began + (RECOVERY - SETTLING) && !self.may_have_losses {
+                self.delete_disks_of_three_strays(&server).await;
             }
             if self.may_have_losses && self.are_all_serving() && cluster.rt().now() > began + SETTLING {
                 return;

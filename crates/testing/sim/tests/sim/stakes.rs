@@ -637,3 +637,19 @@ fn what_a_deleted_parent_has_rightly_freed_is_not_at_stake() {
         assert!(stakes.last_copies.is_empty() && stakes.unexamined.is_empty(), "{stakes:?}");
     });
 }
+
+#[test]
+fn a_disk_whose_creation_a_power_cut_ended_is_not_at_stake() {
+    Cluster::simulate(1, Layout::of(7), async |cluster| {
+        cluster.sleep(secs(30)).await;
+        cluster.world.lose_calls_to(Some(kelpie_peers::Kind::Brief as u8));
+        let server = cluster.server(0);
+        let creation = server.execute("disk", DiskCommand::Create { size: SIZE });
+        assert!(cluster.rt().timeout(secs(1) / 4, creation).await.is_err());
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        cluster.world.lose_calls_to(None);
+        (0..5).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(15)).await;
+        assert_eq!(stakes(&cluster, &[5, 6]).await, Stakes::default());
+    });
+}
