@@ -1,10 +1,6 @@
 # Bug 1560: one loss after a resume that was cut short takes `accept-loss`
 
-Status: open.
-
-Harm: stop.
-
-Known issue: If the power fails again in the seconds in which a cluster resumes without some hosts, and a host that had resumed loses its folder, some disks can stay stopped when all are back. `status` speaks of two histories, though nothing was restored. Empty no host, and run `kelpie cluster accept-loss --keep` with every node. A stray that turns up after a resume can likewise make the absent hosts count as lost.
+Status: fixed.
 
 ## How it showed
 
@@ -16,12 +12,14 @@ After `accept-loss --keep` with every node, it had its last saved writes in all 
 ## Cause
 
 Absent keepers [count as losses while the roster is provisional](../../docs/log.md#resuming), since a commit may not have reached all three that went on. Two of them and the emptied one make three.
-The absentees are on the parent branch, so the log looks like [a fork](../forks.md). The model of histories allows this stop (`may_stop_for_absentees`).
+The absentees are on the parent branch, so the log looks like [a fork](../forks.md).
 
-## What was tried
+## Fix
 
-Nothing. [Bug 1600](1600-absent-hosts-count-as-losses.md) says why the rule is needed.
+Nothing is served in a branch until three keepers have a roster of it that isn't provisional. So if every member has answered and the newest roster still is, the branch has only what its parent had. A takeover that would otherwise need a salvage then **retracts** the branch: it counts as only proposed, and the absentees count as before (`before_interrupted_resume` in `log/resume.rs`).
+
+A keeper of 0.2.0 would drop its records on such a roster, so this begins with `cluster upgrade`. Absentees are still losses in the cases of [bug 1600](1600-absent-hosts-count-as-losses.md).
 
 ## Tests
 
-`resuming::a_disk_bears_one_loss_after_a_resume_that_was_cut_short` is expected to fail. It first checks that `accept-loss --keep` ends the wait, with the last write.
+`resuming::a_disk_bears_one_loss_after_a_resume_that_was_cut_short` failed before the fix. Every scenario of the model of histories runs the rule, and `histories_resume_cut_short` stops without it.

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: After a resume, a folder of another history can make the absent hosts count as lost, which stops disks as in bug 1560. No test repeats it.
+Known issue: After a resume, a folder of another history can make the absent hosts count as lost, and so can further faults in the seconds after an interrupted one. Disks then wait for `kelpie cluster accept-loss --keep`. No test repeats it.
 
 [Bug 1560](1560-a-loss-after-an-interrupted-resume.md) met the same stop in the simulator.
 
@@ -18,9 +18,9 @@ A resume begins a branch that the absent keepers aren't on. They are usually tak
 
 | They are losses | Or else |
 |---|---|
-| while the roster is provisional | a write that only they still have is dropped |
+| while the roster is provisional, unless its branch can be [retracted](1560-a-loss-after-an-interrupted-resume.md) | a write that only they still have is dropped |
 | beside a rival branch | they and two strays complete an undone branch |
 
 ## Tests
 
-Bug 1560 has one that is expected to fail, with no stray. The model of histories allows the stop. `resuming::keepers_that_were_absent_count_again_when_two_others_are` shows the usual case.
+The model of histories allows the stop, and without either exception it loses a saved write (`AbsenteesAreLossesUntilStart`, `RivalsMakeAbsenteesLosses`). `resuming::keepers_that_were_absent_count_again_when_two_others_are` shows the usual case.

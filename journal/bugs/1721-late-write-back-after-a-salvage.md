@@ -22,4 +22,4 @@ One case is left, by reading. A merge that was given up on in a stalled drive's 
 
 ## Tests
 
-`late_changes::write_back_that_was_sent_before_a_loss_was_accepted_does_not_land_after` and `nor_does_freeing`. At first they had 16 slots, and passed without the fix. The second and third rules have no test of their own, and none is in a model. The outside test no longer shows the bug.
+`late_changes::write_back_that_was_sent_before_a_loss_was_accepted_does_not_land_after` and `nor_does_freeing`. At first they had 16 slots, and passed without the fix. `model/fences.rs` has all three rules, and loses a block that was read without any one. It was written after the code, and leaves out the stalled drive. The outside test no longer shows the bug.

@@ -16,4 +16,4 @@ If fewer than three survivors answer, every member that is left must have stored
 
 ## Tests
 
-`rivals::given_up::the_second_of_two_survivors_follows_an_epoch_that_was_forced_just_before_a_reboot` was written after the fix. Seed 3 of `salvage::random_schedules` failed before the fix.
+`rivals::given_up::the_second_of_two_survivors_follows_an_epoch_that_was_forced_just_before_a_reboot` fails with the rule taken out. Seed 3 of `salvage::random_schedules` failed before the fix.

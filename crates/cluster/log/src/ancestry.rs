@@ -121,6 +121,15 @@ impl Ancestry {
         self.unnamed = self.unnamed.saturating_add(excess as u64);
     }
 
+    /// The same, with its newest branch only proposed. `None` if a salvage began that, or if it has a proposal already.
+    pub fn retracted(&self) -> Option<Self> {
+        let (&newest, earlier) = self.begun.split_last()?;
+        let before = Self { unnamed: self.unnamed, begun: earlier.into(), proposed: vec![newest] };
+        let is_parent_named = self.unnamed == 0 || !earlier.is_empty();
+        (self.proposed.is_empty() && is_parent_named && before.branch().salvages == newest.salvages)
+            .then_some(before)
+    }
+
     /// Whether this branch came after the other's, or names too few of its ancestors to rule that out.
     pub fn supersedes(&self, other: &Self) -> bool {
         let (mine, theirs) = (self.branch(), other.branch());

@@ -116,7 +116,10 @@ impl Answers {
     pub fn hear(&mut self, node: NodeId, standing: Standing) -> Vec<NodeId> {
         let heard = standing.roster.clone();
         self.by_node.insert(node, standing);
-        let Some(heard) = heard else { return Vec::new() };
+        let Some(heard) = heard else {
+            self.retract_interrupted_resume();
+            return Vec::new();
+        };
         let by_all = self.choose(|_| true).expect("there is a roster");
         // What removed nodes bring back may add to the members' history, but never replaces it unasked.
         let by_members = self.choose(|standing| !self.was_given_up(standing));
@@ -128,6 +131,7 @@ impl Answers {
         }
         self.branch = branch;
         self.roster = Some(self.before_stillborn_move(&chosen).unwrap_or(chosen));
+        self.retract_interrupted_resume();
         leads
     }
 
@@ -137,6 +141,26 @@ impl Answers {
             Some(seat) => roster.had_as_a_removed_node(seat, &self.view),
             None => roster.all_seats().all(|seat| self.view.is_removed(seat.node)),
         })
+    }
+
+    /// Only where the log would otherwise need a salvage. A keeper of format 10 would drop what it has of that branch.
+    fn retract_interrupted_resume(&mut self) -> Option<()> {
+        let roster = self.roster.as_ref().filter(|it| it.is_branch_unrecorded && self.view.format >= 11)?;
+        let is_due = roster.all_seats().any(Seat::is_excused)
+            && self.view.members.iter().all(|member| self.by_node.contains_key(&member.id))
+            && !roster.survives(|seat| self.trust(seat).is_loss());
+        is_due.then_some(())?;
+        let own = |seat| {
+            let standing = self.standing_of(seat).filter(|_| self.trust(seat) != Trust::Lost)?;
+            Some(&standing.roster.as_ref()?.ancestry)
+        };
+        let seats = roster.all_seats().map(|seat| (seat.is_excused(), own(seat)));
+        let heard = self.by_node.values().filter_map(|standing| Some(&standing.roster.as_ref()?.ancestry));
+        let before = resume::before_interrupted_resume(&roster.ancestry, roster.provisional, seats, heard)?;
+        let retracted = std::mem::replace(&mut self.branch, before.branch());
+        let rosters = self.by_node.values_mut().filter_map(|it| it.roster.as_mut()).chain(&mut self.roster);
+        rosters.filter(|it| it.ancestry.branch() == retracted).for_each(|it| it.ancestry = before.clone());
+        Some(())
     }
 
     /// The roster that the first set has, if this one only begins a move that none of them has stored, onto a node that
@@ -157,10 +181,7 @@ impl Answers {
     pub fn choose(&self, counts: impl Fn(&Standing) -> bool) -> Option<(BranchId, Roster)> {
         let standings = self.by_node.values().filter(|standing| counts(standing));
         let rosters: Vec<_> = standings.filter_map(|standing| standing.roster.as_ref()).collect();
-        let is_strong = |branch, index: usize| {
-            let roster: &Roster = rosters[index];
-            !roster.provisional && roster.has_quorum(|seat| self.trust_on(branch, seat) == Trust::Trusted)
-        };
+        let is_strong = |branch, index: usize| self.is_strong_on(branch, rosters[index]);
         let stamped: Vec<_> = rosters.iter().map(|roster| (&roster.ancestry, roster.stamp)).collect();
         let (branch, index) = ancestry::choose(&stamped, is_strong)?;
         let mut roster = rosters[index].clone();
@@ -240,8 +261,14 @@ impl Answers {
     }
 
     pub fn is_strong(&self) -> bool {
-        let roster = self.roster.as_ref().filter(|roster| !roster.provisional);
-        roster.is_some_and(|roster| roster.has_quorum(|seat| self.trust(seat) == Trust::Trusted))
+        self.roster.as_ref().is_some_and(|roster| self.is_strong_on(self.branch, roster))
+    }
+
+    fn is_strong_on(&self, branch: BranchId, roster: &Roster) -> bool {
+        let counts = |seat| {
+            self.trust_on(branch, seat) == Trust::Trusted && !roster.was_done_without(seat, &self.view)
+        };
+        !roster.provisional && roster.has_quorum(counts)
     }
 
     /// Whether an operator's word makes a quorum of every set, and nothing shows that word to be false.
@@ -471,7 +498,9 @@ impl Answers {
                 standing.seat == Some(seat) && standing.roster.as_ref() == Some(roster)
             })
         };
-        roster.has_quorum(has_it).then(|| roster.clone())
+        roster
+            .has_quorum(|seat| has_it(seat) && !roster.was_done_without(seat, &self.view))
+            .then(|| roster.clone())
     }
 
     /// Whether a majority has answered for itself. In a set of three that is too few for a takeover, but

@@ -66,3 +66,23 @@ pub fn are_absentees_only_late<'a>(
 ) -> bool {
     !is_roster_provisional && heard.all(|other| other.is_on(chosen.branch()) || chosen.supersedes(other))
 }
+
+/// What to go on from instead of `chosen`, if a resume began that and was cut short, and all its `seats` have answered.
+///
+/// Nothing is served in a branch until three have a roster of it that isn't provisional. So if the newest still is,
+/// the branch has only what its parent had, and those that were absent count as they did before it. Each seat comes with
+/// whether it was excused, and with its ancestry unless it is lost. One that took part and isn't on the branch, or any
+/// rival that was `heard` of, may show the branch to be a drill's.
+pub fn before_interrupted_resume<'a>(
+    chosen: &Ancestry,
+    is_roster_provisional: bool,
+    mut seats: impl Iterator<Item = (bool, Option<&'a Ancestry>)>,
+    heard: impl Iterator<Item = &'a Ancestry>,
+) -> Option<Ancestry> {
+    let fits = |(is_excused, own): (bool, Option<&Ancestry>)| {
+        is_excused || own.is_none_or(|own| own.is_on(chosen.branch()))
+    };
+    let is_unserved =
+        is_roster_provisional && seats.all(fits) && are_absentees_only_late(chosen, false, heard);
+    chosen.retracted().filter(|_| is_unserved)
+}

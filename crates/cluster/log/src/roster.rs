@@ -188,9 +188,14 @@ impl Roster {
 
     /// Whether the epoch shows that the log has had a later roster, whether or not any node still has that.
     pub fn is_known_to_be_old(&self, view: &View) -> bool {
-        let is_old =
-            |(set, chosen): (&[Seat], u64)| set.iter().any(|it| view.has_done_without(it.node, chosen));
-        self.sets().zip([self.epoch, self.next_epoch]).any(is_old)
+        self.all_seats().any(|seat| self.was_done_without(seat, view))
+    }
+
+    /// Whether health has been ok without the seat's node since its set was chosen. Keepers that went back in time may
+    /// have taken the log over with it, under an old epoch. So it makes no quorum, however well it proves its memory.
+    pub fn was_done_without(&self, seat: Seat, view: &View) -> bool {
+        let mut sets = self.sets().zip([self.epoch, self.next_epoch]);
+        sets.any(|(set, chosen)| set.contains(&seat) && view.has_done_without(seat.node, chosen))
     }
 
     /// The second set, unless the writer has no choice but to store it: a takeover begins with the roster that it

@@ -213,9 +213,11 @@ impl Kept {
         let branch = roster.ancestry.branch();
         // A brief that arrives after a later one names an earlier branch.
         let is_news = self.duty.roster.as_ref().is_none_or(|mine| mine.stamp < roster.stamp);
-        if let Some(tenure) =
-            self.duty.tenure.filter(|_| roster.provisional && is_news && !self.is_on(branch))
-        {
+        // A takeover may have retracted the branch that this keeper had begun.
+        let is_retracted = |mine: &Roster| roster.ancestry.is_on(mine.ancestry.branch());
+        let is_late = !self.is_on(branch)
+            && (self.duty.joining.is_some() || !self.duty.roster.as_ref().is_some_and(is_retracted));
+        if let Some(tenure) = self.duty.tenure.filter(|_| roster.provisional && is_news && is_late) {
             self.join(wal, branch, || tenure);
             self.save_duty(wal);
         }

@@ -10,10 +10,12 @@ use kelpie_types::{LogId, NodeId, Position};
 use kelpie_wal::{Key, ReadError};
 
 use super::Keeper;
+use super::kept::Kept;
 use super::kept::MARK;
 use crate::PATIENCE;
 use crate::messages::{Ask, ReadMark, Recall};
 use crate::record::{Mark, Payload, Record};
+use crate::roster::Roster;
 
 impl Keeper {
     pub(super) async fn recall(self: Rc<Self>, _: NodeId, recall: Recall) -> Vec<Record> {
@@ -43,8 +45,11 @@ impl Keeper {
         if only_if_seated && !self.rule_out_restore(log).await {
             return None;
         }
-        let head_now =
-            || self.logs.borrow().get(&log).filter(|it| !only_if_seated || self.is_seated(it))?.mark;
+        // Ghosts seat each other, and their mark would prove the real history's blocks to be garbage.
+        let may_be_ghosts =
+            |roster: &Roster| !roster.has_quorum(|seat| !roster.was_done_without(seat, &self.peers.view()));
+        let is_sure = |it: &Kept| self.is_seated(it) && !it.duty.roster.as_ref().is_some_and(may_be_ghosts);
+        let head_now = || self.logs.borrow().get(&log).filter(|it| !only_if_seated || is_sure(it))?.mark;
         loop {
             let mut head = head_now()?;
             let key = Key { log, position: MARK };

@@ -86,7 +86,7 @@ impl Kept {
         };
         let is_trusted = |seat: Seat| {
             let is_unproven = !seat.is_current(view) || found(seat) == Some(Trust::Unproven);
-            !is_silent(seat.node) && !is_lost(seat) && !is_unproven
+            !is_silent(seat.node) && !is_lost(seat) && !is_unproven && !roster.was_done_without(seat, view)
         };
         if !roster.provisional && roster.has_quorum(is_trusted) {
             return None;

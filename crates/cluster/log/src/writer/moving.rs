@@ -137,6 +137,13 @@ impl Shared {
     }
 
     pub(super) async fn install(&self, node: NodeId, stamp: Stamp) -> Option<Seat> {
+        // An install erases any other branch, and an old roster's may be a ghost's.
+        if self.state.borrow().roster.is_known_to_be_old(&self.logs.peers().view()) {
+            self.resign_without_quorum();
+            if self.is_deposed() {
+                return None;
+            }
+        }
         if !self.state.borrow().invited.contains(&node) {
             self.state.borrow_mut().invited.push(node);
         }

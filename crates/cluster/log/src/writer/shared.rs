@@ -167,7 +167,8 @@ impl Shared {
         let (state, view) = (self.state.borrow(), self.logs.peers().view());
         let left = state.members.seats(|member| !member.gone && !member.seat.is_given_up(&view));
         let set = state.roster.committing_set();
-        let has_quorum = set.iter().filter(|seat| left.contains(seat)).count() >= quorum_size(set);
+        let counts = |seat: &&Seat| left.contains(seat) && !state.roster.was_done_without(**seat, &view);
+        let has_quorum = set.iter().filter(counts).count() >= quorum_size(set);
         drop(state);
         if !has_quorum {
             self.depose("too many of its keepers have rebooted or been lost");

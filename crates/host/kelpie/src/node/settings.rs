@@ -102,7 +102,7 @@ pub struct Flags {
     #[arg(long)]
     rejoin: bool,
     // Gains a recovery with no operator: after a power cut that 2% of hosts don't return from, a fifth of all disks
-    // otherwise wait for `cluster resume`. Off because one host that is rolled back unseen can then lose saved writes.
+    // otherwise wait for `cluster resume`. Off because two hosts that are rolled back unseen can then lose saved writes.
     // Turn it on where no drive is ever restored, snapshotted or virtual. See `journal/resuming.md`.
     /// Say at each boot that this host's files have not been restored, as `kelpie cluster resume` does once
     #[arg(long)]

@@ -148,13 +148,21 @@ impl Nemesis<'_> {
             return;
         }
         let kelpie = &self.recorder.kelpie;
+        // How many the voters are, if fewer than three of them are above doubt.
+        let doubted_voters = |status: &serde_json::Value| {
+            let voters = status["voters"].as_array().map_or(&[][..], Vec::as_slice);
+            let in_doubt = voters.iter().filter(|&voter| doubted.iter().any(|name| voter == name)).count();
+            (voters.len() - in_doubt < 3).then_some(voters.len())
+        };
         // A node that has yet to join knows nothing of the voters.
         let advice = |node: Endpoint| {
             let status = kelpie.query(&node, "status")?;
             // The lab has no drill and no restore, so it is the others that were rolled back.
             let is_disputed =
                 status["problems"].to_string().contains("here with `kelpie cluster confirm-history`");
-            if is_disputed && self.lists_the_members(&status) {
+            // Two losses leave three of five voters to vouch for an era, so those need it only for a removal.
+            let is_due = doubted_voters(&status).is_some_and(|count| count < 5 || !self.removed.is_empty());
+            if is_disputed && is_due && self.lists_the_members(&status) {
                 kelpie.run(&node, "cluster confirm-history", COMMAND_TIMEOUT);
                 self.recorder.tally("confirm-history");
             }
@@ -162,9 +170,9 @@ impl Nemesis<'_> {
             is_advised.then_some((status, node))
         };
         let Some((status, node)) = kelpie.members().into_iter().find_map(advice) else { return };
-        let voters = status["voters"].as_array().map_or(&[][..], Vec::as_slice);
-        let in_doubt = voters.iter().filter(|&voter| doubted.iter().any(|name| voter == name)).count();
-        if (3..5).contains(&voters.len()) && voters.len() - in_doubt < 3 && self.lists_the_members(&status) {
+        if doubted_voters(&status).is_some_and(|count| (3..5).contains(&count))
+            && self.lists_the_members(&status)
+        {
             let outcome = kelpie.run(&node, "cluster confirm-voter", COMMAND_TIMEOUT);
             self.recorder.tally(if outcome.exit == Some(0) {
                 "confirm-voter"

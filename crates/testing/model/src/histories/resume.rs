@@ -4,7 +4,7 @@
 //! cluster it is false.
 
 use kelpie_log::ancestry::BranchId;
-use kelpie_log::resume::{Claim, Worth, are_absentees_only_late, may_go_on};
+use kelpie_log::resume::{Claim, Worth, are_absentees_only_late, before_interrupted_resume, may_go_on};
 
 use super::takeover::{Plan, choose, rosters};
 use super::writer::MoveEnd;
@@ -34,15 +34,41 @@ impl Histories {
             || (seat.incarnation == EXCUSED && self.keeps(Rule::AbsenteesAreNoLoss) && is_only_late())
     }
 
-    /// Absentees count among the losses if a resume was cut short, or beside a rival branch.
+    /// How a takeover that hears everybody sees the cluster, if it retracts the roster's branch.
+    pub(super) fn without_interrupted_resume(&self, cluster: &Cluster, roster: &Roster) -> Option<Cluster> {
+        let has_absentees = roster.count(|_, seat| seat.incarnation == EXCUSED).1 > 0;
+        (has_absentees && self.keeps(Rule::RetractInterruptedResume)).then_some(())?;
+        let seats =
+            roster.sets().flat_map(|set| set.iter().zip(&cluster.folders)).filter_map(|(seat, folder)| {
+                let seat = (*seat)?;
+                let own =
+                    folder.roster.as_ref().filter(|_| seat.tenure.is_some() && seat.tenure == folder.tenure);
+                Some((seat.incarnation == EXCUSED, own.map(|it| &it.ancestry)))
+            });
+        let heard = rosters(cluster, Nodes::MAX).into_iter().map(|it| &it.ancestry);
+        let before = before_interrupted_resume(&roster.ancestry, roster.provisional, seats, heard)?;
+        let mut seen = cluster.clone();
+        let stored = seen.folders.iter_mut().filter_map(|folder| folder.roster.as_mut());
+        for stored in stored.filter(|it| it.ancestry.branch() == roster.ancestry.branch()) {
+            std::sync::Arc::make_mut(stored).ancestry = before.clone();
+        }
+        Some(seen)
+    }
+
+    /// Absentees count among the losses if a resume was cut short beside another takeover, or beside a rival branch.
     pub(super) fn may_stop_for_absentees(&self, state: &State) -> bool {
         if state.absent == 0 {
             return false;
         }
-        let may_count = !self.scenario.interruptions.is_empty() || self.scenario.stages[1].takeovers > 0;
         let is_anything_lost = state.lost != 0 || !self.scenario.is_drill;
         let roster = choose(&state.now, Nodes::MAX).map(|(_, roster)| roster);
         let vacant = those(|node| roster.as_ref().is_some_and(|it| it.seats[node] == Some(Seat::VACANT)));
+        // A takeover that could do without the absentees has vacated their seats instead.
+        let is_retracted = self.scenario.stages[2].takeovers <= 2
+            && self.scenario.losses == [super::Loss::Emptied]
+            && vacant & state.absent == 0;
+        let may_count = (!self.scenario.interruptions.is_empty() && !is_retracted)
+            || self.scenario.stages[1].takeovers > 0;
         may_count && is_anything_lost && (state.lost | state.absent | vacant).count_ones() > super::LOSSES_MAX
     }
 

@@ -40,6 +40,8 @@ pub enum Rule {
     AbsenteesAreLossesUntilStart,
     /// It is no loss even if some node is on a rival branch.
     RivalsMakeAbsenteesLosses,
+    /// It stays a loss although that takeover was cut short, and nothing was served in its branch.
+    RetractInterruptedResume,
     /// It keeps its mark and records when it is seated again.
     LateKeepersDiscard,
     /// With a registry, what keepers have from below the registered term still counts.

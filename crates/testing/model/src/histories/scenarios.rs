@@ -151,6 +151,12 @@ const RESUME_INTERRUPTED_LOSSES: Scenario = Scenario {
     may_be_lost: HOMES,
     ..RESUME_INTERRUPTED
 };
+const RESUME_CUT_SHORT: Scenario = Scenario {
+    name: "histories_resume_cut_short",
+    stages: [NOTHING, NOTHING, budget(1, 0, 2, 1)],
+    losses: &[Loss::Emptied],
+    ..RESUME_INTERRUPTED_LOSSES
+};
 const RESUME_MOVES: Scenario = Scenario {
     name: "histories_resume_moves",
     stages: [NOTHING, NOTHING, budget(1, 1, 2, 0)],
@@ -213,6 +219,7 @@ pub const QUICK: &[Scenario] = &[
     RESUME,
     RESUME_INTERRUPTED,
     RESUME_INTERRUPTED_LOSSES,
+    RESUME_CUT_SHORT,
     RESUME_MOVES,
     RESUME_WITH_MARGIN,
     FALSE_WORD_TWICE,
@@ -273,6 +280,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::AbsenteesAreNoLoss, RESUME),
     (Rule::AbsenteesAreLossesUntilStart, RESUME_INTERRUPTED_LOSSES),
     (Rule::UncoveredSeatsAreExcused, RESUME_INTERRUPTED_LOSSES),
+    (Rule::RetractInterruptedResume, RESUME_CUT_SHORT),
     (Rule::RivalsMakeAbsenteesLosses, FALSE_WORD_TWICE),
     (Rule::LateKeepersDiscard, FALSE_WORD_INTERRUPTED),
     (Rule::Floor, REGISTRY),

@@ -102,6 +102,11 @@ impl Histories {
                 heard = witnesses;
                 continue;
             }
+            if roster.count(is_loss).1 > LOSSES_MAX
+                && let Some(retracted) = self.without_interrupted_resume(cluster, &roster)
+            {
+                return self.plan(&retracted, heard);
+            }
             (roster.count(is_loss).1 <= LOSSES_MAX && !cluster.has_latecomers(heard, branch)).then_some(())?;
             let unproven = roster.count(|node, seat| !cluster.is_seated(node, seat)).1;
             let must_branch = unproven >= QUORUM || roster.ancestry.proposal().is_some();

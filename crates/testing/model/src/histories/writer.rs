@@ -50,7 +50,13 @@ impl Histories {
         for node in each(nodes & cluster.obeying(&writer.roster)) {
             let folder = &mut cluster.folders[node];
             folder.promised = generation;
-            let is_late = writer.roster.provisional && !folder.is_on(writer.roster.ancestry.branch());
+            let is_retracted = folder.joining.is_none()
+                && folder
+                    .roster
+                    .as_ref()
+                    .is_some_and(|it| writer.roster.ancestry.is_on(it.ancestry.branch()));
+            let is_late =
+                writer.roster.provisional && !folder.is_on(writer.roster.ancestry.branch()) && !is_retracted;
             if is_late && self.keeps(Rule::LateKeepersDiscard) {
                 (folder.mark, folder.records) = (None, None);
             }

@@ -622,9 +622,8 @@ fn waits_after_an_interrupted_resume(delay: Duration) -> bool {
     })
 }
 
-// Known issue: bug 1560.
+/// Bug 1560.
 #[test]
-#[should_panic(expected = "one loss takes `accept-loss`")]
 fn a_disk_bears_one_loss_after_a_resume_that_was_cut_short() {
     // A takeover is open to this for four syncs, so steps of two can't miss it.
     let mut delays = (1..40).map(|step| step * Duration::from_millis(200));

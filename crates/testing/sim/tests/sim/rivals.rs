@@ -127,6 +127,39 @@ fn the_real_cluster_takes_nothing_from_hosts_that_resumed_on_a_false_word() {
     }
 }
 
+/// Bug 2236. Two rollbacks defeat the margin. The four have begun a branch, and no era, when the real hosts come.
+#[test]
+fn ghosts_that_have_begun_no_era_replace_none_of_the_real_clusters_logs() {
+    for seed in 0..4 {
+        Cluster::simulate(seed, five_hosts(), async |cluster| {
+            move_on(&cluster, &[], &[1, 2]).await;
+            start(&cluster, &[1, 2, 3, 4]).await;
+            assert_eq!(resume(&cluster, 3).await, Ok(()));
+            cluster.halt_agreement(true);
+            assert_eq!(read(&cluster, 3).await, Some(1));
+            cluster.sleep(2 * QUIET).await;
+            // Or the four would still begin an era, which keeps the two sides apart.
+            cluster.machine(4).kill();
+            cluster.halt_agreement(false);
+            start(&cluster, &[0, 5, 6, 7]).await;
+            start(&cluster, &[4]).await;
+            cluster.sleep(secs(30)).await;
+            let found = read(&cluster, 0).await;
+            assert_ne!(found, Some(1), "wrong answer: the real cluster has taken the ghosts' log");
+            if found.is_none() {
+                let nodes = names(&cluster, &[0, 5, 6, 7]);
+                administer(&cluster, ClusterCommand::KeepHistory { nodes }).await;
+            }
+            assert_eq!(
+                read(&cluster, 0).await,
+                Some(2),
+                "seed {seed}: {:?}",
+                status(&cluster, 0).await.problems
+            );
+        });
+    }
+}
+
 async fn raise_ghosts_and_meet_them(cluster: &Cluster) {
     move_on(cluster, &[2, 3, 4], &[0, 1, 2]).await;
     start(cluster, &[0, 1, 2, 3, 4]).await;
