@@ -139,7 +139,13 @@ fn logs_that_a_rejoin_has_kept_change_no_block_that_was_read_since() {
     for delay in [0, 1, 2, 4, 8] {
         Cluster::simulate(0, Layout::of(8), async |cluster| {
             let lost = all_but(&cluster, &voters(&cluster).await);
-            let export = save_on(&cluster, &lost).await;
+            let mut export = save_on(&cluster, &lost).await;
+            // The older block must outlive the three.
+            while locate(&cluster, "disk").await.1.iter().all(|holder| lost.contains(holder)) {
+                release(&cluster, "disk", lost[0]).await;
+                execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+                export = save_on(&cluster, &lost).await;
+            }
             let mut spared = locate(&cluster, "disk").await.0;
             spared.retain(|node| !lost.contains(node));
             let guest = cluster.server(lost[0]).open(&export).await.unwrap();
