@@ -2,6 +2,10 @@
 
 Suspicions that nobody has yet shown or ruled out. Each needs a test that shows it, and then a [number](bugs/README.md), or a reason why it can't happen. Those that could lose data come first.
 
+## Lost or wrong data
+
+- Between meeting a real host and taking on its epoch, ghosts that began no era may still send it a free, or give it their checkpoint (bug 2236).
+
 ## Stops and needless errors
 
 - Health may stay degraded until a clone, or its deleted parent, is freed. One trial of `kelpie-audit run --scenario moving --seed 1` at 580ceb4c, on an overloaded machine, wasn't healthy for 120 s, and gave no wrong answer. Seven more passed, six of them on a later build.

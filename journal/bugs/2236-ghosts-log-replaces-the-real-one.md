@@ -14,7 +14,7 @@ The ghosts had begun a branch of the log, and had seated their present incarnati
 
 A seat counts towards no quorum if health has been `ok` without its node since the set was chosen (`Roster::was_done_without`). The ghosts' writer resigns, and the log has two histories, of which an operator keeps one.
 
-The first fix still lost the log: a writer that had resigned went on to invite its new keepers, which erased them. It now invites nobody.
+The first fix still lost the log: a writer that had resigned went on to invite its new keepers, which erased them. It now invites nobody. The block was then still unreadable, until the ghosts' keepers also stopped giving their checkpoint to holders, who free what it doesn't name.
 
 A real writer that is behind can seat such a node too. Until it has dated the set anew, which it does on getting the epoch, the log has that many fewer failures to spare. Three rolled-back members are still a quorum, which is beyond the two losses.
 

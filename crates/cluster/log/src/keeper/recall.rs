@@ -10,8 +10,7 @@ use kelpie_types::{LogId, NodeId, Position};
 use kelpie_wal::{Key, ReadError};
 
 use super::Keeper;
-use super::kept::Kept;
-use super::kept::MARK;
+use super::kept::{Kept, MARK};
 use crate::PATIENCE;
 use crate::messages::{Ask, ReadMark, Recall};
 use crate::record::{Mark, Payload, Record};
