@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: A drill on the real network that has three hosts of its own, or copies of three absent members, can stop a cluster that has lost power since. Stop the drill, and run `kelpie cluster confirm-history`.
+Known issue: A drill on the real network that has three hosts of its own, or copies of three absent members, can stop a cluster that has lost power since, and so can three ghosts while half its hosts are down. Stop those, and run `kelpie cluster confirm-history`.
 
 ## How it showed
 

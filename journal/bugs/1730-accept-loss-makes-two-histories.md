@@ -22,4 +22,4 @@ What a keeper has counts as noted if it has run ever since a writer last called 
 
 ## Tests
 
-`mistaken_histories::accepting_a_loss_while_the_gateway_loses_large_messages_leaves_one_history` forked the log in 26 of its 32 seeds, and now does in none. It also checks that a refusal removed nobody, and that a repeat ends. The model of histories has the rule, but no writer that outlasts a stranding.
+`mistaken_histories::accepting_a_loss_while_the_gateway_loses_large_messages_leaves_one_history` forked the log in 26 of its 32 seeds, and now does in none. It also checks that a refusal removed nobody, and that a repeat ends. The outside test no longer shows it. The model of histories has the rule, but no writer that outlasts a stranding.

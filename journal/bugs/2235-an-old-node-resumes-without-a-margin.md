@@ -18,4 +18,4 @@ Three nodes that all run 0.2.0 still go on by that release's rule, on its own co
 
 ## Tests
 
-The membership's `releases::no_word_counts_unwaived_beside_a_release_that_keeps_no_margin`, which was written after the fix. Its old node only claims the old format.
+The membership's `releases::no_word_counts_unwaived_beside_a_release_that_keeps_no_margin`, which was written after the fix. Its old node only claims the old format. The outside test, which runs a real 0.2.0, no longer shows the bug.

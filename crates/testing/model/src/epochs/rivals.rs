@@ -162,6 +162,18 @@ impl Meeting {
         self.scenario == Scenario::Split || real.must_stop_for(other) || !self.yields(real, other)
     }
 
+    fn the_larger_side_goes_on(&self, &[real, other]: &State) -> bool {
+        let must_go_on = match self.scenario {
+            Scenario::Ghosts => !real.is_minority(),
+            Scenario::Drill => count(other.running & !real.running) < COPIES,
+            Scenario::Strays => count(other.running) < COPIES,
+            Scenario::Split => {
+                count(real.running) > count(other.running) && other.members & !real.removed == 0
+            }
+        };
+        !must_go_on || !self.yields(real, other)
+    }
+
     fn ghosts_stop(&self, &[real, ghosts]: &State) -> bool {
         self.scenario != Scenario::Ghosts || !ghosts.must_stop_for(real) || self.yields(ghosts, real)
     }
@@ -220,6 +232,7 @@ impl Model for Meeting {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("the real cluster goes on", Self::real_cluster_goes_on),
+            Property::always("a few hosts never stop the many", Self::the_larger_side_goes_on),
             Property::always("ghosts stop once they meet three real hosts", Self::ghosts_stop),
             Property::always("of two sides that gave each other up, one stops", Self::a_split_ends),
             Property::sometimes(
