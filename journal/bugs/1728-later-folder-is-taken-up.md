@@ -53,3 +53,5 @@ Those records can be deletions, or pointers to staged writes that the restored h
 The model's `histories_left_out` holds, and serves an undone write without `NoteCopies`. It has no holders, so it lacks the second rule. `--restores` leaves a host out of some restores.
 
 The outside test no longer shows either harm. It takes a disk that waits for a pass, so a copy of it went on to empty the host, and read all 32 blocks as the backup had them.
+
+`power_cuts::snapshots_of_volumes_that_were_made_in_turn_bring_back_nothing_undone` is this very case, and required every disk to open unasked. It now chooses the earlier side for those that are forked, once it has checked the others.

@@ -124,14 +124,35 @@ fn snapshots_of_volumes_that_were_made_in_turn_bring_back_nothing_undone() {
     names("old").chain(names("secret")).for_each(|disk| drop(save(&cluster, &disk, &[0; 5])));
     cluster.await_checkpoints();
 
+    let (kept_by_last, others): (Vec<_>, Vec<_>) =
+        names("old").partition(|it| cluster.keepers(it).contains(&7));
     cluster.cut_power(&all);
     earlier.iter().for_each(|&node| roll_back_in_place(&cluster, node));
     cluster.revive(&all);
     names("new").for_each(|disk| drop(create(&cluster, &disk)));
     // Until each log has passed every position that was undone.
     let offsets = [&[0][..], &[BLOCK; 8]].concat();
-    let saved =
-        Vec::from_iter(names("old").chain(names("new")).map(|disk| (save(&cluster, &disk, &offsets), disk)));
-    cluster.await_checkpoints();
-    saved.iter().for_each(|(image, disk)| cluster.assert_holds(7, disk, image));
+    let mut saved = Vec::new();
+    // Those that need no operator come first, while nothing has told the cluster of the restore.
+    for disks in [Vec::from_iter(others.into_iter().chain(names("new"))), kept_by_last] {
+        for disk in disks {
+            open_as_of_the_earlier_snapshots(&cluster, &disk);
+            saved.push((save(&cluster, &disk, &offsets), disk));
+        }
+        cluster.await_checkpoints();
+        saved.iter().for_each(|(image, disk)| cluster.assert_holds(7, disk, image));
+    }
+}
+
+/// A log is forked if only the last host has its checkpoint, and no node has that one's data.
+fn open_as_of_the_earlier_snapshots(cluster: &Cluster, disk: &str) {
+    eventually("the disk to open", || {
+        let status = cluster.run("status");
+        if status["stranded"].to_string().contains(disk)
+            && status["problems"].to_string().contains("two histories: one on n7,")
+        {
+            cluster.try_run("cluster accept-loss --keep n0,n1,n2,n3,n4,n5,n6 --yes");
+        }
+        cluster.try_connect(0, disk)
+    });
 }

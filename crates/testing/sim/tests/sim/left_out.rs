@@ -105,8 +105,8 @@ impl LeftOut {
             for slot in 0..SLOTS {
                 let read = guest.read(slot * SLOT, BLOCK).await;
                 assert!(read.is_ok(), "a restored block is unreadable");
+                assert!(read == Ok(block(OLDER)), "undone writes are back");
             }
-            assert_eq!(read_number(&guest, 0).await, OLDER, "undone writes are back");
         }
         let status = server.status().await.unwrap();
         let sides = format!("two histories: one on {}, and", cluster.member(self.node).name);
@@ -122,7 +122,11 @@ async fn expect_whole(cluster: &Cluster, number: u64) {
 }
 
 fn after_a_fork(plan: Plan, way_out: impl AsyncFn(&Cluster, &LeftOut)) {
-    for seed in 0..2 {
+    after_forks(2, plan, way_out);
+}
+
+fn after_forks(seeds: u64, plan: Plan, way_out: impl AsyncFn(&Cluster, &LeftOut)) {
+    for seed in 0..seeds {
         Cluster::simulate(seed, Layout::of(7), async |cluster| {
             let left_out = LeftOut::of_a_restore(&cluster, plan).await;
             left_out.start(&cluster).await;
@@ -145,12 +149,12 @@ async fn keep(cluster: &Cluster, nodes: impl Iterator<Item = usize>) {
 
 #[test]
 fn a_later_folder_brings_no_undone_write_back() {
-    after_a_fork(IN_THE_LOG, empty);
+    after_forks(32, IN_THE_LOG, empty);
 }
 
 #[test]
 fn a_later_folder_destroys_no_restored_block() {
-    after_a_fork(WRITTEN_BACK, empty);
+    after_forks(32, WRITTEN_BACK, empty);
 }
 
 #[test]

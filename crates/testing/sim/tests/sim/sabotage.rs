@@ -190,23 +190,26 @@ fn move_drops_grown_copy() {
 #[test]
 fn confirm_unread() {
     use crate::returning::{Retry, blank, drives_return, hosts_return, rot};
+    let mut is_any_lost = false;
     for damage in [blank, rot] {
         let of_hosts = complaint(Rule::ConfirmUnread, move || hosts_return(damage));
         let of_drives = complaint(Rule::ConfirmUnread, move || drives_return(damage, Retry::Restart));
         for said in [of_hosts, of_drives] {
             // Whether some object loses all of its good copies, or only one or two, depends on the schedule.
             assert!(said.contains(UNREADABLE) || said.contains(MISSING), "ConfirmUnread gave {said:?}");
+            is_any_lost |= said.contains(UNREADABLE);
         }
     }
+    assert!(is_any_lost, "ConfirmUnread lost no block");
 }
 
 #[test]
 fn confirm_unread_in_random_schedules() {
     for first_of_its_layout in [0, 2] {
-        let is_caught = (first_of_its_layout..SEEDS).step_by(4).any(|seed| {
+        let seed = (first_of_its_layout..SEEDS).step_by(4).find(|&seed| {
             let said = complaint(Rule::ConfirmUnread, || crate::returning::random_returns(seed));
-            said.contains(UNREADABLE) || said.contains(MISSING)
+            said.contains(UNREADABLE)
         });
-        assert!(is_caught, "no seed caught ConfirmUnread");
+        crate::returning::random_returns(seed.expect("no seed caught ConfirmUnread"));
     }
 }
