@@ -30,6 +30,9 @@ These are single runs in the simulator, in which one node opens all the disks by
 | 12 | 20 | 100 | 14.4 | 9.9 | 49 |
 | 12 | 20 | 400 | 48.4 | 23.9 | 47 |
 
+The last row's test then failed on a new schedule, at 32 s. Three keepers had raced for one shard, and a caller that meets the wrong one paused for all the slack each time. Among 12 members or more, its first pauses now have only a little of it.
+Ten seeds took 19.0 to 32.1 s before that, and 19.3 to 22.1 s after.
+
 ## What is left
 
 No rule can keep 5 s on every network. The taker must find the keepers, fence them, store its roster, commit a record and attach, each after the last.

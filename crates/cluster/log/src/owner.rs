@@ -97,7 +97,12 @@ impl Logs {
                 owner == self.peers().me() && self.peers().is_congested() && pause < PAUSE_MAX;
             failed = Some(owner).filter(|_| !tries_again_itself);
             if hint.is_none() {
-                let _ = self.rt().deadline(deadline, self.peers().back_off(pause)).await;
+                // A fleet's caller is seldom a keeper, and so often meets one that has just lost the race for the log.
+                // That is no sign of overload, so the slack grows in step with the pause.
+                let share = if self.peers().is_fleet() { pause.div_duration_f32(PAUSE_MAX) } else { 1.0 };
+                let slack = self.peers().slack();
+                let wait = self.rt().jitter(pause + slack - slack.mul_f32(1.0 - share));
+                let _ = self.rt().deadline(deadline, self.rt().sleep(wait)).await;
                 pause = (pause * 2).min(PAUSE_MAX);
             }
         }
