@@ -40,6 +40,9 @@ async def wake(crowd: Crowd, absent: set[int], began: float, patience: float) ->
 
     present = [guest for guest in crowd.guests if guest.node not in absent]
     await asyncio.wait([asyncio.gather(*map(keep_trying, present))], timeout=patience)
+    # Their logs then go home, which is more work for the fleet while other guests still wait.
+    for guest in crowd.guests:
+        guest.hang_up()
     return waits
 
 

@@ -20,7 +20,7 @@ OPERATOR_DELAY = 60
 JOIN_INTERVAL, HEALTHY_WITHIN = 1.5, 170
 FLOOD_SECONDS, WELL_WITHIN, RATE_KEPT = 60, 10, 0.8
 # A step is long enough for the write-back of its own writes.
-STEPS_PER_FLOOD, STEP_GROWTH, STEPS_MAX, FLOODS_MAX = 3, 1.7, 12, 4
+STEPS_PER_FLOOD, STEP_GROWTH, STEPS_MAX, FLOODS_MAX = 3, 1.4, 20, 4
 # A fleet is overloaded if it answers less than this share of what is offered, and guests mostly wait for it.
 BEHIND, LAGS_PER_WAIT_MIN = 0.8, 4
 
@@ -144,7 +144,7 @@ async def flood(fleet: Fleet, nodes: int, disks: int, seconds: float = FLOOD_SEC
     # A step can fall behind by chance. The fleet then keeps up with the flood, which shows a better rate.
     for _ in range(FLOODS_MAX):
         rate, is_overloaded = await offer(2 * best, seconds)
-        if is_overloaded and rate <= best / RATE_KEPT:
+        if rate < kept * best or (is_overloaded and rate <= best / RATE_KEPT):
             break
         best = max(best, rate)
     else:
