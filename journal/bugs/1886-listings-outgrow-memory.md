@@ -1,10 +1,10 @@
 # Bug 1886: many disks, and listings of them, take a node past its bound on memory
 
-Status: open.
+Status: partly fixed.
 
 Harm: stop.
 
-Known issue: Many listings at once of tens of thousands of disks take a node past its bound on memory, as does keeping over 100,000 logs. List in pages, a few at a time.
+Known issue: Each log that a node keeps takes about 2.6 KB that its bound on memory doesn't allow for. That matters only with over 100,000 disks on a handful of hosts. No test repeats it.
 
 ## How it showed
 
@@ -16,8 +16,12 @@ By reading: each caller's whole list is built at once, under no budget. Each log
 
 ## Fix
 
-None yet. Making listings take turns isn't enough, since each reply stays in memory until its client has read it.
+Four long listings are built at once, and tenants take turns. Turns aren't enough, since a reply stays in memory until its client has read it. So replies also take room, by their size, which the operator and tenants have apart. [The bounds](../../docs/bounds.md) have the figures.
+
+A page or a selection of up to 128 disks needs no turn, so that libvirt's hook waits for nobody. A selection with no limit costs one more query, to find out whether it is that short.
+
+The outside test's script now peaks at 342 MiB, in one run. Two of its 250 callers were refused as busy. Nothing has been tried for the logs.
 
 ## Tests
 
-`listings_take_turns` is expected to fail. It shows that 256 listings run at once, and works out what they would hold with the most disks. It measures no memory.
+`listings_that_are_not_read_hold_only_a_share_of_the_nodes_memory` fails without the fix.
