@@ -45,6 +45,12 @@ None of these was run to a result.
 - An export over an old image may lose that file's owner and mode.
 - A node that starts itself again after its package was upgraded may run the new program.
 - `kelpie up` gives up after 90 s if the cluster needs `accept-loss`.
+- `disk demote` may exit 1 and leave its snapshot.
+- Two mirror destinations that share a secret may delete each other's base, so that each transfer sends everything.
+- A node with no usable drive was reported as "out of space".
+- `status` once advised `accept-loss` while the voters only waited for `confirm-voter`, after a rejoin and a power cut.
+- After a rejoin, objects of undone disks got three copies that `check --repair` didn't free, in two runs of two.
+- A hung drive at the limit on threads once cost a guest 1.2 s.
 - The index may take much memory on huge thin disks, and repair on starved cores made only some 4 MB/s.
 
 ## The checks
