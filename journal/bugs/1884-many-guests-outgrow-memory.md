@@ -1,10 +1,10 @@
 # Bug 1884: a node with thousands of guests outgrows its bound on memory
 
-Status: open.
+Status: partly fixed.
 
 Harm: stop.
 
-Known issue: With 2,000 or more busy guests, a node can take up to about 500 MiB more than its bound. Allow for that in any limit on its memory.
+Known issue: With thousands of guests that write at once, a node can still exceed its bound on memory, by up to 128 KiB for each. Allow for that in any limit on its memory.
 
 ## How it showed
 
@@ -16,8 +16,20 @@ By reading: each connection may hold 64 KiB whatever the budget says, as much ag
 
 ## Fix
 
-None yet. The floor is what keeps one guest from waiting for another, so connections would have to queue fairly for memory, and give their buffers up while idle.
+Beyond 512 connections the floors shrink, down to 8 KiB, and what a connection reads ahead or keeps in its buffer shrinks with them. A write's piece is still 64 KiB, and the gateway holds one more for each disk.
+
+Smaller pieces were tried, and undone. While the cache is full each piece waits for a write-back of its own, and an I/O error is worse than the memory. All these runs were on a busy machine, so they show a risk and prove nothing:
+
+| Pieces | Guests | Peak, MiB | Runs with an I/O error |
+|---|--:|--:|---|
+| 64 KiB, before the fix | 4,000 | 1,035 | 1 of 2 |
+| 8 KiB | 4,000 | | 1 of 1 |
+| 32 KiB | 4,000 | | 1 of 1 |
+| 64 KiB, before the fix | 3,000 | 755 | 0 of 3 |
+| 32 KiB | 3,000 | 575 | 2 of 5 |
+
+The runs with 3,000 are an outside test's, with its own load. The present form hasn't been measured.
 
 ## Tests
 
-`the_most_connections_that_a_node_takes_stay_near_its_budget` is expected to fail. It shows the floors alone.
+`the_floors_shrink_once_thousands_are_connected`. `the_most_connections_that_a_node_takes_stay_near_its_budget` is still expected to fail: the first connections keep what they took before the others came.

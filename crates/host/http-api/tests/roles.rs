@@ -163,3 +163,18 @@ fn listings_that_are_not_read_hold_only_a_share_of_the_nodes_memory() {
     let _unread = Vec::from_iter((0..4).map(|_| leave_unread(&operator).unwrap()));
     expect_all(&operator);
 }
+
+#[test]
+fn long_listings_take_turns_and_a_page_needs_none() {
+    let (node, _server, operator) = start();
+    node.state().held_listings = Some(0);
+    std::thread::scope(|scope| {
+        (0..16).for_each(|_| drop(scope.spawn(|| assert_eq!(operator.call("GET", "/v1/disks", "").0, 200))));
+        let mut pages = Vec::new();
+        while node.state().held_listings < Some(3) || pages.len() < 32 {
+            pages.push(operator.call("GET", "/v1/disks?limit=100", "").0);
+        }
+        assert_eq!(node.state().held_listings.take(), Some(3));
+        assert!(pages.iter().all(|&status| status == 200));
+    });
+}

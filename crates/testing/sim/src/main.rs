@@ -1,5 +1,7 @@
 //! Runs many seeds, or replays one with its logs.
 
+mod expected_failures;
+
 use std::ops::Range;
 use std::process::{Command, ExitCode};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -8,6 +10,8 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use tracing::Level;
+
+use crate::expected_failures::EXPECTED_FAILURES;
 
 /// The system's allocator took a fifth of a seed's time.
 #[global_allocator]
@@ -155,7 +159,15 @@ fn run_all(
             child.args(["--log", "error", "--seed", &seed.to_string()]).env("RUST_BACKTRACE", "0");
             let output = child.args(addition).output().expect("this program can be run again");
             let complaint = String::from_utf8_lossy(&output.stderr);
-            if !output.status.success() {
+            let expected = EXPECTED_FAILURES.iter().find(|it| (it.seed, it.addition) == (seed, addition));
+            if output.status.success() {
+                if expected.is_some() {
+                    failed.fetch_add(1, Ordering::Relaxed);
+                    println!("seed {seed}: passed, but expected_failures.rs lists it");
+                }
+            } else if let Some(expected) = expected.filter(|it| complaint.contains(it.complaint)) {
+                println!("seed {seed}: failed as expected, with a known bug: {}", expected.complaint);
+            } else {
                 failed.fetch_add(1, Ordering::Relaxed);
                 let lines = complaint.lines().filter(|line| !line.is_empty() && !line.starts_with("note:"));
                 let lines: Vec<_> =

@@ -107,6 +107,12 @@ impl Control for Pretend {
 
     async fn find_disks(&self, filter: &DiskFilter) -> Result<Vec<DiskSummary>, Error> {
         filter.check()?;
+        if filter.limit.is_none() {
+            self.state().held_listings.iter_mut().for_each(|count| *count += 1);
+            while self.state().held_listings.is_some() {
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        }
         let measured =
             |disk: DiskSummary| DiskSummary { usage: disk.usage.or(Some(DiskUsage::default())), ..disk };
         Ok(filter.select(self.disks().await?.into_iter().map(measured)))

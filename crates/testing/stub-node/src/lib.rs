@@ -34,6 +34,8 @@ pub struct State {
     pub disks: BTreeMap<String, Disk>,
     /// What the next listing gives instead, as if the disks changed just after it.
     pub stale_listing: Option<Vec<DiskSummary>>,
+    /// While this is set, listings with no limit wait, and it counts them.
+    pub held_listings: Option<usize>,
     pub status: Status,
     pub report: CheckReport,
     pub stakes: Stakes,
@@ -86,6 +88,7 @@ impl Pretend {
         let node = Self(Arc::new(Mutex::new(State {
             disks: BTreeMap::new(),
             stale_listing: None,
+            held_listings: None,
             status,
             report: CheckReport::default(),
             stakes: Stakes::default(),

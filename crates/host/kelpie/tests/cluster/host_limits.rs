@@ -69,8 +69,7 @@ fn a_node_that_can_open_no_file_for_a_while_waits_and_goes_on() {
     cluster.shell(&format!("prlimit --pid {} --nofile=3:", cluster.pid(0)));
     // It must store the new epoch.
     cluster.via(1, "token create anybody --role viewer");
-    until("it to wait", || cluster.log(0), |log| log.contains("Too many open files"));
-    assert!(cluster.log(0).contains("waiting to open a file"));
+    until("it to wait", || cluster.log(0), |log| log.contains("waiting to open a file"));
     cluster.shell(&format!("prlimit --pid {} --nofile=1024:", cluster.pid(0)));
     cluster.assert_heals(&[("vm", &image)]);
 }

@@ -1,0 +1,56 @@
+# Are the changed tests as strict?
+
+A model that wrote none of these changes read each change to an existing test, judge, model or fault script from 656a8b30 to dd9e5c07, and those of 1f76c8e2, 229b7bbe and 7730a857. It built nothing and ran no test, so the edits below are untried.
+
+## Looser
+
+| Test | Why | What would make it as strict |
+|---|---|---|
+| `budget::the_most_connections_that_a_node_takes_…` (bug 1884) | It passes because its load changed: all accounts now open before any takes memory. In the old order they hold about 200 MiB by arithmetic, against a limit of 128. | Keep the old order as a second test, expected to fail. |
+| The swarm's `drop_later_news` (bug 2117) | Lag on a new or down home is excused with no proof that three copies exist elsewhere. The moment still counts as checked. | Drop such a finding only if three nodes, homes or not, have that version. |
+| `log::tests::a_{small,large}_append_…` | The drives are twice as fast, and the limits the same. A whole 4 MiB frame now takes 8 ms, within the limit of 10. | Go back to 256 MiB/s with 8 and 10 ms. Halve only the floor of 170 MiB, as blanking's cost. |
+| `listings_take_turns` (bug 1886), removed | Its replacement asks for one listing at a time, so it would pass with no turns. | Hold `find_disks` in the stub, begin 256 listings, and require at most four inside. |
+| `left_out::*`, once in `mistaken_histories` (bug 1728) | Asking for a fork is justified. But 32 seeds became 2, and during the fork only slot 0 is checked for undone writes. | Run the first two tests on 32 seeds, and compare every slot. |
+| The model of rivals, "the real cluster goes on" | It had no exception beside ghosts. A real minority may now stop, by an exception that nearly restates the shipping rule. Splits are wholly exempt. Drills, strays and "ghosts stop" are stricter. | None that keeps bug 2232's fix. Add that a real majority never yields to ghosts, nor the larger side of a split. |
+| `scripts/starve flood` | Only the last of up to four floods is judged, and a collapse with a short median wait is run again. Coarser steps can also lower the best rate. Requiring an overload is stricter. | Fail as soon as any flood is under `kept * best`, and step by 1.4 again. |
+| `scripts/starve power-cut` | Served guests no longer hang up in mid-run, which lightens the tail under the same goals. | Have each crowd hang up when its `wake` ends. |
+| Cluster `resuming::three_hosts_go_on_…` (7730a857) | It no longer requires the command to name what is still stopped, and no other test does. | Require "Still stopped:" or "missing: n0, n1.", and that the disk doesn't open before `--yes`. |
+| `sabotage::confirm_unread` (229b7bbe) | Missing copies now do in place of lost data, so no case need reach the loss. | Require "unreadable" of at least one of the four. |
+| The swarm's small bounds | Connections met their bound at 2 or 4 records, and now at over 1,024, which no seed reaches. | Use 0 or 1 for `pending_attachments`, except under `--fill`. |
+| `wal::space::a_slow_log_pins_…` | The limit on bytes written is doubled, for blanking. Its headroom is about the same. | Count blanking apart, and keep the old limit for the rest. |
+
+## The rest
+
+| Test | Verdict | Why |
+|---|---|---|
+| The judge's wait beside rot (1f76c8e2) | as strict | It gives the 3 s that `check` gives without rot. A copy that is still behind fails. |
+| `damage::status_warns_…` (229b7bbe) | as strict | Only the cleanup changed. |
+| `--restores`, and its test in `seeds` | stricter | Narrower excuses and more faults. Its seeds have shifted. |
+| The swarm's `--fill`, slow drives and list of failing seeds | stricter | Excuses have gone. The operator whom `--fill` now calls is that of every other wait. |
+| `three_hosts_resume_only_all_together`, `quorum`, the swarm's resumes | as strict | They required bug 2230. The first two now require the wait. |
+| Bug 1931's expected failure, now `unmounted::*` | as strict | Real mounts show the refusal, and the simulator that it loses nothing. No test covers a host that keeps no note. |
+| `last_frames::*`, once in `resuming` | stricter | A true torn write, either page, and exact reads. |
+| `flip_bit`, `drives`, `wal::damage` | as strict | Faults still hit only pages in use. |
+| `wal` `reopen_and_check` | stricter | No doubt may be left. |
+| `wal` `hiccups`, `rereading`, `the_queue_is_bounded` | as strict | A wrong body still fails, and the bounds are the same. |
+| `overload` (bug 1582), `dead_writers` (1601), `regressions::full` (166) | as strict | Still expected to fail, with the same load, share of capacity or total bound. |
+| `keepers_reserve`, vhost's `a_read_passes_…` | stricter | They must now pass. The stub says that it lacks space, as a full disk does. |
+| `snapshot_sockets` (bug 1841) | stricter | The old test named no customer. The new one has the exact share of both kinds. |
+| `full_keepers`, `evacuations`, `full_takeovers`, `removals`, `reservations`, `returning`, `incumbents`, `links`, `short_of_cpu`, `wal`'s burst, bug 1730's test | stricter | Expected failures must pass under the same load, or more is asserted. |
+| `restores::hosts_that_an_early_confirmation_…` | as strict | It follows the new advice, and reads the same blocks. |
+| The models of epochs, histories and logs | stricter | More scenarios and steps. |
+| Cluster `formats`, `backups`, `package` | stricter | More archives and checks. |
+| `rivals`' helpers, `with_link`, the stub node, `keep-folders`, `known-issues` | as strict | No assertion changed. |
+
+## New tests
+
+| Test | Weakness |
+|---|---|
+| `host_limits::a_node_that_can_open_no_file_…` | It waits for "Too many open files", which a failed `accept` can log first, and then asserts another line at once. It should wait for that line. |
+| `roles::listings_that_are_not_read_…` | It goes by real time: the last listing must outwait a 10 s limit, and be built, within 28 s limits. |
+| `sabotage::confirm_unread_in_random_schedules` | The seed that catches the rule isn't run again unbroken, so any other loss would pass it. |
+| `keepers_reserve::trims_on_full_drives_…` | It now stops after 4,096 rounds even if no trim was refused, so it may never press on the reserve. |
+| `removals::of_two_drains_at_once_…` | It also passes if both are refused. |
+| `seeds::random_restores_…` | It doesn't require that a host was ever left out. |
+
+The journal says that tests of bugs 165, 166, 612, 1713, 1841, 1931, 2270, 2272, 2273, 2274, 2362, 2365 and 2368 weren't run without their fixes. No new test lacks an assertion, and a search of the product's changes found no debug switch.
