@@ -1,6 +1,10 @@
 # Bug 1713: a power cut that leaves unreadable sectors stops every disk
 
-Status: fixed.
+Status: partly fixed.
+
+Harm: stop.
+
+Known issue: A power cut that leaves keepers' sectors unreadable still stops disks until `cluster accept-loss --yes` if a host is also emptied, or if it interrupts a resume or a start with `--trust-drives`. No test repeats it.
 
 ## How it showed
 
@@ -18,6 +22,13 @@ For that it must hear of them, so from format 11 it asks with a new call, `AskWi
 A start also gave up on a file with over 64 bad pages, and a frame can have 1,024. That many are now borne after the last good frame, if nothing that was sealed is missing. They are tried together, since each took over a second to prove.
 
 The cost is that three drives which each destroy the same answered last write [go unnoticed](../../docs/fault-model.md#the-same-last-write-lost-on-three-keepers).
+
+## What is left
+
+An outside test of the fix cut the power of five hosts with `--trust-drives` again and again, within seconds of each boot. Logs stayed stopped in 7 of 8 runs, and `accept-loss` lost nothing in the 3 that tried it. Without the flag, 36 cuts passed.
+By reading, an attested takeover excuses a keeper in doubt. If it is cut short, that seat counts as a loss, as in bug [1560](1560-a-loss-after-an-interrupted-resume.md), and then so does every doubt. No fix was tried.
+
+Two keepers in doubt beside one emptied host stop a log too, though two emptied hosts are meant to need no operator. Those are the bits of a saved write that has lost all three copies, so right data comes first.
 
 ## Tests
 

@@ -19,7 +19,8 @@ So it joined in the old folder's place and answered `accept-loss`, which salvage
 Before any folder is opened, `os/folder/mount_notes.rs` compares its mount with a note under `XDG_STATE_HOME`, which the package sets to `/var/lib`. If the mount has gone, the node exits or the drive is `missing`, and nothing is written there.
 The error names both ways out: mount something, or delete the note. An emptied folder, or a new drive in the same place, starts as before.
 
-The note has two depths. Devices alone miss a bind mount within one file system. Mount ids alone miss a bare folder that has been bound onto itself, as a service manager may do.
+The note has three depths. Devices alone miss a bind mount within one file system. Mount ids alone miss a bare folder that has been bound onto itself, as a service manager may do.
+An outside test then showed that both miss a lost mount behind a link or a container's volume. So an empty folder is also refused if it is deeper in its file system than it was.
 
 These were only thought through:
 
@@ -33,6 +34,6 @@ The note is made at the first start of 0.3.0. A user with no lasting home, as in
 
 ## Tests
 
-`kelpie/tests/cluster/unmounted.rs` has three kinds of mount, each way out, and the drive. It wasn't run without the fix. The test of the package checks that the service's user makes the note; no test runs systemd itself.
+`kelpie/tests/cluster/unmounted.rs` has four kinds of mount, each way out, and the drive. It wasn't run without the fix. The test of the package checks that the service's user makes the note; no test runs systemd itself.
 
 A simulated folder has no mount point, so the expected failure that stood for this in the simulator has gone. Its control stays: `mistaken_histories::unmounted_hosts_whose_nodes_do_not_start_keep_their_writes_through_a_loss`.

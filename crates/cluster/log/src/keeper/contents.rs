@@ -59,6 +59,7 @@ pub struct KeptLog {
     pub log: LogId,
     pub tenure: Tenure,
     /// It evidently started on a copy of its folder, and hasn't been seated since. The copy may be of any age.
+    /// A doubt of the log's [end](crate::ends) is told in the same way, since any loss beside it makes it one too.
     pub is_on_copy: bool,
     /// How far its checkpoint goes, if it has one.
     pub checkpoint: Option<Position>,
@@ -72,8 +73,13 @@ impl Keeper {
         let describe = |(kept, seat): (&super::Kept, Seat)| KeptLog {
             log: kept.log,
             tenure: seat.into(),
-            is_on_copy: self.started_on_copy
-                && kept.duty.roster.as_ref().is_none_or(|it| it.provisional || !it.seats.contains(&seat)),
+            is_on_copy: kept.duty.is_end_in_doubt
+                || (self.started_on_copy
+                    && kept
+                        .duty
+                        .roster
+                        .as_ref()
+                        .is_none_or(|it| it.provisional || !it.seats.contains(&seat))),
             checkpoint: kept.mark.map(|mark| mark.through),
             roster: kept.duty.roster.clone().map(KnownRoster),
         };

@@ -8,11 +8,15 @@ use crate::harness::*;
 const NODE: usize = 4;
 
 /// How the volume is made, and what follows its unmounting: another file system, a folder of the same one, and the first
-/// with the bare folder bound onto itself, as systemd does.
-const MOUNTS: [(&str, &str); 3] = [
+/// with the bare folder bound onto itself, as systemd does. In the last, a container's volume has the bare folder.
+const MOUNTS: [(&str, &str); 4] = [
     ("mount -t tmpfs volume volume", "true"),
     ("true", "true"),
     ("mount -t tmpfs volume volume", "mount --bind $at $at"),
+    (
+        "mkdir host && mount -t tmpfs host host && mkdir host/bare && mount -t tmpfs volume volume",
+        "mount --bind host/bare $at",
+    ),
 ];
 
 fn is_empty(path: &str) -> bool {
@@ -52,7 +56,7 @@ fn a_node_does_not_start_on_a_bare_mount_point_until_it_is_mounted_or_the_note_i
             fs::remove_file(refusal.rsplit_once("delete ").unwrap().1.trim()).unwrap();
             cluster.revive(&[NODE]);
             cluster.assert_heals(&[("vm", &image)]);
-            cluster.try_shell(&format!("umount -l volume {at}"));
+            cluster.try_shell(&format!("umount -l volume host {at} {at} {at}"));
         }
     });
 }

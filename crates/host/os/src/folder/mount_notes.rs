@@ -20,22 +20,22 @@ pub fn note_mounts_in(directory: PathBuf) {
     NOTES.get_or_init(|| directory);
 }
 
-/// Ancestors of a path, each as its count of components. Both only get shorter when something is unmounted.
+/// Counts of components. The first two are of the path's ancestors, and only fall when something is unmounted.
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Depths {
     /// Where its file system begins. This shows through the bind mounts that systemd makes of a service's folders.
     device: usize,
     /// Where its mount begins, which may be a bind mount within one file system.
     mount: usize,
+    /// How far the folder is below its file system's root. This rises even behind a link, or a container's volume.
+    inner: usize,
 }
 
 impl Depths {
     fn of(path: &Path) -> io::Result<Self> {
-        let mount_id =
-            |path: &Path| Ok(rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID)?.stx_mnt_id);
         let [device, mount] =
             [mount_point(path)?, highest_alike(path, mount_id)?].map(|it| it.components().count());
-        Ok(Self { device, mount })
+        Ok(Self { device, mount, inner: depth_in_file_system(path)? })
     }
 
     fn load(note: &Path) -> io::Result<Option<Self>> {
@@ -49,7 +49,7 @@ impl Depths {
         let text = String::from_utf8_lossy(&bytes);
         let mut numbers = text.split(' ').map_while(|word| word.parse().ok());
         let (device, mount) = numbers.next().zip(numbers.next()).ok_or(ErrorKind::InvalidData)?;
-        Ok(Some(Self { device, mount }))
+        Ok(Some(Self { device, mount, inner: numbers.next().unwrap_or(usize::MAX) }))
     }
 
     fn save(self, path: &Path, note: &Path, directory: &Path) -> io::Result<()> {
@@ -58,11 +58,30 @@ impl Depths {
         let draft = note.with_extension("new");
         let mut file = File::create(&draft)?;
         // The path is only for whoever reads it.
-        writeln!(file, "{} {} {}", self.device, self.mount, path.display())?;
+        writeln!(file, "{} {} {} {}", self.device, self.mount, self.inner, path.display())?;
         file.sync_all()?;
         fs::rename(draft, note)?;
         directory.ancestors().take(missing + 1).try_for_each(|it| File::open(it)?.sync_all())
     }
+}
+
+fn mount_id(path: &Path) -> io::Result<u64> {
+    Ok(rustix::fs::statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID)?.stx_mnt_id)
+}
+
+/// The path need not exist. A mount that isn't listed, as that around a chroot, counts as the root.
+fn depth_in_file_system(path: &Path) -> io::Result<usize> {
+    let depth = |path: &Path| path.components().count();
+    let existing = path.ancestors().find(|it| it.exists()).ok_or(ErrorKind::NotFound)?;
+    let real = depth(&existing.canonicalize()?) + depth(path) - depth(existing);
+    let (id, mounts) = (mount_id(existing)?.to_string(), fs::read("/proc/self/mountinfo")?);
+    let within = |line: &str| match Vec::from_iter(line.split(' '))[..] {
+        [this, _, _, root, at, ..] if this == id => {
+            (real + depth(root.as_ref())).checked_sub(depth(at.as_ref()))
+        }
+        _ => None,
+    };
+    Ok(String::from_utf8_lossy(&mounts).lines().find_map(within).unwrap_or(real))
 }
 
 fn has_no_directory(error: &io::Error, note: &Path) -> bool {
@@ -101,6 +120,12 @@ pub(super) fn check(path: &Path) -> io::Result<()> {
         return Err(refuse(format!(
             "nothing is mounted on {} any more. Mount it, or an empty drive",
             at.display()
+        )));
+    }
+    if usual.is_some_and(|usual| now.inner > usual.inner) && is_empty(&path)? {
+        let path = path.display();
+        return Err(refuse(format!(
+            "nothing is mounted on {path} any more, where that leads. Mount it, or an empty drive"
         )));
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kelpie_node_api::ClusterCommand;
+use kelpie_node_api::{ClusterCommand, Error, Refusal};
 use kelpie_sim::{Cluster, Layout};
 
 use crate::resuming::{cut_power, open_in_time, resume_without_margin, start};
@@ -148,6 +148,23 @@ fn one_erased_last_frame_and_one_emptied_keeper_cost_nothing() {
         erase(&cluster, 0, &write_a_last_frame(&cluster).await[0]);
         cluster.destroy(1);
         start(&cluster, &[0, 1, 2, 3, 4]).await;
+        cluster.until_healthy(RECOVERY).await;
+        assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 2);
+    });
+}
+
+/// Bug 2203. The late host has the only copy that can be read.
+#[test]
+fn a_keeper_is_not_removed_unasked_while_two_others_are_in_doubt() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        let frames = write_a_last_frame(&cluster).await;
+        (0..2).for_each(|node| erase(&cluster, node, &frames[node]));
+        start(&cluster, &[0, 1, 3, 4]).await;
+        cluster.sleep(secs(20)).await;
+        let remove = ClusterCommand::Remove { nodes: vec![cluster.member(2).name.clone()], yes: false };
+        let outcome = cluster.server(3).administer(remove).await;
+        assert_eq!(outcome, Some(Err(Error::Refused(Refusal::Unconfirmed))));
+        start(&cluster, &[2]).await;
         cluster.until_healthy(RECOVERY).await;
         assert_eq!(read_number(&open(&cluster, "disk").await, 0).await, 2);
     });
