@@ -141,8 +141,8 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [161](161-accept-loss-skips-sick-nodes.md) | `accept-loss` succeeds, and leaves a disk stopped whose last keeper is sick | fixed |
 | [162](162-exit-on-rejoin.md) | a node that is started with `--rejoin` exits | fixed |
 | [163](163-salvaged-roster-taken-for-old.md) | a log that has been salvaged needs a second `accept-loss` | fixed |
-| [165](165-no-room-for-inherited-tail.md) | a disk stops if a keeper is lost while no other host has room for its latest writes | **open** |
-| [166](166-too-many-opens-while-full.md) | after thousands of connections or commands on full drives, a disk can't be opened | **open** |
+| [165](165-no-room-for-inherited-tail.md) | a disk stops if a keeper is lost while no other host has room for its latest writes | **partly fixed** |
+| [166](166-too-many-opens-while-full.md) | after thousands of connections or commands on full drives, a disk can't be opened | **partly fixed** |
 | [167](167-pieces-need-room-to-be-read.md) | on full drives, blocks of an object that is in two pieces can't be read | fixed |
 | [175](175-qemu-fills-holes.md) | a compromised QEMU has its node allocate memory without limit | fixed |
 | [176](176-many-processes-slow-the-node.md) | a compromised QEMU slows its node, by forking and connecting again and again | fixed |
@@ -159,7 +159,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [206](206-ring-without-its-random-number.md) | a vhost-user guest runs with stale pages, or is stranded, depending on what its ring holds | fixed |
 | [207](207-guest-lost-at-both-ends.md) | a crash of the destination's node leaves a vhost-user guest that can run at neither end | fixed |
 | [208](208-guest-evicts-hand-overs.md) | a guest that keeps resetting its snapshot's device strands other guests of that disk's snapshots | fixed |
-| [220](220-evacuation-cannot-reseat.md) | a disk stops if a host reboots while its log is being evacuated to it | **open** |
+| [220](220-evacuation-cannot-reseat.md) | a disk stops if a host reboots while its log is being evacuated to it | **partly fixed** |
 | [230](230-read-waits-for-a-refused-write.md) | on full drives, a read waits for a write that finds no room, and can fail with it | **partly fixed** |
 | [231](231-staged-write-stays-lost.md) | a large write stays lost after the hosts that have it rejoin | fixed |
 | [240](240-sole-voter-removed-by-a-stale-survivor.md) | A `member remove` without `--yes`, at one rolled-back node, replaces the cluster's epoch with an old one | fixed |
@@ -254,12 +254,12 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [600](600-two-logs-name-one-path.md) | after two attaches have raced and the node has crashed, a VM's socket serves another disk | fixed |
 | [601](601-restored-node-hangs-up-on-a-guest.md) | a restored node hangs up on a running vhost-user guest if its path once had another disk | fixed |
 | [602](602-interrupted-export-keeps-its-disk.md) | an interrupted export of a capped disk keeps the disk for minutes | fixed |
-| [603](603-limits-delay-a-destinations-stop.md) | a disk's limits make a migration's destination take 30 s to stop | **partly fixed** |
+| [603](603-limits-delay-a-destinations-stop.md) | a disk's limits make a migration's destination take 30 s to stop | fixed |
 | [604](604-unknown-clients-pass-as-one.md) | a node in a container gives a VM the disk that a stale note names | fixed |
 | [605](605-attach-at-a-forgotten-path.md) | a node that has yet to recall a VM's socket lets another disk be attached at its path | fixed |
 | [610](610-check-names-bytes-of-paused-hosts.md) | `check` names bytes as lost while their former homes are paused | fixed |
 | [611](611-survey-calls-a-full-disk-harmed.md) | after a restart on full drives, `status` says that data is lost | fixed |
-| [612](612-creates-take-the-keepers-reserve.md) | creating disks on full drives uses up the room for opening and deleting others | **partly fixed** |
+| [612](612-creates-take-the-keepers-reserve.md) | creating disks on full drives uses up the room for opening and deleting others | fixed |
 | [613](613-force-clears-another-hosts-mark.md) | forcing a migration to a new host lets another host's old QEMU back in | fixed |
 | [614](614-cut-off-client-counts-as-gone.md) | an NBD client that is cut off behind waiting writes is taken to have left | fixed |
 | [615](615-failed-creations-keep-health-degraded.md) | failed tries at creating disks keep health from being ok | fixed |
@@ -273,8 +273,8 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [628](628-flatten-spins.md) | `disk flatten` spins for ever on a disk that has lost an inode page | fixed |
 | [629](629-draining-host-does-not-count.md) | five hosts don't ride out two failures while one of them is draining | **open** |
 | [630](630-tail-snapshot-after-a-silent-gateway.md) | a snapshot that was taken on full drives gives read errors once its disk's gateway goes silent | fixed |
-| [631](631-sudden-fill-spends-the-reserve.md) | if another program suddenly fills roomy drives, no disk opens and nothing can be deleted | **partly fixed** |
-| [632](632-inherited-tails-outgrow-the-cache.md) | on full drives, a gateway's memory grows with each disk that it takes over | **open** |
+| [631](631-sudden-fill-spends-the-reserve.md) | if another program suddenly fills roomy drives, no disk opens and nothing can be deleted | fixed |
+| [632](632-inherited-tails-outgrow-the-cache.md) | on full drives, a gateway's memory grows with each disk that it takes over | **partly fixed** |
 | [633](633-dead-waiting-client-keeps-its-disk.md) | a dead `--outage wait` client with a deep NBD queue keeps its disk | **partly fixed** |
 | [640](640-cancelled-migration-leaves-a-doubt.md) | after a cancelled migration and a restart of the source's node, a VM that boots at the destination is held | fixed |
 | [641](641-second-migration-after-a-loss.md) | a vhost-user guest that has lost cached writes is stranded by its second migration | fixed |
@@ -300,7 +300,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [712](712-copies-return-before-the-salvage.md) | lost hosts or drives that come back before `accept-loss` destroy the data that had survived | fixed |
 | [713](713-third-folder-waits-for-itself.md) | a third empty folder that has gone out is never admitted while it runs | fixed |
 | [720](720-rot-in-keepers-files.md) | rot in running keepers' files adds up under `ok`, and can lose every disk | fixed |
-| [721](721-drain-without-room.md) | a drain whose data can't fit fills every other host, and guests get `ENOSPC` | **partly fixed** |
+| [721](721-drain-without-room.md) | a drain whose data can't fit fills every other host, and guests get `ENOSPC` | fixed |
 | [722](722-ticket-of-another-disk.md) | with another disk's ticket, the API changes that disk instead of the one named | fixed |
 | [723](723-backup-from-before-a-rejoin.md) | a node that was removed and rejoined won't start on an older backup | **open** |
 | [724](724-strangers-take-all-descriptors.md) | with a low limit on open files, idle connections crash a node or fail its drives | fixed |
@@ -358,7 +358,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1003](1003-a-disputing-host-is-silenced-by-held-calls.md) | a host that disputes an era is silenced by the calls that it holds | fixed |
 | [1040](1040-saved-guests-that-carry-no-stamp.md) | some saved guests carry nothing by which to check their disk | **partly fixed** |
 | [1060](1060-600-starved-nodes-are-slow-to-return.md) | 600 nodes on 32 cores miss the goal after a power cut | **partly fixed** |
-| [1080](1080-questions-to-a-dead-writer.md) | questions to a dead writer can fill the control lanes | **open** |
+| [1080](1080-questions-to-a-dead-writer.md) | questions to a dead writer can fill the control lanes | fixed |
 | [1140](1140-idle-guest-migrates-back.md) | a guest that had migrated without writing went back with its parts reversed | fixed |
 | [1141](1141-vhd-loses-its-end.md) | import dropped the end of most makers' VHDs | fixed |
 | [1142](1142-qcow2-without-its-tables.md) | a qcow2 image that was cut before a table was imported as zeros | fixed |
@@ -384,24 +384,24 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1401](1401-detach-closes-a-renamed-disks-socket.md) | detaching a snapshot also closes the sockets of a disk that once had its name | fixed |
 | [1420](1420-health-misses-a-freed-inherited-block.md) | after a restore, health is ok although a clone's block has one copy or none | fixed |
 | [1421](1421-snapshot-sockets-keep-the-old-name.md) | after a rename, detaching a snapshot by its new name closes nothing | fixed |
-| [1422](1422-a-torn-frame-stops-a-resume.md) | a busy disk can wait for absent keepers in spite of a resume | **open** |
+| [1422](1422-a-torn-frame-stops-a-resume.md) | a busy disk can wait for absent keepers in spite of a resume | fixed |
 | [1480](1480-a-snapshot-returns-without-its-blocks.md) | after a restore, health is ok although a snapshot has come back without some blocks | fixed |
-| [1560](1560-a-loss-after-an-interrupted-resume.md) | one loss after a resume that was cut short takes `accept-loss` | **open** |
+| [1560](1560-a-loss-after-an-interrupted-resume.md) | one loss after a resume that was cut short takes `accept-loss` | fixed |
 | [1580](1580-a-near-holder-narrows-the-window.md) | a near holder keeps write-back's window at its floor | fixed |
 | [1581](1581-damage-in-every-copy-after-a-power-cut.md) | after a power cut under load, three objects are reported damaged in every copy | fixed |
 | [1582](1582-a-fleet-falls-behind.md) | a congested fleet fails requests, and marks running nodes down | **partly fixed** |
 | [1583](1583-slow-write-back-is-called-a-loss.md) | the survey takes slow write-back for a loss | fixed |
 | [1600](1600-absent-hosts-count-as-losses.md) | after a resume, the absent hosts can count as losses | **open** |
-| [1601](1601-takeover-is-late-in-congestion.md) | in congestion, a takeover can take more than 5 s | **open** |
+| [1601](1601-takeover-is-late-in-congestion.md) | in congestion, a takeover can take more than 5 s | **partly fixed** |
 | [1602](1602-a-stray-can-stop-logs.md) | a stray can stop the logs of which it has another history | **open** |
-| [1603](1603-resume-misses-an-erased-commit.md) | a resume can't see a last commit that was wholly erased | **partly fixed** |
+| [1603](1603-resume-misses-an-erased-commit.md) | a resume can't see a last commit that was wholly erased | fixed |
 | [1701](1701-a-store-that-is-being-read-vouches.md) | good copies are dropped on the word of a store that is still being read for damage | fixed |
 | [1702](1702-a-drive-that-is-being-read-vouches.md) | after a restart, a node drops its good copies in favour of a failed drive's | fixed |
 | [1703](1703-a-guest-stops-the-scrubber.md) | one guest stops the scrubber on three hosts, so rot isn't mended | fixed |
 | [1705](1705-a-deleted-parent-has-last-copies.md) | `member remove` says that a deleted parent's freed objects are last copies | fixed |
 | [1711](1711-failed-drives-return-and-win.md) | failed drives that are tried again cost saved writes, while health is ok | fixed |
 | [1712](1712-returning-hosts-win.md) | good copies are dropped on the word of returning hosts whose blocks have rotted | fixed |
-| [1713](1713-cut-leaves-unreadable-sectors.md) | a power cut that leaves unreadable sectors stops every disk | **open** |
+| [1713](1713-cut-leaves-unreadable-sectors.md) | a power cut that leaves unreadable sectors stops every disk | **partly fixed** |
 | [1714](1714-replacing-a-hung-drive-aborts.md) | replacing a drive that hung while it was being added aborts the node | fixed |
 | [1715](1715-drive-add-takes-the-folder-underneath.md) | `drive add` of a drive that is not mounted moves data into the folder underneath | fixed |
 | [1716](1716-drive-add-blames-missing-nodes.md) | a command on the drives of a node whose `--data` is full blames missing nodes | fixed |
@@ -411,11 +411,11 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1725](1725-given-up-hosts-go-on.md) | hosts that were given up serve an ended export | **partly fixed** |
 | [1726](1726-ghosts-outlast-the-real-cluster.md) | ghosts go on serving beside the real members | **partly fixed** |
 | [1727](1727-stale-guest-is-served.md) | a guest with a stale cache is served, and overwrites a saved write | **partly fixed** |
-| [1728](1728-later-folder-is-taken-up.md) | one later folder brings undone writes back, and turns restored blocks into errors | **open** |
+| [1728](1728-later-folder-is-taken-up.md) | one later folder brings undone writes back, and turns restored blocks into errors | **partly fixed** |
 | [1729](1729-rejoin-erases-last-copies.md) | `--rejoin` erases the last copies of a saved write | fixed |
-| [1730](1730-accept-loss-makes-two-histories.md) | `accept-loss` leaves a disk stopped with "two histories", though nothing was restored | **open** |
+| [1730](1730-accept-loss-makes-two-histories.md) | `accept-loss` leaves a disk stopped with "two histories", though nothing was restored | fixed |
 | [1731](1731-bad-sector-under-the-cleaner.md) | one bad sector under a keeper's files halted the node | fixed |
-| [1732](1732-distant-gateway-goes-unheard.md) | a second client of a distant gateway that is marked down isn't told of the first | **open** |
+| [1732](1732-distant-gateway-goes-unheard.md) | a second client of a distant gateway that is marked down isn't told of the first | fixed |
 | [1741](1741-prune-trusts-a-listing.md) | a failed `stat` or an empty listing makes a prune destroy good backups | fixed |
 | [1742](1742-mirror-from-a-rebuilt-site.md) | mirroring from a rebuilt site deletes the only copy | fixed |
 | [1743](1743-mirror-of-a-replaced-disk.md) | replacing a disk while its mirror job waits deletes the only copy | fixed |
@@ -484,7 +484,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1838](1838-late-reconnect.md) | a late `reconnect` takes effect after its repeat, and after a rename | fixed |
 | [1839](1839-detach-bad-node-name.md) | a detach with a badly spelt node hangs for 25 s, and a tenant can stop a node's API with it | fixed |
 | [1840](1840-rename-hides-a-disk.md) | a tenant can make a disk that the operator can't reach, and two disks with one name | fixed |
-| [1841](1841-snapshot-sockets-unbounded.md) | snapshots' sockets have no limit | **partly fixed** |
+| [1841](1841-snapshot-sockets-unbounded.md) | snapshots' sockets have no limit | fixed |
 | [1842](1842-access-log-hides-command.md) | any caller can keep its command out of the access log | fixed |
 | [1843](1843-socket-path-escapes-terminal.md) | a tenant's escape codes reach the operator's terminal | fixed |
 | [1844](1844-refusal-names-others-disk.md) | a refusal tells a tenant another customer's disk's name, and which files the host has | fixed |
@@ -509,17 +509,17 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1881](1881-rebalancing-never-ends.md) | after a few dozen snapshots of a rewritten region, an idle cluster rebalances without end | fixed |
 | [1882](1882-removal-among-many-disks.md) | from about 90,000 logs on a node, removing one dead host was said to lose data | fixed |
 | [1883](1883-the-survey-starts-over.md) | the survey of a large disk with many snapshots times out and starts over | fixed |
-| [1884](1884-many-guests-outgrow-memory.md) | a node with thousands of guests outgrows its bound on memory | **open** |
+| [1884](1884-many-guests-outgrow-memory.md) | a node with thousands of guests outgrows its bound on memory | **partly fixed** |
 | [1885](1885-many-guests-get-eio.md) | when many guests filled the drives, some got `EIO` and not `ENOSPC` | fixed |
-| [1886](1886-listings-outgrow-memory.md) | many disks, and listings of them, take a node past its bound on memory | **open** |
+| [1886](1886-listings-outgrow-memory.md) | many disks, and listings of them, take a node past its bound on memory | **partly fixed** |
 | [1891](1891-vhost-chain-waits.md) | over vhost-user, overlapping requests wait 50 s, 75 s and longer in one outage | **partly fixed** |
 | [1892](1892-hung-drive-after-a-move.md) | one hung FUSE drive gave I/O errors to a disk that moved between two other hosts | fixed |
 | [1900](1900-a-later-drive-counts-as-good.md) | a later drive of a restored epoch counts as a good copy, and can cost old blocks | fixed |
 | [1901](1901-the-survey-takes-silence-for-a-no.md) | after a restore, the survey can pass a disk that has lost blocks | fixed |
 | [1902](1902-unjudged-copies-count-as-clean.md) | `check` says "0 leaked" of disks that it could not judge | fixed |
-| [1903](1903-a-drain-waits-for-dead-blocks.md) | a drain of outdated copies waits while one of their homes is full | **open** |
+| [1903](1903-a-drain-waits-for-dead-blocks.md) | a drain of outdated copies waits while one of their homes is full | fixed |
 | [1904](1904-a-home-with-two-copies-confirms-nothing.md) | health never returns to ok while a home has an object on two drives | fixed |
-| [1931](1931-bare-mount-point-is-taken-for-empty.md) | an unmounted `--data` is taken for an empty folder, so `accept-loss` gives up intact writes | **open** |
+| [1931](1931-bare-mount-point-is-taken-for-empty.md) | an unmounted `--data` is taken for an empty folder, so `accept-loss` gives up intact writes | fixed |
 | [1960](1960-backup-built-on-a-rotten-pack.md) | a backup succeeds on top of a pack whose bytes have rotted | **open** |
 | [1961](1961-backup-under-a-bare-mount-point.md) | a backup goes to the drive beneath an unmounted store, and exits 0 | fixed |
 | [1962](1962-other-programs-files-in-a-store.md) | another program's file in a store fails `list`, `verify` and `prune` | **partly fixed** |
@@ -555,7 +555,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2061](2061-two-qemus-take-turns.md) | after a node's restart, two QEMUs take turns on one NBD socket | fixed |
 | [2062](2062-grow-shrinks-qcow2.md) | `kelpie libvirt grow` shrinks a guest's disk, and destroys its end | fixed |
 | [2063](2063-private-dimm-saves-zeros.md) | with a DIMM that isn't shared, vhost-user writes succeed and save zeros | **partly fixed** |
-| [2064](2064-full-drives-stop-reads.md) | on full drives, a guest with `--outage wait` can't read | **open** |
+| [2064](2064-full-drives-stop-reads.md) | on full drives, a guest with `--outage wait` can't read | fixed |
 | [2065](2065-sockets-take-all-files.md) | sockets that a node accepted used up its open files, and it halted | fixed |
 | [2066](2066-relay-without-a-seat.md) | at the bound on NBD connections, a vhost-user disk hangs with no error | fixed |
 | [2067](2067-two-grows-at-once.md) | growing two NBD disks of one VM at once gives it I/O errors | fixed |
@@ -571,14 +571,55 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2081](2081-hostname-moves-a-member.md) | hosts that boot under one hostname stop the cluster | **open** |
 | [2082](2082-a-note-aborts-a-command.md) | `check` and `drive list` aborted if stderr was full or closed | fixed |
 | [2101](2101-a-torn-block-is-a-last-copy.md) | a torn block that nothing needs makes `member remove` refuse | fixed |
-| [2102](2102-broken-links-mark-most-hosts-down.md) | steady broken links mark up to four hosts of five down | **open** |
+| [2102](2102-broken-links-mark-most-hosts-down.md) | steady broken links mark up to four hosts of five down | fixed |
 | [2110](2110-a-damaged-second-copy-stays.md) | a damaged second copy stays on a drive that is back, while health is ok | fixed |
-| [2111](2111-dead-copies-circle-without-a-salvage.md) | health stays degraded while homes pass dead copies round, with no salvage | **open** |
+| [2111](2111-dead-copies-circle-without-a-salvage.md) | health stays degraded while homes pass dead copies round, with no salvage | fixed |
 | [2112](2112-deposed-writer-refuses-a-flatten.md) | a flatten is refused as superseded by a writer that has been replaced | fixed |
 | [2113](2113-lost-snapshot-list-is-not-called-lost.md) | `status` doesn't name a disk whose list of snapshots is lost | fixed |
 | [2114](2114-rot-takes-the-wait-for-a-late-copy.md) | the simulator doesn't wait for a late copy of an object that also has rot | fixed |
-| [2115](2115-rolled-back-voter-declines-in-silence.md) | a rolled-back voter declines the newest epoch, and status gives no way out | **open** |
-| [2116](2116-busy-gateway-delays-a-refusal.md) | a gateway with no room for a call leaves a second attach unanswered | **open** |
-| [2117](2117-a-copy-lags-while-health-is-ok.md) | a home's copies are behind just after health was ok | **open** |
+| [2115](2115-rolled-back-voter-declines-in-silence.md) | a rolled-back voter declines the newest epoch, and status gives no way out | fixed |
+| [2116](2116-busy-gateway-delays-a-refusal.md) | a gateway with no room for a call leaves a second attach unanswered | fixed |
+| [2117](2117-a-copy-lags-while-health-is-ok.md) | a home's copies are behind just after health was ok | fixed |
+| [2200](2200-damage-brings-an-undone-checkpoint-back.md) | damage to a keeper's files brings back a checkpoint of an undone history | **partly fixed** |
+| [2201](2201-evacuation-by-an-outdated-taker.md) | a power cut just after an evacuation leaves a disk stopped | fixed |
+| [2202](2202-appends-wait-behind-blanking.md) | a disk that saturates its keepers' drives delays its neighbours more than in 0.2.0 | **open** |
+| [2203](2203-removal-ignores-doubts.md) | `member remove` gives up the only readable copy of a write without `--yes` | fixed |
+| [2230](2230-three-voters-have-no-margin.md) | two removed founders and one rollback bring a cluster of three back | fixed |
+| [2231](2231-rejoin-brings-the-other-sides-salvage.md) | `--rejoin` lets the other side's salvage outrank a sound disk | fixed |
+| [2232](2232-a-minority-serves-beside-the-rest.md) | ghosts serve on beside a cluster that has neither grown nor removed a node | fixed |
+| [2233](2233-confirm-history-revives-a-ghost.md) | `confirm-history` revives a ghost while the real cluster runs | fixed |
+| [2234](2234-second-survivor-misses-a-forced-epoch.md) | an interrupted `accept-loss` splits its two survivors | fixed |
+| [2235](2235-an-old-node-resumes-without-a-margin.md) | one node on 0.2.0 takes the margin out of a plain `cluster resume` | fixed |
+| [2236](2236-ghosts-log-replaces-the-real-one.md) | the real cluster takes the log of ghosts that began no era | fixed |
+| [2237](2237-ghosts-with-one-rollback.md) | one rollback, two sleepers and two new drives bring an old cluster back | **open** |
+| [2270](2270-undecodable-field-is-taken-for-absent.md) | a checkpoint's last fields are taken for absent if they can't be decoded | fixed |
+| [2271](2271-write-over-a-lost-page.md) | a write that is saved over a lost inode page can't be read through another gateway | fixed |
+| [2272](2272-undone-mark-frees-restored-blocks.md) | a host that is left out of a restore, and not rebooted, has restored blocks freed | fixed |
+| [2273](2273-rejoined-keepers-strand-a-disk.md) | a lost keeper that rejoins leaves a disk that can be neither salvaged nor deleted | fixed |
+| [2274](2274-given-up-salvage-outranks-the-log.md) | a salvage that a rejoined host brings back outranks the real log | fixed |
+| [2275](2275-host-with-its-own-era-cannot-rejoin.md) | after a restore, a host that has been through a later power cut can't rejoin with its copies | **open** |
+| [2276](2276-undone-disks-are-at-stake.md) | `member remove` warns of nameless disks that a restore has undone | **open** |
+| [2277](2277-one-rollback-forks-a-sound-disk.md) | one rollback forks a sound disk, and following `status` then loses saved writes | fixed |
+| [2278](2278-keep-brings-back-an-undone-disk.md) | `accept-loss --keep` of the restored hosts brings back a disk that the restore undid | **open** |
+| [2279](2279-moved-folders-fork-busy-disks.md) | moving three folders by copying stops disks that were busy when the nodes stopped | **open** |
+| [2280](2280-unborn-disk-is-at-stake.md) | after a power cut, `member remove` says that a disk which was being created would lose its last copies | fixed |
+| [2300](2300-trim-waits-for-a-withheld-write.md) | on full drives, a trim waits for the first writes that the keepers refused | **open** |
+| [2301](2301-trims-run-out.md) | on full drives, a disk's trims get `ENOSPC` after some thousands | **open** |
+| [2302](2302-two-drains-at-once.md) | two drains that begin together can fill the other hosts | fixed |
+| [2330](2330-busy-node-blamed-for-its-network.md) | a node that is far busier than the rest is marked down for its network | fixed |
+| [2331](2331-pings-halve-an-overloaded-cluster.md) | pings to holders halve the rate of an overloaded cluster | fixed |
+| [2332](2332-one-node-stays-swamped.md) | after a power cut one node stays swamped, and the disks that need it are never served | fixed |
+| [2333](2333-checkpoints-all-end-last.md) | after a surge on slow drives, writes fail that had time to be served | fixed |
+| [2360](2360-mirror-publishes-zeros.md) | a mirror's first copy is published as zeros | fixed |
+| [2361](2361-restore-trusts-a-late-record.md) | a resumed restore believes a record of progress that landed late | fixed |
+| [2362](2362-backup-under-a-remounted-store.md) | a backup exits 0 and doesn't restore, if its store is remounted meanwhile | fixed |
+| [2363](2363-demotion-keeps-an-older-snapshot.md) | `demoted-...` lacks the disk's last writes | fixed |
+| [2364](2364-restore-says-a-free-name-is-taken.md) | `backup restore` says that a free name is taken | fixed |
+| [2365](2365-backups-stuck-after-a-loss.md) | one backup that met lost blocks fails every later one | fixed |
+| [2366](2366-slow-drives-hide-data.md) | drives that are only slow hide the last copies, and guests get errors | fixed |
+| [2367](2367-peers-take-all-files.md) | connections between nodes use up a low limit on open files, and nodes halt | fixed |
+| [2368](2368-task-limit-fails-drives.md) | at the limit on tasks, a node takes sound drives for failed | **partly fixed** |
+| [2369](2369-scrub-skips-a-stalled-drive.md) | the scrubber leaves out a drive that stalls for some seconds | fixed |
+| [2370](2370-promotion-escapes-the-reading.md) | damage in a staged write escapes the reading of its store | **open** |
 
 <!-- End of the list. -->
