@@ -19,15 +19,21 @@ Six hosts on one otherwise idle 32-core AMD EPYC VM, over NBD at 10 Gbit/s, with
 The p99 is higher on five seeds of six, so a cost of about 2 ms isn't ruled out. The memory is a real cost, whose cause wasn't found.
 9bbde4dd lacks the later fixes of resumes, of hung FUSE drives and of background work.
 
+## Keepers' drives
+
+[Blanking](last-frames.md) writes each byte of a log twice. That page has its cost on a real drive, which the main job above, on tmpfs, hardly shows.
+
 ## Availability
 
 - [The margin](bugs/1722-resume-after-a-rollback.md): after a power cut, a disk that lacks two keepers waits for `resume --yes`, even with `--trust-drives`.
+- [Three hosts](bugs/135-power-cut-needs-an-operator.md) have no margin, so they need an operator after a reboot even with `--trust-drives`. Any cluster waits for more than half its hosts after a power cut, or for `cluster resume`.
+- The first takeover from a silent host that is already down takes about a second longer. A node that is both busy and blocked is marked down after about 90 s, where it was 15.
 - [Reading before a drop](dropping-copies.md): drains and rebalancing read each byte on three hosts first, and drop nothing while recovery is paused.
 - A host that goes back to 0.2.0 reads its stores once.
 
 ## Tests that became looser
 
-A reader who wrote none of the changes compared every changed test with bc661c56's. These remain:
+A reader who wrote none of the changes compared every changed test with bc661c56's. These remain, besides [those of a later review](changed-tests-0.3.0.md):
 
 | Test | What it no longer shows |
 |---|---|
