@@ -54,3 +54,40 @@ A model that wrote none of these changes read each change to an existing test, j
 | `seeds::random_restores_…` | It doesn't require that a host was ever left out. |
 
 The journal says that tests of bugs 165, 166, 612, 1713, 1841, 1931, 2270, 2272, 2273, 2274, 2362, 2365 and 2368 weren't run without their fixes. No new test lacks an assertion, and a search of the product's changes found no debug switch.
+
+## Later changes
+
+A model that wrote none of them read the changes from dd9e5c07 to 63010a43. It built nothing and ran no test.
+
+| Test | Verdict | Why |
+|---|---|---|
+| Cluster `power_cuts::snapshots_of_volumes_…` (c7a503ae) | looser | Allowing a fork is justified by bug 1728. But `accept-loss --keep` may be given for any stranded disk, even a new one or one that n7 didn't keep, so nothing requires that those need no operator. Each restored block is also overwritten before it is read, so a loss by that command would pass. To be as strict, give it only for `kept_by_last`, and then read the backup's image before writing. |
+| `--restores` deletes `recovered-…` disks (129cf3e1) | looser | A seed that failed with bug 2278 now passes. It takes 80 s of bad health, and named disks are still read. But it counts every stray folder of the seed, wiped ones too, and needs only one kept stray, which may be a drive. So it can excuse the two strays that are borne. Count only hosts whose stray folders were kept or are present, and require three. |
+| Seed 387, and `known-issues` | looser, as a known bug | The seed is expected to fail, with one exact complaint (bug 2370). A pass or any other failure fails the run. |
+| `keepers_reserve::trims_on_full_drives_…` | stricter and looser | Trims must now be refused. It no longer opens an idle disk, or writes a new one after the deletion. Add those back. |
+| `rivals::given_up::logs_that_a_rejoin_…` (f2199eca) | as strict | The test was wrong to require a block whose three copies it gave up. Seed, faults and assertions are the same. |
+| The audit's `confirm-history` (d256eb49) | stricter | It keeps every old condition and adds one, and `confirm-voter` is unchanged. Any earlier removal in the run counts as a reason. Its author didn't run it. |
+| The model of histories, and bug 1560's test | stricter | A new scenario, a narrower excuse, and an expected failure that must pass. An interrupted resume is still excused with over two takeovers, or a loss other than an emptied host. |
+| `overload::a_surge_…`, `unmounted::*` | stricter | Deeper queues, and one more kind of mount. |
+| `scripts/test`, the stub node, the simulator's drives | as strict | A starved fleet was added to CI and taken out again. The rest only adds hooks. |
+
+Two excuses of `--restores` came earlier, in 3c2e1aad. That for a damaged disk's snapshot is narrow, and `check` must name it. That for bug 2276 hides any nameless disk in a removal's stakes once a stray was kept, but every disk is read afterwards.
+
+### What became of the rows above
+
+| Row | State | How |
+|---|---|---|
+| `budget::the_most_connections_…` | mended | The old order is back, expected to fail (bug 1884). |
+| `log::tests::a_{small,large}_append_…` | mended as a test | Drives have 256 MiB/s again. The old limits are expected to fail (bug 2202), and the passing tests allow twice as long. |
+| `listings_take_turns` | mended | Of 16 held listings, exactly three may be inside. |
+| `left_out::*` | mended | The first two run 32 seeds, and every slot is compared. |
+| The model of rivals | mended | A real majority never yields to ghosts, nor the larger side of a split once it has removed the other. |
+| `scripts/starve flood` and `power-cut` | mended | Any flood under the goal fails, steps are 1.4, and guests hang up. |
+| `sabotage::confirm_unread`, and `…_in_random_schedules` | mended | A block must be lost, and the seed must pass unbroken. |
+| `wal::space::a_slow_log_pins_…` | mended | The old limit is back, and blanking has its own. |
+| `host_limits::a_node_that_can_open_no_file_…` | mended | It waits for the right line. |
+| `keepers_reserve::trims_on_full_drives_…` | mended | Ten rounds must meet a refusal, but see above. |
+| `removals::of_two_drains_at_once_…` | mended | Given in turn, one must pass and one be refused. |
+| The swarm's `drop_later_news`, and its small bounds | still looser | Unchanged. |
+| Cluster `resuming::three_hosts_go_on_…` | still looser | Unchanged. |
+| `roles::listings_that_are_not_read_…`, `seeds::random_restores_…` | still weak | Unchanged. |

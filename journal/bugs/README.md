@@ -621,5 +621,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2368](2368-task-limit-fails-drives.md) | at the limit on tasks, a node takes sound drives for failed | **partly fixed** |
 | [2369](2369-scrub-skips-a-stalled-drive.md) | the scrubber leaves out a drive that stalls for some seconds | fixed |
 | [2370](2370-promotion-escapes-the-reading.md) | damage in a staged write escapes the reading of its store | **open** |
+| [2371](2371-advice-keeps-the-ghosts-side.md) | `status` advises a choice of history that undoes saved writes | fixed |
 
 <!-- End of the list. -->

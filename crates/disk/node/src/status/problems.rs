@@ -81,7 +81,8 @@ impl RollCall<'_> {
             problem += &format!(
                 ". Some have two histories: one on {}, and an earlier or different one on {}. Empty any host that \
                  started on a folder of a drill, or was left out when the whole cluster was meant to go back to a backup. \
-                 If only some hosts were restored or copied, erase nothing, and name both sides in this: \
+                 Otherwise erase nothing. In the following, name the side that has no restored host, or both sides if \
+                 no host was restored: \
                  `kelpie cluster accept-loss --keep NODES` goes on from the newest history that those nodes have, \
                  and gives up the writes of any other",
                 names(&stranded.forks.ahead),

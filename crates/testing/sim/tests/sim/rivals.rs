@@ -147,6 +147,8 @@ fn ghosts_that_have_begun_no_era_replace_none_of_the_real_clusters_logs() {
             let found = read(&cluster, 0).await;
             assert_ne!(found, Some(1), "wrong answer: the real cluster has taken the ghosts' log");
             if found.is_none() {
+                let advice = status(&cluster, 0).await.problems.join("\n");
+                assert!(advice.contains("name the side that has no restored host"), "{advice}");
                 let nodes = names(&cluster, &[0, 5, 6, 7]);
                 administer(&cluster, ClusterCommand::KeepHistory { nodes }).await;
             }
