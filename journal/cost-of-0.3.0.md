@@ -5,19 +5,19 @@
 Six hosts on one otherwise idle 32-core AMD EPYC VM, over NBD at 10 Gbit/s, with one host frozen. The two commits took turns, with two seeds in each. No run had an error or a wrong answer.
 
     scripts/compare --kelpie OLD_OR_NEW --bench NEW --systems kelpie --rows six-hosts:tmpfs \
-        --scale 0.4 --small-span-mib 4 --seed N --repeats 2
+        --scale 0.4 --small-span-mib 4 --seed 1 --repeats 2
 
-| Seeds 1 to 6 | bc661c56 | 9bbde4dd |
+| Three runs of seeds 1 and 2 | bc661c56 | 63010a43 |
 |---|---|---|
-| Durable write's p99 before the freeze, ms | 12.9, 12.7, 20.4, 16.7, 19.3, 15.4 | 15.2, 13.1, 19.5, 23.7, 15.7, 18.8 |
-| p99 after it | 14.3, 21.3, 15.0, 11.1, 17.1, 11.0 | 17.2, 12.8, 23.1, 14.3, 21.9, 12.4 |
-| p99.9 after it | 27 to 38 | 26 to 36 |
-| Back to three copies, s | 13.8 to 16.3 | 13.8 to 16.3 |
-| CPU for an I/O, µs | 440 to 490 | 444 to 486 |
-| A node's memory beyond its cache, MiB | 122 to 148 | 178 to 201 |
+| Durable write's p99 before the freeze, ms | 30.0, 25.8, 15.8, 15.3, 16.0, 18.0 | 14.2, 17.0, 13.8, 12.1, 16.1, 13.6 |
+| p99 after it | 22.7, 16.9, 11.9, 12.0, 11.7, 12.9 | 14.1, 19.7, 13.6, 13.0, 16.8, 16.7 |
+| p99.9 after it | 25 to 44 | 22 to 31 |
+| Back to three copies, s | 14.0 to 16.6 | 13.8 to 16.4 |
+| CPU for an I/O, µs | 439 to 490 | 446 to 468 |
+| A node's memory beyond its cache, MiB | 111 to 141 | 171 to 191 |
 
-The p99 is higher on five seeds of six, so a cost of about 2 ms isn't ruled out. The memory is a real cost, whose cause wasn't found.
-9bbde4dd lacks the later fixes of resumes, of hung FUSE drives and of background work.
+The VM was short of CPU in bc661c56's first run. Without that run, every new p99 after the freeze and every new figure for CPU is above every old one. So about 3 ms and 3% are likely costs. Six seeds at 9bbde4dd also had a higher p99 in five.
+The memory is a real cost, whose cause wasn't found. 9bbde4dd had it too.
 
 ## Keepers' drives
 
