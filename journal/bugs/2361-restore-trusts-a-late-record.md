@@ -16,7 +16,7 @@ A record counts only with a *seal*: a second snapshot, whose name has a digest o
 
 Having a rollback supersede snapshots was only thought about. It wouldn't help beside a node of 0.2.0, nor when a stranger writes the draft before the command lands.
 
-It costs one more snapshot for each 128 MiB. A draft of 0.2.0 has no seal, so its restore begins again.
+It costs one more snapshot for each 128 MiB. A draft of 0.2.0 has no seal, so its restore begins again. If 0.2.0 finishes a restore that this release began, it can leave `packs-seal-...` snapshots on the new disk, which may be deleted.
 
 ## Tests
 
