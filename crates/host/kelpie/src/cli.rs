@@ -31,7 +31,7 @@ pub enum Command {
     Up(local::Up),
     /// Stop the cluster that `up` started; its data stays
     ///
-    /// Exits 3, and names the nodes, if any could not save its writes or had to be killed.
+    /// Exits 3, and names the nodes, if any had to be killed. That loses no answered write.
     Down(local::Folder),
     /// Print a new cluster secret
     Secret,

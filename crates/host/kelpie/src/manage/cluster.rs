@@ -45,7 +45,7 @@ pub enum Command {
     },
     /// Let health be ok again although data is lost; `kelpie check` still shows the loss
     DismissLoss,
-    /// With fewer than five voters, when `status` asks for it: say that the nodes it lists are the present members
+    /// When `status` asks for it: say that the nodes it lists are the present members
     ConfirmVoter,
     /// When `status` asks for it: say that the node which takes this has the real history, and not a drill's or an undone one
     ConfirmHistory,
