@@ -1,10 +1,6 @@
 # Bug 2370: damage in a staged write escapes the reading of its store
 
-Status: open.
-
-Harm: report.
-
-Known issue: If a store comes back damaged just as a large write is written back, health can be `ok` with one copy of those blocks still damaged. The scrubber or `kelpie check --repair` mends it.
+Status: fixed.
 
 ## How it showed
 
@@ -14,12 +10,15 @@ In the simulator's seed 387, a node restarted with its data file zeroed. It read
 
 The log shows a staged copy of that slot failing its checksum, never being mended, and nothing about `s256@58` until the damage was found again 32 s later.
 
-The rest is from reading. Write-back moves a staged block into its object by reference, unread. `read_all_copies` lists each partition once, and takes a copy that has gone for sound. So a block that moves after its object's turn, and before its own damage is marked, is missed.
+Write-back moves a staged block into its object by reference, unread. `read_all_copies` listed each partition once, and took a copy that has gone for sound. So a block that moved after its object's turn, and before its own damage was marked, was missed.
 
-## What is left to try
+## Fix
 
-Refuse promotions as `Unstaged` while a store is unread, so that the gateway sends the bytes. Or read a partition again if one of its staged copies has gone meanwhile. Neither has been tried. Each changes the schedule of most seeds.
+The reading goes the way that blocks do: first a partition's staged copies, and then its objects, which it lists afresh. A marked block is never promoted.
+Nor, now, is any block of a copy whose damage was seen and couldn't be marked, since that finding would go with the copy. The gateway then sends the bytes.
+
+It costs one more listing of each partition. Refusing every promotion while a store is unread wasn't tried: a large store takes a day to read, and each large write would be sent to it twice meanwhile.
 
 ## Tests
 
-`kelpie-sim --seed 387` is expected to fail.
+In the drives' `staged_damage`, one test promotes a damaged block at 20 moments of a start, and one promotes from a copy with unmarked damage. Both fail without the fix.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use kelpie_env::{FileError, Folder, Pacer, Runtime, small_file};
 use kelpie_store::{OnDamage, Store, VerifyCursor};
-use kelpie_types::{ObjectId, codec};
+use kelpie_types::{Block, Change, Content, ObjectId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, oneshot};
 
@@ -73,6 +73,16 @@ impl SeenDamage {
 
     pub fn finding(&self, object: ObjectId) -> Option<Finding> {
         self.copies.borrow().get(&object).copied()
+    }
+
+    /// Whether the change takes staged blocks from a copy on the list. Their finding wouldn't follow them.
+    pub fn has_source_of(&self, change: &Change) -> bool {
+        let copies = self.copies.borrow();
+        let is_listed = |block: &Block| match block.content {
+            Content::Staged { origin, .. } => copies.contains_key(&origin.beside(change.object)),
+            _ => false,
+        };
+        !copies.is_empty() && change.blocks.iter().any(is_listed)
     }
 
     pub fn add(&self, object: ObjectId, finding: Finding) {
@@ -227,7 +237,7 @@ pub(crate) async fn is_gone_or_sound(store: &Store, object: ObjectId, pacer: &Pa
 #[cfg(test)]
 mod tests {
     use kelpie_store::{Options, Space};
-    use kelpie_types::{Change, Coverage, Position};
+    use kelpie_types::{Coverage, Position};
 
     use super::*;
 

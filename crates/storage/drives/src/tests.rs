@@ -1,5 +1,7 @@
 //! Commands on one node's drives, and what its restarts make of them.
 
+mod staged_damage;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -47,13 +49,18 @@ impl Rig {
     }
 
     async fn start(&self, paths: &[&str]) -> Rc<Drives> {
+        let drives = self.begin_serving(paths).await;
+        self.sleep(1).await;
+        drives
+    }
+
+    async fn begin_serving(&self, paths: &[&str]) -> Rc<Drives> {
         let process = self.machine.boot();
         let (env, mounts) = (process.env(), Rc::new(Paths(process, self.is_bare.clone())));
         let paths = paths.iter().map(|&path| path.into()).collect();
         let config = Config { data_path: "/data".into(), paths, repair_after: Duration::from_secs(20) };
         let drives = Drives::open(env.rt, env.folder, mounts, config, Default::default()).await.unwrap();
         drives.serve_for_test().await;
-        self.sleep(1).await;
         drives
     }
 

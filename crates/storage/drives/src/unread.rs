@@ -124,9 +124,14 @@ impl Drives {
         let pacer = Pacer::new(self.rt.clone(), Duration::ZERO);
         // A list of millions would hold up the thread, and take more memory than the store.
         for partition in volume.store.partitions() {
-            for object in volume.store.list(partition).into_iter().map(|copy| copy.object) {
-                while volume.attempt(self.mark_any_damage(volume, object, &pacer)).await.is_none() {
-                    self.changed.until(|| volume.is_serving().then_some(())).await;
+            // Write-back moves staged blocks, unread, into objects of the same partition, which may be new.
+            // Going the same way, and listing those afterwards, meets each block in one place or the other.
+            for is_staged in [true, false] {
+                let objects = volume.store.list(partition).into_iter().map(|copy| copy.object);
+                for object in objects.filter(|object| object.is_staged() == is_staged) {
+                    while volume.attempt(self.mark_any_damage(volume, object, &pacer)).await.is_none() {
+                        self.changed.until(|| volume.is_serving().then_some(())).await;
+                    }
                 }
             }
         }

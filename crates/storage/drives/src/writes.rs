@@ -59,6 +59,9 @@ impl Drives {
         let mut by_drive: SmallVec<[(Rc<Volume>, Vec<Change>); 4]> = SmallVec::new();
         for change in changes {
             let volume = self.place(change.object, space).ok_or(WriteError::Interrupted)?;
+            if volume.seen_damage.has_source_of(&change) {
+                return Err(WriteError::Unstaged);
+            }
             match by_drive.iter_mut().find(|(other, _)| Rc::ptr_eq(other, &volume)) {
                 Some((_, changes)) => changes.push(change),
                 None => by_drive.push((volume, vec![change])),

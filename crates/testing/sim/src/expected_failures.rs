@@ -10,11 +10,4 @@ pub struct ExpectedFailure {
     pub complaint: &'static str,
 }
 
-pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    // Known issue: bug 2370.
-    ExpectedFailure {
-        seed: 387,
-        addition: None,
-        complaint: "d701/s256@58 has 2 good copies: n3 has damaged",
-    },
-];
+pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
