@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use fastrand::Rng;
 
 use super::FrontEnd::{self, Nbd, NbdSocket, Vhost};
+use super::memory::Departed;
 use super::migration::{end_saved, save_address};
 use super::vm::Vm;
 use super::{files, start};
@@ -133,10 +134,16 @@ fn migrate(
     fault: &Fault,
 ) -> (Vm, usize) {
     let to = 1 - from;
-    let destination = Vm::await_migration(&reserve_both(cluster, front_end, to, MIGRATE));
+    let mut destination = Vm::await_migration(&reserve_both(cluster, front_end, to, MIGRATE));
+    destination.hold_on_arrival();
     source.send_most_memory(&destination);
     source.run(START_READERS);
-    let moment = fault.during(cluster, &mut source, |source| fault.finish_sending(source));
+    let (held, monitor) = (&mut destination, &mut None);
+    let moment = fault.during(cluster, &mut source, move |source| {
+        fault.finish_sending(source);
+        Departed::from(source).judge(held);
+        *monitor = Some(held.release());
+    });
     destination.await_arrival();
     drop(source);
     files::await_progress(&destination);
@@ -158,11 +165,18 @@ fn save_and_restore(
     vm.begin_sending(save_address(cluster));
     vm.run(START_READERS);
     let saved_at = saving.during(cluster, &mut vm, |vm| saving.finish_sending(vm));
+    let departed = Departed::from(&vm);
     end_saved(cluster, vm);
     // To its own node, that command only repeats the exports.
     let mut vm = Vm::await_migration(&reserve_both(cluster, front_end, node, MIGRATE));
     let saved = cluster.path("saved");
-    let restored_at = restoring.during(cluster, &mut vm, |vm| vm.restore(&saved));
+    vm.hold_on_arrival();
+    let restored_at = restoring.during(cluster, &mut vm, |vm| {
+        vm.load(&saved);
+        departed.judge(vm);
+        let _monitor = vm.release();
+        vm.await_arrival();
+    });
     std::fs::remove_file(saved).unwrap();
     check(&vm);
     saving.report(front_end, "save", saved_at);
@@ -195,11 +209,15 @@ fn reboot_and_finish(
     fault.report(front_end, "reboot", moment);
 }
 
-/// `KELPIE_SEEDS=A..B` chooses the seeds. Each has a cluster and a guest of its own.
-fn migrate_under_random_faults(front_ends: &[FrontEnd]) {
+/// `KELPIE_SEEDS=A..B` chooses them. Each has a cluster and a guest of its own.
+fn seeds() -> std::ops::Range<usize> {
     let seeds = std::env::var("KELPIE_SEEDS").unwrap_or("0..10".into());
     let (first, end) = seeds.split_once("..").expect("KELPIE_SEEDS is A..B");
-    for seed in first.parse::<usize>().unwrap()..end.parse().unwrap() {
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+fn migrate_under_random_faults(front_ends: &[FrontEnd]) {
+    for seed in seeds() {
         let front_end = front_ends[seed / 2 % front_ends.len()];
         let (mut cluster, _sockets) = start();
         cluster.run("disk import blank second");
@@ -231,4 +249,38 @@ fn migrations_over_nbd_keep_every_byte() {
 #[ignore = "long, and not repeatable: run `scripts/migrations`"]
 fn migrations_over_vhost_keep_every_byte() {
     migrate_under_random_faults(&[Vhost]);
+}
+
+/// The control: the same guest and load, on plain files.
+#[test]
+#[ignore = "long, and not repeatable: run `scripts/migrations`"]
+fn migrations_with_no_kelpie_keep_every_byte() {
+    for seed in seeds() {
+        let folder = Cluster::plan(0, &[]);
+        let disks = DISKS.map(|disk| {
+            folder.shell(&format!("mke2fs -q -t ext4 -b 4096 {disk} 512M"));
+            let path = folder.path(disk).display().to_string();
+            format!(
+                "-blockdev driver=file,node-name={disk},filename={path},discard=unmap -device virtio-blk-pci,drive={disk}"
+            )
+        });
+        let mut source = Vm::boot(&disks.join(" "));
+        files::start_second_load(&source);
+        files::start_load(&source);
+        source.run(MAKE_SAMPLES);
+        let mut random = Rng::with_seed(seed as u64);
+        for _ in 0..MIGRATIONS_PER_SEED {
+            let destination = Vm::await_migration(&disks.join(" "));
+            destination.hold_on_arrival();
+            source.send_most_memory(&destination);
+            source.run(START_READERS);
+            Fault::choose(&mut random).finish_sending(&source);
+            Departed::from(&source).judge(&destination);
+            let _monitor = destination.release();
+            destination.await_arrival();
+            source = destination;
+            check(&source);
+            println!("outcome: control finished");
+        }
+    }
 }

@@ -7,6 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use super::FrontEnd::Vhost;
+use super::memory::{Departed, touched_by_relays};
 use super::random_faults::{CHECK, MAKE_SAMPLES, START_READERS};
 use super::vm::Vm;
 use super::{await_fault, files, plan, socket_path, start};
@@ -112,16 +113,22 @@ fn a_guest_whose_relay_is_killed_around_its_switchover_arrives_whole_or_not_at_a
         source.run(MAKE_SAMPLES);
         let destination = Vm::await_migration(&Vhost.migrate(&cluster, 1));
         let pids = processes(&cluster, 0);
+        destination.hold_on_arrival();
         source.send_most_memory(&destination);
         source.run(START_READERS);
         source.hurry(Duration::from_millis(300));
         std::thread::sleep(delay);
+        // It never runs again, and its page tables can be read.
+        pids.into_iter().for_each(|pid| kill_process(pid, Signal::STOP).unwrap());
+        let touched = touched_by_relays(&source);
         pids.into_iter().for_each(|pid| kill_process(pid, Signal::KILL).unwrap());
 
         std::thread::sleep(WATCH_FOR);
-        let has_arrived = destination.command("query-status", json!({}))["running"] == true;
+        let has_arrived = destination.command("query-status", json!({}))["status"] != "inmigrate";
         println!("killed after {delay:?}; the guest has arrived: {has_arrived}");
         if has_arrived {
+            Departed::with(&source, touched).judge(&destination);
+            destination.command("cont", json!({}));
             drop(source);
             destination.run(CHECK);
             files::finish(&cluster, destination);

@@ -110,6 +110,21 @@ impl Vm {
         qmp
     }
 
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// For a QEMU that awaits a migration. Its guest won't run until `release`.
+    pub fn hold_on_arrival(&self) {
+        self.command("stop", json!({}));
+    }
+
+    /// QEMU may wait for a node before it answers, and drops the command if this connection is closed first.
+    #[must_use]
+    pub fn release(&self) -> UnixStream {
+        self.send("cont", json!({}))
+    }
+
     /// Waits for a guest that has been sent here to run.
     #[track_caller]
     pub fn await_arrival(&self) {
@@ -189,9 +204,13 @@ impl Vm {
     /// For a QEMU that awaits a migration.
     #[track_caller]
     pub fn restore(&self, saved: &std::path::Path) {
+        self.load(saved);
+        self.await_arrival();
+    }
+
+    pub fn load(&self, saved: &std::path::Path) {
         // QEMU may hang up before the description of the devices, which comes last.
         let _ = std::io::copy(&mut std::fs::File::open(saved).unwrap(), &mut self.connect_for_migration());
-        self.await_arrival();
     }
 
     /// Memory is first sent in order.
