@@ -138,11 +138,11 @@ fn migrate(
     destination.hold_on_arrival();
     source.send_most_memory(&destination);
     source.run(START_READERS);
-    let (held, monitor) = (&mut destination, &mut None);
+    let held = &mut destination;
     let moment = fault.during(cluster, &mut source, move |source| {
         fault.finish_sending(source);
         Departed::from(source).judge(held);
-        *monitor = Some(held.release());
+        held.release();
     });
     destination.await_arrival();
     drop(source);
@@ -174,7 +174,7 @@ fn save_and_restore(
     let restored_at = restoring.during(cluster, &mut vm, |vm| {
         vm.load(&saved);
         departed.judge(vm);
-        let _monitor = vm.release();
+        vm.release();
         vm.await_arrival();
     });
     std::fs::remove_file(saved).unwrap();
@@ -276,7 +276,7 @@ fn migrations_with_no_kelpie_keep_every_byte() {
             source.run(START_READERS);
             Fault::choose(&mut random).finish_sending(&source);
             Departed::from(&source).judge(&destination);
-            let _monitor = destination.release();
+            destination.release();
             destination.await_arrival();
             source = destination;
             check(&source);

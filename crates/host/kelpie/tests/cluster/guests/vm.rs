@@ -30,6 +30,8 @@ pub struct Vm {
     folder: TempDir,
     /// A migration that waits for `hurry`: where it comes from, and where it goes.
     held_stream: Cell<Option<[UnixStream; 2]>>,
+    /// The monitor takes one connection at a time.
+    unanswered: Cell<Option<UnixStream>>,
 }
 
 impl Vm {
@@ -68,7 +70,7 @@ impl Vm {
         std::thread::spawn(move || {
             output.lines().map_while(Result::ok).try_for_each(|line| lines.send(line))
         });
-        Self { child, console, folder, held_stream: Cell::new(None) }
+        Self { child, console, folder, held_stream: Cell::new(None), unanswered: Cell::new(None) }
     }
 
     /// Runs a shell command in the guest, which must succeed, and returns its output.
@@ -103,6 +105,7 @@ impl Vm {
 
     #[track_caller]
     fn send(&self, name: &str, arguments: Value) -> UnixStream {
+        self.unanswered.take().map(read_reply);
         let mut qmp = eventually("QEMU's monitor", || UnixStream::connect(self.folder.path().join("qmp")));
         qmp.set_read_timeout(Some(GIVE_UP)).unwrap();
         let request = json!({"execute": name, "arguments": arguments, "id": "ours"});
@@ -119,10 +122,9 @@ impl Vm {
         self.command("stop", json!({}));
     }
 
-    /// QEMU may wait for a node before it answers, and drops the command if this connection is closed first.
-    #[must_use]
-    pub fn release(&self) -> UnixStream {
-        self.send("cont", json!({}))
+    /// QEMU may wait for a node before it answers, so the answer is left for the next command.
+    pub fn release(&self) {
+        self.unanswered.set(Some(self.send("cont", json!({}))));
     }
 
     /// Waits for a guest that has been sent here to run.
