@@ -1,10 +1,6 @@
 # Bug 1960: a backup succeeds on top of a pack whose bytes have rotted
 
-Status: open.
-
-Harm: data.
-
-Known issue: If bytes of a stored backup change and its files keep their lengths, later backups built on it succeed and don't restore. Run `backup verify` regularly, and `create --full` when it finds damage.
+Status: fixed.
 
 ## How it showed
 
@@ -12,12 +8,15 @@ It is what is left of [bug 1781](1781-backup-built-on-an-emptied-pack.md).
 
 ## Cause
 
-`create` compares lengths, and doesn't read its ancestors.
+`create` compared lengths, and didn't read its ancestors.
 
 ## Fix
 
-None. Only reading can find it, and that is the whole disk for each backup: 4 PB a night for 40,000 disks of 100 GB. A prune doesn't delete a backup that restores for one that doesn't, but a pack that all of a disk's backups share spoils them all.
+`create` reads every pack that the new backup could need. One of the newest backup's that is bad is sent again from its snapshot. If an older one is bad or unreadable, everything is sent. Bytes can of course still rot after the command.
+
+The cost is large: each backup reads the disk's stored data back from the store, which is up to 4 PB a night for 40,000 disks of 100 GB. It sends no more, and reads no more of the cluster. `--trust-store` gives the old check of lengths, for a store that scrubs itself.
+Reading a part each night was only thought about. It would leave some successes that don't restore.
 
 ## Tests
 
-`a_backup_is_not_built_on_a_rotten_pack` is the expected failure.
+`a_backup_is_not_built_on_a_rotten_pack` was the expected failure. It now also has the rot in an older ancestor.

@@ -41,6 +41,10 @@ pub struct Creation<'a> {
     progress: Progress<'a>,
     bytes_read: Cell<u64>,
     has_snapshot: Cell<bool>,
+    /// Whether a pack that it builds on is taken for whole if it has the right length.
+    pub trusts_store: bool,
+    /// Otherwise this is told how much of them has been read.
+    pub checking: Progress<'a>,
 }
 
 /// An earlier run's snapshot, and the increment that is a copy of it.
@@ -51,7 +55,15 @@ struct Earlier {
 
 impl<'a> Creation<'a> {
     pub fn new(repository: &'a Repository, disk: &'a str, progress: Progress<'a>) -> Self {
-        Self { repository, disk, progress, bytes_read: Cell::new(0), has_snapshot: Cell::new(false) }
+        Self {
+            repository,
+            disk,
+            progress,
+            bytes_read: Cell::new(0),
+            has_snapshot: Cell::new(false),
+            trusts_store: false,
+            checking: &|_, _| {},
+        }
     }
 
     /// Whether it has left anything on the disk or in the repository.
@@ -184,7 +196,7 @@ impl<'a> Creation<'a> {
         Ok(copied)
     }
 
-    /// The newest of `copied` whose ancestors are all there. What it lacks itself is sent now.
+    /// The newest of `copied` whose ancestors are all whole. What it lacks itself is sent now.
     async fn find_base<'c, 'e>(
         &self,
         disk: &impl Snapshots,
@@ -207,7 +219,10 @@ impl<'a> Creation<'a> {
                 }
                 plan => plan?,
             };
-            let flaws = inspection.measure(&plan).await?;
+            let mut flaws = inspection.measure(&plan).await?;
+            if !self.trusts_store && flaws.keys().all(|&(owner, _)| owner == id) {
+                flaws = Box::pin(inspection.read_all(&plan, self.checking)).await?;
+            }
             if let Some((_, flaw)) = flaws.iter().find(|((owner, _), _)| *owner != id) {
                 pass_over(flaw);
                 continue;

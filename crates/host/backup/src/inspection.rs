@@ -6,8 +6,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::chain::{Links, Plan};
 use crate::error::Result;
-use crate::format::{DATA, File, Id, Lengths, Pack};
-use crate::{PACKS_AT_ONCE, Repository, SMALL_FILES_AT_ONCE};
+use crate::format::{BLOCK, DATA, File, Id, Lengths, Pack, count_blocks};
+use crate::{PACKS_AT_ONCE, Progress, Repository, SMALL_FILES_AT_ONCE};
 
 /// What is wrong with each of some packs, in words that name its file.
 pub type Flaws = BTreeMap<(Id, usize), String>;
@@ -58,6 +58,24 @@ impl<'a> Inspection<'a> {
             stream::iter(unread).map(judge).buffer_unordered(PACKS_AT_ONCE).try_collect().await?;
         self.verdicts.extend(verdicts);
         Ok(packs.into_iter().filter_map(|pack| Some((pack, self.verdicts[&pack].clone()?))).collect())
+    }
+
+    /// Reads every pack. One that can't be read has a flaw too, unless the whole store is out of reach.
+    pub async fn read_all(&mut self, plan: &Plan, progress: Progress<'_>) -> Result<Flaws> {
+        let (repository, weigh) = (self.repository, |pack| count_blocks(&plan[&pack]) * BLOCK);
+        let unread = Vec::from_iter(plan.keys().copied().filter(|pack| !self.verdicts.contains_key(pack)));
+        let (mut done, total) = (0, unread.iter().copied().map(weigh).sum());
+        let judge = async |pack @ (id, number)| match repository.read::<Pack>(File::Pack(id, number)).await {
+            Ok(_) => Ok((pack, None)),
+            Err(error) => repository.blame_file(error).await.map(|flaw| (pack, Some(flaw.to_string()))),
+        };
+        let mut verdicts = stream::iter(unread).map(judge).buffer_unordered(PACKS_AT_ONCE);
+        while let Some((pack, flaw)) = verdicts.try_next().await? {
+            self.verdicts.insert(pack, flaw);
+            done += weigh(pack);
+            progress(done, total);
+        }
+        self.read(plan.keys().copied().collect()).await
     }
 
     /// Stores the lengths of the whole packs that `measure` had to read, so that the next needn't. Gives those of `newest`.

@@ -3,6 +3,7 @@
 //! What one run sends is an **increment**: the blocks that have changed since its parent. A **backup** is a name for an
 //! increment, and so for the **chain** of its ancestors. All of it runs in the `kelpie` command, through a node's API.
 
+mod bucket;
 mod chain;
 mod collect;
 mod commit;

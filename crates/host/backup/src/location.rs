@@ -13,6 +13,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use url::Url;
 
+use crate::bucket::Bucket;
 use crate::error::{Error, Result};
 
 /// For one request. A pack then needs about 0.25 Mbit/s.
@@ -36,6 +37,7 @@ pub struct Location {
     pub url: String,
     pub endpoint: Option<String>,
     pub directory: Option<PathBuf>,
+    pub bucket: Option<Bucket>,
 }
 
 impl Location {
@@ -84,6 +86,7 @@ impl Location {
             url: format!("file://{}", directory.display()),
             endpoint: None,
             directory: Some(directory),
+            bucket: None,
         })
     }
 
@@ -122,7 +125,8 @@ impl Location {
         let url = format!("s3://{bucket}/{prefix}").trim_end_matches('/').to_owned();
         match builder.with_client_options(options).build() {
             Ok(store) => Ok(Self {
-                store: Arc::new(PrefixStore::new(store, prefix)),
+                store: Arc::new(PrefixStore::new(store.clone(), prefix.clone())),
+                bucket: Some(Bucket { store, prefix }),
                 url,
                 endpoint: endpoint.map(String::from),
                 directory: None,

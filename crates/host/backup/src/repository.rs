@@ -193,6 +193,9 @@ impl Repository {
         if let Some(files) = self.in_directory(move |root| directory::list(root, &owned)).await? {
             return Ok(files);
         }
+        if let Some(bucket) = &self.location.bucket {
+            return bucket.list(folder).await.map_err(|source| self.failure("list", &folder, source));
+        }
         let found = self.location.store.list(Some(&folder.into()));
         let known = found.try_filter_map(async |it| Ok(File::parse(it.location.as_ref()).zip(Some(it.size))));
         known.try_collect().await.map_err(|source| self.failure("list", &folder, source))

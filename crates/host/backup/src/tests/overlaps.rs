@@ -30,7 +30,7 @@ fn connect(store: &Arc<InMemory>, random: &mut Rng) -> Repository {
         ..ThrottleConfig::default()
     };
     let store = Arc::new(ThrottledStore::new(store.clone(), config));
-    Repository::at(Location { store, url: "memory:".into(), endpoint: None, directory: None })
+    Repository::at(Location { store, url: "memory:".into(), endpoint: None, directory: None, bucket: None })
 }
 
 /// Resizes, writes and trims at random, and backs the result up.

@@ -92,9 +92,8 @@ async fn a_backup_is_not_built_on_a_pack_of_the_wrong_length() {
     assert_eq!(site.whole().await, ["three"]);
 }
 
-// Known issue: bug 1960.
+/// Bug 1960.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a backup that succeeded doesn't restore")]
 async fn a_backup_is_not_built_on_a_rotten_pack() {
     let site = Site::new();
     let disk = MemoryDisk::new(&site.truth);
@@ -102,6 +101,10 @@ async fn a_backup_is_not_built_on_a_rotten_pack() {
     site.edit(File::Pack(first, 2), |bytes| bytes[50] ^= 1).await;
     site.back_up(&disk, "two", 1, false).await;
     assert!(site.whole().await.contains(&"two".into()), "a backup that succeeded doesn't restore");
+    // No snapshot is left to mend it from.
+    site.edit(File::Pack(first, 2), |bytes| bytes[50] ^= 1).await;
+    site.back_up(&disk, "three", 1, false).await;
+    assert_eq!(site.whole().await, ["three"]);
 }
 
 #[tokio::test(start_paused = true)]

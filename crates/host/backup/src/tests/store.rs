@@ -40,7 +40,7 @@ struct Link {
 
 pub fn connect(files: &Arc<InMemory>, faults: Faults, random: &mut Rng) -> Repository {
     let store = Arc::new(Link { files: files.clone(), faults, random: Mutex::new(random.fork()).into() });
-    Repository::at(Location { store, url: "memory:".into(), endpoint: None, directory: None })
+    Repository::at(Location { store, url: "memory:".into(), endpoint: None, directory: None, bucket: None })
 }
 
 pub async fn all_files(files: &InMemory) -> Vec<ObjectMeta> {

@@ -47,6 +47,11 @@ pub enum Command {
         /// Send everything, and depend on no earlier backup
         #[arg(long)]
         full: bool,
+        // Gains a backup whose time follows the change, and not the disk's size. Off because it builds on rotten bytes
+        // unawares. Use it with a store that scrubs itself. See `journal/bugs/1960-backup-built-on-a-rotten-pack.md`.
+        /// Check only the lengths of the files that it builds on, and don't read them
+        #[arg(long)]
+        trust_store: bool,
     },
     /// List backups, oldest first; it needs no cluster
     #[command(visible_alias = "ls")]
@@ -102,9 +107,9 @@ impl From<kelpie_backup::Error> for Error {
 impl Command {
     pub async fn run(self, target: &Target, output: Output) -> Result {
         match self {
-            Self::Create { name, to, backup, full } => {
+            Self::Create { name, to, backup, full, trust_store } => {
                 let backup = backup.unwrap_or_else(|| name_with_time(&name));
-                let created = create(&target.client().await?, &name, &to, &backup, full).await?;
+                let created = create(&target.client().await?, &name, &to, &backup, full, trust_store).await?;
                 created.notes.iter().for_each(note);
                 output.show_changed(&created, |it| {
                     format!("Backed {name} up as {backup}; {} sent.", Size(it.bytes_sent))
@@ -134,11 +139,21 @@ pub fn name_with_time(stem: &str) -> String {
     format!("{stem:.NAME_STEM_MAX$}-{time}")
 }
 
-async fn create(client: &Client, disk: &str, url: &str, backup: &str, is_full: bool) -> Result<Created> {
+async fn create(
+    client: &Client,
+    disk: &str,
+    url: &str,
+    backup: &str,
+    is_full: bool,
+    trusts_store: bool,
+) -> Result<Created> {
     let repository = Repository::open_or_create(url, s3_access()?)?;
     let progress = Progress::new("Backing up");
     let report = |done, total| progress.report(done, total);
-    let creation = Creation::new(&repository, disk, &report);
+    let checking = Progress::new("Checking earlier backups");
+    let report_checking = |done, total| checking.report(done, total);
+    let mut creation = Creation::new(&repository, disk, &report);
+    (creation.trusts_store, creation.checking) = (trusts_store, &report_checking);
     match unless_stopped(stop_request()?, creation.run(client, backup, is_full)).await {
         Err(error) if creation.has_begun() => Err(Error::Unfinished(format!(
             "{error}\nRepeat the command to resume. `kelpie backup prune --unfinished` frees what was sent instead."

@@ -91,15 +91,21 @@ fn a_backup_in_s3_restores_on_a_new_cluster_with_its_size_and_settings() {
     assert_eq!(files_under(&s3.folder.path().join("bucket")).len(), 0);
 }
 
-// Known issue: bug 1962.
+/// Bug 1962.
 #[test]
-#[should_panic(expected = "another program's key has failed the listing")]
 fn an_odd_key_among_the_backups_stops_nothing() {
-    let (s3, cluster) = (S3Server::start(), Cluster::plan(1, &[]));
-    let folder = s3.folder.path().join("bucket/backups");
-    std::fs::create_dir(&folder).unwrap();
-    std::fs::write(folder.join("odd\tname"), "").unwrap();
-    let listed = s3.run(&cluster, CREDENTIALS, "backup list --from s3://bucket");
-    assert!(!listed.stderr.contains("backups/odd"), "another program's key has failed the listing");
-    listed.exits(0);
+    let (s3, cluster) = (S3Server::start(), Cluster::start(3));
+    let run = |line: &str| s3.run(&cluster, CREDENTIALS, line).exits(0).json();
+    cluster.fill("vm", MIB);
+    for name in ["b", "d", "f"] {
+        run(&format!("backup create vm --to s3://bucket --as {name}"));
+        for odd in
+            ["backups/a\t", "backups/c\t1", "backups/c\t2", "backups/z\tz", "increments/0\t0", "data/0\t0"]
+        {
+            std::fs::write(s3.folder.path().join("bucket").join(odd), "").unwrap();
+        }
+    }
+    assert_eq!(run("backup list --from s3://bucket").as_array().unwrap().len(), 3);
+    assert_eq!(run("backup prune --keep 1 --from s3://bucket")["deleted"].as_array().unwrap().len(), 2);
+    run("backup verify --from s3://bucket");
 }
