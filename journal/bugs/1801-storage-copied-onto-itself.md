@@ -19,7 +19,7 @@ Both QEMUs had the same disk, so the source mirrored it onto itself. The first c
 The source asks its destination for each disk by its alias. The hook now gives every Kelpie NBD disk a random alias there, so libvirt fails before any write, and `--migrate-disks` still copies the others.
 An alias that the operator chose, or that a SCSI guest sees as the disk's id, must stay. Such a domain is refused any migration whose flags copy storage. [Other ways](../arrivals-and-restores.md#a-copy-of-storage) were weighed.
 
-Costs: the usual error is QEMU's own, which names no cause. With no libvirt there is no hook, and nothing tells a mirror's write from the guest's, as in [bug 1727](1727-stale-guest-is-served.md).
+Costs: the usual error is QEMU's own, which names no cause. With no libvirt there is no hook, and no node can tell. A mirror's write comes by the destination's QEMU, on the connection that the guest will use. A guest that has flushed, moved and written those older bytes itself sends the same requests in the same order, and must be served.
 
 ## Tests
 

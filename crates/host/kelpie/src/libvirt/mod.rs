@@ -4,6 +4,7 @@ mod arrival;
 mod domain;
 mod folder;
 mod grow;
+mod image;
 mod notes;
 mod own_node;
 mod release;

@@ -11,6 +11,7 @@ use kelpie_node_api::{Protocol, is_snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::domain::{Disk, Domain};
+use super::image::Images;
 use super::notes::Note;
 use super::{insist, parts_owned_by, release};
 use crate::error::{Context, Error, Result};
@@ -24,6 +25,8 @@ struct Saved {
     run: Option<String>,
     /// By place. One that the domain had lost is left out.
     disks: BTreeMap<String, Contents>,
+    #[serde(default)]
+    images: Images,
 }
 
 impl Note for Saved {
@@ -62,20 +65,28 @@ pub async fn record(client: &Client, domain: &Domain<'_>) -> Result {
         }
         Ok(disks)
     };
-    Saved { run: domain.run(), disks: insist(look).await? }.store(domain)
+    let images = domain.run().map(|run| Images::of(domain, &run)).transpose()?.unwrap_or_default();
+    Saved { run: domain.run(), disks: insist(look).await?, images }.store(domain)
 }
 
 /// The disks must have been reserved, so that nobody can write them after this.
 pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<String>) -> Result {
-    let saved = Saved::load(domain)?
-        .filter(|saved| run.is_some() && saved.run == run)
-        .map(|saved| saved.disks)
-        .unwrap_or_default();
+    let (saved, is_earlier) = match Saved::load(domain)?.filter(|saved| saved.run == run).zip(run) {
+        Some((saved, run)) if saved.images.is_another_open(&run) => (BTreeMap::new(), true),
+        Some((saved, _)) => (saved.disks, false),
+        None => (BTreeMap::new(), false),
+    };
     for disk @ Disk { name, place, .. } in &domain.disks {
         match saved.get(place) {
             Some(then) if contents_of(client, domain, disk).await?.as_ref() != Some(then) => {
                 return Err(Error::failed(format!(
                     "{name} has been changed or replaced since the domain was saved, and its guest would corrupt it; {WAY_OUT}"
+                )));
+            }
+            None if is_earlier && !is_stamped(domain, disk) => {
+                return Err(Error::failed(format!(
+                    "the guest ran on after this image was made, and may have written {name}. Restore its later \
+                     save, or {WAY_OUT}"
                 )));
             }
             None if !is_stamped(domain, disk) => {

@@ -108,19 +108,49 @@ fn a_stopped_domain_is_not_reverted_beside_a_snapshot_that_may_have_been_remade(
     hosts.virsh(0, "start web1 --paused");
 }
 
-// Known issue: bug 1995.
-#[test]
-#[should_panic(expected = "an older image was restored")]
-fn an_earlier_image_of_the_same_run_is_refused() {
-    let hosts = Hosts::start().expect("it takes root to see that an older image was restored");
+/// Makes the image `older`, and then has the guest write.
+fn run_on_after_a_snapshot(hosts: &Hosts, flags: &str) {
     hosts.define(0, "web1", 1);
     let mut guest = hosts.boot(0);
     let without_disks = "--diskspec vda,snapshot=no --diskspec vdb,snapshot=no";
     hosts.virsh(
         0,
-        &format!("snapshot-create-as web1 --no-metadata --memspec {} {without_disks}", hosts.image("older")),
+        &format!("snapshot-create-as web1 {flags} --memspec {} {without_disks}", hosts.image("older")),
     );
     guest.write("newer");
+}
+
+/// Bug 1995.
+#[test]
+fn a_snapshots_image_is_refused_after_a_later_save_even_if_it_has_been_moved() {
+    let Some(hosts) = Hosts::start() else { return };
+    run_on_after_a_snapshot(&hosts, "");
+    hosts.save("later");
+    std::fs::rename(hosts.image("older"), hosts.image("moved")).unwrap();
+    hosts.restore(0, "moved").exits(1).says("the guest ran on after this image was made");
+    // libvirt then reports only that its helper was cut off.
+    hosts.restore(0, "moved --bypass-cache").exits(1);
+    hosts.restore(0, "later --bypass-cache").exits(0);
+    assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
+}
+
+/// Bug 1995.
+#[test]
+fn after_a_managed_save_any_other_image_is_refused() {
+    let Some(hosts) = Hosts::start() else { return };
+    run_on_after_a_snapshot(&hosts, "--no-metadata");
+    hosts.virsh(0, "managedsave web1");
+    hosts.restore(0, "older").exits(1).says("the guest ran on after this image was made");
+    hosts.virsh(0, "start web1");
+    assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
+}
+
+// Known issue: bug 1995.
+#[test]
+#[should_panic(expected = "an older image was restored")]
+fn an_earlier_image_of_the_same_run_is_refused() {
+    let hosts = Hosts::start().expect("it takes root to see that an older image was restored");
+    run_on_after_a_snapshot(&hosts, "--no-metadata");
     hosts.save("later");
     hosts.restore(0, "older");
     assert_eq!(hosts.virsh(0, "domstate web1"), "shut off", "an older image was restored");

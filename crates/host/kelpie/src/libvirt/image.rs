@@ -1,0 +1,109 @@
+//! Telling apart two images of one run's memory, which have the same XML.
+//!
+//! libvirt names no file to a hook. But a managed save has a fixed place, a snapshot's description names its file, and
+//! during a restore libvirt has the image open.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use roxmltree::Document;
+use serde::{Deserialize, Serialize};
+
+use super::domain::Domain;
+use super::notes::read_if_there;
+use crate::error::{Context, Result};
+
+const MANAGED_SAVES: &str = "/var/lib/libvirt/qemu/save";
+const SNAPSHOTS: &str = "/var/lib/libvirt/qemu/snapshot";
+const MAGIC: &[u8; 16] = b"LibvirtQemudSave";
+/// The XML is within so much of an image's start, and the state of its CPUs and timers within so much of its end.
+const END_SIZE: u64 = 8 << 20;
+
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+struct Fingerprint(u64);
+
+/// What was known of a run's images when it ended in a save.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Images {
+    /// The save's own, if it was a managed one.
+    last: Option<Fingerprint>,
+    /// Those of its external snapshots.
+    earlier: Vec<Fingerprint>,
+}
+
+impl Images {
+    pub fn of(domain: &Domain, run: &str) -> Result<Self> {
+        let of_run = |path: &Path| fingerprint(path, run).on("read", path);
+        let last = of_run(&Path::new(MANAGED_SAVES).join(format!("{}.save", domain.name)))?;
+        let mut earlier = Vec::new();
+        if last.is_none() {
+            for path in memory_files_of_snapshots(domain)? {
+                earlier.extend(of_run(&path)?);
+            }
+        }
+        Ok(Self { last, earlier })
+    }
+
+    /// Whether libvirt is seen to be loading an image of the run that isn't its last.
+    pub fn is_another_open(&self, run: &str) -> bool {
+        let is_another = |open: Fingerprint| {
+            self.earlier.contains(&open) || self.last.as_ref().is_some_and(|it| *it != open)
+        };
+        (self.last.is_some() || !self.earlier.is_empty())
+            && open_in_libvirt().filter_map(|path| fingerprint(&path, run).ok()?).any(is_another)
+    }
+}
+
+/// Unset unless the file is an image of that run.
+fn fingerprint(path: &Path, run: &str) -> io::Result<Option<Fingerprint>> {
+    let length = match path.metadata() {
+        Ok(found) if found.is_file() && found.len() > MAGIC.len() as u64 => found.len(),
+        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+        _ => return Ok(None),
+    };
+    let (mut file, mut magic) = (File::open(path)?, [0; MAGIC.len()]);
+    file.read_exact(&mut magic)?;
+    if magic != *MAGIC {
+        return Ok(None);
+    }
+    let mut end = vec![0; length.min(END_SIZE) as usize];
+    file.read_exact_at(&mut end, 0)?;
+    if !String::from_utf8_lossy(&end).contains(run) {
+        return Ok(None);
+    }
+    file.read_exact_at(&mut end, length.saturating_sub(END_SIZE))?;
+    Ok(Some(Fingerprint(xxhash_rust::xxh3::xxh3_64(&end))))
+}
+
+fn memory_files_of_snapshots(domain: &Domain) -> Result<Vec<PathBuf>> {
+    let (folder, mut files) = (Path::new(SNAPSHOTS).join(&domain.name), Vec::new());
+    let entries = match fs::read_dir(&folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(files),
+        entries => entries.on("list", &folder)?,
+    };
+    for entry in entries {
+        let text = read_if_there(&entry.on("list", &folder)?.path())?.unwrap_or_default();
+        // Line by line, since the domain's metadata is in it too, and may not be well formed.
+        let lines = text.lines().filter(|line| line.trim_start().starts_with("<memory "));
+        files.extend(
+            lines.filter_map(|it| {
+                Document::parse(it).ok()?.root_element().attribute("file").map(PathBuf::from)
+            }),
+        );
+    }
+    Ok(files)
+}
+
+/// With `--bypass-cache`, it is a child of libvirt's that has the image.
+fn open_in_libvirt() -> impl Iterator<Item = PathBuf> {
+    let libvirt = std::os::unix::process::parent_id();
+    let lines = [format!("\nPid:\t{libvirt}\n"), format!("\nPPid:\t{libvirt}\n")];
+    let within =
+        |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let is_libvirts = move |process: &PathBuf| {
+        fs::read_to_string(process.join("status")).is_ok_and(|it| lines.iter().any(|line| it.contains(line)))
+    };
+    within("/proc".into()).filter(is_libvirts).flat_map(move |process| within(process.join("fd")))
+}
