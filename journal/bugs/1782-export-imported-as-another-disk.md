@@ -23,6 +23,7 @@ The cost is that some real containers now need `--format packed`: one on a large
 A name that ends in the container's suffix [spares most of those](2053-used-containers-refused.md). Refusing every container that is whole sectors would end the remainder, and with it nearly every plain import. That wasn't built.
 
 **What is left can't be told.** If a disk is, to its last sector, one whole container, and its export has lost the attribute, the import is given the same bytes and the same command line as for that container.
+So it is for a disk that only begins with one, in a file with that suffix, and a container with freed space at its end. Only refusing the real containers too would end either.
 
 ## Tests
 

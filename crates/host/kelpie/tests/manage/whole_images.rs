@@ -217,6 +217,37 @@ fn a_raw_image_must_be_as_long_as_its_partition_table_says() {
     }
 }
 
+/// Bug 2050.
+#[test]
+fn a_raw_image_must_be_as_long_as_its_superblock_says() {
+    let rig = Rig::with_small_image();
+    let check = || {
+        rig.refuses("head -c -512 whole >image", "superblock says 1048576");
+        assert!(rig.shell(1, "kelpie disk import <(cat image) a --format raw").contains("superblock"));
+        rig.shell(0, "kelpie disk import image a --format raw; kelpie disk export a - | cmp - image");
+        rig.shell(0, "kelpie disk delete a; cp whole image");
+        rig.imports_as("", "whole");
+    };
+    for kind in ["ext2", "ext4 -b 4096"] {
+        rig.shell(0, &format!("rm -f whole; mke2fs -q -t {kind} whole 1M"));
+        check();
+    }
+    let others: [&[(usize, &[u8])]; 6] = [
+        &[(0, b"XFSB\0\0\x10\0"), (14, &[1])],
+        &[(3, b"NTFS    \0\x02"), (41, &[8])],
+        &[(12, &[2]), (20, &[8]), (54, b"FAT12")],
+        &[(12, &[2]), (33, &[8]), (82, b"FAT32")],
+        &[(512, b"LABELONE"), (532, b"\x20\0\0\0LVM2 001"), (578, &[0x10])],
+        &[(32768, b"\x01CD001"), (32849, &[2]), (32897, &[8])],
+    ];
+    for fields in others {
+        let mut whole = vec![0; 1 << 20];
+        fields.iter().for_each(|&(at, bytes)| whole[at..][..bytes.len()].copy_from_slice(bytes));
+        fs::write(rig.path("whole"), whole).unwrap();
+        check();
+    }
+}
+
 // Known issue: bug 2050.
 #[test]
 #[should_panic(expected = "half of the image became a disk")]

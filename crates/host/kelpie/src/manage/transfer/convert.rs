@@ -56,9 +56,9 @@ pub enum ImageError {
     )]
     WrongFooter,
     #[error(
-        "it has {length} bytes, and its partition table says {stated}, so its end is missing. If it is meant to be so, import it from a plain file with `--format raw`"
+        "it has {length} bytes, and its {by} says {stated}, so its end is missing. If it is meant to be so, import it from a plain file with `--format raw`"
     )]
-    ShorterThanPartitions { length: u64, stated: u64 },
+    ShorterThanStated { length: u64, by: &'static str, stated: u64 },
     #[error("it is packed more than {LAYERS_MAX} times over")]
     TooDeep,
     #[error("it is a {0} image, and converting that takes qemu-img, which can't be run: {1}")]

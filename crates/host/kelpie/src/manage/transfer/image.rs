@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::convert::{ImageError, Source, read_up_to};
 use super::format::Format;
-use super::raw::{check_partitions, has_footer};
+use super::raw::{check_length, has_footer};
 use super::{BATCH_SIZE, EXPORT_MARK, nonzero_ranges};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -162,7 +162,7 @@ impl Stream {
             if self.may_have_footer && has_footer(&self.tail, offset + chunk.len() as u64)? {
                 chunk.truncate(chunk.len().checked_sub(SECTOR).ok_or(ImageError::WrongFooter)?);
             }
-            check_partitions(&self.head, offset + chunk.len() as u64)?;
+            check_length(&self.head, offset + chunk.len() as u64)?;
         }
         Ok((chunk, is_last))
     }
@@ -201,7 +201,7 @@ impl Image {
                 let (mut length, tail) = read_end(&file)?;
                 if !is_verbatim {
                     length -= if has_footer(&tail, length)? { SECTOR_SIZE } else { 0 };
-                    check_partitions(&head, length)?;
+                    check_length(&head, length)?;
                 }
                 Reader::File { file, length }
             }

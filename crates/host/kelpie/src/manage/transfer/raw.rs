@@ -1,4 +1,4 @@
-//! What a raw image says of its own length: in a fixed VHD's footer, or in its partition table.
+//! What a raw image says of its own length: in a fixed VHD's footer, its partition table or its file system.
 
 use bytes::Buf;
 use kelpie_node_api::SECTOR_SIZE;
@@ -18,11 +18,39 @@ pub fn has_footer(tail: &[u8], length: u64) -> Result<bool, ImageError> {
     if kind == FIXED && size == length - SECTOR_SIZE { Ok(true) } else { Err(ImageError::WrongFooter) }
 }
 
-pub fn check_partitions(head: &[u8], length: u64) -> Result<(), ImageError> {
-    match partitioned_length(head) {
-        Some(stated) if stated > length => Err(ImageError::ShorterThanPartitions { length, stated }),
+pub fn check_length(head: &[u8], length: u64) -> Result<(), ImageError> {
+    // A disk that has been partitioned may keep the superblock of an earlier use.
+    let by_table = partitioned_length(head).zip(Some("partition table"));
+    match by_table.or_else(|| formatted_length(head).zip(Some("superblock"))) {
+        Some((stated, by)) if stated > length => Err(ImageError::ShorterThanStated { length, by, stated }),
         _ => Ok(()),
     }
+}
+
+fn formatted_length(head: &[u8]) -> Option<u64> {
+    const EXT: usize = 1024;
+    const EXT_64_BIT: u64 = 0x80;
+    const ISO_9660: usize = 32 << 10;
+    let has = |at: usize, magic: &[u8]| head.get(at..).is_some_and(|rest| rest.starts_with(magic));
+    let little = |at: usize, size| head.get(at..)?.try_get_uint_le(size).ok();
+    let big = |at: usize, size| head.get(at..)?.try_get_uint(size).ok();
+    let (count, unit) = if has(0, b"XFSB") {
+        (big(8, 8)?, big(4, 4)?)
+    } else if has(3, b"NTFS    ") {
+        (little(40, 8)?, little(11, 2)?)
+    } else if has(54, b"FAT1") || has(82, b"FAT32") {
+        (little(19, 2).filter(|&short| short > 0).or(little(32, 4))?, little(11, 2)?)
+    } else if has(SECTOR, b"LABELONE") && has(SECTOR + 24, b"LVM2 001") {
+        (little(SECTOR + little(SECTOR + 20, 4)? as usize + 32, 8)?, 1)
+    } else if has(EXT + 56, &[0x53, 0xef]) {
+        let high = if little(EXT + 96, 4)? & EXT_64_BIT == 0 { 0 } else { little(EXT + 336, 4)? };
+        (high << 32 | little(EXT + 4, 4)?, 1024 << little(EXT + 24, 4).filter(|&shift| shift <= 6)?)
+    } else if has(ISO_9660, b"\x01CD001") {
+        (little(ISO_9660 + 80, 4)?, little(ISO_9660 + 128, 2)?)
+    } else {
+        return None;
+    };
+    count.checked_mul(unit)
 }
 
 fn partitioned_length(head: &[u8]) -> Option<u64> {
