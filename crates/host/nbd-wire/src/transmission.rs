@@ -65,6 +65,8 @@ pub struct Request {
 
 impl Request {
     pub const SIZE: usize = 28;
+    /// A vhost-user relay's cookies have so many bits. Above them are the milliseconds for which it has held the request.
+    pub const RELAY_COOKIE_BITS: u32 = 32;
 
     /// `None` if the magic number is wrong.
     #[inline]

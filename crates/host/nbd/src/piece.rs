@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_event_loop::Outage;
@@ -45,6 +46,7 @@ pub struct Finished {
 pub struct Workshop<V> {
     pub volume: V,
     pub contexts: Contexts,
+    pub is_relays: bool,
     pub outage: Outage<IoError>,
     /// Pieces that have been let through, but have yet to take their first step and so their place in the volume.
     pub unbegun: Cell<usize>,
@@ -90,6 +92,12 @@ impl Piece {
         };
         // The volume would time each stretch of a spooled read afresh.
         let queued_since = self.queued_since.or_else(|| self.spools(workshop).map(|_| Instant::now()));
+        let queued_since = match self.request.cookie >> Request::RELAY_COOKIE_BITS {
+            held @ 1.. if workshop.is_relays => {
+                queued_since.unwrap_or_else(Instant::now).checked_sub(Duration::from_millis(held))
+            }
+            _ => queued_since,
+        };
         let queued_since = queued_since.filter(|_| volume.outage() == OutagePolicy::Fail);
         let result = match (self.failure(), &input, queued_since) {
             // Its request has failed already, and is only waiting to be answered.

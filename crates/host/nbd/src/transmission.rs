@@ -54,6 +54,7 @@ pub async fn transmit(
     polling: Polling,
 ) -> Result<(), Hangup> {
     let workshop = Workshop {
+        is_relays: agreement.relay_size.is_some(),
         volume,
         contexts: agreement.contexts,
         outage: Outage::new(PATIENCE, IoError::TimedOut),
@@ -66,7 +67,6 @@ pub async fn transmit(
         backlog: Backlog::new(agreement.structured),
         last_failure: None,
         is_refusing: false,
-        is_relay: agreement.relay_size.is_some(),
         next_look: Box::pin(sleep(LOOK_EVERY)),
         full_since: None,
         bypass: Bypass::default(),
@@ -122,7 +122,6 @@ struct Connection<'a, S, V, F> {
     last_failure: Option<Finished>,
     /// Whether the next turn may refuse what it reads.
     is_refusing: bool,
-    is_relay: bool,
     next_look: Pin<Box<Sleep>>,
     /// Since when the next piece has had no room.
     full_since: Option<tokio::time::Instant>,
@@ -219,7 +218,7 @@ where
     /// Whether it is a relay's, and is stuck behind writes that only room on the drives can end.
     fn waits_for_room(&self) -> bool {
         let volume = &self.workshop.volume;
-        self.is_relay
+        self.workshop.is_relays
             && !self.gate.is_holding()
             && self.full_since.is_some_and(|since| since.elapsed() >= STUCK_AFTER)
             && volume.outage() == OutagePolicy::Wait
@@ -367,7 +366,9 @@ where
                     // It takes another turn to find the intake closed.
                     yield_turn(cx);
                 }
-                Err(Failure::Volume(IoError::Fenced)) if self.is_relay => return Err(Hangup::Relink),
+                Err(Failure::Volume(IoError::Fenced)) if self.workshop.is_relays => {
+                    return Err(Hangup::Relink);
+                }
                 Err(Failure::Volume(IoError::Fenced)) => self.intake.fence(),
                 Err(Failure::Volume(error)) if error.is_timeout() => {
                     self.backlog.note_activity(finished.piece.request.command);

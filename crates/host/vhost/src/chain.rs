@@ -10,6 +10,8 @@ use crate::memory::Memory;
 
 const DESCRIPTOR_SIZE: u32 = 16;
 const DESCRIPTORS_MAX: usize = 1024;
+/// No machine has memory beyond this.
+const ADDRESS_MAX: u64 = 1 << 56;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
@@ -118,6 +120,12 @@ pub struct Chain {
     /// Found even in a malformed chain if it can be, so that the guest hears of the error.
     pub status: Option<GuestAddress>,
     pub flaw: Option<Malformed>,
+    /// It may be a sound request, whose status or table is in memory that the relay doesn't have.
+    pub is_unanswerable: bool,
+}
+
+fn may_be_unshared(memory: &GuestMemoryMmap, address: GuestAddress) -> bool {
+    address.0 < ADDRESS_MAX && !memory.address_in_range(address)
 }
 
 impl Chain {
@@ -155,6 +163,7 @@ impl Chain {
                 }
                 (indirect, table, table_length, index) =
                     (true, descriptor.addr(), descriptor.len() / DESCRIPTOR_SIZE, 0);
+                self.is_unanswerable = may_be_unshared(memory, table);
                 continue;
             }
             if !memory.check_range(descriptor.addr(), descriptor.len() as usize) {
@@ -165,6 +174,9 @@ impl Chain {
             let buffers = if descriptor.is_write_only() { &mut self.writable } else { &mut self.readable };
             buffers.push(descriptor.addr().0, descriptor.len());
             if !descriptor.has_next() {
+                let is_status = descriptor.is_write_only() && self.readable.length > 0;
+                self.is_unanswerable =
+                    self.flaw.is_some() && is_status && may_be_unshared(memory, descriptor.addr());
                 return Ok(());
             }
             index = descriptor.next();

@@ -168,6 +168,21 @@ impl Ring {
         ))
     }
 
+    /// Undoes the last [`Self::take`].
+    pub fn put_back(&mut self) {
+        self.running -= 1;
+        self.queue.go_to_previous_position();
+    }
+
+    /// Nothing more is taken until it starts again.
+    pub fn halt(&mut self) {
+        self.broken = true;
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.broken
+    }
+
     fn next_head(&mut self, memory: &Memory) -> Result<Option<u16>, virtio_queue::Error> {
         let mut chain = self.queue.iter(&memory.guest)?.next();
         if chain.is_none() {

@@ -2,38 +2,113 @@
 //!
 //! QEMU sends every region that has a file, even one that it has mapped privately. The file then lacks what the guest
 //! has written, and a write from there would save zeros. A request whose buffer is in no region fails instead.
+//!
+//! A relay that may not see QEMU's mappings goes by the files themselves: one that holds only zeros is *unproven*.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
 use rustix::process::Pid;
 
 use crate::memory::Region;
 
-/// QEMU's list of them, unless this process may not see it.
-pub struct Mappings(Option<File>);
+const CHUNK_SIZE: usize = 64 << 10;
+
+pub type Table = Vec<(Region, File)>;
+
+pub enum Mappings {
+    /// QEMU's list of them.
+    Seen(File),
+    /// `proven` has files' devices and inodes.
+    Unseen { offered: Table, proven: BTreeSet<(u64, u64)> },
+}
 
 impl Mappings {
     /// Linux checks the right only now, so a relay does this before it gives its own up.
     pub fn of(qemu: Option<Pid>) -> Self {
-        Self(qemu.and_then(|pid| File::open(format!("/proc/{}/maps", pid.as_raw_nonzero())).ok()))
+        let list = qemu.and_then(|pid| File::open(format!("/proc/{}/maps", pid.as_raw_nonzero())).ok());
+        list.map_or(Self::Unseen { offered: Table::new(), proven: BTreeSet::new() }, Self::Seen)
     }
 
-    pub fn without_private(&self, table: Vec<(Region, File)>) -> io::Result<Vec<(Region, File)>> {
-        let Some(mut list) = self.0.as_ref() else { return Ok(table) };
-        let mut bytes = Vec::new();
-        list.rewind().and_then(|()| list.read_to_end(&mut bytes))?;
-        let text = String::from_utf8_lossy(&bytes);
-        let mut shared = Vec::new();
-        for (region, file) in table {
-            let inode = file.metadata()?.ino();
-            if !text.lines().any(|line| maps_privately(line, region.host_address, inode) == Some(true)) {
-                shared.push((region, file));
+    /// The part of QEMU's new table that may be used.
+    pub fn shared(&mut self, table: Table) -> io::Result<Table> {
+        let (offered, proven) = match self {
+            Self::Seen(list) => return without_private(list, table),
+            Self::Unseen { offered, proven } => (offered, proven),
+        };
+        let present = table.iter().map(|(_, file)| identity(file)).collect::<io::Result<Vec<_>>>()?;
+        proven.retain(|file| present.contains(file));
+        // The firmware's rings are in this one, so a guest that doesn't share it gets no answers.
+        if let Some((_, lowest)) = table.iter().min_by_key(|(region, _)| region.guest_address) {
+            proven.insert(identity(lowest)?);
+        }
+        *offered = table;
+        select(offered, proven)
+    }
+
+    /// For when the guest has named an address in no region. Gives a new table, if more is proven by now.
+    pub fn widened(&mut self) -> io::Result<Option<Table>> {
+        let Self::Unseen { offered, proven } = self else { return Ok(None) };
+        let count = proven.len();
+        for (_, file) in offered.iter() {
+            if !proven.contains(&identity(file)?) && has_been_written(file)? {
+                proven.insert(identity(file)?);
             }
         }
-        Ok(shared)
+        (proven.len() > count).then(|| select(offered, proven)).transpose()
     }
+}
+
+fn identity(file: &File) -> io::Result<(u64, u64)> {
+    file.metadata().map(|found| (found.dev(), found.ino()))
+}
+
+fn select(table: &Table, wanted: &BTreeSet<(u64, u64)>) -> io::Result<Table> {
+    let mut selected = Table::new();
+    for (region, file) in table {
+        if wanted.contains(&identity(file)?) {
+            selected.push((*region, file.try_clone()?));
+        }
+    }
+    Ok(selected)
+}
+
+/// Having pages proves nothing, since a private mapping's faults fill a file in memory with blank ones.
+fn has_been_written(file: &File) -> io::Result<bool> {
+    // A DAX device can't be read, and can't be mapped privately either.
+    if !file.metadata()?.is_file() {
+        return Ok(true);
+    }
+    let (mut chunk, zeros, mut at) = (vec![0; CHUNK_SIZE], vec![0; CHUNK_SIZE], 0);
+    loop {
+        at = match seek(file, SeekFrom::Data(at)) {
+            Err(Errno::NXIO) => return Ok(false),
+            found => found?,
+        };
+        let count = file.read_at(&mut chunk, at)?;
+        if count == 0 || chunk != zeros {
+            return Ok(count > 0);
+        }
+        at += count as u64;
+    }
+}
+
+fn without_private(list: &mut File, table: Table) -> io::Result<Table> {
+    let mut bytes = Vec::new();
+    list.rewind().and_then(|()| list.read_to_end(&mut bytes))?;
+    let text = String::from_utf8_lossy(&bytes);
+    let mut shared = Vec::new();
+    for (region, file) in table {
+        let inode = file.metadata()?.ino();
+        if !text.lines().any(|line| maps_privately(line, region.host_address, inode) == Some(true)) {
+            shared.push((region, file));
+        }
+    }
+    Ok(shared)
 }
 
 /// A line is `START-END RIGHTS OFFSET DEVICE INODE PATH`.

@@ -7,6 +7,7 @@
 //! The relay sends its flags and its [`Hello`] without waiting for the greeting, with QEMU's socket attached.
 //! After [`Verdict::Opened`] come ordinary requests and simple replies. The reply to a write or a zeroing that has
 //! succeeded is followed by the disk's [`Version::writes`], in eight bytes. Either side may close the link at any time.
+//! A cookie's upper half says how long the relay has held the request. Release 0.2.0 sends zero there, and only echoes it.
 
 use std::time::Duration;
 
@@ -68,7 +69,7 @@ pub struct Hello {
     pub is_new: bool,
     /// What the disk's log is to know this link's writes by.
     pub writer: u64,
-    /// Why it died or refused, for the node's log.
+    /// Why it died, refused or halted a ring, for the node's log.
     pub cause: String,
 }
 

@@ -124,7 +124,7 @@ impl Device<'_> {
             SET_PROTOCOL_FEATURES => self.protocol_features = message.u64()?,
             SET_BACKEND_REQ_FD => self.notices = Some(message.file()?),
             SET_MEM_TABLE => {
-                let table = self.mappings.without_private(message.memory_table()?).map_err(unless_left)?;
+                let table = self.mappings.shared(message.memory_table()?).map_err(unless_left)?;
                 self.stamp_page = StampPage::find(&table, self.is_pc);
                 self.memory.set_table(table)?;
             }
@@ -204,7 +204,12 @@ impl Device<'_> {
 
     fn place_ring(&mut self, mut message: Message) -> Result<(), Fault> {
         let (index, flags) = (message.u32()?, message.u32()?);
-        let mut address = || self.memory.translate(message.u64()?);
+        let mut address = || {
+            let address = message.u64()?;
+            self.memory
+                .translate(address)
+                .or_else(|_| self.widen_memory().and(self.memory.translate(address)))
+        };
         let (descriptors, used, available) = (address()?, address()?, address()?);
         let is_logged = flags & VhostUserVringAddrFlags::VHOST_VRING_F_LOG.bits() != 0;
         let ring = self.ring(index.into())?;

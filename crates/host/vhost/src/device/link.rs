@@ -169,7 +169,8 @@ impl Link {
                 Expecting::Reply => {
                     let Some(header) = bytes.first_chunk() else { return Ok(None) };
                     let reply = SimpleReply::decode(header).ok_or(Broken::Link)?;
-                    let (cookie, is_success) = (reply.cookie as Cookie, reply.errno == 0);
+                    let cookie = (reply.cookie % (1 << Header::RELAY_COOKIE_BITS)) as Cookie;
+                    let is_success = reply.errno == 0;
                     if !requests.is_sent(cookie) {
                         return Err(Broken::Link);
                     }

@@ -34,6 +34,8 @@ const REQUESTS_MAX: usize = 4096;
 /// So that a few long writes fit. The kernel may allow less.
 const SEND_BUFFER_SIZE: usize = 2 << 20;
 const EVENTS_MAX: usize = 32;
+const RING_HALTED: &str = "a queue has stopped at a request in memory that QEMU doesn't share. Give every memory \
+    backend share=on, and boot the VM again";
 
 // What an event is about. Lower numbers are rings' kicks.
 const QEMU: u64 = u64::MAX;
@@ -60,6 +62,7 @@ pub struct Device<'a> {
     has_started: bool,
     /// By the last stop, the guest had had an answer, here or on another host. So it may have cached something.
     has_been_used: bool,
+    has_halted_ring: bool,
     memory: Memory,
     stamp_page: Option<StampPage>,
     rings: Vec<Ring>,
@@ -136,6 +139,7 @@ impl<'a> Device<'a> {
             is_tethered: false,
             has_started: false,
             has_been_used: false,
+            has_halted_ring: false,
             memory: Memory::default(),
             stamp_page: None,
             rings: Vec::new(),
@@ -196,7 +200,7 @@ impl<'a> Device<'a> {
         }
         // The guest can be at work on its answers while the next requests are sent.
         self.tell_guest();
-        self.take_requests();
+        self.take_requests()?;
         self.begin_requests();
         self.using_link(Self::send)?;
         self.tell_guest();
@@ -214,16 +218,33 @@ impl<'a> Device<'a> {
     }
 
     /// Rings take turns, so that a busy one can't keep the others waiting.
-    fn take_requests(&mut self) {
+    fn take_requests(&mut self) -> Result<(), Fault> {
         let mut now = None;
         while self.may_take()
             && let Some(ring) = self.kicked.pop_front()
         {
-            if let Some((head, chain)) = self.rings[ring].take(&self.memory) {
+            let Some((head, chain)) = self.rings[ring].take(&self.memory) else { continue };
+            if chain.flaw.is_some() && self.widen_memory()? {
+                self.rings[ring].put_back();
+            } else if chain.is_unanswerable {
+                // The guest would take whatever its status byte last held for the answer.
+                self.rings[ring].put_back();
+                self.rings[ring].halt();
+                if !std::mem::replace(&mut self.has_halted_ring, true) {
+                    self.close_link()?;
+                }
+            } else {
                 self.requests.park(Request::new(ring, head, chain, *now.get_or_insert_with(Instant::now)));
-                self.kicked.push_back(ring);
             }
+            self.kicked.push_back(ring);
         }
+        Ok(())
+    }
+
+    /// Says whether more of the guest's memory has turned out to be shared.
+    fn widen_memory(&mut self) -> Result<bool, Fault> {
+        let Some(table) = self.mappings.widened()? else { return Ok(false) };
+        self.memory.set_table(table).map(|()| true)
     }
 
     /// Even a flush waits for a link, since only that shows that the disk is still this guest's.
@@ -272,7 +293,12 @@ impl<'a> Device<'a> {
                 socket => socket?,
             };
             let (state, writer) = (self.state, self.lineage.writer());
-            let hello = Hello { state, is_new: self.disk.is_none(), writer, cause: String::new() };
+            let cause = if self.has_halted_ring && self.rings.iter().any(Ring::is_halted) {
+                RING_HALTED.into()
+            } else {
+                String::new()
+            };
+            let hello = Hello { state, is_new: self.disk.is_none(), writer, cause };
             // It fails if the process that connected has gone since.
             if socket::send(&socket, &hello.encode(), &[self.qemu]).is_ok() {
                 sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_SIZE)?;
@@ -368,6 +394,7 @@ impl<'a> Device<'a> {
     fn heed(&mut self, verdict: Verdict) -> Result<(), Broken> {
         match verdict {
             Verdict::Opened(disk) => {
+                self.requests.restart_clocks();
                 // A guest's serial number never changes under it.
                 self.disk = Some(Disk { serial: self.disk.unwrap_or(disk).serial, ..disk });
                 self.announce_size();

@@ -37,6 +37,9 @@ pub struct Request {
     pub ring: usize,
     pub head: u16,
     pub taken_at: Instant,
+    /// When its piece began to be held behind others on the present link, and for how long it was.
+    pub held_since: Instant,
+    pub held_ms: u32,
     /// Its place in the order of arrival. The time doesn't tell that, since all that are taken together share one.
     pub number: u64,
     chain: Chain,
@@ -58,6 +61,8 @@ impl Request {
             ring,
             head,
             taken_at,
+            held_since: taken_at,
+            held_ms: 0,
             number: 0,
             chain,
             room,
@@ -169,8 +174,8 @@ impl Request {
 
     pub fn header(&self, cookie: usize) -> [u8; transmission::Request::SIZE] {
         let (offset, length) = (self.rest.start, self.piece_size() as u32);
-        transmission::Request { flags: 0, command: self.command, cookie: cookie as u64, offset, length }
-            .encode()
+        let cookie = u64::from(self.held_ms) << transmission::Request::RELAY_COOKIE_BITS | cookie as u64;
+        transmission::Request { flags: 0, command: self.command, cookie, offset, length }.encode()
     }
 
     /// The piece's data is this many bytes at the start of these, if it has any that goes with `command`.

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut, Range};
+use std::time::Instant;
 
 use slab::Slab;
 
@@ -61,6 +62,10 @@ impl Requests {
     /// For its first piece, or its next.
     pub fn queue(&mut self, cookie: Cookie) {
         let is_free = !self[cookie].is_change() || self.claim(cookie, self.held.len());
+        self[cookie].held_ms = 0;
+        if !is_free {
+            self[cookie].held_since = Instant::now();
+        }
         let (stage, line) =
             if is_free { (Stage::Unsent, &mut self.unsent) } else { (Stage::Held, &mut self.held) };
         self.table[cookie].1 = stage;
@@ -116,12 +121,20 @@ impl Requests {
         while let Some(&cookie) = self.held.get(place) {
             if self.claim(cookie, place) {
                 self.held.remove(place);
+                self[cookie].held_ms =
+                    self[cookie].held_since.elapsed().as_millis().try_into().unwrap_or(u32::MAX);
                 self.table[cookie].1 = Stage::Unsent;
                 self.unsent.push_back(cookie);
             } else {
                 place += 1;
             }
         }
+    }
+
+    /// For a link that has just opened. The time for which there was none counts against no request.
+    pub fn restart_clocks(&mut self) {
+        let now = Instant::now();
+        self.table.iter_mut().for_each(|(_, (request, _))| (request.held_since, request.held_ms) = (now, 0));
     }
 
     /// Takes out of line the writes that are held behind `piece`, directly or through others. They must next be removed.

@@ -140,7 +140,12 @@ impl<E: Exports> Attendant<'_, E> {
         let hello = self.hear(&mut link).await?;
         let disk = self.served.disk;
         let fault = match hello.state {
-            State::Serving => return self.serve(link, &hello).await.map(|()| None),
+            State::Serving => {
+                if !hello.cause.is_empty() {
+                    error!(disk, cause = hello.cause, "a VM's relay can't answer it");
+                }
+                return self.serve(link, &hello).await.map(|()| None);
+            }
             State::Finished => return Ok(Some(Departure::Orderly)),
             State::Left => return Ok(Some(Departure::Abrupt)),
             State::Refused => {

@@ -449,9 +449,8 @@ fn a_chain_of_held_writes_fails_with_its_first() {
     });
 }
 
-// Known issue: bug 1891.
+/// Bug 1891.
 #[test]
-#[should_panic(expected = "its time in line didn't count")]
 fn a_write_that_is_held_behind_a_late_success_fails_in_time() {
     run(async |node, disk| {
         let mut driver = Driver::start(&node.socket("disk")).await;

@@ -198,16 +198,36 @@ fn disks_whose_names_begin_alike_have_different_serial_numbers() {
 
 const WRITE: &str = "yes | dd of=/dev/vda bs=1M count=16 iflag=fullblock oflag=direct";
 
-/// The guest has written once, and its next buffers will be in memory that QEMU doesn't share.
-fn boot_with_private_memory(cluster: &Cluster, folder: &Path) -> Vm {
+/// The guest has written once, and its next buffers will be in a DIMM of this `backend`.
+fn boot_with_dimm(cluster: &Cluster, backend: &str, state: &str) -> Vm {
     let dimm = format!(
-        "-m 262136K,slots=1,maxmem=1G -object memory-backend-file,id=more,size=256M,mem-path={} -device pc-dimm,memdev=more",
-        folder.display()
+        "-m 262136K,slots=1,maxmem=1G -object memory-backend-{backend},id=more,size=256M -device pc-dimm,memdev=more"
     );
-    let vm = Vm::boot(&format!("{} {dimm}", Vhost.attach(cluster, 0, "")));
+    let vm = Vm::boot(&format!("{} {dimm}", Vhost.attach(cluster, 0, "--force")));
     vm.run(WRITE);
-    vm.run("for block in $(grep -l offline /sys/devices/system/memory/*/state); do echo online_movable >$block; done");
+    vm.run(&format!(
+        "for block in $(grep -l offline /sys/devices/system/memory/*/state); do echo {state} >$block; done"
+    ));
     vm
+}
+
+fn boot_with_private_memory(cluster: &Cluster, path: &Path) -> Vm {
+    boot_with_dimm(cluster, &format!("file,mem-path={}", path.display()), "online_movable")
+}
+
+fn start_in_containers() -> (Cluster, tempfile::TempDir) {
+    let (mut cluster, sockets) = plan(&[]);
+    cluster.wrapper = IN_A_CONTAINER.map(String::from).into();
+    let cluster = cluster.launch();
+    files::create_disk(&cluster);
+    (cluster, sockets)
+}
+
+#[track_caller]
+fn assert_writes_and_reads(vm: &Vm) {
+    vm.run("yes other | dd of=/dev/vda bs=1M count=2 iflag=fullblock oflag=direct");
+    let read = vm.run("dd if=/dev/vda bs=1M count=2 iflag=direct status=none | md5sum");
+    assert_eq!(read, vm.run("yes other | head -c 2097152 | md5sum"));
 }
 
 /// Bug 2063.
@@ -217,16 +237,47 @@ fn a_write_from_memory_that_qemu_does_not_share_fails() {
     boot_with_private_memory(&cluster, sockets.path()).run(&format!("! {WRITE}"));
 }
 
+/// Bug 2063.
+#[test]
+fn a_node_in_a_container_fails_a_write_from_a_private_dimm() {
+    let (cluster, sockets) = start_in_containers();
+    boot_with_private_memory(&cluster, sockets.path()).run(&format!("! {WRITE}"));
+}
+
+#[test]
+fn a_node_in_a_container_serves_a_shared_dimm() {
+    let (cluster, _sockets) = start_in_containers();
+    assert_writes_and_reads(&boot_with_dimm(&cluster, "memfd,share=on", "online_kernel"));
+}
+
+/// Bug 2540. The guest's kernel puts its tables of descriptors in the DIMM too.
+#[test]
+fn a_write_whose_status_is_out_of_reach_is_not_answered() {
+    let (cluster, _sockets) = start();
+    let vm = boot_with_dimm(&cluster, "ram", "online_kernel");
+    // Pipes use up the kernel's spare objects, and scattered pages make long tables.
+    vm.run("for n in $(seq 100); do sleep 999 | sleep 999 & done; touch /tmp/ends");
+    vm.run(
+        "for size in 4 16 32 64 128 256 512; do for n in 1 2 3 4; do \
+         (dd if=/dev/zero of=/dev/vda bs=${size}k count=1 oflag=direct 2>/dev/null; echo $? >>/tmp/ends) & done; done",
+    );
+    let is_told = || cluster.log(0).contains("Give every memory backend share=on");
+    let ends =
+        until("the writes", || vm.run("cat /tmp/ends"), |ends| ends.lines().count() == 28 || is_told());
+    assert!(!ends.contains('0'), "a write has succeeded and saved nothing");
+    assert!(is_told(), "no table was in the DIMM");
+    drop(vm);
+    assert_writes_and_reads(&boot_with_dimm(&cluster, "memfd,share=on", "online_kernel"));
+}
+
 // Known issue: bug 2063.
 #[test]
 #[should_panic(expected = "a write has succeeded and saved other bytes")]
-fn a_node_in_a_container_saves_no_zeros_for_memory_that_qemu_does_not_share() {
+fn a_node_in_a_container_saves_no_zeros_for_a_private_dimm_whose_file_has_old_contents() {
     need_root_to_show("a write has succeeded and saved other bytes");
-    let (mut cluster, sockets) = plan(&[]);
-    cluster.wrapper = IN_A_CONTAINER.map(String::from).into();
-    let cluster = cluster.launch();
-    files::create_disk(&cluster);
-    let vm = boot_with_private_memory(&cluster, sockets.path());
+    let (cluster, _sockets) = start_in_containers();
+    cluster.shell("echo old >dimm; truncate -s 256M dimm");
+    let vm = boot_with_private_memory(&cluster, &cluster.path("dimm"));
     let count_others = r"dd if=/dev/vda bs=1M count=16 iflag=direct status=none | tr -d 'y\n' | wc -c";
     let others = vm.run(&format!("if {WRITE} 2>/dev/null; then {count_others}; else echo 0; fi"));
     assert_eq!(others.trim().parse::<usize>().unwrap(), 0, "a write has succeeded and saved other bytes");
