@@ -2,7 +2,7 @@
 //! made only when the socket is about to take it, so thousands of disks cost little memory.
 
 use std::borrow::Cow;
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -13,13 +13,14 @@ use kelpie_nbd_wire::client;
 use kelpie_nbd_wire::handshake::ability;
 use kelpie_nbd_wire::transmission::{self as wire, Request, SimpleReply};
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, SendFlags, recv, send};
+use rustix::net::{RecvFlags, SendFlags, recv, send, sockopt};
 
 use super::{Awaited, Command, Device, Part, Unsent, make_data};
 use crate::Fault;
 
 /// Requests are gathered into one send until it is this large.
 const BATCH_SIZE: usize = 128 << 10;
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Socket {
     socket: OwnedFd,
@@ -32,12 +33,23 @@ pub struct Socket {
     partial: Vec<u8>,
 }
 
+/// The server speaks first, so only a probe can find out that its host has forgotten the connection.
+fn connect(address: &str, patience: Duration) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect(address)?;
+    stream.set_nodelay(true)?;
+    stream.set_read_timeout(Some(patience))?;
+    sockopt::set_tcp_keepidle(&stream, PROBE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(&stream, PROBE_INTERVAL)?;
+    sockopt::set_socket_keepalive(&stream, true)?;
+    Ok(stream)
+}
+
 impl Socket {
     pub fn tcp(address: &str, export: &str, patience: Duration) -> Result<(Self, Device), Fault> {
-        let stream = TcpStream::connect(address)?;
-        stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(patience))?;
-        Self::open(stream, export)
+        let (socket, device) = Self::open(connect(address, patience)?, export)?;
+        // From here on requests find that out, and a silent host is waited for.
+        sockopt::set_socket_keepalive(&socket.socket, false).map_err(io::Error::from)?;
+        Ok((socket, device))
     }
 
     pub fn unix(path: &Path, export: &str, patience: Duration) -> Result<(Self, Device), Fault> {
@@ -175,5 +187,28 @@ fn encode(cookie: usize, command: Command, block_size: usize, out: &mut Vec<u8>)
     out.extend(Request { flags, command, cookie: cookie as u64, offset, length: length as u32 }.encode());
     if let Some(stamp) = stamp {
         make_data(blocks, stamp, block_size, out);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    /// Bug 1381.
+    #[test]
+    fn a_connection_that_a_dying_server_forgot_is_found_out() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, seconds) = (listener.local_addr().unwrap(), 600i32);
+        // The kernel then leaves each connection half made, as it is for a moment otherwise.
+        let (option, value) = (libc::TCP_DEFER_ACCEPT, (&raw const seconds).cast());
+        // SAFETY: the socket is open, and `value` points to the four bytes that the option takes.
+        assert_eq!(unsafe { libc::setsockopt(listener.as_raw_fd(), libc::IPPROTO_TCP, option, value, 4) }, 0);
+        let stream = connect(&address.to_string(), Duration::from_secs(20)).unwrap();
+        drop(listener);
+        let error = (&stream).read(&mut [0]).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionReset);
     }
 }
