@@ -314,6 +314,8 @@ pub enum FaultKind {
     Withhold,
     /// One of its drives stalls, fills, opens late, or has syncs that are slow or fail.
     SickDrive,
+    /// Every vhost-user relay is killed, and no node.
+    KillRelays,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -182,8 +182,9 @@ fn check_ring_stop(index: &Index, &RingStop { session: id, span }: &RingStop, re
     }
 }
 
-/// For how much of `span` the session's node was neither paused nor away.
+/// For how much of `span` the session's node was neither paused nor away, and it had its relay, if it needs one.
 fn time_present(index: &Index, session: &Session, span: Span) -> Micros {
+    let span = Span { end: span.end.min(relay_killed(index, session)).max(span.start), ..span };
     if span.length() < SECOND / 10 {
         return span.length();
     }
@@ -193,6 +194,15 @@ fn time_present(index: &Index, session: &Session, span: Span) -> Micros {
     let absences = own.map(|pause| pause.span).chain(waits_for_a_restart(index, session));
     let away = absences.map(|gap| gap.end.min(span.end).saturating_sub(gap.start.max(span.start)));
     span.length().saturating_sub(away.sum())
+}
+
+/// From then on its guest hangs.
+fn relay_killed(index: &Index, session: &Session) -> Micros {
+    let Attach { front, span, .. } = session.attach;
+    let kills = index.faults.iter().map(|(fault, _)| fault).filter(|fault| {
+        *front == Front::Vhost && fault.kind == FaultKind::KillRelays && fault.span.end > span.start
+    });
+    kills.map(|kill| kill.span.start).min().unwrap_or(NEVER)
 }
 
 /// A relay keeps its requests while its node has no process. A node that has lost its files may never serve it again.

@@ -14,6 +14,7 @@ mod mode;
 mod nemesis;
 mod network;
 mod orders;
+mod relays;
 mod repairs;
 mod reserved;
 mod scenario;

@@ -54,6 +54,8 @@ pub enum Scenario {
     FourHosts,
     /// The nodes of reserved disks are restarted, paused or cut off, often in mid-migration
     Reservations,
+    /// Every vhost-user relay is killed, often in mid-migration
+    Relays,
     /// The packets of a VM's connection are held up until after it has closed it and tried again
     Stragglers,
     /// A gateway dies as its disk's log moves to it, and two of the keepers are emptied or rolled back
@@ -151,7 +153,7 @@ impl Scenario {
     /// Between them, the scenarios use every mode.
     pub fn usual_mode(self) -> Mode {
         match self {
-            Scenario::Medley | Scenario::Succession | Scenario::Upgrade => Mode::Vhost,
+            Scenario::Medley | Scenario::Succession | Scenario::Upgrade | Scenario::Relays => Mode::Vhost,
             Scenario::Tide => Mode::Threads,
             // On FUSE, io_uring would wait for a drive on the node's own thread.
             _ if self.needs_devices() => Mode::Threads,
@@ -177,6 +179,7 @@ impl Scenario {
     pub fn evidence(self) -> &'static [&'static str] {
         match self {
             Scenario::Ambush | Scenario::Awakening | Scenario::Reservations => &["faults on cue"],
+            Scenario::Relays => &["relays killed"],
             Scenario::Stragglers => &["fault Withhold"],
             Scenario::Moving => &["faults on cue"],
             Scenario::StandIns => &["kelpie_hedged_stagings_total"],
@@ -241,6 +244,7 @@ impl Nemesis<'_> {
             Scenario::FailedStarts => self.failed_starts(),
             Scenario::ThreeHosts | Scenario::FourHosts => self.few_hosts(),
             Scenario::Reservations => self.reservations(),
+            Scenario::Relays => self.kill_relays(),
             Scenario::Stragglers => self.stragglers(),
             Scenario::Moving => self.moving(),
             Scenario::StandIns => self.stand_ins(),

@@ -75,3 +75,24 @@ fn a_relay_does_not_hang_up_even_when_its_node_dies() {
     story.detach(session, 10, Ending::ByServer);
     story.breaks(Rule::EarlyError);
 }
+
+#[test]
+fn a_guest_whose_relay_is_killed_may_hang_but_is_not_hung_up_on() {
+    for (front, booted, may_hang) in
+        [(Front::Vhost, 0, true), (Front::Vhost, 12, false), (Front::Nbd, 0, false)]
+    {
+        let (mut story, part) = reservations::reserved(false);
+        let session = story.open(part, "n0", booted);
+        story.last_attach().front = front;
+        story.know_faults().fault(FaultKind::KillRelays, "", span(10, 11));
+        let mut hung_up = story.clone();
+        hung_up.detach(session, 14, Ending::ByServer);
+        story.flush(session, 13, 60);
+        if may_hang {
+            story.passes()
+        } else {
+            story.breaks(Rule::Stall)
+        }
+        hung_up.breaks(Rule::EarlyError);
+    }
+}
