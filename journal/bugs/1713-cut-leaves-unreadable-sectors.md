@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: A power cut that leaves keepers' sectors unreadable still stops disks until `cluster accept-loss --yes` if a host is also emptied, or if it interrupts a resume or a start with `--trust-drives`. No test repeats it.
+Known issue: A power cut that leaves keepers' sectors unreadable still stops disks until `cluster accept-loss --yes` if a host is also emptied, or if it interrupts a resume or a start with `--trust-drives`.
 
 ## How it showed
 
@@ -35,3 +35,5 @@ Two keepers in doubt beside one emptied host stop a log too, though two emptied 
 `last_frames::disks_return_after_a_cut_that_leaves_the_sectors_in_mid_write_unreadable` was an expected failure. `last_frames_that_cannot_be_read_count_as_lost_beside_an_emptied_keeper` has the other side, in both formats,
 and `ends::a_long_last_frame_may_be_all_on_bad_sectors_but_a_sealed_one_may_not` the limit. Those two weren't run without the fix. The model `last_frames` fails without `UnreadableIsADoubt` or `DoubtsCountBesideALoss`.
 The outside test's script now ends with health `ok` 7 s after the cut, in one run.
+
+`an_idle_disk_returns_after_such_a_cut_although_a_host_is_emptied_too` is expected to fail. The interrupted resume has no test.

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: Each log that a node keeps takes about 2.6 KB that its bound on memory doesn't allow for. That matters only with over 100,000 disks on a handful of hosts. No test repeats it.
+Known issue: Each log that a node keeps takes about 2.6 KB that its bound on memory doesn't allow for. That matters only with over 100,000 disks on a handful of hosts.
 
 ## How it showed
 
@@ -25,3 +25,4 @@ The outside test's script now peaks at 342 MiB, in one run. Two of its 250 calle
 ## Tests
 
 `listings_that_are_not_read_hold_only_a_share_of_the_nodes_memory` fails without the fix.
+`the_logs_of_a_hundred_thousand_idle_disks_fit_in_the_memory_of_one_of_three_nodes` is expected to fail. It counts what a simulated node allocates for 2,000 more logs, which is 2,615 bytes each, and scales that up.

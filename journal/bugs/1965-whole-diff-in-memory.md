@@ -4,11 +4,11 @@ Status: open.
 
 Harm: stop.
 
-Known issue: `backup` and `mirror` take about 56 bytes of memory for each changed range, which can be gigabytes for a huge, fragmented disk; run those on a host without guests. No test repeats it.
+Known issue: `backup` and `mirror` take about 56 bytes of memory for each changed range, which can be gigabytes for a huge, fragmented disk; run those on a host without guests.
 
 ## How it showed
 
-A review found it by reading. It hasn't been measured.
+A review found it by reading. Its peak hasn't been measured.
 
 ## Cause
 
@@ -21,4 +21,4 @@ None. Format 1 has one index for each increment, so a bound needs a new format, 
 
 ## Tests
 
-None.
+`a_fragmented_disk_takes_no_more_memory_than_another_with_as_much_data` is expected to fail. It counts what is still held as the first pack is sent, which is about 15 bytes for each range.

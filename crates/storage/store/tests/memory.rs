@@ -1,41 +1,16 @@
 //! What the store allocates for one operation. It is a program of its own, since it replaces the allocator.
 
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::cell::Cell;
 use std::time::Duration;
 
-use kelpie_sim_env::World;
+use kelpie_sim_env::{CountingHeap, World};
 use kelpie_store::{Options, Space, Store};
 use kelpie_types::{Block, BlockMask, Change, Content, Coverage, DiskId, ObjectId, Pin, Position, Slot};
 
 const MEMORY: u64 = 2 << 20;
 const SNAPSHOTS: u64 = 256;
 
-thread_local! {
-    static HELD: Cell<i64> = const { Cell::new(0) };
-    static PEAK: Cell<i64> = const { Cell::new(0) };
-}
-
-struct Counting;
-
-// SAFETY: every call goes unchanged to the system's allocator, and the counters allocate nothing.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        HELD.set(HELD.get() + layout.size() as i64);
-        PEAK.set(PEAK.get().max(HELD.get()));
-        // SAFETY: the caller has promised what the system's allocator asks.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        HELD.set(HELD.get() - layout.size() as i64);
-        // SAFETY: the pointer came from `alloc`, and so from the system's allocator, with this layout.
-        unsafe { System.dealloc(pointer, layout) }
-    }
-}
-
 #[global_allocator]
-static ALLOCATOR: Counting = Counting;
+static HEAP: CountingHeap = CountingHeap;
 
 fn object(slot: u64) -> ObjectId {
     ObjectId { birth: Position(1), ..ObjectId::first_in(DiskId(256), Slot(slot as u32)) }
@@ -60,11 +35,10 @@ fn peak_of(objects: u64, work: impl AsyncFn(&Store, ObjectId, &[Pin])) -> i64 {
         pins.push(Pin { version: Position(nth + 1), blocks: BlockMask::of_range(0..1024) });
     }
     world.run_for(Duration::from_secs(10));
-    HELD.set(0);
-    PEAK.set(0);
+    HEAP.reset();
     (0..objects).for_each(|slot| world.run(work(&store, object(slot), &pins)));
     world.run_for(Duration::from_secs(10));
-    PEAK.get()
+    HEAP.peak()
 }
 
 fn peak_of_retaining(objects: u64) -> i64 {

@@ -1,6 +1,7 @@
 //! Chains and prunes, on a store in memory. Whole commands are tested in `kelpie/tests/cluster/backups`.
 
 mod disk;
+mod memory;
 mod overlaps;
 mod prunes;
 mod store;

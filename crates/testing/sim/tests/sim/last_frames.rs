@@ -120,6 +120,24 @@ fn disks_return_after_a_cut_that_leaves_the_sectors_in_mid_write_unreadable() {
     });
 }
 
+// Known issue: bug 1713.
+#[test]
+#[should_panic(expected = "a power cut and one emptied host take `accept-loss`")]
+fn an_idle_disk_returns_after_such_a_cut_although_a_host_is_emptied_too() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        write_block(&create(&cluster, "idle", 1).await, 0, 5).await;
+        let frames = write_a_last_frame(&cluster).await;
+        (0..2).for_each(|node| make_unreadable(&cluster, node, &frames[node]));
+        cluster.destroy(2);
+        start(&cluster, &[0, 1, 2, 3, 4]).await;
+        let guest = open_in_time(&cluster, "idle", 3).await;
+        assert_eq!(
+            read_number(&guest.expect("a power cut and one emptied host take `accept-loss`"), 0).await,
+            5
+        );
+    });
+}
+
 /// That is three losses, and no power cut explains them.
 #[test]
 fn last_frames_that_cannot_be_read_count_as_lost_beside_an_emptied_keeper() {
