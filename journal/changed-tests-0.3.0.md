@@ -88,6 +88,11 @@ Two excuses of `--restores` came earlier, in 3c2e1aad. That for a damaged disk's
 | `host_limits::a_node_that_can_open_no_file_…` | mended | It waits for the right line. |
 | `keepers_reserve::trims_on_full_drives_…` | mended | Ten rounds must meet a refusal, but see above. |
 | `removals::of_two_drains_at_once_…` | mended | Given in turn, one must pass and one be refused. |
-| The swarm's `drop_later_news`, and its small bounds | still looser | Unchanged. |
-| Cluster `resuming::three_hosts_go_on_…` | still looser | Unchanged. |
-| `roles::listings_that_are_not_read_…`, `seeds::random_restores_…` | still weak | Unchanged. |
+| The swarm's `drop_later_news` | mended | Three hosts, homes or not, must have each change that the disk needs. |
+| The swarm's small bounds | mended | Connections have 0 or 1 records of their own, unless drives stay full (bug 166). |
+| Cluster `resuming::three_hosts_go_on_…` | mended | It must name what waits, and the disk mustn't open before `--yes`. |
+| Cluster `power_cuts::snapshots_of_volumes_…` | mended | Only disks that n7 kept get `accept-loss`, and each is compared with its backup before it is written. |
+| `--restores` deletes `recovered-…` disks | mended | Only after three hosts have been on stray data directories at once. |
+| `keepers_reserve::trims_on_full_drives_…`, again | mended | It opens an idle disk, and writes a new one. |
+| `seeds::random_restores_…` | mended | A host must have been left out. |
+| `roles::listings_that_are_not_read_…` | still weak | Unchanged. |

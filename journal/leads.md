@@ -61,7 +61,6 @@ None of these was run to a result.
 
 ## The checks
 
-- The swarm can accuse a node whose clock was made 4 to 5% fast during a request of failing it early: the stopwatch goes by true time up to 5%, and the limit allows for 4%. Seed 100191 did at 6e77503, in a cluster of three that waited for `confirm-voter`.
 - The hand-over of a vhost-user guest has no model.
 - A second salvage that missed the first has only unit tests.
 - Nobody has tried: NBD over TLS under faults, or a real systemd. QEMU 10.0 has run only a dozen of the vhost-user tests.

@@ -124,7 +124,7 @@ No finished run had a failed request or a wrong read.
 ## Hot spots
 
 The tail of a power cut, and the voter that was marked down, were later repeated in the simulator: [bugs 2330](bugs/2330-busy-node-blamed-for-its-network.md) and [2332](bugs/2332-one-node-stays-swamped.md). A limit for each peer is now used after all, with a ping that outlasts failed calls to give the sample.
-It applies from 12 members, so random seeds, which have at most 11, never use it.
+It applies from 12 members, so of the random seeds only those of `--fleet` use it.
 
 The flood now takes longer steps, spreads its guests over processes, and is run again if the fleet keeps up.
 

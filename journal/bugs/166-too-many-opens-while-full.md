@@ -32,5 +32,5 @@ Connections themselves still add up, and so does the START of each takeover, whi
 
 ## Tests
 
-`a_disk_can_be_opened_after_any_number_of_commands_while_the_drives_are_full` is new, and wasn't run without the fix. The swarm no longer makes room before it reads on seeds with a small bound on commands; its bound on connections is 1,024.
+`a_disk_can_be_opened_after_any_number_of_commands_while_the_drives_are_full` is new, and wasn't run without the fix. The swarm no longer makes room before it reads on seeds with a small bound on commands; where drives stay full, its bound on connections is 1,024.
 `a_disk_can_be_opened_any_number_of_times_while_the_drives_are_full`, with a bound of 16 in all, is expected to fail.

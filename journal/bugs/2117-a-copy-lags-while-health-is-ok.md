@@ -57,7 +57,7 @@ Both seeds pass at 65094bf1, which has ff6ce248. That later commits only moved t
 
 The fault was the judge's. `check` is right to count only homes, and an `ok` speaks only of its own epoch.
 
-The judge now passes over a copy that is behind or absent on a node which has become that object's home, or has been marked down, since the check began. Damage and silence count even there. Waiting for the next `ok` instead would let a new epoch's recovery hide a real gap.
+The judge now passes over a copy that is behind or absent on a node which has become that object's home, or has been marked down, since the check began. Damage and silence count even there, and three hosts, homes or not, must have each change. Waiting for the next `ok` instead would let a new epoch's recovery hide a real gap.
 
 Sharing the node's detours with the holder's thread wasn't built. It would only make such a move some seconds quicker.
 

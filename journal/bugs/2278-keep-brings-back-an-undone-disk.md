@@ -10,7 +10,7 @@ Known issue: If a host was left out of a restore, `accept-loss --keep` of the ot
 
 In an outside test of [bug 1728](1728-later-folder-is-taken-up.md)'s fix, 2 runs of 2. The restored disks were right.
 
-One seed of `--restores` got there with no command. Two later folders of the restored epoch were kept, with the logs of undone disks, and a third then made a quorum of one. That is beyond the two strays that are borne, so the seeds' operator deletes such a disk after three.
+One seed of `--restores` got there with no command. Two later folders of the restored epoch were kept, with the logs of undone disks, and a third then made a quorum of one. That is beyond the two strays that are borne, so the seeds' operator deletes such a disk once three hosts have been on such folders together.
 
 ## Cause
 

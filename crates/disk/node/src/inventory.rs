@@ -10,7 +10,7 @@ use kelpie_gateway::Settle;
 use kelpie_holder::{Loss, Needed, Remains};
 use kelpie_inode::{Census, Inode, Meta, Pages, Region, Suspect, Unreadable};
 use kelpie_node_api::Error;
-use kelpie_types::{DiskId, ObjectId, Pin, Position, Slot};
+use kelpie_types::{Coverage, DiskId, ObjectId, Pin, Position, Slot};
 
 use crate::Node;
 
@@ -107,6 +107,18 @@ pub(crate) enum Search {
 }
 
 impl Node {
+    /// The objects that a disk names, and the version that it needs of each. For the simulator's judge.
+    pub async fn needed_versions(&self, name: &str) -> Result<BTreeMap<ObjectId, Position>, Error> {
+        let disk = DiskId(self.find(name, self.deadline()).await?.id);
+        let inventory = self.inventory(disk, &Region::ALL).await?;
+        if inventory.is_whole && !inventory.is_behind { Ok(inventory.named) } else { Err(Error::Unavailable) }
+    }
+
+    /// What each of this node's copies of an object covers. For the simulator's judge.
+    pub async fn pieces_held(&self, object: ObjectId) -> Vec<Coverage> {
+        self.holder.read(move |there| there.holder.store().pieces(object)).await
+    }
+
     /// See [`kelpie_holder::Auditor::needs_any`]. Deleted snapshots count, for their clones' sake.
     pub(crate) async fn needs_any(&self, object: ObjectId, writes: &[(u16, Position)]) -> Option<bool> {
         // Those are written once, and needed whole until an audit frees them.

@@ -44,6 +44,12 @@ pub struct Layout {
     pub drive_sizes: Vec<u64>,
 }
 
+/// One, as on a host of two cores, unless `KELPIE_SIM_GATEWAY_THREADS` has scripts run as on a larger one.
+fn usual_gateway_threads() -> usize {
+    let given = std::env::var("KELPIE_SIM_GATEWAY_THREADS");
+    given.map_or(1, |count| count.parse().expect("KELPIE_SIM_GATEWAY_THREADS is a number"))
+}
+
 impl Layout {
     /// Each node on a host of its own.
     pub fn of(nodes: usize) -> Self {
@@ -53,7 +59,7 @@ impl Layout {
             racks: 1,
             drives: 0,
             cache_size: 8 << 20,
-            gateway_threads: 1,
+            gateway_threads: usual_gateway_threads(),
             staging: StagingPolicy::default(),
             repair_after: Duration::from_secs(600),
             scrub_period: kelpie_node::SCRUB_PERIOD_DEFAULT,

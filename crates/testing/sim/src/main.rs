@@ -66,6 +66,12 @@ struct Additions {
     /// Make writes in runs that meet within blocks, and end every third seed as --fill does.
     #[arg(long)]
     runs: bool,
+    // Reaches the rules for hot spots, which need more members than a plain seed has. Off because such seeds take
+    // longer; `scripts/test` runs some. Turn it on after a change to calls' limits or to how nodes are marked down.
+    // See `journal/loosened-tests.md`.
+    /// Give each seed 12 to 16 nodes, and more slow links.
+    #[arg(long)]
+    fleet: bool,
     // Finds histories that mix. Off because it is a schedule of its own, with none of the other faults;
     // `scripts/test` runs some seeds with it. Turn it on after a change to branches, eras, takeovers or how
     // stores are admitted. See `journal/random-restores.md`.
@@ -93,7 +99,7 @@ fn main() -> ExitCode {
 fn replay(
     seed: u64,
     level: Level,
-    Additions { fill, chores, resumes, runs, restores }: Additions,
+    Additions { fill, chores, resumes, runs, fleet, restores }: Additions,
 ) -> ExitCode {
     kelpie_sim::print_logs(level);
     if restores {
@@ -105,6 +111,7 @@ fn replay(
         (_, true) => kelpie_sim::run_seed_with_chores,
         _ if resumes => kelpie_sim::run_seed_with_resumes,
         _ if runs => kelpie_sim::run_seed_with_runs,
+        _ if fleet => kelpie_sim::run_seed_in_a_fleet,
         _ => kelpie_sim::run_seed,
     };
     let summary = within_time_limit(|| run(seed));
@@ -139,7 +146,7 @@ fn within_time_limit<T>(run: impl FnOnce() -> T) -> T {
 fn run_all(
     seeds: Range<u64>,
     jobs: usize,
-    Additions { fill, chores, resumes, runs, restores }: Additions,
+    Additions { fill, chores, resumes, runs, fleet, restores }: Additions,
 ) -> ExitCode {
     let program = std::env::current_exe().expect("this program has a path");
     let (next, failed, began) = (AtomicU64::new(seeds.start), AtomicU64::new(0), Instant::now());
@@ -149,6 +156,7 @@ fn run_all(
         (resumes, "--resumes"),
         (restores, "--restores"),
         (runs, "--runs"),
+        (fleet, "--fleet"),
     ];
     let addition = flags.into_iter().find_map(|(is_given, flag)| is_given.then_some(flag));
     let work = || {

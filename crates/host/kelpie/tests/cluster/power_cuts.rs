@@ -1,5 +1,6 @@
 //! Restarts, reboots and rollbacks: a keeper counts only if it can prove that it forgot nothing.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, Instant};
 
@@ -111,9 +112,10 @@ fn snapshots_of_volumes_that_were_made_in_turn_bring_back_nothing_undone() {
         |cluster: &Cluster, disk: &str| cluster.run(&format!("disk create {disk} --size {}", SLOTS * OBJECT));
     let names = |prefix: &'static str| (0..8).map(move |nth| format!("{prefix}{nth}"));
     let mut cluster = Cluster::start(8);
+    let mut at_first = BTreeMap::from_iter(names("new").map(|disk| (disk, Image::zeros(SLOTS * OBJECT))));
     for disk in names("old") {
         create(&cluster, &disk);
-        save(&cluster, &disk, &[0]);
+        at_first.insert(disk.clone(), save(&cluster, &disk, &[0]));
     }
     cluster.await_checkpoints();
     let (all, earlier) = (cluster.all(), Vec::from_iter(0..7));
@@ -134,9 +136,13 @@ fn snapshots_of_volumes_that_were_made_in_turn_bring_back_nothing_undone() {
     let offsets = [&[0][..], &[BLOCK; 8]].concat();
     let mut saved = Vec::new();
     // Those that need no operator come first, while nothing has told the cluster of the restore.
-    for disks in [Vec::from_iter(others.into_iter().chain(names("new"))), kept_by_last] {
+    for disks in [Vec::from_iter(others.into_iter().chain(names("new"))), kept_by_last.clone()] {
         for disk in disks {
-            open_as_of_the_earlier_snapshots(&cluster, &disk);
+            if kept_by_last.contains(&disk) {
+                open_as_of_the_earlier_snapshots(&cluster, &disk);
+            }
+            let found = eventually("the disk to open", || cluster.try_connect(0, &disk)).read_all();
+            assert_same(&found, &at_first[&disk], &disk);
             saved.push((save(&cluster, &disk, &offsets), disk));
         }
         cluster.await_checkpoints();

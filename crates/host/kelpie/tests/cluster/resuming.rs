@@ -25,7 +25,11 @@ fn three_hosts_go_on_without_the_missing_ones_only_if_told_and_remove_nobody() {
         problems.contains("missing: n0, n1.") && problems.contains("`kelpie cluster resume`")
     });
     let said = cluster.try_via(2, "cluster resume").exits(0).stdout;
-    assert!(said.contains("resume --yes"), "{said}");
+    // Which it says depends on whether the voters have a margin.
+    let names_what_waits =
+        said.contains("Still stopped: catalog shard 0") || said.contains("missing: n0, n1.");
+    assert!(names_what_waits && said.contains("resume --yes"), "{said}");
+    assert!(cluster.try_connect(2, "vm").is_err(), "the disk was served without a margin");
     cluster.run("cluster resume --yes");
     assert_serves(&cluster, &mut image);
     cluster.revive(&[0, 1]);

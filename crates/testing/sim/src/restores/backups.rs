@@ -1,5 +1,7 @@
 //! Copies of hosts' files, and the ways to put them back.
 
+use std::collections::BTreeSet;
+
 use kelpie_node_api::Status;
 use kelpie_sim_env::{Drive, DriveImage};
 
@@ -29,6 +31,8 @@ pub struct Backup {
     /// Every state that its disks had been in by then.
     pub lived: Ledger,
     pub is_staggered: bool,
+    /// The hosts whose data directories had come from another history, and been kept.
+    pub on_stray_folders: BTreeSet<usize>,
 }
 
 impl HostCopy {

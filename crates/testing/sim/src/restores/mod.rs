@@ -9,6 +9,7 @@ mod customers;
 mod ledger;
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -69,6 +70,9 @@ struct Site {
     /// Whether data may be lost, so that health need not return.
     may_have_losses: bool,
     has_kept_a_stray: bool,
+    /// The hosts that are on a data directory of another history, and the most that have been at once.
+    on_stray_folders: BTreeSet<usize>,
+    stray_folders_max: usize,
     story: Vec<String>,
 }
 
@@ -127,6 +131,8 @@ impl Site {
             undone: Vec::new(),
             may_have_losses: false,
             has_kept_a_stray: false,
+            on_stray_folders: BTreeSet::new(),
+            stray_folders_max: 0,
             story: Vec::new(),
         }
     }
@@ -252,7 +258,8 @@ impl Site {
         let (hosts, ledger) = if is_staggered { self.copy_in_turns().await } else { self.copy_all().await };
         let mut lived = self.customers.lived.clone();
         lived.widen(&ledger);
-        Backup { hosts, ledger, lived, is_staggered: is_staggered || self.may_have_losses }
+        let on_stray_folders = self.on_stray_folders.clone();
+        Backup { hosts, ledger, lived, on_stray_folders, is_staggered: is_staggered || self.may_have_losses }
     }
 
     async fn copy_in_turns(&mut self) -> (Vec<HostCopy>, Ledger) {
@@ -337,6 +344,8 @@ impl Site {
         let undone_names = std::mem::replace(&mut self.customers.ledger, backup.ledger.clone()).names();
         undone_names.iter().for_each(|name| _ = self.customers.ledger.entry(name));
         self.may_have_losses = backup.is_staggered;
+        self.on_stray_folders = &backup.on_stray_folders - &BTreeSet::from_iter(left_out);
+        self.stray_folders_max = self.on_stray_folders.len();
         self.customers.stranded.clear();
         if let Some(node) = left_out {
             self.start_without_restoring(node).await;
@@ -427,6 +436,7 @@ impl Site {
             let is_listed_up = |it: &NodeStatus| it.name == cluster.member(node).name && is_sound(it);
             if wipes_all || cluster.try_server(node).is_none() || !status.nodes.iter().any(is_listed_up) {
                 self.tell(format!("n{node} is wiped"));
+                self.on_stray_folders.remove(&node);
                 cluster.destroy(node);
                 cluster.start(node);
             } else {
@@ -450,6 +460,10 @@ impl Site {
         copy.put_back(&cluster, node, method, only);
         let is_drive = only.is_some_and(|volume| volume > 0);
         self.count(|tally| *(if is_drive { &mut tally.stray_drives } else { &mut tally.stray_folders }) += 1);
+        if !is_drive {
+            self.on_stray_folders.insert(node);
+            self.stray_folders_max = self.stray_folders_max.max(self.on_stray_folders.len());
+        }
         if !self.customers.strays.contains(&node) {
             self.customers.strays.push(node);
         }
@@ -520,7 +534,7 @@ impl Site {
 
     /// Strays that were kept still have the logs of undone disks, and a third completes those, which is bug 2278.
     async fn delete_disks_of_three_strays(&self, server: &Server) {
-        if !self.has_kept_a_stray || self.customers.record.borrow().tally.stray_folders <= 2 {
+        if self.stray_folders_max <= 2 {
             return;
         }
         let disks = server.call(async |node| node.disks().await).await.expect("a sound node runs on");

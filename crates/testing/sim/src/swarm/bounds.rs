@@ -26,7 +26,7 @@ pub fn scaled_bounds(seed: u64) -> Option<Bounds> {
         clones: *random.pick(&[1, 2]),
         disks_per_shard: *random.pick(&[1, 2, 100]),
         pending_commands: *random.pick(&[2, 4]),
-        pending_attachments: 1024,
+        pending_attachments: seed as usize / 2 % 2,
         small_checkpoints: 0,
         write_back_round: Duration::from_secs(2),
         pins: *random.pick(&[1, 8]),

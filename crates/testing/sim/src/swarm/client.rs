@@ -19,6 +19,8 @@ use crate::judge::{Era, History, Reader, SECTOR, Stamp, Tick, Write, ZEROS, fill
 /// The promised 25 and 30 seconds, by a clock that may be a few percent off.
 const ERROR_AFTER: Duration = Duration::from_secs(24);
 const STALL_MAX: Duration = Duration::from_secs(30);
+/// A clock that races for a moment can be off by more than that, and yet not pass for wrong.
+const ERROR_AFTER_BY_OWN_CLOCK: Duration = Duration::from_secs(25);
 /// By this long after its last request, a disk has been checkpointed, and its gateway sends nothing about it.
 const RESTS_AFTER: Duration = Duration::from_secs(5);
 const DEEP_WRITES: u64 = 300;
@@ -250,7 +252,9 @@ impl Client {
             IoError::Fenced if self.vm.is_some() => is_doomed,
             IoError::TimedOut | IoError::NoSpace if may_wait => false,
             IoError::Fenced | IoError::ShuttingDown => true,
-            IoError::TimedOut | IoError::NoSpace => took >= ERROR_AFTER,
+            IoError::TimedOut | IoError::NoSpace => {
+                took >= ERROR_AFTER || stopwatch.by_own_clock() >= ERROR_AFTER_BY_OWN_CLOCK
+            }
             IoError::OutOfRange | IoError::ReadOnly => false,
         };
         let has_cause = self.superseded.get() || !self.is_healthy() || is_doomed;

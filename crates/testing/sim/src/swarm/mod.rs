@@ -17,7 +17,7 @@ pub use bounds::scaled_bounds;
 use futures::future::join_all;
 use kelpie_env::{Bound, BoundCounts, Signal};
 use kelpie_node_api::{CheckOptions, Control};
-use nemesis::{Filling, Moment, Moments, Nemesis};
+use nemesis::{Moment, Moments, Nemesis};
 pub use plan::Extras;
 use plan::Plan;
 pub use stage::Work;
@@ -81,6 +81,14 @@ pub fn run_seed_with_runs(seed: u64) -> Summary {
     run(seed, Variant::Runs)
 }
 
+/// The same seed's faults, among 12 to 16 nodes.
+///
+/// # Panics
+/// As [`run_seed`] does.
+pub fn run_seed_in_a_fleet(seed: u64) -> Summary {
+    run(seed, Variant::Fleet)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Variant {
     Plain,
@@ -88,6 +96,7 @@ enum Variant {
     Chores,
     Resumes,
     Runs,
+    Fleet,
 }
 
 impl Variant {
@@ -95,11 +104,11 @@ impl Variant {
         let plan = Plan::draw(seed);
         match self {
             Self::Plain => plan,
-            Self::Fill => Plan { filling: Some(Filling::draw(seed)), ..plan },
+            Self::Fill => plan.with_filling(seed),
             Self::Resumes => Plan { resumes: true, ..plan },
-            Self::Runs => {
-                Plan { runs: true, filling: seed.is_multiple_of(3).then(|| Filling::draw(seed)), ..plan }
-            }
+            Self::Runs if seed.is_multiple_of(3) => Plan { runs: true, ..plan.with_filling(seed) },
+            Self::Runs => Plan { runs: true, ..plan },
+            Self::Fleet => Plan::draw_fleet(seed),
             Self::Chores => Plan { chores: plan::draw_chores(seed, plan.layout.nodes), ..plan },
         }
     }

@@ -124,9 +124,27 @@ impl Plan {
         self.lull_share > 0.0
     }
 
+    /// Its disks are opened again and again while drives are full, and too many opens stop one, which is bug 166.
+    pub fn with_filling(mut self, seed: u64) -> Self {
+        let attachments = &mut self.layout.bounds.pending_attachments;
+        *attachments = 1024.max(*attachments);
+        Self { filling: Some(Filling::draw(seed)), ..self }
+    }
+
     pub fn draw(seed: u64) -> Self {
+        Self::draw_among(seed, &[3, 4, 5, 5, 5, 6, 6, 7, 7, 8, 9])
+    }
+
+    /// Enough members for the rules about hot spots, and slow links to make some.
+    pub fn draw_fleet(seed: u64) -> Self {
+        let mut plan = Self::draw_among(seed, &[12, 12, 13, 14, 16]);
+        plan.faults.extend(vec![Fault::SlowLink; plan.faults.len().div_ceil(2)]);
+        plan
+    }
+
+    fn draw_among(seed: u64, node_counts: &[usize]) -> Self {
         let random = Random::new(!seed);
-        let nodes: usize = *random.pick(&[3, 4, 5, 5, 5, 6, 6, 7, 7, 8, 9]);
+        let nodes = *random.pick(node_counts);
         // Drawn apart, so that the seeds without drives stay as they are.
         let for_drives = Random::new(seed.rotate_left(48) ^ 5);
         let drives = *for_drives.pick(&[0, 0, 0, 0, 0, 0, 1, 2, 3, 4]);

@@ -29,8 +29,12 @@ impl<'a> Stopwatch<'a> {
     /// The true time, unless the node's clock was stopped or wrong: then it can only go by that.
     pub fn elapsed(&self) -> Duration {
         let truly = self.stage.cluster.rt().now() - self.began;
-        let by_own_clock = self.server.process.rt().now() - self.began_by_own_clock;
+        let by_own_clock = self.by_own_clock();
         if by_own_clock.abs_diff(truly) <= truly.mul_f64(DRIFT_MAX) { truly } else { by_own_clock }
+    }
+
+    pub fn by_own_clock(&self) -> Duration {
+        self.server.process.rt().now() - self.began_by_own_clock
     }
 
     /// Whether the node has run for this long, both truly and by its own clock.

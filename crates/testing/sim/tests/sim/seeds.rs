@@ -107,8 +107,8 @@ fn the_promises_hold_amid_operators_commands_and_returning_folders() {
 
 #[test]
 fn random_restores_keep_the_promises_and_are_of_every_kind() {
-    let mut seen = [0; 9];
-    for seed in 0..60 {
+    let mut seen = [0; 10];
+    for seed in 0..200 {
         let met = run_seed_with_restores(seed);
         let (whole, by_files) = (met.restores - met.staggered_restores, met.restores - met.volume_restores);
         let restores = [whole, met.staggered_restores, by_files, met.volume_restores];
@@ -117,6 +117,7 @@ fn random_restores_keep_the_promises_and_are_of_every_kind() {
             met.stray_folders,
             met.stray_drives,
             met.late_hosts,
+            met.hosts_left_out,
             met.in_flight,
         ]);
         seen.iter_mut().zip(counts).for_each(|(seen, count)| *seen += count);

@@ -10,9 +10,10 @@ use std::time::Duration;
 use kelpie_env::{Rt, Signal};
 use kelpie_node::Node;
 use kelpie_node_api::{CheckOptions, CheckReport, Control, Error, Refusal};
-use kelpie_types::{Branch, DiskId, ObjectId, Partition, Position, Slot};
+use kelpie_types::{Branch, COPIES, Coverage, DiskId, ObjectId, Partition, Position, Slot};
 
 use super::Nemesis;
+use crate::Cluster;
 use crate::swarm::RECOVERY;
 
 /// As long as a check itself waits for a copy that is on its way.
@@ -74,7 +75,7 @@ impl Nemesis {
         let rotten = self.cluster.nodes().filter(|&index| self.budget.is_rotten(index));
         let rotten: BTreeSet<_> = rotten.map(|index| self.cluster.member(index).name.clone()).collect();
         let number = self.moments.count - 1;
-        let rt = self.cluster.rt().clone();
+        let (rt, cluster) = (self.cluster.rt(), self.cluster.clone());
         let checks = async move |node: Rc<Node>| {
             let at_first = node.view();
             let Ok(disks) = node.disks().await else { return (0, false) };
@@ -83,11 +84,13 @@ impl Nemesis {
                 match check_disk(&rt, &node, &disk.name, &rotten).await {
                     Ok(mut report) => {
                         let view = node.view();
-                        drop_later_news(&mut report, &rotten, |partition, home| {
+                        let dropped = drop_later_news(&mut report, &rotten, |partition, home| {
                             let is_its = |nodes: &[_]| nodes.iter().any(|&id| view.name_of(id) == home);
                             !is_its(&at_first.homes(partition))
                                 || (is_its(&at_first.holders(partition)) && !is_its(&view.holders(partition)))
                         });
+                        is_whole &=
+                            expect_copies_anywhere(&cluster, &node, &disk.name, &dropped).await.is_some();
                         assert!(
                             has_every_copy(&report, &rotten),
                             "missing copies while health is ok (time {number}, rot on {rotten:?}): {:?}",
@@ -140,20 +143,57 @@ async fn check_disk(
 
 /// An `ok` speaks of its own epoch. A node that has since become an object's home, or has been marked down and so gets
 /// no write-back, may lag in that object. `has_changed` tells those. Damage and silence count even there.
+/// Returns the findings that it drops.
 fn drop_later_news(
     report: &mut CheckReport,
     rotten: &BTreeSet<String>,
     has_changed: impl Fn(Partition, &str) -> bool,
-) {
+) -> Vec<String> {
     let is_later_news = |finding: &str| {
         let is_later =
             |(home, fault)| is_lag(fault) && partition_of(finding).is_some_and(|it| has_changed(it, home));
         faults(finding).any(is_later) && faults(finding).all(|it| is_later(it) || rotten.contains(it.0))
     };
-    if report.lost == 0 && report.findings.iter().any(|it| is_later_news(it)) {
-        report.findings.retain(|it| !is_later_news(it));
+    let dropped = Vec::from_iter(report.findings.extract_if(.., |it| report.lost == 0 && is_later_news(it)));
+    if !dropped.is_empty() {
         report.degraded = report.findings.iter().filter(|it| it.contains(GOOD_COPIES)).count() as u64;
     }
+    dropped
+}
+
+/// Whatever a home lacks of these findings' objects must be on another host. `None` if the disk can't say what it needs.
+async fn expect_copies_anywhere(
+    cluster: &Cluster,
+    node: &Node,
+    disk: &str,
+    findings: &[String],
+) -> Option<()> {
+    for finding in findings {
+        let needed = node.needed_versions(disk).await.ok()?;
+        let is_meant = |(object, _): &(ObjectId, _)| finding.contains(&format!(": object {object} has "));
+        // It may have been freed since.
+        let Some((object, version)) = needed.into_iter().find(is_meant) else { continue };
+        let mut hosts = BTreeMap::<usize, Coverage>::new();
+        // Twice, since a patch may move from a node that is yet to be asked to one that has been.
+        for server in cluster.nodes().chain(cluster.nodes()).filter_map(|index| cluster.try_server(index)) {
+            let pieces = server.call(async move |node| node.pieces_held(object).await).await?;
+            let joint = hosts.entry(cluster.member(server.index).host).or_default();
+            pieces.iter().for_each(|piece| joint.merge(piece));
+        }
+        assert!(
+            is_on_three_hosts(&Vec::from_iter(hosts.values().cloned()), version)
+                || !node.needed_versions(disk).await.ok()?.contains_key(&object),
+            "missing copies just after health was ok: {finding}; of {version}, the hosts have {hosts:?}"
+        );
+    }
+    Some(())
+}
+
+/// Whether three have each change up to `version`. The count can fall only at the start, or where a span ends.
+fn is_on_three_hosts(hosts: &[Coverage], version: Position) -> bool {
+    let ends = hosts.iter().flat_map(|it| it.spans()).map(|&(_, end)| end).chain([Position::ZERO]);
+    let copies_after = |end: Position| hosts.iter().filter(|it| it.contains(Position(end.0 + 1))).count();
+    ends.filter(|&end| end < version).all(|end| copies_after(end) >= COPIES)
 }
 
 fn partition_of(finding: &str) -> Option<Partition> {
@@ -209,6 +249,17 @@ mod tests {
         assert!(!passes("d101/s1@430", "n5 is behind"));
         assert!(!passes("d101/s0@430", "n5 is behind, n4 is behind"));
         assert!(!passes("d101/s0@430", "n5 has damaged blocks"));
+    }
+
+    #[test]
+    fn a_home_that_lags_needs_stand_ins_for_every_change_that_it_lacks() {
+        let passes = |others: &[(u64, u64)]| {
+            let spans = [(0, 9), (0, 12)].iter().chain(others);
+            let hosts = Vec::from_iter(spans.map(|&(from, to)| Coverage::span(Position(from), Position(to))));
+            is_on_three_hosts(&hosts, Position(9))
+        };
+        assert!(passes(&[(0, 9)]) && passes(&[(0, 5), (5, 9)]));
+        assert!(!passes(&[(0, 8)]) && !passes(&[(5, 9)]) && !passes(&[(0, 4), (5, 9)]));
     }
 
     #[test]

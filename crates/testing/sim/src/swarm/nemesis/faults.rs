@@ -92,7 +92,9 @@ impl Nemesis {
             Fault::Destroy => [index, self.any_node()].into_iter().for_each(|index| self.destroy(index)),
             Fault::OlderCopy | Fault::OlderVolume => self.roll_back(index, fault == Fault::OlderVolume),
             Fault::Rot => self.rot(index),
-            Fault::Join if cluster.size() < NODES_MAX => self.start(cluster.add(cluster.size())),
+            Fault::Join if cluster.size() < NODES_MAX.max(cluster.layout.nodes + 2) => {
+                self.start(cluster.add(cluster.size()))
+            }
             Fault::Join => {}
             Fault::Drain => self.drain(index),
             Fault::Isolate => machine.set_isolated(true),

@@ -33,16 +33,20 @@ fn open_and_delete_after(seed: u64, command: fn(u64) -> (String, DiskCommand)) {
             tries += 1;
             assert!(tries < 20_000, "the keepers never ran out");
         }
-        let guest = cluster.server(1).open("idle").await.expect("commands have taken the keepers' reserve");
-        assert_eq!(read_number(&guest, 0).await, 7);
-        let deleted =
-            cluster.any_server().await.execute("hog", DiskCommand::Delete { with_snapshots: true }).await;
-        let is_stuck = matches!(deleted, Err(Error::Unavailable | Error::Unknown));
-        assert!(!is_stuck, "commands have taken the keepers' reserve");
-        assert_eq!(deleted, Ok(()));
-        cluster.sleep(secs(30)).await;
-        write_block(&create(&cluster, "later", 1).await, 0, 8).await;
+        open_one_and_delete_the_hog(&cluster).await;
     });
+}
+
+async fn open_one_and_delete_the_hog(cluster: &Cluster) {
+    let guest = cluster.server(1).open("idle").await.expect("commands have taken the keepers' reserve");
+    assert_eq!(read_number(&guest, 0).await, 7);
+    let deleted =
+        cluster.any_server().await.execute("hog", DiskCommand::Delete { with_snapshots: true }).await;
+    let is_stuck = matches!(deleted, Err(Error::Unavailable | Error::Unknown));
+    assert!(!is_stuck, "commands have taken the keepers' reserve");
+    assert_eq!(deleted, Ok(()));
+    cluster.sleep(secs(30)).await;
+    write_block(&create(cluster, "later", 1).await, 0, 8).await;
 }
 
 #[test]
@@ -65,6 +69,8 @@ fn snapshots_that_are_taken_on_full_drives_leave_room_to_open_and_delete_disks()
 #[test]
 fn trims_on_full_drives_leave_room_to_open_and_delete_disks() {
     Cluster::simulate(1, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        write_block(&create(&cluster, "idle", 0).await, 0, 7).await;
+        cluster.sleep(QUIET).await;
         let (hog, mut written) = (create(&cluster, "hog", 0).await, 0);
         // The tail is too long for the stores' reserves, so no checkpoint takes the trims away.
         for machine in cluster.nodes().map(|index| cluster.machine(index)) {
@@ -87,7 +93,7 @@ fn trims_on_full_drives_leave_room_to_open_and_delete_disks() {
         let guest = cluster.server(1).open("hog").await.expect("trims have taken the keepers' reserve");
         assert_eq!(read_number(&guest, (written - 1) << 14).await, 1);
         drop(guest);
-        execute(&cluster, "hog", DiskCommand::Delete { with_snapshots: false }).await;
+        open_one_and_delete_the_hog(&cluster).await;
     });
 }
 
