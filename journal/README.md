@@ -109,6 +109,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | Operating it | |
 |---|---|
 | [commands](commands.md) | tickets make a command safe to repeat |
+| [exit statuses](exit-statuses.md) | every command's steps, and why none exits 1 after a change |
 | [catalog](catalog.md) | names in sixteen shards, each on a log |
 | [api](api.md), [local-cluster](local-cluster.md), [runbook](runbook.md) | operating it |
 | [tokens](tokens.md) | TLS and bearer tokens in place of signed requests |

@@ -35,10 +35,8 @@ A later reader of the fixes of bugs 2236 and 1560 added these, and ran none:
 - Once, a node that was restored from a backup while the others were paused served no socket, and the cluster was not healthy for 75 s, until the run was ended. The others' logs were not kept, and about 450 more such restores didn't repeat it (bug 601).
 - In one seed with `--chores`, a drained node still couldn't be removed after four minutes, and one keeper seat was still waiting. It wasn't traced.
 - On full drives, a removal may be said to take the last copies of what `free_early` has freed, since the records of a writer that still runs don't count (bug 204).
-- After an interrupted `accept-loss`, `confirm-voter` may first finish a decision that seats another voter. It then ends with an unknown outcome, and `status` asks for it again. That was seen in 2 of 440 random schedules.
 - A bare `accept-loss --yes` exits 0 on a cluster that is merely degraded.
 - Throttled writes that are dropped with their connection are still charged to the disk's limits.
-- An import that loses a race for a name may say that there is no such disk, since the winner has deleted its draft. That was so for 73 of 180 losers. Each of the 120 races had one winner, with the right image, and left no draft.
 - Under io_uring, a hung FUSE drive blocks the holder's thread, without the node going down.
 
 ## From testers' reading
@@ -48,14 +46,12 @@ None of these was run to a result.
 - Bug 510 may have a vhost-user side.
 - A survey turns any error into "data is lost".
 - If a socket's path has changed hands while both its note and the list are stale, a waiting vhost-user QEMU may be hung up on.
-- An export over an old image may lose that file's owner and mode.
-- A node that starts itself again after its package was upgraded may run the new program.
-- `kelpie up` gives up after 90 s if the cluster needs `accept-loss`.
-- `disk demote` may exit 1 and leave its snapshot.
 - Two mirror destinations that share a secret may delete each other's base, so that each transfer sends everything.
 - A node with no usable drive was reported as "out of space".
 - `status` once advised `accept-loss` while the voters only waited for `confirm-voter`, after a rejoin and a power cut.
 - After a rejoin, objects of undone disks got three copies that `check --repair` didn't free, in two runs of two.
+- `confirm-history` may exit 1, for one member's refusal, after this node or others have taken the word.
+- `disk locate` may name a clone's own holders for an inherited block, if a page of its inode can't be read.
 - A hung drive at the limit on threads once cost a guest 1.2 s.
 - The index may take much memory on huge thin disks, and repair on starved cores made only some 4 MB/s.
 

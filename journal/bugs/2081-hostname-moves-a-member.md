@@ -1,10 +1,6 @@
 # Bug 2081: hosts that boot under one hostname stop the cluster
 
-Status: open.
-
-Harm: stop.
-
-Known issue: Nodes without `host` that boot under the same hostname count as one host, which can stop every disk. Set `host` in `kelpie.toml`.
+Status: fixed.
 
 ## How it showed
 
@@ -14,11 +10,17 @@ An outside test of situations that other systems' users have met.
 
 A member keeps its name when its hostname changes, but takes the new hostname as its host. Three nodes on one host can't save a write.
 
-## What is left to try
+## Fix
 
-Having a member keep the host that its stored epoch gives it was built, and undone. An outside test renamed a machine with two nodes, and emptied one. The machine then counted as two hosts, behind `ok`, and losing two machines needed `accept-loss`. That is worse than this stop.
-Refusing to start under another hostname until `host` is given hasn't been tried.
+A node without `host` keeps the host that is listed for its name, as long as its IP address is the listed one too (`membership/host.rs`). `status` warns of it. If both the hostname and the address have changed, the folder is taken to be on another machine, which it may share, and it takes the hostname.
+
+An earlier fix went by the folder's own entry, and was undone: an outside test renamed a machine with two nodes and emptied one, and the machine counted as two hosts, behind `ok`. An emptied node now inherits its name's host.
+A node that is added to a renamed machine still takes the new hostname. Nothing tells that from a second machine, so health isn't `ok` until `host` is set.
+
+## Cost
+
+A machine that replaces another, under its node's name and address, has the old host until `host` is set.
 
 ## Tests
 
-`addresses::members_that_boot_under_one_hostname_keep_their_hosts` is expected to fail.
+`members_that_boot_under_one_hostname_keep_their_hosts` was this bug's expected failure. `a_renamed_machine_never_counts_as_two_hosts_behind_ok` has the case that undid the first fix, and follows the advice; it wasn't run without the fix.

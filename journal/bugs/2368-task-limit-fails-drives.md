@@ -1,10 +1,6 @@
 # Bug 2368: at the limit on tasks, a node takes sound drives for failed
 
-Status: partly fixed.
-
-Harm: report.
-
-Known issue: A node that is started with room for only about a dozen more tasks can panic, where it should say that it lacks threads. Raise the limit. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
@@ -16,8 +12,9 @@ Inferred: io_uring cancels an operation if it has no worker thread, and can star
 
 ## Fix
 
-Such an operation is repeated every 20 ms, and the log says once that the limit is too low. A node that is started with very few tasks still panics, where it should refuse.
+Such an operation is repeated every 20 ms, and the log says once that the limit is too low. A node that is started with very few tasks exits with "can't start a thread". Tokio reports that only by a panic, so the panic hook knows its words (`os/log.rs`).
+The test then found a second panic: the API's runtime was dropped on an event loop, if its thread couldn't be started.
 
 ## Tests
 
-`a_write_that_the_kernel_has_no_thread_for_is_repeated`, which wasn't run without the fix. In the outside test's script, no drive is blamed any more, and the panics remain.
+`a_write_that_the_kernel_has_no_thread_for_is_repeated`, which wasn't run without the fix. In the outside test's script, no drive is blamed any more. `a_node_that_lacks_threads_as_it_starts_says_so` fails on the earlier program.

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: A command on the cluster, such as `member remove`, that exited 3 can still take effect for 30 s, even after its repeat was refused. Look at `kelpie member list` again after a minute.
+Known issue: A command on the cluster that exited 3 can still take effect for 30 s, if its repeat was refused while the voters couldn't agree, or before `cluster upgrade`. Look at `kelpie member list` again after a minute.
 
 ## How it showed
 
@@ -18,15 +18,19 @@ Only a command that is carried out uses up a ticket: it leaves a receipt in the 
 
 A refused drive command now raises the revision (`drives/src/commands.rs`).
 
-Commands on the cluster are not fixed. Their refusal would have to be agreed in an epoch, and many are refused just because the voters can't agree, so those would have to exit 3 instead. That changes the protocol and its model, and wasn't tried.
+A refused command on the cluster is recorded in an epoch, by a hash of the command, which supersedes that command's earlier tickets and no other's (`node/cluster.rs`). `member remove` sends even a removal that it expects to be refused.
+
+That takes voters who can agree, and format 11. Without voters nothing can be recorded, so the only true status would be 3. But those refusals are the ones that say which hosts to bring back, and a script that repeats on 3 would never stop. They still exit 1.
+`resume`, `confirm-voter` and `confirm-history` are for just that time, so theirs are never recorded.
 
 ## Cost
 
-A refused drive command makes others on that node start again.
+A refused drive command makes others on that node start again. A refused command on the cluster costs an epoch, and a refused removal works out what is at stake twice.
 
 ## Tests
 
-`a_drive_command_cannot_take_effect_after_its_repeat_was_refused` fails without the fix. `a_removal_cannot_take_effect_after_its_repeat_was_refused` is expected to fail.
+`a_drive_command_cannot_take_effect_after_its_repeat_was_refused` and `a_removal_cannot_take_effect_after_its_repeat_was_refused` fail without the fix. `a_refusal_ends_the_earlier_attempts_of_that_command_and_of_no_other` wasn't run without it.
+`a_removal_cannot_take_effect_after_its_repeat_was_refused_for_lack_of_voters` is expected to fail.
 
 ## Attack
 

@@ -1,10 +1,6 @@
 # Bug 624: `disk attach` and `member remove` of that node both succeed
 
-Status: open.
-
-Harm: error.
-
-Known issue: If a disk is attached at a drained node within moments of that node's `member remove`, both can succeed, without `--yes`. The disk is then reserved at a node that is gone, until `kelpie disk detach --force`. Nothing is lost.
+Status: fixed.
 
 ## How it showed
 
@@ -14,14 +10,18 @@ A tester ran the two commands within some 20 ms of each other. Both exited 0 in 
 
 The removal works out what is at stake, and then asks the voters. A reservation is recorded in its disk's log, and nothing orders the two.
 
-## What was tried
+## Fix
 
-Nothing was built. Refusing attaches at a draining node would only narrow the gap, since one may be under way as the drain begins, and would keep VMs off a host for all of a long drain. A fix needs the removal to be announced in an epoch that bars attaches, before it looks for reservations.
+An attach or migration to a node that is draining or out ends by ordering the removal of nobody. That supersedes any removal under way, whose repeat sees the reservation. If the removal came first, the attach takes its part back and exits 3, and a repeat finds no such node. Release 0.2.0 understands that order.
+
+Refusing attaches at a draining node would only have narrowed the gap, and would keep VMs off a host for all of a long drain.
+
+Nothing orders the two if the node is dead and neither draining nor out, or if the attach can't reach the voters. The first has no VM to stop, and in the second a VM must still be able to start.
 
 ## Cost
 
-None.
+An epoch for each such attach. A removal of any node that is under way then starts again.
 
 ## Tests
 
-`a_removal_and_an_attach_at_that_node_do_not_both_succeed` is expected to fail.
+`a_removal_and_an_attach_at_that_node_do_not_both_succeed` was this bug's expected failure.

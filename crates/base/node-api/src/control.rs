@@ -419,9 +419,8 @@ pub trait Control: 'static {
     async fn check_leaks(&self, repair: bool) -> Result<CheckReport, Error>;
     /// The rates and waits of the disks that are open, or of one. It answers within 2 s, unless that must be looked up.
     async fn loads(&self, disk: Option<&str>, filter: &crate::LoadFilter) -> Result<crate::Loads, Error>;
-    /// Oldest first.
-    async fn events(&self) -> Vec<crate::Event>;
-    /// The last hour at one node, or at all that answer, oldest first.
+    async fn events(&self) -> crate::Events;
+    /// The last hour at one node, which must answer, or at all that do, oldest first.
     async fn traffic_history(&self, node: Option<&str>) -> Result<Vec<crate::TrafficSample>, Error>;
     /// This node's own counters.
     async fn metrics(&self) -> NodeMetrics;

@@ -47,6 +47,17 @@ pub struct DriveStatus {
     pub moved_bytes: u64,
 }
 
+impl DriveStatus {
+    pub fn is_loading(&self) -> bool {
+        self.state == DriveState::Opening
+    }
+
+    /// If not, its objects and bytes are zero only because it can't be looked at.
+    pub fn has_figures(&self) -> bool {
+        self.state == DriveState::Ok || self.used_bytes > 0 || self.free_bytes > 0
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeDrives {
     /// It changes with each command that is carried out or refused, and at each start.

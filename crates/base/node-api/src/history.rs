@@ -78,3 +78,11 @@ impl TrafficSample {
     /// An hour's.
     pub const KEPT: u64 = 3600 / Self::SECONDS;
 }
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Events {
+    /// Oldest first.
+    pub events: Vec<Event>,
+    /// The voters keep the history, so events that only these saw are missing.
+    pub silent_voters: Vec<String>,
+}

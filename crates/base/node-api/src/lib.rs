@@ -6,6 +6,7 @@
 
 mod access;
 mod arrival;
+mod capacity;
 mod control;
 mod diff;
 mod drives;
@@ -24,10 +25,11 @@ mod volume;
 
 pub use access::{Grantee, KnownToken, Role, TokenInfo, TokenList};
 pub use arrival::{Arrival, ArrivingDisk, LeavingDisk};
+pub use capacity::Capacity;
 pub use control::{CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};
 pub use diff::{ChangedRange, DiffPage};
 pub use drives::{DriveAction, DriveCommand, DriveState, DriveStatus, NodeDrives};
-pub use history::{Event, EventKind, TrafficSample};
+pub use history::{Event, EventKind, Events, TrafficSample};
 pub use listing::{DiskFilter, DiskUsage, LABEL_BYTES_MAX, LABELS_MAX, Labels, UsageMode, check_labels};
 pub use load::{DiskLoad, DiskTraffic, LoadFilter, LoadOrder, Loads};
 pub use mirror::{MirrorCommand, MirrorInfo};

@@ -147,6 +147,13 @@ pub struct NodeStatus {
     pub drives: Vec<DriveStatus>,
 }
 
+impl NodeStatus {
+    /// Whether its objects and bytes have been counted. A node answers while it is still loading its stores.
+    pub fn has_figures(&self) -> bool {
+        self.reporting && !self.drives.iter().any(DriveStatus::is_loading)
+    }
+}
+
 /// How far a node's scrubber has got in its present round of all the node's copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ScrubProgress {

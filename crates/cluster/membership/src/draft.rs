@@ -213,7 +213,7 @@ impl<'a> Draft<'a> {
                 return Err(Objection::RetiredSecret);
             }
             // The ledger takes these from the receipt.
-            Request::SetToken { .. } | Request::ChangeSecret { .. } => {}
+            Request::SetToken { .. } | Request::ChangeSecret { .. } | Request::RecordRefusal { .. } => {}
             Request::Upgrade { format } => {
                 let names: Vec<_> =
                     self.base.members_without_format(format).map(|it| it.name.clone()).collect();

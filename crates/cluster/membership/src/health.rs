@@ -36,6 +36,7 @@ impl Node {
         problems.extend(self.era_problems());
         problems.extend(self.rival_problem());
         problems.extend(self.majority_problem());
+        problems.extend(self.host_problem(&ledger));
         if !self.fit.get() {
             problems.push(format!("{me} has a failing or very slow drive"));
         }

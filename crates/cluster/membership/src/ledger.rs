@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::seats::SEATS;
-use crate::{Request, RequestError};
+use crate::{OrderTicket, Request, RequestError};
 
 const RECEIPTS_KEPT: usize = 16;
 /// No count ever gets this far. A stored one that has is damage, and would overflow when added to.
@@ -181,13 +181,17 @@ impl Ledger {
         self.receipts.iter().any(|receipt| receipt.order == order)
     }
 
-    /// Fails unless an order that has no receipt, and was given in the epoch `seen`, may still be carried out.
-    pub fn check_order_is_fresh(&self, request: &Request, seen: u64) -> Result<(), RequestError> {
-        let mut later = self.receipts.iter().filter(|receipt| receipt.epoch > seen);
+    /// Fails unless an order that has no receipt, and has the ticket `seen`, may still be carried out.
+    pub fn check_order_is_fresh(&self, request: &Request, seen: OrderTicket) -> Result<(), RequestError> {
+        let mut later = self.receipts.iter().filter(|receipt| receipt.epoch > seen.epoch);
+        let supersedes = |receipt: &Receipt| match receipt.request {
+            Request::RecordRefusal { command } => seen.command == Some(command),
+            ref done => done.has_subject_of(request),
+        };
         if later.clone().count() >= RECEIPTS_KEPT {
             // Its own receipt may have been dropped.
             Err(RequestError::Unknown)
-        } else if later.any(|receipt| receipt.request.has_subject_of(request)) {
+        } else if later.any(supersedes) {
             Err(RequestError::Superseded)
         } else {
             Ok(())

@@ -18,6 +18,7 @@ mod folder;
 mod format_9;
 mod health;
 mod heartbeats;
+mod host;
 mod incarnation;
 mod ledger;
 mod node;
@@ -56,7 +57,7 @@ use kelpie_epoch::{Identity, RetiredSecrets, Views};
 pub use kelpie_epoch::{OldSecret, Release, SecretId};
 use kelpie_types::{EpochId, History, Life, NodeId, codec};
 use node::Node;
-pub use operator::{Request, RequestError};
+pub use operator::{OrderTicket, Request, RequestError};
 pub use rejoin::OldLogs;
 pub use rejoin::renew_identity;
 pub use releases::WrongRelease;
@@ -76,6 +77,8 @@ pub struct Config {
     /// Where QEMUs reach it. One that another node has cut off may be trying any of these.
     pub nbd_addresses: BTreeSet<String>,
     pub host: String,
+    /// Nobody chose `host`: it is the machine's hostname, which may change by accident.
+    pub host_is_default: bool,
     pub rack: String,
     pub weight: u32,
     /// Any members. It may include this node, and dead ones.
@@ -157,6 +160,11 @@ impl Membership {
     /// The name that it was started under, if that is another.
     pub fn unused_name(&self) -> Option<&str> {
         self.0.unused_name.as_deref()
+    }
+
+    /// A sentence, if the node counts as another host than its hostname says.
+    pub fn host_warning(&self) -> Option<String> {
+        self.0.host_warning()
     }
 
     pub fn identity(&self) -> &Identity {
@@ -269,12 +277,12 @@ impl Membership {
 
     /// Returns once this node has the resulting epoch, or after 15 s at most.
     pub async fn request(&self, change: Request) -> Result<(), RequestError> {
-        self.request_as_of(change, self.0.ledger().number).await
+        self.request_as_of(change, self.0.ledger().number.into()).await
     }
 
-    /// The same, unless a request on the same subject has been carried out after the epoch `seen`. So an
+    /// The same, unless a request on the same subject has been carried out since the ticket `seen`. So an
     /// attempt that is held up can't take effect after its repeat has.
-    pub async fn request_as_of(&self, change: Request, seen: u64) -> Result<(), RequestError> {
+    pub async fn request_as_of(&self, change: Request, seen: OrderTicket) -> Result<(), RequestError> {
         self.0.request(change, seen).await
     }
 
@@ -340,7 +348,7 @@ impl Membership {
     }
 
     /// Retires every secret but the newest, which each member that answers or is up must have.
-    pub async fn change_secret(&self, seen: u64) -> Result<(), RequestError> {
+    pub async fn change_secret(&self, seen: OrderTicket) -> Result<(), RequestError> {
         self.0.request(self.0.draft_change_of_secret().await?, seen).await
     }
 

@@ -158,7 +158,7 @@ impl Node {
             keeper_incarnation: self.keeper_incarnation.get(),
             name: self.config.name.clone(),
             address: self.config.address.clone(),
-            host: self.config.host.clone(),
+            host: self.config.host_in(&self.ledger()).into(),
             rack: self.config.rack.clone(),
             weight: self.config.weight,
             auto_weight: kelpie_epoch::initial_weight(self.capacity.get()),

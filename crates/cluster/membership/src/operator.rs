@@ -78,6 +78,25 @@ pub enum Request {
         new: kelpie_epoch::SecretId,
         old: Vec<kelpie_epoch::OldSecret>,
     },
+    /// Changes nothing, but supersedes every earlier ticket for that command. It needs format 11.
+    RecordRefusal {
+        command: u64,
+    },
+}
+
+/// What keeps an order that was held up from taking effect after its repeat.
+#[derive(Clone, Copy, Debug)]
+pub struct OrderTicket {
+    /// The epoch in which it was given.
+    pub epoch: u64,
+    /// Stands for the operator's command that it is a step of, and is the same for a repeat of that.
+    pub command: Option<u64>,
+}
+
+impl From<u64> for OrderTicket {
+    fn from(epoch: u64) -> Self {
+        Self { epoch, command: None }
+    }
 }
 
 impl Request {
@@ -139,12 +158,14 @@ pub(crate) fn disputed(ledger: &Ledger, behind: &[NodeId]) -> RequestError {
 }
 
 impl Node {
-    pub async fn request(self: &Rc<Self>, request: Request, seen: u64) -> Result<(), RequestError> {
+    pub async fn request(self: &Rc<Self>, request: Request, seen: OrderTicket) -> Result<(), RequestError> {
         if self.phase.get() != Phase::Running {
             return Err(RequestError::Unavailable);
         }
-        if matches!(request, Request::Remove { .. } | Request::ConfirmVoters { .. })
-            && let Some(complaint) = self.running_contender().await
+        if matches!(
+            request,
+            Request::Remove { .. } | Request::ConfirmVoters { .. } | Request::RecordRefusal { .. }
+        ) && let Some(complaint) = self.running_contender().await
         {
             return Err(RequestError::Refused(complaint));
         }
@@ -216,7 +237,7 @@ impl Node {
     async fn remove_sole_voter(
         self: &Rc<Self>,
         id: u64,
-        seen: u64,
+        seen: OrderTicket,
         nodes: &[NodeId],
     ) -> Result<bool, RequestError> {
         let names_sole_voter =
@@ -252,7 +273,12 @@ impl Node {
         self.force(&ledger, id, seen, &request, &present).await.map(|()| true)
     }
 
-    async fn order(self: &Rc<Self>, id: u64, seen: u64, request: &Request) -> Result<(), RequestError> {
+    async fn order(
+        self: &Rc<Self>,
+        id: u64,
+        seen: OrderTicket,
+        request: &Request,
+    ) -> Result<(), RequestError> {
         let asking = async {
             // It has yet to be sent, so it has done nothing, however many orders have come since `seen`.
             self.ledger().check_order_is_fresh(request, seen).map_err(|_| RequestError::Superseded)?;
@@ -262,7 +288,7 @@ impl Node {
                 self.ledger().check_order_is_fresh(request, seen)?;
                 let number = self.ledger().number;
                 // Nothing up to here stands in its way, so those receipts may be forgotten.
-                seen = number;
+                seen.epoch = number;
                 let refusal = self.wish(Wish::Order { id, request: request.clone() }, turn).await;
                 if let Some(reason) = refusal.filter(|_| !self.ledger().has_receipt(id)) {
                     return Err(RequestError::Refused(reason));
@@ -325,7 +351,12 @@ impl Node {
     }
 
     /// Leaves it to the voters if enough of them are left to decide, and otherwise forces an epoch.
-    async fn accept_loss(self: &Rc<Self>, id: u64, seen: u64, lost: &[NodeId]) -> Result<(), RequestError> {
+    async fn accept_loss(
+        self: &Rc<Self>,
+        id: u64,
+        seen: OrderTicket,
+        lost: &[NodeId],
+    ) -> Result<(), RequestError> {
         let peers = self.census(lost).await;
         let ledger = self.ledger();
         let answers = |node: NodeId| node == self.identity.node || peers.iter().any(|peer| peer.node == node);
@@ -363,7 +394,7 @@ impl Node {
     /// fails, the status asks for that word again.
     async fn confirm_forced_voters(self: &Rc<Self>) {
         if let Some(Awaited { unconfirmed: Some(incarnations), .. }) = self.awaited_voters(None).await {
-            let (id, seen) = (self.env.rt.random(), self.ledger().number);
+            let (id, seen) = (self.env.rt.random(), self.ledger().number.into());
             let _ = self.order(id, seen, &Request::ConfirmVoters { incarnations }).await;
         }
     }
@@ -373,7 +404,7 @@ impl Node {
         self: &Rc<Self>,
         ledger: &Ledger,
         id: u64,
-        seen: u64,
+        seen: OrderTicket,
         request: &Request,
         present: &[NodeId],
     ) -> Result<(), RequestError> {

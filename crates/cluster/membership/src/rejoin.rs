@@ -36,7 +36,7 @@ pub enum OldLogs {
 /// that is older than the drive. Its successor can't be running there too, so it rejoins unasked.
 pub fn has_successors_place(ledger: &Ledger, node: NodeId, config: &Config) -> bool {
     let successor = ledger.named(&config.name).filter(|_| ledger.is_replaced(node));
-    successor.is_some_and(|it| it.address == config.address && it.host == config.host)
+    successor.is_some_and(|it| it.address == config.address && it.host == config.host_in(ledger))
 }
 
 /// Gives a folder that was removed or replaced a new id. The epoch stays, so that the objects can't be taken into

@@ -92,7 +92,7 @@ impl Node {
         // Fitting takes a while, and the weights suit only these members.
         if self.peers.view().members == view.members {
             let nodes = plan.len();
-            let outcome = self.membership.request_as_of(Request::Reweigh(plan), view.number).await;
+            let outcome = self.membership.request_as_of(Request::Reweigh(plan), view.number.into()).await;
             tracing::info!(nodes, is_settled, ?outcome, "asked for new weights, to even out fullness");
         }
         false

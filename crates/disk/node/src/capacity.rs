@@ -1,47 +1,14 @@
 //! Whether the hosts that would be left can hold every copy.
 
-use std::collections::BTreeMap;
-
 use kelpie_epoch::{Member, State, View};
-use kelpie_membership::Request;
-use kelpie_node_api::{Error, Refusal};
-use kelpie_types::{COPIES, NodeId, Partition, Set};
+use kelpie_membership::{OrderTicket, Request};
+use kelpie_node_api::{Capacity, Error, Refusal};
+use kelpie_types::{NodeId, Partition, Set};
 
 use crate::Node;
 
 /// So many partitions tell a node's share of the data well enough, wherever that share is large enough to matter.
 const SAMPLE: u32 = 4096;
-
-/// The room for copies, by rack and then by host.
-#[derive(Default)]
-pub(crate) struct Capacity<'a>(BTreeMap<&'a str, BTreeMap<&'a str, u64>>);
-
-impl<'a> Capacity<'a> {
-    pub fn add(&mut self, member: &'a Member, bytes: u64) {
-        let room = self.0.entry(&member.rack).or_default().entry(&member.host).or_default();
-        *room = room.saturating_add(bytes);
-    }
-
-    /// Gives its name.
-    pub fn remove_largest_host(&mut self) -> Option<&'a str> {
-        let (&largest, _) = self.0.values().flatten().max_by_key(|&(host, room)| (room, host))?;
-        self.0.values_mut().for_each(|hosts| _ = hosts.remove(largest));
-        self.0.retain(|_, hosts| !hosts.is_empty());
-        Some(largest)
-    }
-
-    /// By how much it falls short of holding `used` bytes of copies. `None` too if the hosts are so few that room isn't
-    /// what they lack.
-    pub fn mebibytes_lacking(&self, used: u64) -> Option<u64> {
-        // However large they are, a host has at most one copy of anything, and a rack as few as it can.
-        let places = |per_rack: usize| self.0.values().map(|hosts| hosts.len().min(per_rack)).sum::<usize>();
-        let per_rack = (1..=COPIES).find(|&per_rack| places(per_rack) >= COPIES)? as u64;
-        let one_copy = used.div_ceil(COPIES as u64);
-        let of_rack = |hosts: &BTreeMap<_, u64>| hosts.values().map(|&room| room.min(one_copy)).sum::<u64>();
-        let room: u64 = self.0.values().map(|hosts| of_rack(hosts).min(per_rack * one_copy)).sum();
-        (room < used).then(|| (used - room).div_ceil(1 << 20))
-    }
-}
 
 fn takes_data(member: &Member) -> bool {
     member.state != State::Out && !member.draining
@@ -58,11 +25,16 @@ fn estimate_used(view: &View, node: NodeId, others: &Set<NodeId>, used_by_others
 }
 
 impl Node {
-    pub(crate) async fn begin_drain(&self, view: &View, node: NodeId, epoch_seen: u64) -> Result<(), Error> {
-        let request = |on, epoch| self.request(Request::Drain { node, on }, epoch);
+    pub(crate) async fn begin_drain(
+        &self,
+        view: &View,
+        node: NodeId,
+        ticket: OrderTicket,
+    ) -> Result<(), Error> {
+        let request = |on, ticket| self.request(Request::Drain { node, on }, ticket);
         let is_new = view.member(node).is_some_and(takes_data);
         self.check_room_without(view, node).await.or_else(|it| if is_new { Err(it) } else { Ok(()) })?;
-        request(true, epoch_seen).await?;
+        request(true, ticket).await?;
         // Of two drains that were checked side by side, the one that was granted last sees the other now.
         let granted = self.peers.view();
         let has_begun =
@@ -71,7 +43,7 @@ impl Node {
             && granted.members.iter().any(has_begun)
             && let Err(refusal) = self.check_room_without(&granted, node).await
         {
-            request(false, granted.number).await.map_err(|_| Error::Unknown)?;
+            request(false, granted.number.into()).await.map_err(|_| Error::Unknown)?;
             return Err(refusal.into());
         }
         Ok(())
@@ -94,7 +66,11 @@ impl Node {
                 used_by_others += usage.used;
             }
             if takes_data(member) {
-                capacity.add(member, usage.map_or(u64::MAX, |usage| usage.recovery_limit()));
+                capacity.add(
+                    &member.rack,
+                    &member.host,
+                    usage.map_or(u64::MAX, |usage| usage.recovery_limit()),
+                );
             }
         }
         let own = own.unwrap_or_else(|| estimate_used(view, node, &others, used_by_others));

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_epoch::View;
-use kelpie_membership::{Awaited, Margin, Request, RequestError};
+use kelpie_membership::{Awaited, Margin, OrderTicket, Request, RequestError};
 use kelpie_node_api::{ClusterCommand, Error, Refusal};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{LogId, NodeId};
+use kelpie_types::{LogId, NodeId, Recent};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -19,6 +19,7 @@ const FENCE_PATIENCE: Duration = Duration::from_secs(10);
 const SALVAGE_PAUSE: Duration = Duration::from_millis(2500);
 const SALVAGE_ROUNDS: usize = 4;
 const LOGS_AT_ONCE: usize = 16;
+const FORMAT_WITH_REFUSALS: u32 = 11;
 
 /// Has a node take over the stranded logs that it keeps.
 #[derive(Serialize, Deserialize)]
@@ -76,20 +77,45 @@ impl crate::Opening {
 }
 
 impl Node {
-    pub(crate) async fn change_cluster(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error> {
+    pub(crate) async fn change_cluster(&self, command: ClusterCommand, epoch: u64) -> Result<(), Error> {
+        use ClusterCommand::{ConfirmHistory, ConfirmVoter, Resume, ResumeWithoutMargin};
+        let is_for_waiting_voters =
+            matches!(command, ConfirmHistory | ConfirmVoter | Resume | ResumeWithoutMargin);
+        let id = Recent::id_of(&command);
+        let outcome = Box::pin(self.carry_out(command, OrderTicket { epoch, command: Some(id) })).await;
+        if matches!(&outcome, Err(Error::Refused(it)) if *it != Refusal::Superseded) && !is_for_waiting_voters
+        {
+            Box::pin(self.record_refusal(id)).await?;
+        }
+        outcome
+    }
+
+    /// Ends the command's earlier attempts, which may arrive once the reason to refuse it has gone. While the voters
+    /// can't agree, the refusal stands unrecorded, since it is what tells the operator how to end that.
+    async fn record_refusal(&self, command: u64) -> Result<(), Error> {
+        if self.peers.view().format < FORMAT_WITH_REFUSALS {
+            return Ok(());
+        }
+        match self.membership.request(Request::RecordRefusal { command }).await {
+            Ok(()) | Err(RequestError::Unavailable | RequestError::Refused(_)) => Ok(()),
+            Err(RequestError::Unknown | RequestError::Superseded) => Err(Error::Unknown),
+        }
+    }
+
+    async fn carry_out(&self, command: ClusterCommand, ticket: OrderTicket) -> Result<(), Error> {
         let view = self.peers.view();
         let request = match command {
             ClusterCommand::Drain { node, on } => {
                 let node = id_of(&view, &node)?;
                 if on {
-                    return self.begin_drain(&view, node, epoch_seen).await;
+                    return self.begin_drain(&view, node, ticket).await;
                 }
                 Request::Drain { node, on }
             }
             ClusterCommand::Maintenance { node, on } => {
                 let node = id_of(&view, &node)?;
                 if on {
-                    return self.begin_maintenance(&view, node, epoch_seen).await;
+                    return self.begin_maintenance(&view, node, ticket).await;
                 }
                 Request::Maintenance { node, on }
             }
@@ -111,13 +137,13 @@ impl Node {
                 format => {
                     return self
                         .membership
-                        .request_as_of(Request::Upgrade { format }, epoch_seen)
+                        .request_as_of(Request::Upgrade { format }, ticket)
                         .await
                         .map_err(unready);
                 }
             },
             ClusterCommand::ChangeSecret => {
-                return self.membership.change_secret(epoch_seen).await.map_err(unready);
+                return self.membership.change_secret(ticket).await.map_err(unready);
             }
             ClusterCommand::RecoveryRate { rate } => Request::RecoveryRate(rate),
             ClusterCommand::ScrubRate { rate } => Request::ScrubRate(rate),
@@ -131,25 +157,26 @@ impl Node {
             },
             ClusterCommand::ConfirmHistory => {
                 self.membership.confirm_history().await.map_err(error_of)?;
-                match self.membership.awaited_voters().await.and_then(|awaited| awaited.unconfirmed) {
-                    Some(incarnations) => Request::ConfirmVoters { incarnations },
-                    None => return Ok(()),
-                }
+                let unconfirmed = self.membership.awaited_voters().await.and_then(|it| it.unconfirmed);
+                let Some(incarnations) = unconfirmed else { return Ok(()) };
+                // Any other error would say that the history hadn't been confirmed.
+                let confirmed = self.request(Request::ConfirmVoters { incarnations }, ticket).await;
+                return confirmed.map_err(|_| Error::Unknown);
             }
             ClusterCommand::AcceptLoss { lost } => {
-                return self.accept_loss(&view, &lost, &[], epoch_seen).await;
+                return self.accept_loss(&view, &lost, &[], ticket).await;
             }
             ClusterCommand::KeepHistory { nodes } => {
                 let kept: Vec<_> = nodes.iter().map(|name| id_of(&view, name)).collect::<Result<_, _>>()?;
                 self.check_is_side_of_a_fork(&view, &kept).await?;
-                return self.accept_loss(&view, &[], &kept, epoch_seen).await;
+                return self.accept_loss(&view, &[], &kept, ticket).await;
             }
         };
-        self.request(request, epoch_seen).await
+        self.request(request, ticket).await
     }
 
-    pub(crate) async fn request(&self, request: Request, epoch_seen: u64) -> Result<(), Error> {
-        self.membership.request_as_of(request, epoch_seen).await.map_err(error_of)
+    pub(crate) async fn request(&self, request: Request, ticket: OrderTicket) -> Result<(), Error> {
+        self.membership.request_as_of(request, ticket).await.map_err(error_of)
     }
 
     async fn removable(&self, view: &View, name: &str) -> Result<NodeId, Refusal> {
@@ -182,7 +209,7 @@ impl Node {
         view: &View,
         names: &[String],
         kept: &[NodeId],
-        epoch_seen: u64,
+        ticket: OrderTicket,
     ) -> Result<(), Error> {
         let lost = ids_to_give_up(view, names)?;
         let reports = self.reports(view, |_| true, &[]).await;
@@ -202,7 +229,7 @@ impl Node {
                        chooses one";
             return Err(Refusal::Unsafe { why: why.into() }.into());
         }
-        self.request(Request::AcceptLoss { lost }, epoch_seen).await?;
+        self.request(Request::AcceptLoss { lost }, ticket).await?;
 
         // One node at a time, or they would fight over the logs that they share.
         for round in 1..=SALVAGE_ROUNDS {

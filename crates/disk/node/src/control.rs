@@ -5,7 +5,7 @@ use kelpie_gateway::Settle;
 use kelpie_inode::{Action, Inode, MirrorChange, Sampling};
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskFilter, DiskSummary,
-    DiskUrl, DriveCommand, Error, Event, Exports, Grant, Grantee, KnownToken, Limits, LoadFilter, Loads,
+    DiskUrl, DriveCommand, Error, Events, Exports, Grant, Grantee, KnownToken, Limits, LoadFilter, Loads,
     Location, NodeDrives, NodeMetrics, Refusal, Relay, RelayFault, ReservationCommand, ReservedExport,
     SnapshotInfo, Stakes, Status, Ticket, TokenList, TrafficSample, VolumeInfo, check_name, check_size,
     is_reserved, is_url,
@@ -250,7 +250,7 @@ impl Control for Node {
         self.gather_loads(disk, filter).await
     }
 
-    async fn events(&self) -> Vec<Event> {
+    async fn events(&self) -> Events {
         self.gather_events().await
     }
 

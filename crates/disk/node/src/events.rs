@@ -10,7 +10,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use kelpie_env::small_file;
 use kelpie_epoch::{Epoch, Member, Sickness, State};
-use kelpie_node_api::{Event, EventKind};
+use kelpie_node_api::{Event, EventKind, Events};
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -109,11 +109,14 @@ impl Node {
         self.sightings.borrow().clone()
     }
 
-    pub(crate) async fn gather_events(&self) -> Vec<Event> {
+    pub(crate) async fn gather_events(&self) -> Events {
         let view = self.peers.view();
         let replies =
             join_all(view.voters.iter().map(|&it| self.peers.call(it, ListEvents, REPLY_TIMEOUT))).await;
-        merge(replies.into_iter().flatten().flatten().chain(self.sightings.borrow().clone()).collect())
+        let silent = view.voters.iter().zip(&replies).filter(|(_, reply)| reply.is_err());
+        let silent_voters = silent.map(|(&voter, _)| view.name_of(voter)).collect();
+        let sightings = replies.into_iter().flatten().flatten().chain(self.sightings.borrow().clone());
+        Events { events: merge(sightings.collect()), silent_voters }
     }
 }
 

@@ -101,6 +101,9 @@ impl Node {
             stream::iter(self.nodes_to_ask(node)?).map(|it| self.peers.call(it, ListTraffic, REPLY_TIMEOUT));
         let mut replies = calls.buffer_unordered(HISTORIES_AT_ONCE);
         while let Some(reply) = replies.next().await {
+            if node.is_some() && reply.is_err() {
+                return Err(Error::Unavailable);
+            }
             for sample in reply.unwrap_or_default() {
                 totals.entry(sample.time).and_modify(|total| total.add(&sample.traffic));
             }

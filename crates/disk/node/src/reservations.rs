@@ -4,8 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use kelpie_env::Instant;
+use kelpie_epoch::State;
 use kelpie_gateway::ReservationOutcome;
 use kelpie_inode::{Application, Reservation, ReservationChange};
+use kelpie_membership::{Request, RequestError};
 use kelpie_node_api::{
     Error, Grant, Grantee, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name,
 };
@@ -71,11 +74,42 @@ impl Node {
         // An earlier copy of this command may have been carried out, and since been undone.
         let reservation = granted.ok_or(Error::Unknown)?;
         let part = reservation.part_at(node).filter(|part| !part.is_ended).ok_or(Error::Unknown)?;
+        if Box::pin(self.was_removed_meanwhile(node, deadline)).await {
+            // It may have ended another reservation, so it can't be said to have changed nothing.
+            Box::pin(self.withdraw_part(name, disk, node, deadline)).await.map_err(|_| Error::Unknown)?;
+            return Err(Error::Unknown);
+        }
         if part.socket.is_some() && failed.contains(node) {
             return Err(Error::Unknown);
         }
         let export = ReservedExport { disk, token: part.token }.name();
         Ok(Some(Grant { export, reservation: reservation.info() }))
+    }
+
+    /// A running node can be removed once it is drained or out, and a removal that is under way may have looked for
+    /// reservations before this one was made. Removing nobody supersedes that, so that it looks again.
+    ///
+    /// A VM must be able to start while the voters can't agree, so a failure to reach them is no error.
+    async fn was_removed_meanwhile(&self, node: &str, deadline: Instant) -> bool {
+        if self.peers.view().named(node).is_some_and(|it| it.draining || it.state == State::Out) {
+            let order = || self.membership.request(Request::Remove { nodes: Vec::new() });
+            let supersede = async { while order().await == Err(RequestError::Superseded) {} };
+            let _ = self.rt().deadline(deadline, supersede).await;
+        }
+        self.node_named(node).is_err()
+    }
+
+    async fn withdraw_part(
+        &self,
+        name: &str,
+        disk: DiskId,
+        node: &str,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let disk_seen = self.gateway.commands_seen(disk, deadline).await?;
+        let ticket = Ticket { disk: Some(disk.0), disk_seen, ..self.blank_ticket(name) };
+        let detach = ReservationChange::Detach { node: node.into(), force: true };
+        self.gateway.change_reservation(disk, ticket, detach, None, deadline).await.map(drop)
     }
 
     /// Makes the checks whose outcome can never change.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_epoch::{Member, State, View};
-use kelpie_membership::Request;
+use kelpie_membership::{OrderTicket, Request};
 use kelpie_node_api::{Error, Refusal};
 use kelpie_types::{COPIES, LogId, NodeId};
 
@@ -55,22 +55,22 @@ impl Node {
         &self,
         view: &View,
         node: NodeId,
-        epoch_seen: u64,
+        ticket: OrderTicket,
     ) -> Result<(), Error> {
-        let request = |on, epoch| self.request(Request::Maintenance { node, on }, epoch);
+        let request = |on, ticket| self.request(Request::Maintenance { node, on }, ticket);
         let leaver = view.member(node).filter(|it| it.state == State::Up && !it.maintenance);
         // Otherwise it has stopped already, or the voters have a better reason to refuse.
         let Some(leaver) = leaver.filter(|it| view.check_stop(&it.host).is_ok()) else {
-            return request(true, epoch_seen).await;
+            return request(true, ticket).await;
         };
         self.check_stop(view, leaver).await?;
-        request(true, epoch_seen).await?;
+        request(true, ticket).await?;
         // Of two commands that were checked side by side, the one that was granted last sees the other now.
         let granted = self.peers.view();
         if resting(&granted).difference(&resting(view)).any(|&other| other != node)
             && let Err(refusal) = self.check_stop(&granted, leaver).await
         {
-            request(false, granted.number).await.map_err(|_| Error::Unknown)?;
+            request(false, granted.number.into()).await.map_err(|_| Error::Unknown)?;
             return Err(refusal.into());
         }
         Ok(())

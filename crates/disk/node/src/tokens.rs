@@ -25,7 +25,7 @@ impl Node {
     /// revokes a name that no token can have.
     async fn catch_up_with_voters(&self) -> Result<(), Error> {
         let nothing = Request::SetToken { name: format!("({})", self.rt().random()), record: None };
-        self.request(nothing, self.peers.view().number).await
+        self.request(nothing, self.peers.view().number.into()).await
     }
 
     pub(crate) async fn order_token(&self, token: KnownToken, epoch_seen: u64) -> Result<(), Error> {
@@ -43,15 +43,18 @@ impl Node {
         };
         let record = Some(Box::new(TokenRecord { digest, role, node, prefix, expires }));
         // The checks hold as of this view, so any later change to that name must supersede the order.
-        self.request(Request::SetToken { name, record }, epoch_seen.min(view.number)).await
+        self.request(Request::SetToken { name, record }, epoch_seen.min(view.number).into()).await
     }
 
     /// It goes to the voters even if this node knows no such token, since its view may be old. If they carry it out,
     /// nothing has been done to that name since the view.
     pub(crate) async fn order_revocation(&self, name: &str, epoch_seen: u64) -> Result<(), Error> {
         let view = self.peers.view();
-        self.request(Request::SetToken { name: name.into(), record: None }, epoch_seen.min(view.number))
-            .await?;
+        self.request(
+            Request::SetToken { name: name.into(), record: None },
+            epoch_seen.min(view.number).into(),
+        )
+        .await?;
         if view.tokens.contains_key(name) { Ok(()) } else { Err(Refusal::NoSuchToken.into()) }
     }
 

@@ -104,15 +104,18 @@ function drawTraffic() {
 function drawHealth() {
   const { health, nodes, problems, warnings } = status;
   const total = (name) => nodes.reduce((sum, node) => sum + node[name], 0);
+  const isCounted = (node) => node.reporting && node.drives.every(({ state }) => state !== "opening");
+  const partly = nodes.every((node) => node.state === "out" || isCounted(node)) ? "" : "≥ ";
+  const sum = (name, format) => (nodes.some(isCounted) ? partly + format(total(name)) : "–");
   byId("health").className = `card banner ${health}`;
   byId("verdict").textContent = VERDICTS[health];
   const lines = problems.length ? problems : ["Everything has three copies. Any two nodes may be lost."];
   byId("problems").replaceChildren(...[...lines, ...warnings].map((line) => el("li", {}, line)));
   byId("totals").replaceChildren(
     figure("Nodes up", `${nodes.filter((node) => node.state === "up").length} / ${nodes.length}`),
-    figure("Disks attached", total("attached_disks").toLocaleString("en")),
-    figure("Used, all copies", bytes(total("used_bytes"))),
-    figure("Free", bytes(total("free_bytes"))),
+    figure("Disks attached", sum("attached_disks", (disks) => disks.toLocaleString("en"))),
+    figure("Used, all copies", sum("used_bytes", bytes)),
+    figure("Free", sum("free_bytes", bytes)),
     figure("Epoch", status.epoch),
   );
 }

@@ -97,7 +97,8 @@ export function drawHost(status, name) {
   ], node.reporting ? figures : [], states[0] === "up" ? "ok" : "unavailable");
   const rows = node.drives.map((drive) => [
     drive.path, el("span", { class: drive.state === "ok" ? "" : "bad" }, [drive.state, drive.cause].filter(Boolean).join(": ")),
-    bytes(drive.used_bytes), bytes(drive.free_bytes), drive.write_micros ? micros(drive.write_micros) : "–", drive.damaged_objects,
+    ...[drive.used_bytes, drive.free_bytes].map((value) => (drive.used_bytes + drive.free_bytes ? bytes(value) : "–")),
+    drive.write_micros ? micros(drive.write_micros) : "–", drive.damaged_objects,
   ]);
   fillTable("drives", ["Drive", "State", " Used", " Free", " Synced write", " Damaged"], rows, "No report.");
 }

@@ -36,5 +36,5 @@ export async function showEvents(get, node) {
     el("span", { class: BAD.includes(kind) ? "bad" : GOOD.includes(kind) ? "good" : "" },
       node ? [link("host", node), message.slice(node.length)] : message),
   ]);
-  fillTable("events", ["When", "What"], rows, "Nothing has happened.");
+  fillTable("events", ["When", "What"], rows, "The voters that answer have seen nothing happen.");
 }

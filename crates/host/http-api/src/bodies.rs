@@ -6,6 +6,9 @@ use kelpie_node_api::{DiskCommand, ReservationCommand, Role, Ticket, TokenInfo};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// The header of `GET /v1/events` that names the voters which didn't answer, with spaces between them.
+pub(crate) const SILENT_VOTERS: &str = "kelpie-silent-voters";
+
 /// The second step of a change to a disk.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub(crate) struct Execute {
@@ -27,6 +30,8 @@ pub struct About {
     pub version: String,
     /// Until it has joined, a node answers only this call and `status`.
     pub joined: bool,
+    /// The epoch that its folder had as it started, or 0 for none. Null until that has been read.
+    pub stored_epoch: Option<u64>,
     /// The caller's.
     pub role: Option<Role>,
 }

@@ -12,7 +12,7 @@ mod server;
 mod transfer;
 
 pub use bodies::{About, IssuedToken, LossPreview, NewToken};
-pub use client::{Client, ClientError, Session};
+pub use client::{Changes, Client, ClientError, Session};
 pub use credentials::{Credential, Key, MalformedToken};
 pub use fault::Fault;
 pub use server::{Calls, Certificate, CertificateError, Server, ServerKeys, openapi};

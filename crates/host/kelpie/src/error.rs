@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::path::Path;
 
-use kelpie_http_api::ClientError;
+use kelpie_http_api::{Changes, ClientError};
 use kelpie_node_api::Refusal;
 use serde_json::json;
 
@@ -13,7 +13,7 @@ pub type Result<T = ()> = std::result::Result<T, Error>;
 pub enum Error {
     #[error(transparent)]
     Client(#[from] ClientError),
-    /// Nothing was changed.
+    /// This step changed nothing. [`Self::after`] accounts for the earlier ones.
     #[error("{0}")]
     Failed(String),
     #[error("{0}")]
@@ -24,6 +24,17 @@ pub enum Error {
 }
 
 impl Error {
+    /// What a step's failure means for the whole command. Every command's error passes through here, so none that has
+    /// changed something can say that it hasn't.
+    pub fn after(self, changes: &Changes) -> Self {
+        if !changes.any() || self.exit_code() == 3 {
+            return self;
+        }
+        Self::Unfinished(format!(
+            "{self}\nAn earlier step had taken effect. It is safe to repeat the command."
+        ))
+    }
+
     pub fn exit_code(&self) -> u8 {
         match self {
             Self::Client(error) if error.may_have_happened() => 3,

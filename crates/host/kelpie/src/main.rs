@@ -34,7 +34,8 @@ fn main() -> ExitCode {
     let is_json = cli.output.json;
     kelpie_os::raise_file_limit();
     let is_node = matches!(cli.command, Command::Node(_));
-    let outcome = kelpie_os::run(|rt| run(rt, cli));
+    let changes = cli.target.changes.clone();
+    let outcome = kelpie_os::run(|rt| run(rt, cli)).map_err(|error| error.after(&changes));
     if is_node {
         kelpie_os::prepare_to_exit();
     }

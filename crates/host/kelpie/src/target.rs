@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use futures::FutureExt;
 use futures::future::select_ok;
-use kelpie_http_api::{Client, ClientError, Credential, Fault, Key};
+use kelpie_http_api::{Changes, Client, ClientError, Credential, Fault, Key};
 
 use crate::environment;
 use crate::error::{Context, Error, Result};
@@ -26,11 +26,18 @@ pub struct Target {
     /// The file that holds the cluster's secret [env: KELPIE_SECRET_FILE]
     #[arg(long, global = true, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
+    /// What the command has changed so far, through any client.
+    #[arg(skip)]
+    pub changes: Changes,
 }
 
 impl Target {
-    /// What isn't given comes from the environment, `kelpie up`'s default folder, or the package.
     pub async fn client(&self) -> Result<Client> {
+        Ok(self.choose_node().await?.counting(&self.changes))
+    }
+
+    /// What isn't given comes from the environment, `kelpie up`'s default folder, or the package.
+    async fn choose_node(&self) -> Result<Client> {
         let credential = self.credential()?;
         if let Some(api) = self.api()? {
             let address = api.trim_start_matches("https://").trim_start_matches("http://");

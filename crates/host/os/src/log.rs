@@ -12,6 +12,9 @@ const QUEUED_BYTES_MAX: usize = 4 << 20;
 /// How long a process that is ending waits for its log to be taken.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
 
+/// Tokio has no other way than this panic to say that [`reserve_blocking_thread`](crate::reserve_blocking_thread) failed.
+const TOKIO_LACKS_THREAD: &str = "OS can't spawn worker thread: ";
+
 static STDERR: Outlet = Outlet::new(QUEUED_BYTES_MAX);
 
 /// Each `write` is one whole entry. None waits, once the log has been [started](Self::start).
@@ -24,6 +27,10 @@ impl Log {
         thread.spawn(move || STDERR.drain_into(io::stderr(), describe_gap))?;
         STDERR.queue().has_thread = true;
         std::panic::set_hook(Box::new(|panic| {
+            if let Some(why) = panic.payload_as_str().and_then(|text| text.strip_prefix(TOKIO_LACKS_THREAD)) {
+                Self::last_words(format_args!("kelpie: can't start a thread: {why}"));
+                std::process::exit(1);
+            }
             let (thread, trace) = (std::thread::current(), Backtrace::capture());
             let trace = if trace.status() == BacktraceStatus::Captured {
                 format!("\n{trace}")

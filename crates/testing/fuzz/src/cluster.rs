@@ -47,6 +47,7 @@ pub fn membership_config(index: usize) -> kelpie_membership::Config {
         rack: "r0".into(),
         weight: 1,
         join: vec!["n0:1".into()],
+        host_is_default: false,
         bootstrap: index == 0,
         repair_after: Duration::from_secs(60),
         trust_drives: false,

@@ -293,6 +293,7 @@ impl Cluster {
             },
             weight: 1,
             join,
+            host_is_default: false,
             bootstrap,
             trust_drives: self.layout.trust_drives,
             release: kelpie_membership::Release {

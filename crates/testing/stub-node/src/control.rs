@@ -2,7 +2,7 @@
 
 use kelpie_node_api::{
     CheckOptions, CheckReport, ClusterCommand, Control, DiskCommand, DiskDetails, DiskFilter, DiskSummary,
-    DiskUrl, DiskUsage, DriveCommand, Error, Event, Exports, Grant, Grantee, KnownToken, LoadFilter, Loads,
+    DiskUrl, DiskUsage, DriveCommand, Error, Events, Exports, Grant, Grantee, KnownToken, LoadFilter, Loads,
     Location, NodeDrives, NodeMetrics, Refusal, ReservationCommand, SECTOR_SIZE, SnapshotInfo, Stakes,
     Status, Ticket, TokenList, TrafficSample,
 };
@@ -22,6 +22,7 @@ impl Control for Pretend {
     }
 
     async fn open_for(&self, name: &str, _: Grantee) -> Result<Self::Transfer, Error> {
+        self.step()?;
         self.open(name).await
     }
 
@@ -30,21 +31,24 @@ impl Control for Pretend {
     }
 
     async fn open_by_name(&self, name: &str) -> Result<Self::Transfer, Error> {
+        self.step()?;
         self.open(name).await
     }
 
     async fn ticket(&self, disk: &str) -> Result<Ticket, Error> {
+        self.step()?;
         let rival = self.state().rival.take();
         rival.map_or(Ok(()), |command| self.state().apply(disk, command))?;
         Ok(Ticket { disk: self.with(disk, |disk| disk.summary.id).ok(), ..Ticket::default() })
     }
 
     async fn execute(&self, disk: &str, command: DiskCommand, _: Ticket) -> Result<(), Error> {
-        let mut state = self.state();
-        if let (DiskCommand::Delete { .. }, Some(error)) = (&command, &state.delete_failure) {
-            return Err(error.clone());
-        }
-        state.failures.pop().map_or_else(|| Ok(state.apply(disk, command)?), Err)
+        self.changing_step(|state| {
+            if let (DiskCommand::Delete { .. }, Some(error)) = (&command, &state.delete_failure) {
+                return Err(error.clone());
+            }
+            state.failures.pop().map_or_else(|| Ok(state.apply(disk, command)?), Err)
+        })
     }
 
     /// It has no gateways to keep a reservation. Those are tested on real nodes.
@@ -84,11 +88,17 @@ impl Control for Pretend {
     }
 
     async fn administer(&self, command: ClusterCommand, _: u64) -> Result<(), Error> {
-        self.state().administered.push(command);
-        Ok(())
+        self.changing_step(|state| {
+            if matches!(command, ClusterCommand::Remove { yes: false, .. }) && !state.stakes.is_harmless() {
+                return Err(Refusal::Unconfirmed.into());
+            }
+            state.administered.push(command);
+            Ok(())
+        })
     }
 
     async fn stakes(&self, _: &[String]) -> Result<Stakes, Error> {
+        self.step()?;
         Ok(self.state().stakes.clone())
     }
 
@@ -101,6 +111,7 @@ impl Control for Pretend {
     }
 
     async fn disks(&self) -> Result<Vec<DiskSummary>, Error> {
+        self.step()?;
         let stale = self.state().stale_listing.take();
         Ok(stale.unwrap_or_else(|| self.state().disks.values().map(|disk| disk.summary.clone()).collect()))
     }
@@ -124,11 +135,16 @@ impl Control for Pretend {
         disks.retain(|load| filter.node.as_ref().is_none_or(|node| *node == load.node));
         let open_disks = disks.len() as u64;
         filter.rank(&mut disks);
-        Ok(Loads { disks, open_disks, silent_nodes: Vec::new() })
+        let silent_nodes =
+            self.state().status.nodes.iter().filter(|it| !it.reporting).map(|it| it.name.clone()).collect();
+        Ok(Loads { disks, open_disks, silent_nodes })
     }
 
-    async fn events(&self) -> Vec<Event> {
-        self.state().events.clone()
+    async fn events(&self) -> Events {
+        let state = self.state();
+        let silent =
+            state.status.nodes.iter().filter(|it| !it.reporting && state.status.voters.contains(&it.name));
+        Events { events: state.events.clone(), silent_voters: silent.map(|it| it.name.clone()).collect() }
     }
 
     async fn traffic_history(&self, _: Option<&str>) -> Result<Vec<TrafficSample>, Error> {
@@ -136,6 +152,7 @@ impl Control for Pretend {
     }
 
     async fn disk(&self, disk: &str) -> Result<DiskDetails, Error> {
+        self.step()?;
         let executed = self.state().executed;
         if self.state().unavailable_from.is_some_and(|from| executed >= from) {
             return Err(Error::Unavailable);
@@ -167,6 +184,7 @@ impl Control for Pretend {
     }
 
     async fn snapshots(&self, disk: &str) -> Result<Vec<SnapshotInfo>, Error> {
+        self.step()?;
         self.with(disk, |disk| {
             let size = disk.summary.size;
             disk.snapshots

@@ -46,6 +46,10 @@ pub struct State {
     /// What the next disk commands fail with, last first.
     pub failures: Vec<Error>,
     pub delete_failure: Option<Error>,
+    /// How many calls have come that can fail, whether they change anything or not.
+    pub steps: usize,
+    /// Which of those fail, counting from 0, and how. With `Unknown`, a change takes effect all the same.
+    pub failing_steps: Option<(std::ops::Range<usize>, Error)>,
     /// Somebody else's command, which gets in just before the next ticket for its disk is taken.
     pub rival: Option<DiskCommand>,
     pub write_failure: Option<IoError>,
@@ -98,6 +102,8 @@ impl Pretend {
             tokens: BTreeMap::new(),
             failures: Vec::new(),
             delete_failure: None,
+            steps: 0,
+            failing_steps: None,
             rival: None,
             write_failure: None,
             read_failure: None,
@@ -124,6 +130,20 @@ impl Pretend {
 
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("no test has panicked")
+    }
+
+    fn step(&self) -> Result<(), Error> {
+        let mut state = self.state();
+        state.steps += 1;
+        let failure = state.failing_steps.clone().filter(|(steps, _)| steps.contains(&(state.steps - 1)));
+        failure.map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    fn changing_step(&self, change: impl FnOnce(&mut State) -> Result<(), Error>) -> Result<(), Error> {
+        match self.step() {
+            outcome @ (Ok(()) | Err(Error::Unknown)) => outcome.and(change(&mut self.state())),
+            refusal => refusal,
+        }
     }
 
     fn with<T>(&self, name: &str, look: impl FnOnce(&mut Disk) -> T) -> Result<T, Error> {

@@ -98,6 +98,7 @@ impl Cluster {
             rack: "r0".into(),
             weight: 1,
             join: vec!["n0:1".into(), "n1:1".into(), "n2:1".into()],
+            host_is_default: false,
             bootstrap: index == 0,
             repair_after: secs(60),
             trust_drives: false,

@@ -22,7 +22,7 @@ impl Node {
             )
         });
         let refusal = self.membership.recent_refusal().map(|wrong| wrong.to_string());
-        fullness.into_iter().chain(naming).chain(refusal).collect()
+        fullness.into_iter().chain(naming).chain(self.membership.host_warning()).chain(refusal).collect()
     }
 }
 

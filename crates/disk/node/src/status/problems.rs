@@ -340,12 +340,12 @@ impl RollCall<'_> {
 
     /// Among few hosts this comes long before any is nearly full: among four, at 71%.
     fn no_room_for_repair(&self) -> Option<String> {
-        let (mut used, mut capacity) = (0, crate::capacity::Capacity::default());
+        let (mut used, mut capacity) = (0, kelpie_node_api::Capacity::default());
         for (member, report) in self.all().filter(|(member, _)| member.state != State::Out) {
             let usage = report.filter(|report| !report.holder.is_loading)?.holder.usage();
             used += usage.used;
             if !member.draining {
-                capacity.add(member, usage.recovery_limit());
+                capacity.add(&member.rack, &member.host, usage.recovery_limit());
             }
         }
         let largest = capacity.remove_largest_host()?;

@@ -1,10 +1,13 @@
 //! The calls that show how full and how busy the cluster is, and what has happened to it.
 
+use hyper::Method;
 use kelpie_node_api::{
-    DiskFilter, DiskSummary, Event, LoadFilter, Loads, Refusal, Space, UsageMode, check_name,
+    DiskFilter, DiskSummary, Events, LoadFilter, Loads, Refusal, Space, UsageMode, check_name,
 };
 
-use super::{Client, ClientError, path};
+use super::exchange::Call;
+use super::{Client, ClientError, parse, path};
+use crate::bodies::SILENT_VOTERS;
 
 impl Client {
     pub async fn find_disks(&self, filter: &DiskFilter) -> Result<Vec<DiskSummary>, ClientError> {
@@ -31,8 +34,11 @@ impl Client {
         self.get(path(disk, "/load")?).await
     }
 
-    pub async fn events(&self) -> Result<Vec<Event>, ClientError> {
-        self.get("/v1/events".into()).await
+    pub async fn events(&self) -> Result<Events, ClientError> {
+        let answer = self.exchange(Call::new(Method::GET, "/v1/events".into())).await?;
+        let silent = answer.head.headers.get(SILENT_VOTERS).and_then(|names| names.to_str().ok());
+        let silent_voters = silent.unwrap_or_default().split_whitespace().map(String::from).collect();
+        Ok(Events { events: parse(&answer.body)?, silent_voters })
     }
 }
 

@@ -1,5 +1,6 @@
 //! A client of the API: one method for each call, and errors that say whether anything may have changed.
 
+mod changes;
 mod diff;
 mod exchange;
 mod insight;
@@ -22,6 +23,7 @@ use kelpie_node_api::{
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use changes::Changes;
 pub use session::Session;
 #[cfg(test)]
 pub(crate) use session::receive;
@@ -89,6 +91,7 @@ pub struct Client {
     /// In the order in which they are tried.
     logins: Vec<Login>,
     idle: Mutex<Vec<Connection>>,
+    changes: Changes,
 }
 
 impl Client {
@@ -101,7 +104,17 @@ impl Client {
                 .map(Login::new)
                 .collect(),
             idle: Mutex::default(),
+            changes: Changes::default(),
         }
+    }
+
+    /// Has it count its changes together with those of other clients.
+    pub fn counting(self, changes: &Changes) -> Self {
+        Self { changes: changes.clone(), ..self }
+    }
+
+    pub fn changes(&self) -> &Changes {
+        &self.changes
     }
 
     pub async fn about(&self) -> Result<About, ClientError> {
@@ -114,6 +127,11 @@ impl Client {
 
     pub async fn status(&self) -> Result<Status, ClientError> {
         self.get("/v1/status".into()).await
+    }
+
+    /// The same, but a node that hasn't joined gives an error, and not a cluster with no members.
+    pub async fn status_if_joined(&self) -> Result<Status, ClientError> {
+        Some(self.status().await?).filter(|status| status.epoch > 0).ok_or(Fault::Joining.into())
     }
 
     /// All of them, unmeasured.
@@ -256,8 +274,7 @@ impl Client {
     }
 
     async fn query<T: DeserializeOwned>(&self, call: Call) -> Result<T, ClientError> {
-        let body = self.exchange(call).await?.body;
-        serde_json::from_slice(&body).map_err(|error| Fault::Malformed { why: error.to_string() }.into())
+        parse(&self.exchange(call).await?.body)
     }
 
     async fn command(
@@ -267,7 +284,9 @@ impl Client {
         patience: Patience,
     ) -> Result<Bytes, ClientError> {
         let body = Bytes::from(serde_json::to_vec(body).expect("commands have only string keys"));
-        self.exchange(Call { body, patience, purpose: Purpose::Change, ..Call::new(Method::POST, target) })
+        let call = Call { body, patience, purpose: Purpose::Change, ..Call::new(Method::POST, target) };
+        self.changes
+            .count(Box::pin(self.exchange(call)))
             .await
             .map(|reply| reply.body)
             .map_err(ClientError::in_change)
@@ -288,6 +307,10 @@ async fn until_not_superseded<T, F: Future<Output = Result<T, ClientError>>>(
         }
     }
     Err(Refusal::Superseded.into())
+}
+
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {
+    serde_json::from_slice(body).map_err(|error| Fault::Malformed { why: error.to_string() }.into())
 }
 
 fn drives_path(node: &str) -> Result<String, Refusal> {

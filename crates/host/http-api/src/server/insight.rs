@@ -16,6 +16,7 @@ use super::metrics::{TEXT_FORMAT, heading};
 use super::routes::{Answer, Node};
 use super::strict::Query;
 use crate::Fault;
+use crate::bodies::SILENT_VOTERS;
 use crate::fault::Failure;
 
 /// A host has about 70. With more, those that wait longest are shown.
@@ -66,9 +67,12 @@ pub(super) async fn disk_load<N: Control>(State(link): Node<N>, Path(name): Path
 
 /// What went down when, and when it was repaired, oldest first.
 #[utoipa::path(get, path = "/v1/events",
-    responses((status = 200, body = Vec<Event>), (status = "default", body = Failure)))]
-pub(super) async fn events<N: Control>(State(link): Node<N>) -> Answer<Vec<Event>> {
-    Ok(Json(link.ask(|node| async move { node.events().await }).await?))
+    responses((status = 200, body = Vec<Event>, headers(("kelpie-silent-voters" = String,
+        description = "The voters that didn't answer. Events that only they saw are missing."))),
+        (status = "default", body = Failure)))]
+pub(super) async fn events<N: Control>(State(link): Node<N>) -> Result<impl IntoResponse, Fault> {
+    let found = link.ask(|node| async move { node.events().await }).await?;
+    Ok(([(SILENT_VOTERS, found.silent_voters.join(" "))], Json(found.events)))
 }
 
 /// Guests' traffic in each 20 s of the last hour. A node's part goes when it restarts.
@@ -91,6 +95,9 @@ pub(super) async fn disk_metrics<N: Control>(State(link): Node<N>) -> Result<imp
         ..LoadFilter::default()
     };
     let loads = link.ask(|node| async move { node.loads(None, &filter).await }).await??;
+    if !loads.silent_nodes.is_empty() {
+        return Err(Fault::Busy);
+    }
     Ok(([(CONTENT_TYPE, TEXT_FORMAT)], DiskMetrics(loads.disks).to_string()))
 }
 

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
@@ -28,6 +28,7 @@ pub(super) struct Link<N> {
     name: String,
     jobs: mpsc::Sender<Job<N>>,
     joined: Arc<AtomicBool>,
+    stored_epoch: Arc<OnceLock<u64>>,
     /// Scrapes need no secret, so they reach the node one at a time.
     pub scrapes: Semaphore,
     pub sessions: Shares,
@@ -44,6 +45,7 @@ pub(super) struct Link<N> {
 pub struct Calls<N> {
     jobs: mpsc::Receiver<Job<N>>,
     joined: Arc<AtomicBool>,
+    stored_epoch: Arc<OnceLock<u64>>,
     tokens: watch::Sender<Option<TokenList>>,
 }
 
@@ -54,6 +56,7 @@ pub(super) fn new<N>(name: &str) -> (Arc<Link<N>>, Calls<N>) {
         name: name.to_owned(),
         jobs: sender,
         joined: joined.clone(),
+        stored_epoch: Arc::default(),
         scrapes: Semaphore::new(1),
         sessions: Shares::new(super::session::SESSIONS_MAX),
         listings: Listings::new(),
@@ -62,11 +65,16 @@ pub(super) fn new<N>(name: &str) -> (Arc<Link<N>>, Calls<N>) {
         loss_preview: Mutex::default(),
         tokens: watch::Sender::default(),
     };
-    let tokens = link.tokens.clone();
-    (Arc::new(link), Calls { jobs: receiver, joined, tokens })
+    let (stored_epoch, tokens) = (link.stored_epoch.clone(), link.tokens.clone());
+    (Arc::new(link), Calls { jobs: receiver, joined, stored_epoch, tokens })
 }
 
 impl<N: Control> Calls<N> {
+    /// For [`About::stored_epoch`].
+    pub fn set_stored_epoch(&self, number: u64) {
+        assert!(self.stored_epoch.set(number).is_ok(), "a node opens its folder once");
+    }
+
     /// Runs calls on `node` until the server is dropped.
     pub async fn serve(mut self, node: Rc<N>) {
         self.joined.store(true, Ordering::Relaxed);
@@ -118,6 +126,7 @@ impl<N: 'static> Link<N> {
             name: self.name.clone(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             joined: self.joined.load(Ordering::Relaxed),
+            stored_epoch: self.stored_epoch.get().copied(),
             role: None,
         }
     }

@@ -75,7 +75,10 @@ impl Display for Page {
             ("relayed_calls_total", m.relayed_calls, "Calls passed on between nodes with a broken link."),
             ("peer_sent_bytes_total", m.peer_bytes_sent, "Bytes sent to other nodes."),
         ];
-        scalars.into_iter().try_for_each(|(name, value, help)| scalar(f, name, value, help))?;
+        // A zero would set off the alerts for a full node.
+        let is_loading = m.drives.iter().any(DriveStatus::is_loading);
+        let mut known = scalars.into_iter().filter(|(name, ..)| !(is_loading && OF_STORES.contains(name)));
+        known.try_for_each(|(name, value, help)| scalar(f, name, value, help))?;
         drives(f, &m.drives)?;
         heading(f, "peer_calls_total", "counter", "Calls made to other nodes.")?;
         for (kind, count) in &m.peer_calls {
@@ -96,6 +99,8 @@ impl Display for Page {
     }
 }
 
+/// What a node, and each of its drives, knows only while the stores are open.
+const OF_STORES: [&str; 4] = ["objects", "used_bytes", "free_bytes", "damaged_objects"];
 const WAITS: &str = "guest_wait_seconds";
 const DELAYS: &str = "event_loop_delay_seconds";
 
@@ -117,7 +122,9 @@ fn drives(f: &mut fmt::Formatter<'_>, drives: &[DriveStatus]) -> fmt::Result {
     }
     let mut series = |name: &str, value: fn(&DriveStatus) -> f64, help: &str| {
         heading(f, name, kind_of(name), help)?;
-        drives.iter().try_for_each(|it| writeln!(f, "kelpie_{name}{{drive=\"{}\"}} {}", label(it), value(it)))
+        let needs_store = OF_STORES.contains(&name.trim_start_matches("drive_"));
+        let mut known = drives.iter().filter(|it| it.has_figures() || !needs_store);
+        known.try_for_each(|it| writeln!(f, "kelpie_{name}{{drive=\"{}\"}} {}", label(it), value(it)))
     };
     series("drive_draining", |it| it.draining.into(), "Whether the drive is being emptied.")?;
     series("drive_objects", |it| it.objects as f64, "Copies of objects on the drive.")?;
@@ -173,6 +180,24 @@ fn histogram(f: &mut fmt::Formatter<'_>, name: &str, op: Option<&str>, histogram
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_a_store_has_yet_to_count_is_left_out() {
+        let drive = |path: &str, state: &str, free_bytes: u64| {
+            let fields = serde_json::json!({"path": path, "state": state, "given_up": false, "draining": false,
+                "objects": 0, "used_bytes": 0, "free_bytes": free_bytes, "damaged_objects": 0, "write_micros": 0,
+                "moved_bytes": 0});
+            serde_json::from_value(fields).unwrap()
+        };
+        for (state, has_total) in [("opening", false), ("missing", true)] {
+            let drives = vec![drive("/a", "ok", 7), drive("/b", state, 0)];
+            let page = Page(Some(NodeMetrics { drives, ..NodeMetrics::default() })).to_string();
+            assert_eq!(page.contains("\nkelpie_free_bytes "), has_total, "{state}");
+            assert!(
+                page.contains("free_bytes{drive=\"/a\"} 7") && !page.contains("free_bytes{drive=\"/b\"}")
+            );
+        }
+    }
 
     #[test]
     fn buckets_are_cumulative_and_in_seconds() {

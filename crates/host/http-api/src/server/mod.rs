@@ -21,6 +21,7 @@ mod tokens;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -119,7 +120,8 @@ impl Server {
         certificate: Option<Certificate>,
         name: &str,
     ) -> io::Result<(Self, Calls<N>)> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        // If the thread can't be started, dropping this on the caller's event loop would panic.
+        let runtime = ManuallyDrop::new(tokio::runtime::Builder::new_current_thread().enable_all().build()?);
         let (link, calls) = link::new(name);
         let keys = ServerKeys::new(key);
         let routers = routes::routers(link, keys.clone());
@@ -127,7 +129,7 @@ impl Server {
         let (stop, stopped) = oneshot::channel();
         listener.set_nonblocking(true)?;
         std::thread::Builder::new().name("api".into()).spawn(move || {
-            runtime.block_on(async {
+            ManuallyDrop::into_inner(runtime).block_on(async {
                 let listener = TcpListener::from_std(listener).expect("a bound socket can be polled");
                 tokio::select! {
                     () = accept(listener, site) => {}

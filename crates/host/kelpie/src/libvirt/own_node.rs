@@ -24,7 +24,9 @@ pub async fn client(given: &Target) -> Result<Client> {
     }
     let (served_at, secret_file) = Flags::access_in(settings)?;
     let secret_file = if has_credential { given.secret_file.clone() } else { secret_file };
-    Target { api: api.or(served_at.map(reachable)), secret_file }.client().await
+    Target { api: api.or(served_at.map(reachable)), secret_file, changes: given.changes.clone() }
+        .client()
+        .await
 }
 
 fn reachable(served_at: String) -> String {

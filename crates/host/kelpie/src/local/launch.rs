@@ -24,7 +24,7 @@ use crate::secret::read_credential;
 const POLL: Duration = Duration::from_millis(50);
 /// How many new nodes may be joining at once.
 const JOINING_MAX: usize = 64;
-/// How long to wait without any sign of progress.
+/// How long to wait without any sign of progress. In the foreground, an old cluster is waited for until Ctrl-C.
 const PATIENCE: Duration = Duration::from_secs(90);
 const PATIENCE_PER_NODE: Duration = Duration::from_millis(200);
 /// How long a cluster that serves is given to become healthy as well, if it isn't new.
@@ -32,7 +32,7 @@ const HEALING_TIME: Duration = Duration::from_secs(20);
 const LOG_LINES_SHOWN: usize = 5;
 /// How often an old cluster is asked whether its voters wait to be confirmed.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// Until then, a node that hasn't joined is taken to be starting still, and the operator isn't called on for it.
+/// Until then, a node that hasn't joined is taken to be starting still, and not to be waiting for the voters.
 const JOINING_TIME: Duration = Duration::from_secs(10);
 
 pub struct Launch {
@@ -53,6 +53,7 @@ pub struct Launch {
     began: Instant,
     next_look: Instant,
     has_passed_on_advice: bool,
+    is_overdue: bool,
 }
 
 impl Launch {
@@ -71,6 +72,7 @@ impl Launch {
             began: Instant::now(),
             next_look: Instant::now() + LOOK_EVERY,
             has_passed_on_advice: false,
+            is_overdue: false,
         })
     }
 
@@ -142,7 +144,7 @@ impl Launch {
             if self.ended.contains(&index) {
                 break;
             } else if Instant::now() > deadline {
-                return Err(blame(&self.manifest.nodes[index], "did not join in time"));
+                self.lose_patience(blame(&self.manifest.nodes[index], "did not join in time"))?;
             }
             self.confirm_voters().await;
             sleep(POLL).await;
@@ -170,16 +172,32 @@ impl Launch {
                         return Ok(status.problems);
                     } else if late {
                         let problems = status.problems.join("; ");
-                        return Err(Error::failed(format!("the cluster does not serve: {problems}")));
+                        self.lose_patience(Error::failed(format!("the cluster does not serve: {problems}")))?;
                     }
                 }
-                Err(error) if late => return Err(error.into()),
+                Err(error) if late => self.lose_patience(error.into())?,
                 Err(_) => {}
             }
             self.confirm_voters().await;
             // Every node is asked for its status, so a large cluster is asked less often.
             sleep(POLL * (2 + nodes as u32 / 25)).await;
         }
+    }
+
+    /// An old cluster may be waiting for a command, such as `accept-loss`, which only running nodes can take.
+    fn lose_patience(&mut self, error: Error) -> Result {
+        if self.manifest.founding {
+            return Err(error);
+        }
+        let advice = "The nodes are running, and `kelpie status` says what they wait for.";
+        if !std::mem::replace(&mut self.is_overdue, true) {
+            self.manifest.save(&self.dir)?;
+            if self.detach {
+                return Err(Error::Unfinished(format!("{error}\n{advice} `kelpie down` stops them.")));
+            }
+            note(format_args!("Still waiting, since {error}\n{advice}"));
+        }
+        Ok(())
     }
 
     /// After a reboot, fewer than five voters ask whether their epoch lists the present members. Every node of this
@@ -196,12 +214,17 @@ impl Launch {
         // Any folder may be the only one with a newer epoch.
         let folders = members.iter().filter(|(index, _)| !self.empty.contains(index));
         let (mut asked_by, mut is_current) = (None, true);
+        let (mut newest_joined, mut newest_waiting) = (0, 0);
         for (index, node) in folders {
             let client = Client::new(&node.api, self.credential.clone());
             match client.status().await {
-                // It may be waiting for those very voters to admit it, and doesn't say what epoch it has.
-                Ok(status) if status.epoch == 0 && self.began.elapsed() > JOINING_TIME => is_current = false,
+                // It may be waiting for those very voters to admit it.
+                Ok(status) if status.epoch == 0 && self.began.elapsed() > JOINING_TIME => {
+                    let stored = client.about().await.ok().and_then(|about| about.stored_epoch);
+                    newest_waiting = newest_waiting.max(stored.unwrap_or(u64::MAX));
+                }
                 Ok(status) => {
+                    newest_joined = newest_joined.max(status.epoch);
                     let Some(advice) = advice_to_confirm(&status) else { return };
                     is_current &= status.nodes.iter().map(|it| &it.name).collect::<BTreeSet<_>>() == names;
                     asked_by = Some((client, advice));
@@ -211,7 +234,7 @@ impl Launch {
             }
         }
         let Some((client, advice)) = asked_by else { return };
-        if is_current {
+        if is_current && newest_waiting <= newest_joined {
             // If it fails, the voters ask again.
             if client.administer(ClusterCommand::ConfirmVoter).await.is_ok() {
                 note("Confirmed the voters, whose epoch lists just this cluster's nodes.");
@@ -239,8 +262,12 @@ impl Launch {
         Ok(())
     }
 
-    /// Stops what was started. If that was a new cluster, it leaves only logs and the secret.
-    pub async fn abandon(mut self, previous: Option<Manifest>) {
+    /// Stops what was started. If that was a new cluster, it leaves only logs and the secret. Gives what the `error` of
+    /// the start then means.
+    pub async fn abandon(mut self, previous: Option<Manifest>, error: Error) -> Error {
+        if self.is_overdue && self.detach {
+            return error;
+        }
         self.children.retain(|_, child| matches!(child.try_wait(), Ok(None)));
         let started = self.children.iter().filter_map(|(&index, child)| Process::new(index, child.id()));
         let started: Vec<_> = started.collect();
@@ -251,11 +278,16 @@ impl Launch {
             // Nodes that were being added may have joined, and then they must stay on the list.
             if self.children.keys().all(|&index| index < previous.nodes.len()) {
                 let _ = previous.save(&self.dir);
+            } else {
+                return Error::Unfinished(format!(
+                    "{error}\nThe new nodes stay listed, since they may have joined."
+                ));
             }
         } else {
             self.created.iter().for_each(|folder| _ = fs::remove_dir_all(folder));
             let _ = fs::remove_file(Manifest::path(&self.dir));
         }
+        error
     }
 
     /// Reports nodes that die, and returns if `kelpie down` stops them all.

@@ -87,8 +87,7 @@ pub async fn up(up: Up, output: Output) -> Result {
         () = &mut stop => Err(Error::failed("interrupted")),
     };
     if let Err(error) = started {
-        launch.abandon(previous).await;
-        return Err(error);
+        return Err(launch.abandon(previous, error).await);
     }
     drop(lock);
     output.show_changed(&launch.manifest, |manifest| welcome(manifest, &launch.ended, &dir, &up))?;

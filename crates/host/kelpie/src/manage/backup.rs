@@ -158,7 +158,7 @@ async fn create(
         Err(error) if creation.has_begun() => Err(Error::Unfinished(format!(
             "{error}\nRepeat the command to resume. `kelpie backup prune --unfinished` frees what was sent instead."
         ))),
-        outcome => outcome,
+        outcome => outcome.inspect_err(|_| client.changes().forget()),
     }
 }
 
@@ -178,12 +178,18 @@ async fn restore(repository: &Repository, client: &Client, backup: &str, name: &
         published.inspect_err(|error| is_resumable = !error.is_damage())
     };
     let id = if is_taken {
-        restoration.published_as(name).await?.ok_or(Refusal::NameTaken)?
+        let id = restoration.published_as(name).await?;
+        // That has deleted any snapshot that it took.
+        client.changes().forget();
+        id.ok_or(Refusal::NameTaken)?
     } else {
         match unless_stopped(stop_request()?, publish).await {
             Ok(id) => id,
             Err(error) if !restoration.has_begun() => return Err(error),
-            Err(error) if !is_resumable && discard(client, &draft).await.is_ok() => return Err(error),
+            Err(error) if !is_resumable && discard(client, &draft).await.is_ok() => {
+                client.changes().forget();
+                return Err(error);
+            }
             Err(error) => {
                 let advice = format!("Repeat the command to resume, or delete the draft {draft}.");
                 return Err(Error::Unfinished(format!("{error}\n{advice}")));

@@ -64,7 +64,10 @@ impl Command {
                 client.administer(ClusterCommand::KeepHistory { nodes: keep }).await?;
                 output.done(SALVAGED)
             }
-            Self::AcceptLoss { nodes, yes, .. } => accept_loss(client, nodes, yes, output).await,
+            Self::AcceptLoss { nodes, yes, .. } => match accept_loss(client, nodes, yes, output).await {
+                Err(Error::Client(error)) if yes => Err(error.in_change().into()),
+                outcome => outcome,
+            },
             Self::ConfirmVoter => {
                 client.administer(ClusterCommand::ConfirmVoter).await?;
                 output.done(format!("The voters can agree on epochs.{}", valid_tokens(client).await))
@@ -131,7 +134,7 @@ async fn was_previewed(client: &Client, silent: &LossPreview) -> Result<bool> {
 }
 
 async fn accept_loss(client: &Client, named: Vec<String>, yes: bool, output: Output) -> Result {
-    let status = client.status().await?;
+    let status = client.status_if_joined().await?;
     let is_bare = named.is_empty();
     let (lost, stakes) = if is_bare {
         silent_nodes(client, &status).await?

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use kelpie_http_api::Client;
+use kelpie_http_api::{Client, ClientError};
 use kelpie_node_api::{DiskCommand, DiskDetails, Parent, check_size};
 
 use super::removed::Cache;
@@ -185,17 +185,12 @@ impl Command {
 }
 
 pub async fn flatten(client: &Client, name: &str) -> Result {
-    let mut disk = client.disk(name).await?;
+    let mut disk = client.disk(name).await.map_err(ClientError::in_change)?;
     let total = disk.shared;
     let bar = bytes_bar("Flattening", total);
-    let unfinished =
-        |error: Error| Error::Unfinished(format!("{error}\nFlattening was begun, and is safe to repeat."));
-    let mut has_begun = false;
     while disk.parent.is_some() {
-        let step = client.change(name, DiskCommand::Flatten).await;
-        step.map_err(|error| if has_begun { unfinished(error.into()) } else { error.into() })?;
-        has_begun = true;
-        disk = client.disk(name).await.map_err(|error| unfinished(error.into()))?;
+        client.change(name, DiskCommand::Flatten).await?;
+        disk = client.disk(name).await?;
         bar.set_position(total.saturating_sub(disk.shared));
     }
     Ok(())
@@ -211,9 +206,10 @@ fn show(disk: &DiskDetails) -> String {
         ("Parent", parent(&disk.parent)),
         (
             "Snapshots",
-            match disk.snapshot_bytes.filter(|_| disk.snapshots > 0) {
+            match disk.snapshot_bytes {
+                _ if disk.snapshots == 0 => "0".into(),
                 Some(bytes) => format!("{}, keeping {} more", disk.snapshots, Size(bytes)),
-                None => disk.snapshots.to_string(),
+                None => format!("{}, whose bytes could not be measured", disk.snapshots),
             },
         ),
         ("Labels", list::describe_labels(&disk.labels)),

@@ -182,7 +182,11 @@ async fn list(client: &Client, node: Option<String>) -> Result<Vec<Row>> {
         });
         rows(node.name, answer.unwrap_or_default().drives)
     };
-    Ok(join_all(client.status().await?.nodes.into_iter().map(of_node)).await.into_iter().flatten().collect())
+    Ok(join_all(client.status_if_joined().await?.nodes.into_iter().map(of_node))
+        .await
+        .into_iter()
+        .flatten()
+        .collect())
 }
 
 fn table(rows: &[Row]) -> String {

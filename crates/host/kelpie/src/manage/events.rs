@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use kelpie_http_api::Client;
 
 use crate::error::Result;
-use crate::output::{Output, headed};
+use crate::output::{Output, headed, note};
 use crate::units::{Span, date};
 
 #[derive(clap::Args)]
@@ -22,12 +22,17 @@ impl Events {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let start = self.since.map_or(0, |since| now.saturating_sub(since.0).as_secs());
-        let mut events = client.events().await?;
+        let kelpie_node_api::Events { mut events, silent_voters } = client.events().await?;
         events.retain(|it| {
             it.time >= start && (self.node.is_none() || it.node.is_none() || it.node == self.node)
         });
+        if !silent_voters.is_empty() {
+            let names = silent_voters.join(", ");
+            note(format_args!("No answer from {names}, so events may be missing; see `kelpie status`."));
+        }
         output.show(&events, |events| match events[..] {
-            [] => "Nothing has happened.".into(),
+            [] if silent_voters.is_empty() => "Nothing has happened.".into(),
+            [] => "The nodes that answer have seen nothing happen.".into(),
             _ => {
                 let rows = events.iter().map(|it| [date(it.time), it.epoch.to_string(), it.message.clone()]);
                 headed(["TIME", "EPOCH", "EVENT"], rows)

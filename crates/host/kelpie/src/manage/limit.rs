@@ -47,7 +47,8 @@ pub async fn run(client: &Client, name: &str, change: Change, output: Output) ->
             "{name} has no cap; give `--burst` with `--iops` or `--bytes-per-second`"
         )));
     }
-    if new == old {
+    // One that seems to change nothing is sent too, since that ends any earlier attempt which is still on its way.
+    if matches!(change, Change { iops: None, bytes_per_second: None, burst: None, clear: false }) {
         return output.show(&old, for_people);
     }
     let limits = client.change_limits(name, |old| change.apply(old)).await?;

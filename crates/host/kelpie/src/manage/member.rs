@@ -1,7 +1,7 @@
 //! `kelpie member`.
 
 use kelpie_http_api::Client;
-use kelpie_node_api::{ClusterCommand, NodeState, Refusal};
+use kelpie_node_api::{ClusterCommand, Health, NodeState, Refusal, Stakes};
 use serde_json::json;
 
 use super::{POLL, stakes, status};
@@ -51,7 +51,7 @@ impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result {
         match self {
             Self::List => {
-                let status = client.status().await?;
+                let status = client.status_if_joined().await?;
                 output.show(&status.nodes, |nodes| status::node_table(&status, nodes.iter()))
             }
             Self::Drain { name, no_wait, cancel } => {
@@ -59,12 +59,12 @@ impl Command {
                 if cancel || no_wait {
                     return output.done(format!("{name} is {}draining.", if cancel { "not " } else { "" }));
                 }
-                await_drained(client, &name).await.map_err(|error| {
+                let state = await_drained(client, &name).await.map_err(|error| {
                     Error::Unfinished(format!(
                         "{error}\nThe drain was begun. Repeat this command to wait for it."
                     ))
                 })?;
-                report_drained(client, &name, output).await
+                report_drained(client, &name, state, output).await
             }
             Self::Remove { names, yes } => remove(client, names, yes, output).await,
             Self::Maintenance { name, switch } => {
@@ -83,26 +83,35 @@ impl Command {
 
 async fn remove(client: &Client, nodes: Vec<String>, yes: bool, output: Output) -> Result {
     let stakes = client.stakes(&nodes).await.map_err(kelpie_http_api::ClientError::in_change)?;
+    // Even one that the node will refuse is sent, since only that ends the command's earlier attempts.
+    let outcome = client.administer(ClusterCommand::Remove { nodes: nodes.clone(), yes }).await;
+    // The node has looked again, and found nothing at stake by then.
+    let stakes = if !yes && outcome.is_ok() && !stakes.is_harmless() { Stakes::default() } else { stakes };
     let mut lines = stakes::describe(&stakes);
     let report = |done: bool| stakes::report(&stakes, json!({"done": done, "nodes": nodes}));
-    if !yes && !stakes.is_harmless() {
+    if !yes && !stakes.is_harmless() && outcome.as_ref().is_err_and(|error| error.refusal().is_some()) {
         output.show(&report(false), |_| lines.join("\n"))?;
         return Err(Error::failed(
             "nothing was done, since that would lose data or stop a VM; add --yes to go on",
         ));
     }
-    client.administer(ClusterCommand::Remove { nodes: nodes.clone(), yes }).await?;
+    outcome?;
     lines.push(format!("Removed {}.", nodes.join(", ")));
     output.show_changed(&report(true), |_| lines.join("\n"))
 }
 
 /// Draining moves no VM, so a node that stores nothing may still be needed.
-async fn report_drained(client: &Client, name: &str, output: Output) -> Result {
+async fn report_drained(client: &Client, name: &str, state: NodeState, output: Output) -> Result {
     let stakes = client.stakes(&[name.into()]).await.map_err(|error| {
         Error::Unfinished(format!("{error}\n{name} is drained, but may still have VMs. Repeat this command."))
     })?;
     let in_use: Vec<_> = stakes.in_use.iter().map(ToString::to_string).collect();
     let message = match in_use.is_empty() {
+        true if state == NodeState::Out => {
+            format!(
+                "{name} is out, and nothing is left to copy. `kelpie member remove {name}` removes it, and stops it."
+            )
+        }
         true => format!("{name} holds nothing. `kelpie member remove {name}` removes it, and stops it."),
         false => format!(
             "{name} is drained, but these disks are attached or reserved there: {}. Move their VMs before you \
@@ -115,11 +124,12 @@ async fn report_drained(client: &Client, name: &str, output: Output) -> Result {
     })
 }
 
-async fn await_drained(client: &Client, name: &str) -> Result {
+/// Gives the node's state at the end.
+async fn await_drained(client: &Client, name: &str) -> Result<NodeState> {
     let bar = count_bar("Draining", 0);
     let (mut most, mut seen_draining) = (0, false);
     loop {
-        let status = client.status().await?;
+        let status = client.status_if_joined().await?;
         let node = status.nodes.iter().find(|node| node.name == name).ok_or(Refusal::NoSuchNode)?;
         if seen_draining && !node.draining {
             return Err(Error::failed("the drain was cancelled"));
@@ -129,7 +139,7 @@ async fn await_drained(client: &Client, name: &str) -> Result {
         if node.reporting && left == 0 {
             // A store that is loading or out of service counts none of its objects.
             let Some(drive) = node.drives.iter().find(|drive| drive.state.hides_copies()) else {
-                return Ok(());
+                return Ok(node.state);
             };
             if drive.given_up {
                 return Err(Error::failed(format!(
@@ -148,6 +158,12 @@ async fn await_drained(client: &Client, name: &str) -> Result {
                 count(node.objects, "object"),
                 count(node.logs, "log")
             ));
+        } else if node.state == NodeState::Out && client.drives(name).await.is_ok() {
+            // It runs, but a status doesn't ask it, and its data is copied from the others.
+            if status.health == Health::Ok {
+                return Ok(node.state);
+            }
+            bar.set_message("it is out; waiting for health to be ok");
         } else if node.state != NodeState::Up {
             return Err(Error::failed(format!("{name} is not up; start it, or see `kelpie member remove`")));
         }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::pin::pin;
 
 use kelpie_backup::{Mirrored, Mirroring};
-use kelpie_http_api::{Client, ClientError, Credential, Fault};
+use kelpie_http_api::{Changes, Client, ClientError, Credential, Fault};
 use kelpie_node_api::{DiskCommand, MirrorCommand, MirrorInfo, Refusal};
 use tokio::time::{Instant, sleep};
 
@@ -36,7 +36,7 @@ pub struct Mirror {
 
 impl Mirror {
     pub async fn run(self, from: &Client, output: Output) -> Result {
-        let (to, destination) = self.other_cluster()?;
+        let (to, destination) = self.other_cluster(from.changes())?;
         let mut stop = pin!(stop_request()?);
         if let Err(ClientError::Fault(Fault::Unauthorized | Fault::Expired)) = to.about().await {
             return Err(Error::failed(format!(
@@ -50,7 +50,7 @@ impl Mirror {
                 Err(error) if mirroring.has_begun() => Err(Error::Unfinished(format!(
                     "{error}\nAny copy that the mirror had is whole. It is safe to repeat the command."
                 ))),
-                outcome => outcome,
+                outcome => outcome.inspect_err(|_| from.changes().forget()),
             };
         };
         let forever = async {
@@ -58,7 +58,7 @@ impl Mirror {
                 let began = Instant::now();
                 // The file is read each time, so that a token can be replaced before it is revoked.
                 let attempt = async {
-                    let (to, destination) = self.other_cluster()?;
+                    let (to, destination) = self.other_cluster(from.changes())?;
                     self.transfer(&Mirroring::new(from, &to, &destination, &self.name), output).await
                 };
                 match attempt.await {
@@ -70,13 +70,17 @@ impl Mirror {
             }
         };
         tokio::select! {
-            error = forever => Err(error),
+            // As for any service, its status says why it ended, and not what it had done before.
+            error = forever => {
+                from.changes().forget();
+                Err(error)
+            }
             () = &mut stop => Ok(()),
         }
     }
 
     /// Its client, and something that tells it from other clusters through whichever node it is reached.
-    fn other_cluster(&self) -> Result<(Client, String)> {
+    fn other_cluster(&self, changes: &Changes) -> Result<(Client, String)> {
         let path = &self.to_token_file;
         let contents = std::fs::read_to_string(path).on("read the token file", path)?;
         // Some editors begin a file with a byte-order mark.
@@ -86,7 +90,7 @@ impl Mirror {
             }
             _ => read_credential(path)?,
         };
-        Ok((Client::new(&self.to, credential.clone()), credential.cluster()))
+        Ok((Client::new(&self.to, credential.clone()).counting(changes), credential.cluster()))
     }
 
     async fn transfer(&self, mirroring: &Mirroring<'_>, output: Output) -> Result {
@@ -165,6 +169,7 @@ pub async fn demote(client: &Client, name: &str, output: Output) -> Result {
     if let Err(error) = client.change(name, DiskCommand::Mirror(MirrorCommand::Demote)).await {
         if !error.may_have_happened() {
             client.change(name, DiskCommand::DeleteSnapshot { snapshot }).await?;
+            client.changes().forget();
         }
         return Err(error.into());
     }
@@ -172,6 +177,7 @@ pub async fn demote(client: &Client, name: &str, output: Output) -> Result {
         Error::Unfinished(format!("{error}\nIf {name} is a mirror now, promote it, and demote it again."))
     };
     if !keep_or_undo_demotion(client, name, &snapshot).await.map_err(unsure)? {
+        client.changes().forget();
         return Err(Refusal::ChangedSinceSnapshot.into());
     }
     output

@@ -26,8 +26,6 @@ mod tree;
 
 use std::time::Duration;
 
-use kelpie_node_api::UsageMode;
-
 use crate::error::Result;
 use crate::output::Output;
 use crate::target::Target;
@@ -93,10 +91,7 @@ impl Command {
         let client = &target.client().await?;
         match self {
             Self::Status => output.show(&client.status().await?, status::describe),
-            Self::Df { exact } => {
-                let usage = if exact { UsageMode::Exact } else { UsageMode::Wait };
-                output.show(&client.space(usage).await?, space::describe)
-            }
+            Self::Df { exact } => Box::pin(space::run(client, exact, output)).await,
             Self::Top(top) => top.run(client, output).await,
             Self::Events(events) => events.run(client, output).await,
             Self::Check { repair, quick } => check::run(client, repair, quick, output).await,

@@ -110,14 +110,14 @@ impl Detach {
     }
 }
 
-/// For people, only the export goes to stdout, so that a shell can capture it.
+/// For people, only the export goes to stdout, so that a shell can capture it. The command isn't done without that.
 fn show_grant(name: &str, grant: Option<Grant>, output: Output) -> Result {
     let grant =
         grant.ok_or_else(|| Error::Unfinished("the node named no export; repeat the command".into()))?;
     if !output.json {
         note(format!("{name} is reserved at {}.", describe(&grant.reservation)));
     }
-    output.show_changed(&grant, |grant| grant.export.clone())
+    output.show(&grant, |grant| grant.export.clone())
 }
 
 pub fn describe(reservation: &ReservationInfo) -> String {

@@ -57,7 +57,7 @@ impl Restart {
         if !self.command.iter().any(|word| PLACEHOLDERS.iter().any(|it| word.contains(it))) {
             return Err(Error::Usage("the command must have {host}, {node} or {address} in it".into()));
         }
-        let mut nodes = client.status().await?.nodes;
+        let mut nodes = client.status_if_joined().await?.nodes;
         if let Some(rack) = self.racks.iter().find(|&rack| nodes.iter().all(|node| node.rack != *rack)) {
             return Err(Error::failed(format!("no node is in rack {rack}; see `kelpie member list`")));
         }
@@ -271,6 +271,7 @@ impl Run<'_> {
             left.pop();
         }
         if !self.has_begun && left.is_empty() {
+            self.client.changes().forget();
             return error;
         }
         let done = count(self.batches.concat().len() as u64, "node");

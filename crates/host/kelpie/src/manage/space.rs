@@ -1,11 +1,27 @@
 //! `kelpie df`.
 
-use kelpie_node_api::Space;
+use kelpie_http_api::Client;
+use kelpie_node_api::{Space, UsageMode};
 
-use crate::output::table;
+use crate::error::Result;
+use crate::output::{Output, note, table};
 use crate::units::{Size, count};
 
-pub fn describe(space: &Space) -> String {
+pub async fn run(client: &Client, is_exact: bool, output: Output) -> Result {
+    let usage = if is_exact { UsageMode::Exact } else { UsageMode::Wait };
+    let (space, status) = futures::try_join!(client.space(usage), client.status())?;
+    output.show(&space, describe)?;
+    let drives = status.nodes.iter().filter(|node| node.has_figures()).flat_map(|node| &node.drives);
+    if let unseen @ 1.. = drives.filter(|it| it.state.hides_copies() && !it.given_up).count() {
+        let drives = count(unseen as u64, "drive");
+        note(format_args!(
+            "This may leave out {drives} that can't be used just now; see `kelpie drive list`."
+        ));
+    }
+    Ok(())
+}
+
+fn describe(space: &Space) -> String {
     let share =
         |bytes: u64| format!("{:.0}% of usable", bytes as f64 * 100.0 / space.usable_bytes.max(1) as f64);
     let other = space.used_bytes.saturating_sub(space.disk_bytes + space.snapshot_bytes);

@@ -110,6 +110,7 @@ pub fn node_table<'a>(status: &Status, nodes: impl Iterator<Item = &'a NodeStatu
     ];
     let row = |node: &NodeStatus| {
         let reported = |figure: String| if node.reporting { figure } else { "-".into() };
+        let counted = |figure: String| reported(if node.has_figures() { figure } else { "?".into() });
         [
             node.name.clone(),
             standing(node),
@@ -117,9 +118,9 @@ pub fn node_table<'a>(status: &Status, nodes: impl Iterator<Item = &'a NodeStatu
             node.host.clone(),
             if node.rack.is_empty() { "-".into() } else { node.rack.clone() },
             if status.voters.contains(&node.name) { "yes" } else { "-" }.into(),
-            reported(node.objects.to_string()),
-            reported(Size(node.used_bytes).to_string()),
-            reported(Size(node.free_bytes).to_string()),
+            counted(node.objects.to_string()),
+            counted(Size(node.used_bytes).to_string()),
+            counted(Size(node.free_bytes).to_string()),
             reported(node.logs.to_string()),
             reported(node.attached_disks.to_string()),
             reported(working_drives(node)),

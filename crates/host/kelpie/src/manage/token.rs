@@ -64,7 +64,12 @@ impl Command {
                 if !output.json {
                     note("Keep this token now, since it can't be shown again.");
                 }
-                output.show_changed(&issued, |issued| issued.token.clone())
+                output.show(&issued, |issued| issued.token.clone()).map_err(|error| {
+                    let name = &issued.info.name;
+                    Error::Unfinished(format!(
+                        "{error}\nRun `kelpie token revoke {name}`, and make it again."
+                    ))
+                })
             }
             Self::List => output.show(&client.tokens().await?, |tokens| describe(tokens)),
             Self::Revoke { name } => {

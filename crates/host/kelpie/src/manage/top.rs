@@ -59,9 +59,10 @@ impl Top {
 
 fn describe(loads: &Loads, in_detail: bool) -> String {
     let header = ["DISK", "NODE", "IOPS", "BYTES/S", "MEAN", "LONGEST", "QUEUE", "ERRORS", "WAITS FOR"];
+    let scope = if loads.silent_nodes.is_empty() { "" } else { " at any node that answers" };
     let mut text = match loads.disks.len() {
-        0 if in_detail => "It has no client.".into(),
-        0 => "No disk has a client.".into(),
+        0 if in_detail => format!("It has no client{scope}."),
+        0 => format!("No disk has a client{scope}."),
         _ => headed(header, loads.disks.iter().map(|load| row(load, if in_detail { usize::MAX } else { 2 }))),
     };
     if loads.open_disks > loads.disks.len() as u64 {

@@ -105,6 +105,7 @@ pub async fn run(rt: Rt, mut settings: Settings) -> Result {
         _ = &mut ending => return Ok(()),
     };
     settings.name = opening.name().into();
+    calls.set_stored_epoch(opening.membership().history().newest);
     let secrets =
         secrets::Secrets::new(&settings.secret_file, keyring.clone(), api.keys(), opening.membership())?;
     let (following, without_secret) = secrets.follow().remote_handle();
@@ -224,6 +225,7 @@ fn config(settings: &Settings, front_ends: &FrontEnds) -> Config {
         address: settings.advertise.as_str().into(),
         nbd_addresses: settings.nbd.iter().chain(&settings.vm_nbd).map(ToString::to_string).collect(),
         host: settings.host.clone(),
+        host_is_default: settings.host_is_default,
         rack: settings.rack.clone(),
         weight: settings.weight,
         join: settings.join.iter().map(|address| address.as_str().into()).collect(),

@@ -107,7 +107,7 @@ pub struct Flags {
     /// Say at each boot that this host's files have not been restored, as `kelpie cluster resume` does once
     #[arg(long)]
     trust_drives: bool,
-    /// No two copies share a host [default: the hostname]
+    /// No two copies share a host [default: the hostname, as it was when the node joined at this IP address]
     #[arg(long, value_name = "LABEL")]
     host: Option<String>,
     /// Copies are spread over racks as far as possible
@@ -173,6 +173,7 @@ pub struct Settings {
     pub rejoin: bool,
     pub trust_drives: bool,
     pub host: String,
+    pub host_is_default: bool,
     pub rack: String,
     pub weight: u32,
     pub cache_size: u64,
@@ -235,6 +236,7 @@ impl Flags {
             bootstrap: (self.bootstrap || file.bootstrap) && !rejoin,
             rejoin,
             trust_drives: self.trust_drives || file.trust_drives,
+            host_is_default: self.host.is_none() && file.host.is_none(),
             host: self.host.or(file.host).unwrap_or_else(hostname),
             rack: self.rack.or(file.rack).unwrap_or_default(),
             weight: self.weight.or(file.weight).map_or(WEIGHT_DEFAULT, u32::from),

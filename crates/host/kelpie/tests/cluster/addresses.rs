@@ -70,9 +70,7 @@ fn a_node_advertises_no_address_that_it_guessed_or_does_not_listen_on() {
     });
 }
 
-// Known issue: bug 2081.
 #[test]
-#[should_panic(expected = "it has moved to another host")]
 fn members_that_boot_under_one_hostname_keep_their_hosts() {
     let mut cluster = Cluster::start(3);
     let mut image = cluster.fill("vm", MIB);
@@ -84,5 +82,37 @@ fn members_that_boot_under_one_hostname_keep_their_hosts() {
         assert_eq!(cluster.status_of(node)["host"], format!("n{node}"), "it has moved to another host");
     }
     image.scribble(&mut cluster.connect(0, "vm"), 0, BLOCK);
+    cluster.assert_heals(&[("vm", &image)]);
+}
+
+/// Here n3 and n4 share the machine, and its hostname was `before`.
+#[test]
+fn a_renamed_machine_never_counts_as_two_hosts_behind_ok() {
+    let mut cluster = Cluster::plan(5, &[]);
+    (3..5).for_each(|node| cluster.set_flag(node, "host", "before"));
+    let mut cluster = cluster.launch();
+    let image = cluster.fill("vm", MIB);
+    for node in 3..5 {
+        cluster.stop(node);
+        cluster.unset_flag(node, "host");
+    }
+    std::fs::remove_dir_all(cluster.data(4)).unwrap();
+    cluster.revive(&[3, 4]);
+    assert!(cluster.await_ok()["warnings"].to_string().contains("n3 still counts as the host before"));
+    assert_eq!(cluster.status_of(4)["host"], "before", "an emptied node has left its machine's other");
+
+    // As a node that is added there would have it.
+    let hostname = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let mut restart_under_hostname = |node| {
+        cluster.stop(node);
+        cluster.set_flag(node, "host", &hostname);
+        cluster.revive(&[node]);
+        let advice = format!("Start n3 with --host {hostname} if they share a machine");
+        cluster.await_status("the advice to come or go", |it| {
+            it["problems"].to_string().contains(&advice) == (node == 4)
+        });
+    };
+    restart_under_hostname(4);
+    restart_under_hostname(3);
     cluster.assert_heals(&[("vm", &image)]);
 }

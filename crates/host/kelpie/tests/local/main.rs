@@ -2,6 +2,7 @@
 
 mod reboots;
 mod security;
+mod starting;
 mod stopping;
 
 use std::fs;

@@ -126,9 +126,7 @@ fn verdict_on_a_replaced_folder() -> String {
     verdict.expect("it gave up without any advice")
 }
 
-// Known issue: bug 625.
 #[test]
-#[should_panic(expected = "it is left to the operator")]
 fn up_brings_back_three_of_which_one_waits_to_be_admitted() {
     let verdict = verdict_on_a_replaced_folder();
     assert!(!verdict.contains("run `kelpie cluster confirm-voter`"), "it is left to the operator");

@@ -1,6 +1,8 @@
 //! The management commands of the real binary, against a node that exists only in memory.
 
 mod images;
+mod steps;
+mod unknowns;
 mod whole_images;
 
 use std::fs;

@@ -55,7 +55,7 @@ fn each_event_is_listed_once_at_every_node_and_after_a_power_cut() {
         cluster.sleep(secs(10)).await;
         cluster.machine(2).power_cut();
         let events = async |asked: usize| {
-            let mut all = cluster.server(asked).call(async |node| node.events().await).await.unwrap();
+            let mut all = cluster.server(asked).call(async |node| node.events().await.events).await.unwrap();
             all.retain(|event| event.epoch > first);
             all
         };
@@ -84,7 +84,7 @@ fn each_event_is_listed_once_at_every_node_and_after_a_power_cut() {
 fn a_clean_stop_keeps_the_latest_events() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {
         let is_listed = async || {
-            let events = cluster.server(0).call(async |node| node.events().await).await.unwrap();
+            let events = cluster.server(0).call(async |node| node.events().await.events).await.unwrap();
             events.iter().any(|event| event.message == "n4 went down")
         };
         cluster.sleep(secs(20)).await;
@@ -109,5 +109,17 @@ fn a_disk_is_shown_although_its_gateway_is_out() {
         let nodes = cluster.server(0).status().await.unwrap().nodes;
         assert!(nodes.iter().any(|node| node.name == "n4" && node.state == NodeState::Out));
         assert_eq!(loads(&cluster, LoadOrder::Iops).await.open_disks, 1);
+    });
+}
+
+#[test]
+fn a_silent_node_is_not_taken_to_have_no_events_and_no_traffic() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        cluster.until_healthy(RECOVERY).await;
+        cluster.machine(4).kill();
+        let server = cluster.server(0);
+        assert_eq!(server.call(async |node| node.events().await).await.unwrap().silent_voters, ["n4"]);
+        let traffic = server.call(async |node| node.traffic_history(Some("n4")).await).await.unwrap();
+        assert_eq!(traffic.err(), Some(kelpie_node_api::Error::Unavailable));
     });
 }

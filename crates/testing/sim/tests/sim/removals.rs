@@ -150,9 +150,7 @@ fn a_disk_that_is_deleted_while_a_dead_node_is_awaited_is_not_at_stake() {
     });
 }
 
-// Known issue: bug 621.
 #[test]
-#[should_panic(expected = "the first attempt took effect")]
 fn a_removal_cannot_take_effect_after_its_repeat_was_refused() {
     Cluster::simulate(1, Layout::of(6), async |cluster| {
         let server = cluster.server(0);
@@ -169,9 +167,43 @@ fn a_removal_cannot_take_effect_after_its_repeat_was_refused() {
     });
 }
 
-// Known issue: bug 624.
 #[test]
-#[should_panic(expected = "the disk is reserved at a removed node")]
+fn a_refusal_ends_the_earlier_attempts_of_that_command_and_of_no_other() {
+    Cluster::simulate(1, Layout::of(4), async |cluster| {
+        let maintenance = |node: &str, on| ClusterCommand::Maintenance { node: node.into(), on };
+        cluster.until_healthy(RECOVERY).await;
+        administer(&cluster, maintenance("n3", true)).await;
+        let epoch = cluster.server(0).call(async |node| node.metrics().await.epoch).await.unwrap();
+        let repeat = cluster.server(0).administer(maintenance("n2", true)).await;
+        assert!(matches!(repeat, Some(Err(Error::Refused(Refusal::Unsafe { .. })))), "{repeat:?}");
+        administer(&cluster, maintenance("n3", false)).await;
+        cluster.sleep(secs(5)).await;
+        for (node, expected) in [("n2", Err(Refusal::Superseded.into())), ("n1", Ok(()))] {
+            let command = maintenance(node, true);
+            let late = cluster.server(1).call(async move |node| node.administer(command, epoch).await).await;
+            assert_eq!(late, Some(expected), "{node}");
+        }
+    });
+}
+
+// Known issue: bug 621.
+#[test]
+#[should_panic(expected = "the first attempt took effect")]
+fn a_removal_cannot_take_effect_after_its_repeat_was_refused_for_lack_of_voters() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let (server, remove) =
+            (cluster.server(0), || ClusterCommand::Remove { nodes: vec!["n4".into()], yes: true });
+        let epoch = cluster.until_healthy(RECOVERY).await.epoch;
+        (2..5).for_each(|node| cluster.machine(node).kill());
+        assert!(matches!(server.administer(remove()).await, Some(Err(Error::Refused(_)))));
+        (2..4).for_each(|node| cluster.start(node));
+        cluster.sleep(secs(10)).await;
+        let first = server.call(async move |node| node.administer(remove(), epoch).await).await;
+        assert!(first.unwrap().is_err(), "the first attempt took effect");
+    });
+}
+
+#[test]
 fn a_removal_and_an_attach_at_that_node_do_not_both_succeed() {
     // The gap is a few messages wide, so one seed can miss it.
     for (seed, doublings) in (1..=8).flat_map(|seed| (0..8).map(move |doublings| (seed, doublings))) {
@@ -190,6 +222,9 @@ fn a_removal_and_an_attach_at_that_node_do_not_both_succeed() {
             };
             let (removed, attached) = futures::join!(server.administer(remove_n5()), attach);
             assert!(removed != Some(Ok(())) || attached.is_err(), "the disk is reserved at a removed node");
+            assert!(removed == Some(Ok(())) || attached.is_ok(), "neither succeeded: {removed:?}");
+            let shown = server.call(async |node| node.disk("disk").await).await.unwrap().unwrap();
+            assert_eq!(shown.reservation.is_some(), attached.is_ok());
         });
     }
 }

@@ -50,7 +50,10 @@ pub async fn run(client: &Client, path: &Path, name: &str, reading: Reading, out
             note(format_args!("The draft {draft} is left, and can be deleted: {error}"));
             size
         }
-        (Err(error), Ok(())) => return Err(error),
+        (Err(error), Ok(())) => {
+            client.changes().forget();
+            return Err(explain_missing_draft(client, name, error).await);
+        }
         (Err(error), Err(_)) => {
             let left =
                 format!("The draft {draft} may be left. Repeating this command deletes it, or says why not.");
@@ -60,6 +63,20 @@ pub async fn run(client: &Client, path: &Path, name: &str, reading: Reading, out
 
     flatten_or_advise(client, name, stop).await;
     output.done(format!("Imported {} as {name}, {}.", path.display(), Size(size)))
+}
+
+/// Another import of the same name takes a draft that isn't open for a leftover, and deletes it.
+async fn explain_missing_draft(client: &Client, name: &str, error: Error) -> Error {
+    let Error::Client(cause) = &error else { return error };
+    if !matches!(cause.refusal(), Some(Refusal::NoSuchDisk | Refusal::NoSuchSnapshot)) {
+        return error;
+    }
+    if client.ticket(name).await.is_ok_and(|ticket| ticket.disk.is_some()) {
+        return Refusal::NameTaken.into();
+    }
+    Error::failed(format!(
+        "nothing was imported, since the draft was deleted, as by another import of {name}"
+    ))
 }
 
 async fn flatten_or_advise(client: &Client, name: &str, stop: impl Future<Output = ()>) {
@@ -78,7 +95,7 @@ pub fn draft_prefix(name: &str, purpose: &str) -> String {
 }
 
 /// It only frees space, so a failure is left for the next attempt. A draft that is being filled has a
-/// client, and so is spared.
+/// client, and so is spared. It must be the command's first change, and doesn't count as one.
 pub async fn discard_old_drafts(client: &Client, prefix: &str, spared: Option<&str>) {
     let is_id = |id: &str| id.len() == DRAFT_ID_DIGITS && id.bytes().all(|byte| byte.is_ascii_hexdigit());
     for disk in client.disks().await.unwrap_or_default() {
@@ -92,6 +109,7 @@ pub async fn discard_old_drafts(client: &Client, prefix: &str, spared: Option<&s
             ));
         }
     }
+    client.changes().forget();
 }
 
 pub async fn discard(client: &Client, draft: &str) -> Result {
