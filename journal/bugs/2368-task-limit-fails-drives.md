@@ -13,7 +13,7 @@ Inferred: io_uring cancels an operation if it has no worker thread, and can star
 ## Fix
 
 Such an operation is repeated every 20 ms, and the log says once that the limit is too low. A node that is started with very few tasks exits with "can't start a thread". Tokio reports that only by a panic, so the panic hook knows its words (`os/log.rs`).
-The test then found a second panic: the API's runtime was dropped on an event loop, if its thread couldn't be started.
+The test then found two more panics, where the threads of the API and of the shared connections are started.
 
 ## Tests
 

@@ -28,8 +28,7 @@ impl Log {
         STDERR.queue().has_thread = true;
         std::panic::set_hook(Box::new(|panic| {
             if let Some(why) = panic.payload_as_str().and_then(|text| text.strip_prefix(TOKIO_LACKS_THREAD)) {
-                Self::last_words(format_args!("kelpie: can't start a thread: {why}"));
-                std::process::exit(1);
+                Self::refuse_to_start(why);
             }
             let (thread, trace) = (std::thread::current(), Backtrace::capture());
             let trace = if trace.status() == BacktraceStatus::Captured {
@@ -40,6 +39,12 @@ impl Log {
             Self::last_words(format_args!("thread '{}' {panic}{trace}", thread.name().unwrap_or_default()));
         }));
         Ok(())
+    }
+
+    /// Ends a node that lacks one of the threads which it starts with.
+    pub(crate) fn refuse_to_start(why: impl std::fmt::Display) -> ! {
+        Self::last_words(format_args!("kelpie: can't start a thread: {why}"));
+        std::process::exit(1)
     }
 
     /// Logs why the process is ending, however full the queue is, and flushes.

@@ -87,7 +87,7 @@ impl<S: 'static> Workers<S> {
                 job(&worker);
             }
         };
-        crate::start_event_loop(name, work).expect("a process that is starting may start a few threads");
+        crate::start_event_loop(name, work).unwrap_or_else(|error| crate::Log::refuse_to_start(error));
         sender
     }
 }

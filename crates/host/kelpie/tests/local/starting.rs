@@ -13,10 +13,9 @@ fn a_node_that_lacks_threads_as_it_starts_says_so() {
     let cluster = Cluster::new();
     fs::write(cluster.home.path().join("secret"), cluster.run(0, "secret")).unwrap();
     let (program, port) = (env!("CARGO_BIN_EXE_kelpie"), cluster.base_port);
-    // Its event loops alone need more.
-    for threads in 0..8 {
+    for threads in 0..100 {
         let line = format!(
-            "node --name n0 --data {threads} --secret-file secret --bootstrap --gateway-threads 4 \
+            "node --name n0 --data {threads} --secret-file secret --bootstrap --gateway-threads 2 \
              --listen 127.0.0.1:{port} --api 127.0.0.1:{}",
             port + 1
         );
@@ -25,11 +24,18 @@ fn a_node_that_lacks_threads_as_it_starts_says_so() {
         command.env("RUST_MIN_STACK", STACK.to_string()).current_dir(&cluster.home);
         let mut node = command.stderr(Stdio::piped()).spawn().unwrap();
         let lines = BufReader::new(node.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let mut serves = false;
+        let lines = lines.inspect(|line| serves = line.contains("serving"));
         let log = Vec::from_iter(lines.take_while(|line| !line.contains("serving"))).join("\n");
         node.kill().unwrap();
         node.wait().unwrap();
-        assert!(log.contains("kelpie: can't start") && !log.contains("panicked"), "{threads} threads: {log}");
+        assert!(!log.contains("panicked"), "{threads} threads: {log}");
+        if serves {
+            return assert!(threads > 4, "the limit has no effect");
+        }
+        assert!(log.contains("kelpie: can't start"), "{threads} threads: {log}");
     }
+    panic!("it never served");
 }
 
 #[test]
