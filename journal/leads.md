@@ -36,6 +36,7 @@ A later reader of the fixes of bugs 2236 and 1560 added these, and ran none:
 - In one seed with `--chores`, a drained node still couldn't be removed after four minutes, and one keeper seat was still waiting. It wasn't traced.
 - On full drives, a removal may be said to take the last copies of what `free_early` has freed, since the records of a writer that still runs don't count (bug 204).
 - A bare `accept-loss --yes` exits 0 on a cluster that is merely degraded.
+- Three of five folders were emptied, and their nodes ran while `accept-loss --yes` gave them up. In one run of two, on a busy machine, it exited 3, and `status` then said that agreement waits, since the three "never had this node's epoch". That lasted for the 100 s that were left. Its advice wasn't tried.
 - Throttled writes that are dropped with their connection are still charged to the disk's limits.
 - Under io_uring, a hung FUSE drive blocks the holder's thread, without the node going down.
 

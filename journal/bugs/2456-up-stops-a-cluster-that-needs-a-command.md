@@ -16,4 +16,4 @@ An old cluster's nodes are left running. With `--detach` it exits 3. In the fore
 
 ## Tests
 
-None in CI, since it takes 90 s.
+None in CI, since it takes 90 s. It was run by hand twice, with three of five folders emptied, and exited 3 with the nodes running. Once `accept-loss` then led to `ok`, and the disk read back whole. The other run is [a lead](../leads.md).

@@ -14,6 +14,8 @@ The removal works out what is at stake, and then asks the voters. A reservation 
 
 An attach or migration to a node that is draining or out ends by ordering the removal of nobody. That supersedes any removal under way, whose repeat sees the reservation. If the removal came first, the attach takes its part back and exits 3, and a repeat finds no such node. Release 0.2.0 understands that order.
 
+At first a repeat with the same ticket stayed unknown for ever once the part had been taken back, which 2 of 40 seeds with `--chores` showed. It now finds no such node too.
+
 Refusing attaches at a draining node would only have narrowed the gap, and would keep VMs off a host for all of a long drain.
 
 Nothing orders the two if the node is dead and neither draining nor out, or if the attach can't reach the voters. The first has no VM to stop, and in the second a VM must still be able to start.

@@ -47,6 +47,8 @@ impl Node {
             self.check_target(disk, &change, asker.and_then(|it| it.prefix)).await.err()
         };
         let is_checked = objection.is_none();
+        let undone =
+            objection.clone().filter(|it| *it == Refusal::NoSuchNode).map_or(Error::Unknown, Error::from);
         let outcome =
             self.gateway.change_reservation(disk, ticket, change.clone(), objection, deadline).await;
         if is_checked && matches!(outcome, Ok(None) | Err(Error::Refused(_))) {
@@ -72,9 +74,10 @@ impl Node {
             }
         };
         // An earlier copy of this command may have been carried out, and since been undone.
-        let reservation = granted.ok_or(Error::Unknown)?;
-        let part = reservation.part_at(node).filter(|part| !part.is_ended).ok_or(Error::Unknown)?;
-        if Box::pin(self.was_removed_meanwhile(node, deadline)).await {
+        let reservation = granted.ok_or(undone.clone())?;
+        let part = reservation.part_at(node).filter(|part| !part.is_ended).ok_or(undone)?;
+        // A copy of the command gets here unchecked, through a node that may only have yet to hear of that one.
+        if is_checked && Box::pin(self.was_removed_meanwhile(node, deadline)).await {
             // It may have ended another reservation, so it can't be said to have changed nothing.
             Box::pin(self.withdraw_part(name, disk, node, deadline)).await.map_err(|_| Error::Unknown)?;
             return Err(Error::Unknown);
