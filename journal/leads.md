@@ -2,16 +2,6 @@
 
 Suspicions that nobody has yet shown or ruled out. Each needs a test that shows it, and then a [number](bugs/README.md), or a reason why it can't happen. Those that could lose data come first.
 
-## Lost or wrong data
-
-- Between meeting a real host and taking on its epoch, ghosts that began no era may still send it a free, or give it their checkpoint (bug 2236).
-
-A later reader of the fixes of bugs 2236 and 1560 added these, and ran none:
-
-- `may_be_ghosts` (`log/keeper/recall.rs`) counts an excused seat towards a quorum. With only two seats done without, ghosts' keepers may give out their checkpoint, and holders then free real blocks. Bug 2236's test with n2 never `out` should show it.
-- If a retraction is itself cut short, the next takeover may choose the retracted branch and be unable to retract it. `--keep` would then drop the absentees' records.
-- `has_done_without` holds only until the all-clear after a node's return, so ghosts that still have their seats then would be a quorum again.
-
 ## Stops and needless errors
 
 - Health may stay degraded until a clone, or its deleted parent, is freed. One trial of `kelpie-audit run --scenario moving --seed 1` at 580ceb4c, on an overloaded machine, wasn't healthy for 120 s, and gave no wrong answer. Seven more passed, six of them on a later build.

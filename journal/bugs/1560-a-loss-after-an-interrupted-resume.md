@@ -16,7 +16,7 @@ The absentees are on the parent branch, so the log looks like [a fork](../forks.
 
 ## Fix
 
-Nothing is served in a branch until three keepers have a roster of it that isn't provisional. So if every member has answered and the newest roster still is, the branch has only what its parent had. A takeover that would otherwise need a salvage then **retracts** the branch: it counts as only proposed, and the absentees count as before (`before_interrupted_resume` in `log/resume.rs`).
+Nothing is served in a branch until three keepers have a roster of it that isn't provisional. So if every member has answered and the newest roster still is, the branch has only what its parent had. A takeover that would otherwise need a salvage then **retracts** the branch: it counts as only proposed, and the absentees count as before (`log/retraction.rs`).
 
 A keeper of 0.2.0 would drop its records on such a roster, so this begins with `cluster upgrade`. Absentees are still losses in the cases of [bug 1600](1600-absent-hosts-count-as-losses.md).
 

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: After a resume, a folder of another history can make the absent hosts count as lost, and so can further faults in the seconds after an interrupted one. Disks then wait for `kelpie cluster accept-loss --keep`. No test repeats it.
+Known issue: After a resume, a folder of another history can make the absent hosts count as lost, and so can further faults in the seconds after an interrupted one. Disks then wait for `kelpie cluster accept-loss --keep`.
 
 [Bug 1560](1560-a-loss-after-an-interrupted-resume.md) met the same stop in the simulator.
 
@@ -21,6 +21,9 @@ A resume begins a branch that the absent keepers aren't on. They are usually tak
 | while the roster is provisional, unless its branch can be [retracted](1560-a-loss-after-an-interrupted-resume.md) | a write that only they still have is dropped |
 | beside a rival branch | they and two strays complete an undone branch |
 
+A branch isn't retracted unasked if a keeper that took part has gone back to its parent. The two that are left on it then have the bits of a drill's folders, whose records would cut the real tail short. Nor is it once a later takeover has vacated the absentees' seats. `--keep` [loses nothing](2401-keeping-an-unfinished-branch.md) in either case.
+
 ## Tests
 
+`interrupted_resumes::a_rollback_after_a_resume_that_was_cut_short_needs_no_choice` is expected to fail, and first reads every write after `--keep`.
 The model of histories allows the stop, and without either exception it loses a saved write (`AbsenteesAreLossesUntilStart`, `RivalsMakeAbsenteesLosses`). `resuming::keepers_that_were_absent_count_again_when_two_others_are` shows the usual case.

@@ -1,10 +1,6 @@
 # Bug 2237: one rollback, two sleepers and two new drives bring an old cluster back
 
-Status: open.
-
-Harm: data.
-
-Known issue: If a cluster once had under ten hosts, and its five voters of that time start before any other, two after long being off, two on new drives and one on a snapshot of its volume, disks read as of the snapshot until three newer hosts answer. Remove hosts that stay `out`, and give new ones new names.
+Status: fixed.
 
 ## How it showed
 
@@ -12,14 +8,19 @@ In an outside test of restarts, 2 runs of 2. Five hosts grew to eight. Two of th
 
 ## Cause
 
-Three unproven voters and two empty folders are a quorum, since they are within two losses if both drives were lost just now. Here they were lost long before, and with them went two of the three records of the next epoch.
+Three unproven voters and two empty folders were a quorum, since they are within two losses if both drives were lost just now. Here they were lost long before, and with them went two of the three records of the next epoch.
 
-## What was tried
+## Fix
 
-Having the voters wait for `confirm-voter` whenever two are gone was built. The test below then reads nothing stale.
+With two voters gone and fewer than three seated, the voters wait for `confirm-voter`. Its question is whether `status` lists every host that has joined, and here it doesn't.
 
-But the five have the same bits as five hosts of which a power cut has cost two drives, and S13 promises that those need no operator. No rule can keep both. That one isn't in the product: it would stop every disk after a fault that Kelpie exists to bear, and the fault tests that require otherwise would have to be loosened.
+The five have the same bits as five hosts of which a power cut has cost two drives, and S13 promises that those need no operator. No rule can keep both, and right data comes first. [Bug 135](135-power-cut-needs-an-operator.md) lists the wait.
+
+The fix was first built and left out, since it stops every disk after a fault that Kelpie exists to bear. Two things decided it. One lost folder must never cost a saved write unasked. And two new drives mean that an operator is at hand.
+
+Waiting only until a fourth host with a folder has answered was only thought through. It would spare clusters of six and more, but three hosts that slept would still be enough.
 
 ## Tests
 
-`rivals::margins::two_voters_that_slept_and_two_on_new_drives_do_not_go_on_with_one_rollback` is expected to fail.
+`rivals::margins::two_voters_that_slept_and_two_on_new_drives_do_not_go_on_with_one_rollback` was an expected failure. The model's `five_voters_two_on_new_drives` forks without `TwoGoneNeedConfirmation`.
+Tests that empty two voters beside a reboot now give the word. The swarm and the audit give it only in that case.

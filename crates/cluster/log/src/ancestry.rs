@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// How many of its newest branches an ancestry names, and how many proposals.
 const NAMED_MAX: usize = 8;
+const UNNAMED_BITS: u32 = 56;
+const UNNAMED_MAX: u64 = (1 << UNNAMED_BITS) - 1;
 
 /// One history of one log. The default is the one that the log was created in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -74,7 +76,8 @@ impl<End: Ord> Stranding<End> {
 /// The branches that lead to a roster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ancestry {
-    /// How many earlier branches `begun` no longer names.
+    /// How many earlier branches `begun` no longer names. Its top byte is [another count](Self::unfinished), so that a
+    /// roster has the same layout in every format.
     unnamed: u64,
     /// Oldest first. Each was stored by every seat before any took a record in it.
     begun: Vec<BranchId>,
@@ -84,6 +87,20 @@ pub struct Ancestry {
 }
 
 impl Ancestry {
+    fn unnamed(&self) -> u64 {
+        self.unnamed & UNNAMED_MAX
+    }
+
+    /// How many of its newest branches, begun or proposed, are of takeovers that aren't known to have ended. It is
+    /// zero before format 11.
+    fn unfinished(&self) -> u8 {
+        (self.unnamed >> UNNAMED_BITS) as u8
+    }
+
+    fn set_counts(&mut self, unnamed: u64, unfinished: u8) {
+        self.unnamed = unnamed.min(UNNAMED_MAX) | u64::from(unfinished) << UNNAMED_BITS;
+    }
+
     /// The newest branch that is known to have begun.
     pub fn branch(&self) -> BranchId {
         self.begun.last().copied().unwrap_or_default()
@@ -109,7 +126,14 @@ impl Ancestry {
         self.proposed.push(BranchId { salvages: branch.salvages.max(self.salvages()), ..branch });
         if self.proposed.len() > NAMED_MAX {
             self.proposed.remove(0);
+        } else {
+            self.set_counts(self.unnamed(), self.unfinished().saturating_add(1));
         }
+    }
+
+    /// Notes that any of its branches may have served. A takeover does so if it finds a roster that isn't provisional.
+    pub fn settle(&mut self) {
+        self.set_counts(self.unnamed(), 0);
     }
 
     /// Notes that the branch has begun, if it is among the proposals. Those before it count as its ancestors.
@@ -118,16 +142,26 @@ impl Ancestry {
         self.begun.extend(self.proposed.drain(..count));
         let excess = self.begun.len().saturating_sub(NAMED_MAX);
         self.begun.drain(..excess);
-        self.unnamed = self.unnamed.saturating_add(excess as u64);
+        self.set_counts(self.unnamed() + excess as u64, self.unfinished());
     }
 
-    /// The same, with its newest branch only proposed. `None` if a salvage began that, or if it has a proposal already.
+    /// The same, with the unfinished branches only proposed, as far back as a salvage. `None` if none of those has begun.
+    /// That holds only for a provisional roster's, since any other's takeover has ended.
     pub fn retracted(&self) -> Option<Self> {
-        let (&newest, earlier) = self.begun.split_last()?;
-        let before = Self { unnamed: self.unnamed, begun: earlier.into(), proposed: vec![newest] };
-        let is_parent_named = self.unnamed == 0 || !earlier.is_empty();
-        (self.proposed.is_empty() && is_parent_named && before.branch().salvages == newest.salvages)
-            .then_some(before)
+        let mut before = self.clone();
+        // The next takeover's proposal must fit too.
+        let most = usize::from(self.unfinished()).min(NAMED_MAX - 1);
+        while before.proposed.len() < most
+            && before.parent().is_some_and(|parent| parent.salvages == before.branch().salvages)
+        {
+            before.proposed.splice(..0, before.begun.pop());
+        }
+        (before != *self).then_some(before)
+    }
+
+    fn parent(&self) -> Option<BranchId> {
+        let (_, earlier) = self.begun.split_last()?;
+        earlier.last().copied().or((self.unnamed() == 0).then(BranchId::default))
     }
 
     /// Whether this branch came after the other's, or names too few of its ancestors to rule that out.
@@ -136,8 +170,8 @@ impl Ancestry {
         if mine == theirs || mine.salvages != theirs.salvages {
             return mine.salvages > theirs.salvages;
         }
-        let their_depth = other.unnamed.saturating_add(other.begun.len() as u64);
-        self.begun.contains(&theirs) || their_depth <= self.unnamed
+        let their_depth = other.unnamed().saturating_add(other.begun.len() as u64);
+        self.begun.contains(&theirs) || their_depth <= self.unnamed()
     }
 
     /// Whether these rules could have made it.

@@ -143,26 +143,6 @@ impl Answers {
         })
     }
 
-    /// Only where the log would otherwise need a salvage. A keeper of format 10 would drop what it has of that branch.
-    fn retract_interrupted_resume(&mut self) -> Option<()> {
-        let roster = self.roster.as_ref().filter(|it| it.is_branch_unrecorded && self.view.format >= 11)?;
-        let is_due = roster.all_seats().any(Seat::is_excused)
-            && self.view.members.iter().all(|member| self.by_node.contains_key(&member.id))
-            && !roster.survives(|seat| self.trust(seat).is_loss());
-        is_due.then_some(())?;
-        let own = |seat| {
-            let standing = self.standing_of(seat).filter(|_| self.trust(seat) != Trust::Lost)?;
-            Some(&standing.roster.as_ref()?.ancestry)
-        };
-        let seats = roster.all_seats().map(|seat| (seat.is_excused(), own(seat)));
-        let heard = self.by_node.values().filter_map(|standing| Some(&standing.roster.as_ref()?.ancestry));
-        let before = resume::before_interrupted_resume(&roster.ancestry, roster.provisional, seats, heard)?;
-        let retracted = std::mem::replace(&mut self.branch, before.branch());
-        let rosters = self.by_node.values_mut().filter_map(|it| it.roster.as_mut()).chain(&mut self.roster);
-        rosters.filter(|it| it.ancestry.branch() == retracted).for_each(|it| it.ancestry = before.clone());
-        Some(())
-    }
-
     /// The roster that the first set has, if this one only begins a move that none of them has stored, onto a node that
     /// has been done without. A writer that was cut off stores such a roster on itself, and it would pass for an old one.
     /// To go on from the first set's is what any takeover does that doesn't hear the newcomers.

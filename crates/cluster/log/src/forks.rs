@@ -153,7 +153,17 @@ impl Answers {
 
     /// Has a salvage go on from the history of the `kept` nodes alone, if there are two.
     pub fn settle_fork(&mut self, kept: &[NodeId]) {
-        let Some((branch, has_latecomers)) = self.fork().and_then(|_| self.history_of(kept)) else { return };
+        let Some((mut branch, has_latecomers)) = self.fork().and_then(|_| self.history_of(kept)) else {
+            return;
+        };
+        // A branch that has served nothing is no history of its own, so to keep it is to keep its parent's.
+        let on_branch = self.by_node.values().filter(|it| it.is_on(branch));
+        let mut newest = on_branch.filter_map(|it| it.roster.clone()).max_by_key(|it| it.stamp);
+        newest.iter_mut().for_each(|it| it.ancestry.begin(branch));
+        if let Some(before) = newest.and_then(|it| self.before_unserved_branches(&it)) {
+            self.retract_to(&before);
+            branch = before.branch();
+        }
         let counts = |it: &Standing| it.is_on(branch) && (has_latecomers || !self.is_latecomer(branch, it));
         let given_up: Vec<_> = self.by_node.iter().filter(|(_, it)| !counts(it)).map(|(&it, _)| it).collect();
         (self.branch, self.roster) = (branch, self.choose(counts).map(|(_, roster)| roster));

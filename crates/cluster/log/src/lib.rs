@@ -23,6 +23,7 @@ mod poll;
 mod recalls;
 mod record;
 pub mod resume;
+mod retraction;
 mod roster;
 mod salvage;
 mod slow_drives;

@@ -67,22 +67,43 @@ pub fn are_absentees_only_late<'a>(
     !is_roster_provisional && heard.all(|other| other.is_on(chosen.branch()) || chosen.supersedes(other))
 }
 
-/// What to go on from instead of `chosen`, if a resume began that and was cut short, and all its `seats` have answered.
+/// The history that `chosen` amounts to, if the takeovers that began its newest branches were all cut short. Each roster
+/// that was `heard` comes with whether it is provisional.
 ///
-/// Nothing is served in a branch until three have a roster of it that isn't provisional. So if the newest still is,
-/// the branch has only what its parent had, and those that were absent count as they did before it. Each seat comes with
-/// whether it was excused, and with its ancestry unless it is lost. One that took part and isn't on the branch, or any
-/// rival that was `heard` of, may show the branch to be a drill's.
-pub fn before_interrupted_resume<'a>(
+/// Nothing is served in a branch until three have a roster of it that isn't. Until then it has only what its parent had,
+/// and perhaps not all of that, so the parent's keepers may have the last copies of saved writes.
+pub fn before_unserved_branches<'a>(
     chosen: &Ancestry,
     is_roster_provisional: bool,
-    mut seats: impl Iterator<Item = (bool, Option<&'a Ancestry>)>,
-    heard: impl Iterator<Item = &'a Ancestry>,
+    mut heard: impl Iterator<Item = (&'a Ancestry, bool)>,
 ) -> Option<Ancestry> {
-    let fits = |(is_excused, own): (bool, Option<&Ancestry>)| {
-        is_excused || own.is_none_or(|own| own.is_on(chosen.branch()))
-    };
-    let is_unserved =
-        is_roster_provisional && seats.all(fits) && are_absentees_only_late(chosen, false, heard);
-    chosen.retracted().filter(|_| is_unserved)
+    let before = chosen.retracted().filter(|_| is_roster_provisional)?;
+    heard.all(|(other, is_provisional)| is_provisional || !is_retracted(other, &before)).then_some(before)
+}
+
+/// Whether `stored` has begun a branch that `before` takes for a proposal.
+pub fn is_retracted(stored: &Ancestry, before: &Ancestry) -> bool {
+    stored.branch() != before.branch() && before.is_on(stored.branch())
+}
+
+/// Whether the last takeover went on from before the `chosen` branch, and was cut short while it stored its roster.
+pub fn is_being_retracted<'a>(chosen: &Ancestry, mut heard: impl Iterator<Item = &'a Ancestry>) -> bool {
+    let has_its_proposal =
+        |other: &Ancestry| chosen.proposal().is_some_and(|it| other.proposal() == Some(it));
+    heard.any(|other| has_its_proposal(other) && is_retracted(chosen, other))
+}
+
+/// Whether a resume began `chosen`, and nothing shows it to be a drill's. All its `seats` must have answered.
+///
+/// Each comes with whether it was excused, and with its ancestry unless it is lost. One that took part and isn't on the
+/// branch may show that, and so may any rival that was `heard` of.
+pub fn is_undisputed_resume<'a>(
+    chosen: &Ancestry,
+    seats: impl Iterator<Item = (bool, Option<&'a Ancestry>)>,
+    heard: impl Iterator<Item = &'a Ancestry>,
+) -> bool {
+    let (excused, present): (Vec<_>, Vec<_>) = seats.partition(|&(is_excused, _)| is_excused);
+    !excused.is_empty()
+        && present.iter().all(|(_, own)| own.is_none_or(|own| own.is_on(chosen.branch())))
+        && are_absentees_only_late(chosen, false, heard)
 }

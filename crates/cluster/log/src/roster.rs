@@ -40,6 +40,10 @@ impl Seat {
         self == self.excused() && !self.is_vacant()
     }
 
+    pub fn is_filled(self) -> bool {
+        !self.is_vacant() && !self.is_excused()
+    }
+
     /// Whether its node is no member any more. A folder that was only replaced may come back under another id.
     pub fn is_given_up(self, view: &View) -> bool {
         self.is_vacant() || view.is_removed(self.node) || view.is_replaced(self.node)
@@ -196,6 +200,12 @@ impl Roster {
     pub fn was_done_without(&self, seat: Seat, view: &View) -> bool {
         let mut sets = self.sets().zip([self.epoch, self.next_epoch]);
         sets.any(|(set, chosen)| set.contains(&seat) && view.has_done_without(seat.node, chosen))
+    }
+
+    /// Whether keepers that went back in time could have made it. Seats that took no part in that show nothing.
+    pub fn may_be_of_ghosts(&self, view: &View) -> bool {
+        let vouches = |seat: Seat| seat.is_filled() && !self.was_done_without(seat, view);
+        self.is_known_to_be_old(view) && !self.has_quorum(vouches)
     }
 
     /// The second set, unless the writer has no choice but to store it: a takeover begins with the roster that it

@@ -19,6 +19,7 @@ use crate::messages::{
     Dismiss, Held, ListRecords, ListedRecords, ReadMark, Recall, is_storable_mark, is_storable_record,
 };
 use crate::record::{Generation, Mark, Payload, Record, RecordKind};
+use crate::retraction::RETRACTING_FORMAT;
 use crate::roster::{Roster, Seat, Stamp};
 use crate::salvage::Salvage;
 use crate::writer::{Inheritance, Writer};
@@ -408,13 +409,20 @@ pub(crate) fn restamp(
         return None;
     }
     let provisional = verdict != Verdict::Strong;
+    let has_ended = !heard.provisional;
     let mut roster = Roster { stamp: Stamp { generation, serial: 0 }, provisional, ..heard };
+    if has_ended {
+        roster.ancestry.settle();
+    }
     // If an operator's word is false, a silent keeper may have commits that this takeover undoes.
     let may_undo_commits = matches!(verdict, Verdict::TooFew | Verdict::Attested);
     if may_undo_commits || answers.may_have_gone_back() || roster.ancestry.proposal().is_some() {
         let salvages = if verdict == Verdict::TooFew { answers.next_count_of_salvages() } else { 0 };
         roster.ancestry.propose(BranchId { salvages, random: random() });
         roster.is_branch_unrecorded = true;
+    }
+    if answers.view.format < RETRACTING_FORMAT {
+        roster.ancestry.settle();
     }
     let mut must_store = Vec::new();
     match verdict {
@@ -430,7 +438,7 @@ pub(crate) fn restamp(
                     Trust::Trusted | Trust::Unproven => answers.standing_of(*seat)?.seat?,
                     Trust::Unwilling | Trust::Silent => continue,
                 };
-                must_store.extend(Some(*seat).filter(|seat| !seat.is_vacant() && !seat.is_excused()));
+                must_store.extend(Some(*seat).filter(|seat| seat.is_filled()));
             }
         }
         // A salvage: those that have anything left of the log are the whole roster now.

@@ -10,7 +10,8 @@
 //! With fewer than five voters, a decision that gives some up is stored by fewer than three, who may all be lost
 //! once the cluster has grown again. Those that were given up know nothing of it. So there a quorum of everybody
 //! may need an operator's word too. So it does among any number, if three are evidently copies or gone: those may
-//! be the very three that stored a decision.
+//! be the very three that stored a decision. And it does if two are gone: they may have been lost long ago, at no cost,
+//! and then a single rollback that doesn't show makes the third.
 
 use kelpie_epoch::{QUORUM_WITH_MARGIN, may_be_superseded};
 use kelpie_types::COPIES;
@@ -51,6 +52,11 @@ fn is_beyond_two_losses(votes: &[Vote]) -> bool {
     count(votes, Vote::Copied) + count(votes, Vote::Gone) >= QUORUM
 }
 
+/// Whether one rollback that doesn't show could have erased the last record of a decision.
+fn hangs_on_one_folder(votes: &[Vote]) -> bool {
+    count(votes, Vote::Gone) + 1 >= QUORUM
+}
+
 /// `is_confirmed` says that the epoch is known to be the newest that these voters had, or that it doesn't matter.
 pub fn is_quorum(votes: &[Vote], is_confirmed: bool) -> bool {
     let seated = count(votes, Vote::Seated);
@@ -59,6 +65,7 @@ pub fn is_quorum(votes: &[Vote], is_confirmed: bool) -> bool {
     let is_in_doubt = !is_confirmed
         && (is_disputed
             || is_beyond_two_losses(votes)
+            || hangs_on_one_folder(votes)
             || may_be_superseded(votes.len(), votes.len() - seated));
     let sure = seated + count(votes, Vote::Waived);
     let has_margin = sure + count(votes, Vote::Attested) >= QUORUM_WITH_MARGIN;
@@ -75,7 +82,7 @@ mod tests {
         let enough: [&[Vote]; 6] = [
             &[Seated, Seated, Seated, Silent, Silent],
             &[Unproven; 5],
-            &[Unproven, Unproven, Unproven, Gone, Gone],
+            &[Unproven, Unproven, Unproven, Unproven, Gone],
             &[Seated, Seated, Seated, Unproven],
             &[Seated; 3],
             &[Seated],
@@ -109,6 +116,15 @@ mod tests {
         for third in [Copied, Gone] {
             assert!(is_quorum(&[Unproven, Unproven, Unproven, Copied, third], false));
             let votes = [Seated, Seated, Copied, Copied, third];
+            assert!(is_quorum(&votes, true) && !is_quorum(&votes, false), "{votes:?}");
+        }
+    }
+
+    #[test]
+    fn five_need_confirmation_if_two_are_gone_and_another_is_not_seated() {
+        assert!(is_quorum(&[Seated, Seated, Seated, Gone, Gone], false));
+        for third in [Unproven, Attested] {
+            let votes = [Seated, Seated, third, Gone, Gone];
             assert!(is_quorum(&votes, true) && !is_quorum(&votes, false), "{votes:?}");
         }
     }

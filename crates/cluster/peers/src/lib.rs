@@ -14,6 +14,7 @@ mod calls;
 mod detours;
 mod egress;
 mod envelope;
+mod ghosts;
 mod hot_spots;
 mod inquiries;
 mod liveness;
@@ -103,6 +104,7 @@ struct Inner {
     ahead: RefCell<Map<NodeId, u64>>,
     /// How many losses have been accepted, and the earliest epoch that is known to have them all.
     accepted_losses: Cell<(u64, u64)>,
+    absences: Cell<ghosts::Absences>,
     admission: Admission,
     /// Of the calls that it passes on for others.
     relay_admission: Admission,
@@ -148,6 +150,7 @@ impl Peers {
             membership: Box::new(membership),
             ahead: RefCell::default(),
             accepted_losses: Cell::default(),
+            absences: Cell::default(),
             admission: Admission::default(),
             relay_admission: Admission::default(),
             detours: Default::default(),

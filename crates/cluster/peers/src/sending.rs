@@ -56,7 +56,9 @@ impl Peers {
                     let is_known = this.view().lineage(epoch).is_same_history();
                     // Boxed, since every call would otherwise carry this rare wait's state.
                     let counts = is_known || Box::pin(this.is_of_this_history(epoch)).await;
-                    let counts = counts && !this.0.membership.disputes(epoch);
+                    let counts = counts
+                        && !this.0.membership.disputes(epoch)
+                        && !this.is_unsafe_reply(C::KIND, epoch.number);
                     if counts { Ok(reply) } else { Err(NetError::Unreachable.into()) }
                 }
                 Ok(Err(Rejection::WrongNode)) => Err(absent),

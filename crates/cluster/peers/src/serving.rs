@@ -149,6 +149,7 @@ impl Peers {
         let replaces_blocks = [Kind::Merge as u8, Kind::Free as u8].contains(&header.kind);
         if self.0.membership.is_contested()
             || self.holds_up(header.kind)
+            || self.is_unsafe_request(header.kind, header.epoch.number)
             || (replaces_blocks && self.predates_accepted_loss(header.epoch.number))
         {
             return envelope::reject(Rejection::Busy);

@@ -1,6 +1,6 @@
 //! The harness: machines that run real nodes, and ways to call them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -97,6 +97,8 @@ pub struct Server {
 }
 
 pub struct Cluster {
+    /// The newest format that a node's release claims, as of its next start.
+    pub newest_format: Cell<u32>,
     pub world: World,
     pub layout: Layout,
     members: RefCell<Vec<Rc<Member>>>,
@@ -180,7 +182,12 @@ impl Cluster {
         world.set_bounds(layout.bounds);
         world.set_thread_stalls(layout.thread_stall_max);
         logging::follow(Some(world.clone()));
-        let cluster = Rc::new(Self { world: world.clone(), layout, members: RefCell::default() });
+        let cluster = Rc::new(Self {
+            world: world.clone(),
+            newest_format: layout.newest_format.into(),
+            layout,
+            members: RefCell::default(),
+        });
         let outcome = world.run(async {
             for index in 0..cluster.layout.nodes {
                 cluster.add(index % cluster.layout.hosts);
@@ -297,7 +304,7 @@ impl Cluster {
             bootstrap,
             trust_drives: self.layout.trust_drives,
             release: kelpie_membership::Release {
-                newest_format: self.layout.newest_format,
+                newest_format: self.newest_format.get(),
                 ..kelpie_membership::Release::this()
             },
             repair_after: self.layout.repair_after,

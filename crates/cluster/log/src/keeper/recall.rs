@@ -45,8 +45,7 @@ impl Keeper {
             return None;
         }
         // Ghosts seat each other, and their mark would prove the real history's blocks to be garbage.
-        let may_be_ghosts =
-            |roster: &Roster| !roster.has_quorum(|seat| !roster.was_done_without(seat, &self.peers.view()));
+        let may_be_ghosts = |roster: &Roster| roster.may_be_of_ghosts(&self.peers.view());
         let is_sure = |it: &Kept| self.is_seated(it) && !it.duty.roster.as_ref().is_some_and(may_be_ghosts);
         let head_now = || self.logs.borrow().get(&log).filter(|it| !only_if_seated || is_sure(it))?.mark;
         loop {

@@ -1,5 +1,6 @@
 //! Keeping the log on the right keepers, while appends go on. The steps are those of `docs/log.md`.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -144,6 +145,9 @@ impl Shared {
                 return None;
             }
         }
+        if self.must_spare(node) {
+            return None;
+        }
         if !self.state.borrow().invited.contains(&node) {
             self.state.borrow_mut().invited.push(node);
         }
@@ -164,6 +168,23 @@ impl Shared {
             self.depose("a keeper that was given up answers again");
         }
         reply.ok()
+    }
+
+    /// A keeper that a new branch began without may have the last copies of commits until the takeover has ended, and
+    /// an install would erase those. So it is left alone that long, unless nothing can be committed without its host.
+    fn must_spare(&self, node: NodeId) -> bool {
+        let (state, view) = (self.state.borrow(), self.logs.peers().view());
+        let roster = &state.roster;
+        let was_left_out = |node| roster.all_seats().any(|seat| seat.node == node && !seat.is_filled());
+        let has_ended =
+            || !roster.provisional && state.quorum.is_met_in_each_set(state.members.briefed_on(roster.stamp));
+        if !roster.is_branch_unrecorded || !was_left_out(node) || has_ended() {
+            return false;
+        }
+        let others = Placement::of(self.log, state.to_follow, &view).nodes.into_iter().chain(roster.nodes());
+        let others =
+            others.filter(|&it| view.is_up(it) && !was_left_out(it)).filter_map(|it| view.member(it));
+        BTreeSet::from_iter(others.map(|member| &member.host)).len() >= COPIES
     }
 
     /// Adopts the joint roster of step 2, or else says why there is no move to make.

@@ -112,7 +112,7 @@ impl Storm {
         }
     }
 
-    /// With an operator, who confirms three or four voters when they ask for it.
+    /// With an operator, who confirms the voters when they rightly ask for it.
     fn try_to_settle(&mut self, limit: Duration) {
         let cluster = &mut self.cluster;
         let began = cluster.world.elapsed();

@@ -363,7 +363,9 @@ impl History {
 pub fn needs_confirming(view: &View, met: &[(NodeId, Incarnation)]) -> bool {
     let is_seated =
         |&&(node, it): &&(_, _)| view.member(node).is_some_and(|seat| seat.voter_incarnation == it);
-    matches!((view.voters.len(), met.iter().filter(is_seated).count()), (1, 0) | (3 | 4, ..=2))
+    let (voters, seated) = (view.voters.len(), met.iter().filter(is_seated).count());
+    let emptied = view.voters.iter().filter(|&&voter| met.iter().all(|it| it.0 != voter)).count();
+    matches!((voters, seated, emptied), (1, 0, _) | (3 | 4, ..=2, _) | (5, ..=2, 2))
 }
 
 fn complaints(membership: &Membership) -> Vec<String> {

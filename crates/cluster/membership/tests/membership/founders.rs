@@ -45,7 +45,9 @@ fn emptied_nodes_that_founded_a_cluster_give_it_up_for_the_real_one() {
         }
         cluster.world.heal();
         (0..emptied).for_each(|index| cluster.start(index));
-        if count < 5 {
+        let view = cluster.view(emptied);
+        let votes = |index| view.voters.iter().any(|&voter| view.name_of(voter) == format!("n{index}"));
+        if count < 5 || (emptied == 2 && (0..2).all(votes)) {
             cluster.settle_once_confirmed(emptied, secs(15));
         }
         cluster.settle(secs(15));
@@ -76,7 +78,7 @@ fn a_node_that_a_mistaken_founder_never_admitted_finds_the_real_cluster() {
         cluster.run_for(secs(1));
         cluster.restart_as_new();
     }
-    cluster.settle(secs(15));
+    cluster.settle_once_confirmed(2, secs(15));
     assert_eq!(cluster.view(0).members.len(), 5);
 }
 

@@ -125,7 +125,7 @@ impl Nemesis<'_> {
         self.fault(FaultKind::Empty, &all, |this| {
             // With no writer left to seat the two again, every log has to be taken over with their help.
             this.cluster.kill(&all);
-            this.cluster.drives[dead[0]].empty()?;
+            this.empty_all(dead[0])?;
             for _ in 0..FAILED_STARTS {
                 for &node in failing {
                     this.cluster.start_and_fail(node)?;
@@ -140,8 +140,8 @@ impl Nemesis<'_> {
         })
     }
 
-    /// Follows the advice to confirm the voters, but only if they are three or four, of which fewer than three are
-    /// above doubt, and the status lists the present members. In any other case health must return without it.
+    /// Follows the advice to confirm the voters, but only if they are three or four or two were emptied, fewer than three
+    /// are above doubt, and the status lists the present members. In any other case health must return without it.
     pub(super) fn confirm_voters_if_due(&self) {
         let doubted: Vec<_> = self.doubted.iter().chain(&self.rotten).map(|&it| cluster::name(it)).collect();
         if doubted.is_empty() {
@@ -170,7 +170,11 @@ impl Nemesis<'_> {
             is_advised.then_some((status, node))
         };
         let Some((status, node)) = kelpie.members().into_iter().find_map(advice) else { return };
-        if doubted_voters(&status).is_some_and(|count| (3..5).contains(&count))
+        let is_voter = |&&node: &&usize| {
+            status["voters"].as_array().is_some_and(|it| it.contains(&cluster::name(node).into()))
+        };
+        let are_two_emptied = self.emptied.iter().filter(is_voter).count() == 2;
+        if doubted_voters(&status).is_some_and(|count| (3..5).contains(&count) || are_two_emptied)
             && self.lists_the_members(&status)
         {
             let outcome = kelpie.run(&node, "cluster confirm-voter", COMMAND_TIMEOUT);

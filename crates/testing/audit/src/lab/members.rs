@@ -51,7 +51,7 @@ impl Nemesis<'_> {
         self.fault(FaultKind::Empty, &all, |this| {
             this.cluster.kill(&all);
             this.reboot(&all)?;
-            peers.iter().try_for_each(|node| this.cluster.drives[*node].empty())?;
+            peers.iter().try_for_each(|&node| this.empty_all(node))?;
             this.start(&[&[former], &peers[..]].concat())?;
             this.hold(15_000..=20_000)?;
             this.start(&newcomers)?;
@@ -101,8 +101,7 @@ impl Nemesis<'_> {
         self.fault(FaultKind::Empty, &[node], |this| {
             this.crash(&[node])?;
             this.cluster.drives[node].back_up()?;
-            this.cluster.drives[node].empty()?;
-            this.doubted.insert(node);
+            this.empty_all(node)?;
             this.start(&[node])
         })?;
         if !self.settle_and_check()? {

@@ -36,6 +36,8 @@ pub struct Nemesis<'a> {
     pub silent: Vec<usize>,
     /// Nodes that have been rebooted, emptied or rolled back since the cluster was last healthy.
     pub doubted: BTreeSet<usize>,
+    /// Those of them that have had a folder emptied.
+    pub emptied: BTreeSet<usize>,
     /// Nodes that have been removed. Their machines may have joined again since.
     pub removed: BTreeSet<usize>,
     /// How many rounds of the scenario are over.
@@ -61,6 +63,7 @@ impl<'a> Nemesis<'a> {
             failing: Vec::new(),
             silent: Vec::new(),
             doubted: BTreeSet::new(),
+            emptied: BTreeSet::new(),
             removed: BTreeSet::new(),
             rounds: 0,
             settled: true,
@@ -114,6 +117,7 @@ impl<'a> Nemesis<'a> {
             watched?;
         }
         self.doubted.clear();
+        self.emptied.clear();
         Ok(())
     }
 
@@ -145,7 +149,7 @@ impl<'a> Nemesis<'a> {
             self.log_fault(FaultKind::Kill, &[node], since);
             if self.rotten.contains(&node) {
                 self.cluster.kill(&[node]);
-                self.cluster.drives[node].empty()?;
+                self.empty_all(node)?;
             }
             if self.members.contains(&node) {
                 self.cluster.start(node)?;
@@ -181,11 +185,18 @@ impl<'a> Nemesis<'a> {
 
     /// Empties one or all of a dead node's folders. Rot may be in any, so a rotten node loses all.
     pub fn empty(&mut self, node: usize) -> Result<()> {
-        self.doubted.insert(node);
         if self.rotten.contains(&node) {
-            return self.cluster.drives[node].empty();
+            return self.empty_all(node);
         }
+        self.doubted.insert(node);
+        self.emptied.insert(node);
         self.some_folders(node).iter().try_for_each(|folder| drive::empty(folder))
+    }
+
+    pub fn empty_all(&mut self, node: usize) -> Result<()> {
+        self.doubted.insert(node);
+        self.emptied.insert(node);
+        self.cluster.drives[node].empty()
     }
 
     /// Rolls back one or all of a dead node's folders.

@@ -233,9 +233,10 @@ impl Model for Epochs {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        let Scenario { reboots, rollbacks, departures, copies, .. } = self.scenario;
+        let Scenario { reboots, rollbacks, departures, copies, new_drives, .. } = self.scenario;
+        let is_ordered = copies || new_drives;
         for round in self.rounds().filter(|&round| self.epoch_of(round) <= state.newest_epoch().into()) {
-            if copies && round > 0 && state.newest_epoch() == 0 {
+            if is_ordered && round > 0 && state.newest_epoch() == 0 {
                 continue;
             }
             let (epoch, is_unstarted) =
@@ -244,7 +245,7 @@ impl Model for Epochs {
                 |&it: &usize| self.scenario.rounds[it] == epoch && state.rounds[it].value().is_some();
             let pasts = self.rounds().filter(has_proposed).map(|it| Some(it as Ballot)).chain([None]);
             // Under all the rules, a later fault only silences the host, as far as this round goes.
-            let may_strike = is_unstarted || (self.without.is_some() && !copies);
+            let may_strike = is_unstarted || (self.without.is_some() && !is_ordered);
             actions.extend(is_unstarted.then_some(Probe { round }));
             for host in (0..HOSTS).filter(|&host| state.hosts[host].is_voter[usize::from(epoch)]) {
                 if !is_unstarted && !state.hosts[host].is_counted[round] {
@@ -256,7 +257,7 @@ impl Model for Epochs {
                 if may_strike {
                     actions.extend(reboots.then_some(Reboot { host }));
                     actions.extend(departures.then_some(Depart { host }));
-                    let pasts = pasts.clone().filter(|_| rollbacks && (round > 0 || !copies));
+                    let pasts = pasts.clone().filter(|_| rollbacks && (round > 0 || !is_ordered));
                     actions.extend(pasts.map(|accepted| RollBack { host, epoch, accepted }));
                 }
             }

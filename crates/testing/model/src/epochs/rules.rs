@@ -18,6 +18,8 @@ pub enum Rule {
     OneOfThreeNeedsConfirmation,
     /// Five voters are "everybody" without an operator's word, although three are evidently copies or gone.
     ThreeCopiesNeedConfirmation,
+    /// They are although two are gone, so that one rollback of the rest can hide a decision.
+    TwoGoneNeedConfirmation,
     /// An operator's word that a host wasn't restored outlasts its next boot.
     WordEndsWithTheIncarnation,
     /// That word covers a data directory that is evidently a copy, or is behind its marker.

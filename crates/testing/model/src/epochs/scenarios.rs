@@ -20,6 +20,8 @@ pub struct Scenario {
     /// Whether every rollback is made by copying files, which shows. Then retired hosts may be lost at no cost.
     /// To keep that small, rollbacks and later rounds come only after the first decision.
     pub copies: bool,
+    /// Whether retired hosts may be emptied at no cost, beside one rollback that doesn't show. Its order is that of `copies`.
+    pub new_drives: bool,
     /// Whether an operator may say of a rebooted host that it wasn't restored. Quorums are then judged by the shipping rule.
     pub attestations: bool,
     /// Whether that word needs a margin, and so may be given of a host that was rolled back too. If not, it is waived.
@@ -36,6 +38,7 @@ const THREE: Scenario = Scenario {
     departures: true,
     retirements: 0,
     copies: false,
+    new_drives: false,
     attestations: false,
     margin: false,
 };
@@ -80,12 +83,19 @@ const THREE_TWO_RETIRED: Scenario = Scenario { name: "three_voters_two_retired",
 const FOUR_TWO_RETIRED: Scenario = Scenario { name: "four_voters_two_retired", retirements: 2, ..FOUR };
 const FOUR_EMPTIED_TWO_RETIRED: Scenario =
     Scenario { name: "four_voters_emptied_two_retired", retirements: 2, ..FOUR_EMPTIED };
-/// Five need no operator's word.
+/// Five need no operator's word unless two are gone.
 const FIVE_TWO_RETIRED: Scenario =
     Scenario { name: "five_voters_two_retired", retirements: 2, reboots: false, ..FIVE };
 /// A retired host starts on a backup or on an empty data directory, beside two members that do.
 const FIVE_COPIED: Scenario =
     Scenario { name: "five_voters_copied", retirements: 1, copies: true, reboots: false, ..FIVE };
+const FIVE_WITH_NEW_DRIVES: Scenario = Scenario {
+    name: "five_voters_two_on_new_drives",
+    retirements: 2,
+    new_drives: true,
+    reboots: false,
+    ..FIVE
+};
 const THREE_ATTESTED: Scenario =
     Scenario { name: "three_voters_attested", attestations: true, rollbacks: false, ..THREE };
 const FOUR_ATTESTED: Scenario =
@@ -120,6 +130,7 @@ pub const QUICK: &[Scenario] = &[
     THREE_TWO_RETIRED,
     FOUR_EMPTIED_TWO_RETIRED,
     FIVE_COPIED,
+    FIVE_WITH_NEW_DRIVES,
     THREE_ATTESTED,
     FIVE_ATTESTED,
     FIVE_WITH_MARGIN,
@@ -153,6 +164,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::FewVotersNeedConfirmation, FOUR_EMPTIED_TWO_RETIRED),
     (Rule::OneOfThreeNeedsConfirmation, THREE_TWO_RETIRED),
     (Rule::ThreeCopiesNeedConfirmation, FIVE_COPIED),
+    (Rule::TwoGoneNeedConfirmation, FIVE_WITH_NEW_DRIVES),
     (Rule::WordEndsWithTheIncarnation, FOUR_ATTESTED),
     (Rule::WordCoversNoCopy, FOUR_ATTESTED),
     (Rule::WordNeedsThree, THREE_ATTESTED),

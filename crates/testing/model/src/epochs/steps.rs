@@ -2,6 +2,7 @@
 
 use kelpie_membership::quorum::{self, Vote};
 
+use super::scenarios::Scenario;
 use super::{Action, Answer, Ballot, Directory, Epochs, Host, Round, Rule, State, Tally};
 
 /// One more than the losses that are borne, and a majority of the most voters that there are.
@@ -81,7 +82,9 @@ impl Epochs {
                 (host.directory, host.repaired_in, host.is_retired) = (Directory::Intact, 0, true);
             }
         }
-        let is_borne = |host: &&Host| !(host.is_retired && self.scenario.copies);
+        let Scenario { copies, new_drives, .. } = self.scenario;
+        (!new_drives || state.hosts.iter().filter(|host| host.is_rolled_back).count() <= 1).then_some(())?;
+        let is_borne = |host: &&Host| !(host.is_retired && (copies || new_drives));
         let lost =
             state.hosts.iter().filter(is_borne).filter(|host| host.directory != Directory::Intact).count();
         (lost <= self.scenario.losses).then_some(())
@@ -174,6 +177,10 @@ impl Epochs {
         let may_be_superseded = (3..5).contains(&voters) && voters - seated >= stored_by;
         let is_beyond_two_losses = copied > 0 && copied + gone >= QUORUM;
         if is_beyond_two_losses && !state.is_confirmed[round] && self.keeps(Rule::ThreeCopiesNeedConfirmation)
+        {
+            return seated >= needed;
+        }
+        if voters == 5 && gone == 2 && !state.is_confirmed[round] && self.keeps(Rule::TwoGoneNeedConfirmation)
         {
             return seated >= needed;
         }

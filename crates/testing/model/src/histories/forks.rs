@@ -71,9 +71,15 @@ impl Histories {
         };
         let is_rival = |it: &Folder| it.mark.is_some() && !it.is_on(branch) && it.branch().may_rival(branch);
         let is_forked = cluster.folders.iter().any(is_rival) || cluster.has_latecomers(Nodes::MAX, branch);
-        if is_forked && self.keeps(Rule::SalvageNeverChooses) {
+        if is_forked && self.keeps(Rule::SalvageNeverChooses) && !self.scenario.has_one_history() {
             return false;
         }
+        // With no other history to give up, the operator keeps the newest.
+        let newest =
+            choose(cluster, Nodes::MAX).filter(|_| is_forked && self.keeps(Rule::KeepingIncludesTheParent));
+        let kept = newest.and_then(|(_, roster)| cluster.without_unserved_branches(&roster));
+        let cluster = kept.as_ref().unwrap_or(cluster);
+        let branch = choose(cluster, Nodes::MAX).map_or(branch, |(branch, _)| branch);
         let mut after = state.clone();
         if let Some((_, log)) = Self::merged(cluster, those(|node| cluster.folders[node].is_on(branch)), 0) {
             after.serve(&log);

@@ -4,7 +4,10 @@
 //! cluster it is false.
 
 use kelpie_log::ancestry::BranchId;
-use kelpie_log::resume::{Claim, Worth, are_absentees_only_late, before_interrupted_resume, may_go_on};
+use kelpie_log::resume::{
+    Claim, Worth, are_absentees_only_late, before_unserved_branches, is_being_retracted, is_retracted,
+    is_undisputed_resume, may_go_on,
+};
 
 use super::takeover::{Plan, choose, rosters};
 use super::writer::MoveEnd;
@@ -14,6 +17,19 @@ use super::{Cluster, Histories, Nodes, Roster, Rule, Seat, State, each, those};
 const EXCUSED: u8 = u8::MAX;
 /// The keepers for which empty folders may stand in.
 const UNMOUNTED: Nodes = 0b111;
+
+impl Cluster {
+    pub(super) fn without_unserved_branches(&self, roster: &Roster) -> Option<Self> {
+        let heard = rosters(self, Nodes::MAX).into_iter().map(|it| (&it.ancestry, it.provisional));
+        let before = before_unserved_branches(&roster.ancestry, roster.provisional, heard)?;
+        let mut seen = self.clone();
+        let stored = seen.folders.iter_mut().filter_map(|folder| folder.roster.as_mut());
+        for stored in stored.filter(|it| is_retracted(&it.ancestry, &before)) {
+            std::sync::Arc::make_mut(stored).ancestry = before.clone();
+        }
+        Some(seen)
+    }
+}
 
 impl Histories {
     /// Whether the node's folder is on the branch, or was only absent when that began.
@@ -36,8 +52,7 @@ impl Histories {
 
     /// How a takeover that hears everybody sees the cluster, if it retracts the roster's branch.
     pub(super) fn without_interrupted_resume(&self, cluster: &Cluster, roster: &Roster) -> Option<Cluster> {
-        let has_absentees = roster.count(|_, seat| seat.incarnation == EXCUSED).1 > 0;
-        (has_absentees && self.keeps(Rule::RetractInterruptedResume)).then_some(())?;
+        self.keeps(Rule::RetractInterruptedResume).then_some(())?;
         let seats =
             roster.sets().flat_map(|set| set.iter().zip(&cluster.folders)).filter_map(|(seat, folder)| {
                 let seat = (*seat)?;
@@ -45,14 +60,10 @@ impl Histories {
                     folder.roster.as_ref().filter(|_| seat.tenure.is_some() && seat.tenure == folder.tenure);
                 Some((seat.incarnation == EXCUSED, own.map(|it| &it.ancestry)))
             });
-        let heard = rosters(cluster, Nodes::MAX).into_iter().map(|it| &it.ancestry);
-        let before = before_interrupted_resume(&roster.ancestry, roster.provisional, seats, heard)?;
-        let mut seen = cluster.clone();
-        let stored = seen.folders.iter_mut().filter_map(|folder| folder.roster.as_mut());
-        for stored in stored.filter(|it| it.ancestry.branch() == roster.ancestry.branch()) {
-            std::sync::Arc::make_mut(stored).ancestry = before.clone();
-        }
-        Some(seen)
+        let heard = || rosters(cluster, Nodes::MAX).into_iter().map(|it| &it.ancestry);
+        let is_due = is_being_retracted(&roster.ancestry, heard())
+            || is_undisputed_resume(&roster.ancestry, seats, heard());
+        cluster.without_unserved_branches(roster).filter(|_| is_due)
     }
 
     /// Absentees count among the losses if a resume was cut short beside another takeover, or beside a rival branch.

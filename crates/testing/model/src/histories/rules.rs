@@ -42,6 +42,8 @@ pub enum Rule {
     RivalsMakeAbsenteesLosses,
     /// It stays a loss although that takeover was cut short, and nothing was served in its branch.
     RetractInterruptedResume,
+    /// An operator who keeps such a branch gives up what only its parent's keepers have.
+    KeepingIncludesTheParent,
     /// It keeps its mark and records when it is seated again.
     LateKeepersDiscard,
     /// With a registry, what keepers have from below the registered term still counts.

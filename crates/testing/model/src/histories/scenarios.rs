@@ -49,6 +49,11 @@ impl Scenario {
     pub(super) fn has_word(&self) -> bool {
         !self.resuming.is_empty()
     }
+
+    /// Whether nothing is ever undone: there is no restore, no drill and no false word.
+    pub(super) fn has_one_history(&self) -> bool {
+        self.is_drill && self.stages[1] == NOTHING && !self.has_margin && !self.may_salvage
+    }
 }
 
 const fn budget(writes: u8, moves: u8, takeovers: u8, losses: u8) -> Budget {
@@ -157,6 +162,13 @@ const RESUME_CUT_SHORT: Scenario = Scenario {
     losses: &[Loss::Emptied],
     ..RESUME_INTERRUPTED_LOSSES
 };
+const RESUME_CUT_SHORT_TWICE: Scenario = Scenario {
+    name: "histories_resume_cut_short_twice",
+    stages: [NOTHING, NOTHING, budget(1, 0, 3, 1)],
+    interruptions: &[Briefed(1), Begun],
+    may_be_lost: 0b00100,
+    ..RESUME
+};
 const RESUME_MOVES: Scenario = Scenario {
     name: "histories_resume_moves",
     stages: [NOTHING, NOTHING, budget(1, 1, 2, 0)],
@@ -220,6 +232,7 @@ pub const QUICK: &[Scenario] = &[
     RESUME_INTERRUPTED,
     RESUME_INTERRUPTED_LOSSES,
     RESUME_CUT_SHORT,
+    RESUME_CUT_SHORT_TWICE,
     RESUME_MOVES,
     RESUME_WITH_MARGIN,
     FALSE_WORD_TWICE,
@@ -281,6 +294,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::AbsenteesAreLossesUntilStart, RESUME_INTERRUPTED_LOSSES),
     (Rule::UncoveredSeatsAreExcused, RESUME_INTERRUPTED_LOSSES),
     (Rule::RetractInterruptedResume, RESUME_CUT_SHORT),
+    (Rule::KeepingIncludesTheParent, RESUME_CUT_SHORT_TWICE),
     (Rule::RivalsMakeAbsenteesLosses, FALSE_WORD_TWICE),
     (Rule::LateKeepersDiscard, FALSE_WORD_INTERRUPTED),
     (Rule::Floor, REGISTRY),

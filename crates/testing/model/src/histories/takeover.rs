@@ -200,6 +200,9 @@ impl Histories {
         }
         cluster.writer = None;
         let roster = Arc::make_mut(&mut writer.roster);
+        if !roster.provisional {
+            roster.ancestry.settle();
+        }
         (roster.stamp, roster.provisional) = ((generation, 0), plan.is_weak);
         let branch = BranchId { salvages: roster.ancestry.salvages(), random: fresh.into() };
         if plan.must_branch && self.keeps(Rule::Branches) {

@@ -27,6 +27,7 @@ mod full_vms;
 mod incumbents;
 mod inodes;
 mod insight;
+mod interrupted_resumes;
 mod last_frames;
 mod late_changes;
 mod late_holders;

@@ -355,6 +355,10 @@ fn keepers_that_were_absent_count_again_when_two_others_are() {
                 expect_service(&cluster, "disk", via, 2).await;
             }
             start(&cluster, &all_but(&[])).await;
+            let voters = status(&cluster, via).await.voters;
+            if are_emptied && second.iter().all(|&node| voters.contains(&cluster.member(node).name)) {
+                assert_eq!(cluster.server(via).administer(ClusterCommand::ConfirmVoter).await, Some(Ok(())));
+            }
             expect_health(&cluster, if are_emptied { 2 } else { 3 }).await;
         });
     }

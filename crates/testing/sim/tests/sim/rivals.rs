@@ -1,5 +1,6 @@
 //! Two histories of one cluster meet, each with enough hosts to serve.
 
+mod eraless;
 mod given_up;
 mod margins;
 mod minorities;
@@ -188,6 +189,7 @@ fn ghosts_stop_for_good_once_three_real_hosts_answer() {
         cut_power(&cluster);
         (0..2).for_each(|node| cluster.destroy(node));
         start(&cluster, &[0, 1, 5, 6, 7]).await;
+        assert_eq!(cluster.server(5).administer(ClusterCommand::ConfirmVoter).await, Some(Ok(())));
         cluster.until_healthy(RECOVERY).await;
         assert_eq!(read(&cluster, 5).await, Some(2));
     });

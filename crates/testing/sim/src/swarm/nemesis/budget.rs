@@ -19,6 +19,8 @@ pub struct Budget {
     harmed: BTreeSet<usize>,
     /// Those of them whose data folder it was, and so whose keeper may have lost its seats.
     harmed_folders: BTreeSet<usize>,
+    /// Those of them whose data folder was emptied.
+    emptied: BTreeSet<usize>,
     /// Nodes with flipped bits. Health can't know of those, so they count until the folder is emptied.
     rotten: BTreeSet<usize>,
     drained: Option<usize>,
@@ -35,6 +37,7 @@ impl Budget {
             cluster,
             harmed: BTreeSet::new(),
             harmed_folders: BTreeSet::new(),
+            emptied: BTreeSet::new(),
             rotten: BTreeSet::new(),
             drained: None,
             gone: BTreeSet::new(),
@@ -50,6 +53,7 @@ impl Budget {
         self.hosts = self.hosts_without(None);
         self.harmed.clear();
         self.harmed_folders.clear();
+        self.emptied.clear();
     }
 
     pub fn may_harm(&self, index: usize) -> bool {
@@ -91,6 +95,7 @@ impl Budget {
         self.rotten.remove(&index);
         self.harmed.insert(index);
         self.harmed_folders.insert(index);
+        self.emptied.insert(index);
     }
 
     pub fn note_gone(&mut self, index: usize) {
@@ -107,6 +112,10 @@ impl Budget {
 
     pub fn is_rotten(&self, index: usize) -> bool {
         self.rotten.contains(&index)
+    }
+
+    pub fn was_emptied(&self, index: usize) -> bool {
+        self.emptied.contains(&index)
     }
 
     pub fn is_gone(&self, index: usize) -> bool {

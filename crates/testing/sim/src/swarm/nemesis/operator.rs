@@ -3,7 +3,8 @@
 //! A set of keepers or voters goes on by itself if three of them are known to have forgotten nothing, or once
 //! all have answered. So it can wait for ever only if one of them is gone for good, and fewer than three are
 //! above doubt. A set that has lost a keeper waits for every member, so then any node that is gone for good can
-//! hold it up. And three or four voters wait to be confirmed if fewer than three of them are above doubt.
+//! hold it up. And voters wait to be confirmed if fewer than three are above doubt, and they are three or four, or two
+//! have been emptied.
 //!
 //! In every other case there is no operator, and health must return without one.
 
@@ -137,8 +138,10 @@ impl Nemesis {
             let outcome = server.administer(ClusterCommand::ConfirmHistory).await;
             return tracing::info!("confirming the history ended with {outcome:?}");
         }
-        let is_due =
-            (QUORUM..FULL_SET).contains(&status.voters.len()) && status.voters.len() - doubted < QUORUM;
+        let was_emptied = |voter: &&String| self.budget.was_emptied(self.cluster.index_of(voter));
+        let are_few = (QUORUM..FULL_SET).contains(&status.voters.len())
+            || status.voters.iter().filter(was_emptied).count() == 2;
+        let is_due = are_few && status.voters.len() - doubted < QUORUM;
         let is_listed = |index| status.nodes.iter().any(|node| node.name == self.cluster.member(index).name);
         let is_complete =
             self.cluster.nodes().filter(|&it| self.cluster.try_server(it).is_some()).all(is_listed);

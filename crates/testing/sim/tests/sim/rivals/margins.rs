@@ -70,9 +70,8 @@ fn two_of_three_founders_that_were_removed_do_not_resume_with_one_rollback() {
     }
 }
 
-// Known issue: bug 2237.
+/// Bug 2237.
 #[test]
-#[should_panic(expected = "one rollback has undone a saved write")]
 fn two_voters_that_slept_and_two_on_new_drives_do_not_go_on_with_one_rollback() {
     Cluster::simulate(0, five_hosts(), async |cluster| {
         write_block(&create(&cluster, "disk", 0).await, 0, 1).await;

@@ -1,0 +1,145 @@
+//! A resume is cut short while it copies a long tail, of which the two absent hosts have the other copies.
+
+use kelpie_node_api::ClusterCommand;
+use kelpie_sim::{Cluster, Layout};
+use kelpie_sim_env::{Drive, DriveImage};
+
+use crate::resuming::{open_in_time, resume_without_margin, start, status};
+use crate::rig::*;
+
+const WRITES: u64 = 2000;
+const FIRST: u64 = 1 << 40;
+const RESUMED: [usize; 3] = [0, 3, 4];
+
+fn cut_power(cluster: &Cluster) {
+    cluster.nodes().for_each(|node| cluster.machine(node).power_cut_losing_all());
+}
+
+/// Saves the writes on n0, n1 and n2 alone, and cuts the power. Gives n0's folder from before.
+async fn write_tail(cluster: &Cluster) -> DriveImage {
+    let guest = create(cluster, "disk", 1).await;
+    cluster.sleep(QUIET).await;
+    let before = cluster.machine(0).drive().copy();
+    (3..5).for_each(|node| cluster.machine(node).kill());
+    for batch in (0..WRITES).step_by(50) {
+        let writes = (batch..batch + 50).map(|it| write_block(&guest, 2 * it * BLOCK as u64, FIRST + it));
+        futures::future::join_all(writes).await;
+    }
+    cut_power(cluster);
+    before
+}
+
+/// About how many of the writes a keeper has. Each repeats its number, at any alignment.
+fn blocks_in_log(drive: &Drive) -> u64 {
+    let top = &FIRST.to_le_bytes()[2..];
+    let is_write =
+        |page: &&[u8]| page[..8] == page[8..16] && page[..16].windows(top.len()).any(|it| it == top);
+    let files = drive.files().into_iter().filter(|name| !name.starts_with("store"));
+    files
+        .map(|name| drive.read_file(&name).unwrap().chunks_exact(BLOCK).filter(is_write).count() as u64)
+        .sum()
+}
+
+/// Resumes, lets the `late` hosts boot while the tail is being copied, and cuts the power before that has ended.
+async fn resume_in_part(cluster: &Cluster, late: &[usize]) {
+    let drives = [3, 4].map(|node| cluster.machine(node).drive());
+    start(cluster, &RESUMED).await;
+    drives.iter().for_each(|drive| drive.set_bandwidth(2 << 20));
+    let copied = || drives.iter().map(blocks_in_log).max().unwrap();
+    let before = copied();
+    assert_eq!(resume_without_margin(cluster, 3).await, Ok(()));
+    for _ in 0..600 {
+        if copied() > before {
+            break;
+        }
+        cluster.sleep(secs(1) / 20).await;
+    }
+    if !late.is_empty() {
+        // The copying all but stops, but epochs and invitations are prompt.
+        cluster.world.delay_calls_to(Some((kelpie_peers::Kind::Append as u8, secs(60))));
+        drives.iter().for_each(|drive| drive.set_bandwidth(1 << 30));
+        start(cluster, late).await;
+        cluster.sleep(secs(20)).await;
+    }
+    cut_power(cluster);
+    cluster.world.delay_calls_to(None);
+    assert!((before + 1..WRITES).contains(&copied()), "the cut missed the copying: {} blocks", copied());
+    drives.iter().for_each(|drive| drive.set_bandwidth(1 << 30));
+}
+
+/// Starts every host, follows the advice, and reads every write. Says whether that took `accept-loss`.
+async fn recover(cluster: &Cluster, kept: &[usize]) -> bool {
+    start(cluster, &[0, 1, 2, 3, 4]).await;
+    cluster.sleep(secs(20)).await;
+    drop(cluster.server(3).administer(ClusterCommand::ConfirmHistory).await);
+    let waits = open_in_time(cluster, "disk", 3).await.is_none();
+    if waits {
+        let is_forked = status(cluster, 3).await.problems.iter().any(|it| it.contains("two histories"));
+        let nodes = kept.iter().map(|&node| cluster.member(node).name.clone()).collect();
+        let command = match is_forked {
+            true => ClusterCommand::KeepHistory { nodes },
+            false => ClusterCommand::AcceptLoss { lost: Vec::new() },
+        };
+        administer(cluster, command).await;
+    }
+    let guest = open_in_time(cluster, "disk", 3).await.expect("the disk is still stopped");
+    for index in 0..WRITES {
+        let found = read_number(&guest, 2 * index * BLOCK as u64).await;
+        assert_eq!(found, FIRST + index, "one loss has cost a saved write");
+    }
+    waits
+}
+
+/// Bug 2401.
+#[test]
+fn a_disk_bears_one_loss_after_a_resume_that_was_cut_short_twice() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        write_tail(&cluster).await;
+        for _ in 0..2 {
+            resume_in_part(&cluster, &[]).await;
+        }
+        cluster.destroy(0);
+        assert!(!recover(&cluster, &[1, 2, 3, 4]).await, "one loss takes `accept-loss`");
+    });
+}
+
+fn roll_one_back(newest_format: u32) -> bool {
+    Cluster::simulate(0, Layout { newest_format, ..Layout::of(5) }, async |cluster| {
+        let before = write_tail(&cluster).await;
+        cluster.newest_format.set(Layout::of(5).newest_format);
+        resume_in_part(&cluster, &[]).await;
+        cluster.machine(0).drive().restore(&before);
+        recover(&cluster, &[3, 4]).await
+    })
+}
+
+/// Bug 2401.
+#[test]
+fn keeping_a_branch_that_served_nothing_keeps_the_writes_of_its_parent() {
+    roll_one_back(Layout::of(5).newest_format);
+}
+
+// Known issue: bug 2401.
+#[test]
+#[should_panic(expected = "one loss has cost a saved write")]
+fn so_it_does_before_the_cluster_is_upgraded() {
+    roll_one_back(10);
+}
+
+// Known issue: bug 1600.
+#[test]
+#[should_panic(expected = "one rollback takes `accept-loss`")]
+fn a_rollback_after_a_resume_that_was_cut_short_needs_no_choice() {
+    assert!(!roll_one_back(Layout::of(5).newest_format), "one rollback takes `accept-loss`");
+}
+
+/// Bug 2402.
+#[test]
+fn hosts_that_boot_during_a_resume_keep_their_copies_until_it_has_ended() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        write_tail(&cluster).await;
+        resume_in_part(&cluster, &[1, 2]).await;
+        cluster.destroy(0);
+        recover(&cluster, &[1, 2, 3, 4]).await;
+    });
+}
