@@ -15,11 +15,10 @@ use kelpie_event_loop::{Account, Budget};
 use kelpie_node_api::BLOCK_SIZE;
 use kelpie_types::crc32c;
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::debug;
 
-use crate::spool::SpoolDirectory;
+use crate::spool::{SpoolDirectory, close, spawn_job};
 
 /// Each has up to a piece of data, and keeps it and its thread for as long as the drive hangs.
 const JOBS_MAX: usize = 4;
@@ -67,7 +66,7 @@ impl ReadSpools {
     ) -> Option<T> {
         let running = async {
             let permit = self.jobs.clone().acquire_owned().await.expect("it is never closed");
-            spawn_blocking(move || (job(), permit).0).await?
+            spawn_job(move || (job(), permit).0).await?
         };
         let outcome = timeout(JOB_TIME_MAX, running).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
         outcome.inspect_err(|error| debug!(%error, "cannot spool a long NBD read, so it is streamed")).ok()
@@ -110,10 +109,7 @@ impl SpooledRead {
 
 impl Drop for SpooledRead {
     fn drop(&mut self) {
-        // Freeing a large file's blocks takes too long for the node's own thread.
-        if let (Some(file), Ok(runtime)) = (self.file.take(), tokio::runtime::Handle::try_current()) {
-            runtime.spawn_blocking(move || drop(file));
-        }
+        close(self.file.take());
     }
 }
 

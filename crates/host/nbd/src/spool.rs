@@ -17,6 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kelpie_event_loop::Account;
 use kelpie_types::crc32c;
+use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::Instant;
 use tracing::warn;
@@ -29,6 +30,31 @@ const CHUNKS_PER_PAGE: usize = 4;
 const PAGE_SIZE_MAX: usize = CHUNKS_PER_PAGE * CHUNK_SIZE_MAX;
 /// A page has one time, that of its last byte, so it is closed when it is this old.
 const PAGE_AGE_MAX: Duration = Duration::from_millis(250);
+
+/// A job keeps its thread for as long as the drive hangs. Each event loop has only 32, and needs some to let VMs in
+/// and to look names up.
+static THREADS: Semaphore = Semaphore::const_new(16);
+
+/// Runs a job that uses a spool's file. It goes on without its handle, so that a file is never closed on this thread.
+pub(crate) fn spawn_job<T: Send + 'static>(
+    job: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> JoinHandle<io::Result<T>> {
+    let start = |thread| spawn_blocking(move || (job(), thread).0);
+    match THREADS.try_acquire() {
+        Ok(thread) => start(thread),
+        Err(_) => tokio::spawn(async { start(THREADS.acquire().await.expect("it is never closed")).await? }),
+    }
+}
+
+/// Freeing a large file's blocks takes too long for the node's own thread.
+pub(crate) fn close(file: Option<impl Send + 'static>) {
+    if file.is_some() && tokio::runtime::Handle::try_current().is_ok() {
+        spawn_job(move || {
+            drop(file);
+            Ok(())
+        });
+    }
+}
 
 /// Where queues are spooled.
 #[derive(Clone)]
@@ -121,7 +147,7 @@ impl Spool {
             let writing = last.writing.get_or_insert_with(|| {
                 let (directory, file, bytes) = (directory.clone(), self.file.clone(), last.bytes.clone());
                 let (offset, arrived) = ((self.account.held() - last.size) as u64, last.arrived);
-                let job = spawn_blocking(move || write_page(&directory, file, offset, &bytes, arrived));
+                let job = spawn_job(move || write_page(&directory, file, offset, &bytes, arrived));
                 Writing { since: Instant::now(), job }
             });
             match ready!(poll_job(&mut writing.job, cx)) {
@@ -155,7 +181,7 @@ impl Spool {
             Some(&page) => {
                 let reading = self.reading.get_or_insert_with(|| {
                     let file = self.file.clone().expect("a page has been written");
-                    spawn_blocking(move || read_page(&file, page))
+                    spawn_job(move || read_page(&file, page))
                 });
                 let bytes = ready!(poll_job(reading, cx));
                 self.reading = None;
@@ -171,10 +197,7 @@ impl Spool {
     }
 
     fn reset(&mut self) {
-        // Freeing a large file's blocks takes too long for the node's own thread.
-        if let Some(file) = self.file.take() {
-            spawn_blocking(move || drop(file));
-        }
+        close(self.file.take());
         self.account.give_back(self.account.held());
         (self.written, self.has_failed) = (VecDeque::new(), false);
     }
@@ -182,9 +205,7 @@ impl Spool {
 
 impl Drop for Spool {
     fn drop(&mut self) {
-        if tokio::runtime::Handle::try_current().is_ok() {
-            self.reset();
-        }
+        self.reset();
     }
 }
 
@@ -210,4 +231,34 @@ fn read_page(file: &File, page: WrittenPage) -> io::Result<Vec<u8>> {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "its spooled requests were damaged"));
     }
     Ok(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::RwLock;
+
+    use super::*;
+
+    /// Closing it takes until the drive's lock is free.
+    struct HungFile(Arc<RwLock<()>>);
+
+    impl Drop for HungFile {
+        fn drop(&mut self) {
+            drop(self.0.read());
+        }
+    }
+
+    /// Bug 2493.
+    #[test]
+    fn files_on_a_hung_drive_leave_threads_for_other_work() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_time().max_blocking_threads(32).build().unwrap();
+        let drive = Arc::new(RwLock::new(()));
+        let _hang = drive.write();
+        runtime.block_on(async {
+            (0..100).for_each(|_| close(Some(HungFile(drive.clone()))));
+            let other_work = tokio::time::timeout(Duration::from_secs(20), spawn_blocking(|| ()));
+            other_work.await.expect("the spools have every thread").unwrap();
+        });
+    }
 }
