@@ -1,10 +1,6 @@
 # Bug 533: reconnecting refills a disk's burst, so its caps don't hold
 
-Status: partly fixed.
-
-Harm: error.
-
-Known issue: A disk's burst is full again whenever it comes to another gateway, or its gateway restarts. So a tool that moves from node to node can exceed the caps of `disk limit`, by one burst for each node. Reserve the disk, or keep `--burst` short.
+Status: fixed.
 
 ## How it showed
 
@@ -18,17 +14,20 @@ What had been charged to the limits was kept in the attachment, which ends 2 s a
 
 The gateway keeps each disk's ledger until its burst would have been saved up again (`Ledgers` in `gateway/src/meter.rs`).
 
-## What is left, and why
+## Other gateways
 
-A ledger is in one node's memory. To follow the disk it would have to be in the log, with a time that other nodes' clocks can read. Starting each attachment with no burst would hold the caps, but would deny a VM its burst when it boots. Neither was tried.
+A ledger is in one node's memory, so a disk got a whole burst at each node that it came to. Now a gateway credits only time that it can vouch for. A disk brings no burst if its log shows that it comes from another gateway, by a takeover, a migration or another node's URL. Nothing is saved up before the node's own start.
+A new reservation still boots with its burst, since the disk wasn't running.
+
+Keeping the ledger in the log would have needed a new format, and a time that other nodes' clocks can read.
 
 ## Cost
 
-A client that comes back also inherits the wait for requests that it had queued and abandoned. A node keeps a small ledger for each disk that it has lately served under limits.
+A tool gets no burst at first if the disk's last tool used another node, however long ago. A node keeps a small ledger for each disk that it has lately served under limits, and the last URL of up to 4,096 disks for each thread.
 
 ## Tests
 
-`limits::reconnecting_does_not_refill_the_burst` fails without the fix. `moving_to_another_gateway_does_not_refill_the_burst` is expected to fail.
+`limits::reconnecting_does_not_refill_the_burst` fails without the fix. So did `moving_to_another_gateway_…`, `a_migration_…` and `a_restart_of_the_gateway_does_not_refill_the_burst`.
 
 ## Attack
 

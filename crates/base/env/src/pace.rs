@@ -39,7 +39,16 @@ impl Pacer {
 
     /// Forgets what is still owed, for when the rate that it was charged at no longer holds.
     pub fn forgive(&self) {
-        self.paid_until.update(|paid_until| paid_until.min(self.rt.now()));
+        self.forgive_beyond(self.rt.now());
+    }
+
+    pub fn forgive_beyond(&self, time: Instant) {
+        self.paid_until.update(|paid_until| paid_until.min(time));
+    }
+
+    /// Takes away whatever was saved up before `time`.
+    pub fn forfeit_until(&self, time: Instant) {
+        self.paid_until.update(|paid_until| paid_until.max(time));
     }
 
     /// Charges for `amount`, and waits until it is paid for.

@@ -119,7 +119,7 @@ impl Gateway {
             slow_requests: slow::SlowRequests::new(peers.clone(), common.slow_request),
             staging: common.staging,
             disks: RefCell::default(),
-            ledgers: meter::Ledgers::default(),
+            ledgers: meter::Ledgers::new(peers.rt()),
             activities: activity::Activities::default(),
             traffic: RefCell::default(),
             staged_bytes: Cell::new(0),

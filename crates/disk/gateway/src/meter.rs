@@ -7,8 +7,9 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use kelpie_env::{Instant, Pacer, Rt};
+use kelpie_inode::Meta;
 use kelpie_node_api::Limits;
-use kelpie_types::DiskId;
+use kelpie_types::{DiskId, NodeId};
 
 use crate::order::overlap;
 
@@ -16,6 +17,8 @@ use crate::order::overlap;
 const BURST_MIN: Duration = Duration::from_millis(20);
 /// As long as the front ends give any request before they take its queue to have stopped moving.
 const RELEASE_MEMORY: Duration = Duration::from_secs(3);
+/// Forgetting a URL only costs its disk's next tool a burst.
+const URLS_REMEMBERED: usize = 4096;
 
 /// What a request asks of its disk.
 #[derive(Default)]
@@ -40,6 +43,8 @@ pub(crate) struct Ledger {
     requests: Pacer,
     bytes: Pacer,
     delayed: RefCell<Vec<Weak<Delay>>>,
+    /// How many requests are being held back until each time.
+    held: RefCell<BTreeMap<Instant, usize>>,
     /// When the last request that they have held back goes ahead.
     last_release: Cell<Option<Instant>>,
     /// When all that was charged will have been paid for, and the whole burst saved up again.
@@ -47,16 +52,66 @@ pub(crate) struct Ledger {
 }
 
 /// The ledgers of a node's disks. They outlive attachments, or a client could refill its burst by reconnecting.
-#[derive(Default)]
-pub(crate) struct Ledgers(RefCell<BTreeMap<DiskId, Rc<Ledger>>>);
+pub(crate) struct Ledgers {
+    open: RefCell<BTreeMap<DiskId, Rc<Ledger>>>,
+    /// The last URL by which each disk was used here. If its log names another, it has been elsewhere since.
+    last_urls: RefCell<BTreeMap<DiskId, u64>>,
+    /// Any earlier time may have been spent by the node's last process.
+    started: Instant,
+}
+
+/// A request that is being held back.
+pub(crate) struct Held<'a> {
+    ledger: &'a Ledger,
+    rt: &'a Rt,
+    until: Instant,
+}
+
+impl Drop for Held<'_> {
+    /// Whatever is owed beyond the last request that still waits is for requests that were dropped, and never served.
+    fn drop(&mut self) {
+        let Ledger { held, requests, bytes, last_release, .. } = self.ledger;
+        let mut held = held.borrow_mut();
+        if let Some(count @ 2..) = held.remove(&self.until) {
+            held.insert(self.until, count - 1);
+        }
+        let end = held.keys().next_back().copied().unwrap_or_default().max(self.rt.now());
+        [requests, bytes].into_iter().for_each(|pacer| pacer.forgive_beyond(end));
+        last_release.update(|release| release.min(Some(end)));
+    }
+}
 
 impl Ledgers {
+    pub fn new(rt: &Rt) -> Self {
+        Self { open: RefCell::default(), last_urls: RefCell::default(), started: rt.now() }
+    }
+
+    /// A client is about to join a disk that is in the state `meta`. If that comes from another gateway, nothing here
+    /// says what it has spent there, so it brings no burst. A VM that has just been given the disk boots with one.
+    pub fn note_arrival(&self, rt: &Rt, me: NodeId, meta: &Meta, url: Option<u64>) {
+        let mut last_urls = self.last_urls.borrow_mut();
+        let own_url = last_urls.remove(&meta.disk);
+        if last_urls.len() == URLS_REMEMBERED {
+            last_urls.pop_first();
+        }
+        last_urls.extend(url.map(|url| (meta.disk, url)));
+        let is_migrating = meta.reservation.as_ref().is_some_and(|held| held.parts.len() > 1);
+        let was_elsewhere = match meta.attached {
+            Some(attached) => attached.gateway != me,
+            None => is_migrating || meta.last_url.is_some_and(|last| Some(last) != own_url),
+        };
+        if was_elsewhere && meta.limits != Limits::default() {
+            self.open(rt, meta.disk, meta.limits).forfeit_until(rt.now());
+        }
+    }
+
     fn open(&self, rt: &Rt, disk: DiskId, limits: Limits) -> Rc<Ledger> {
-        let (mut ledgers, now) = (self.0.borrow_mut(), rt.now());
+        let (mut ledgers, now) = (self.open.borrow_mut(), rt.now());
         // One that is unused and has refilled is no different from a new one.
         ledgers.retain(|_, ledger| Rc::strong_count(ledger) > 1 || now < ledger.refilled_at.get());
         if ledgers.get(&disk).is_none_or(|ledger| ledger.limits != limits) {
             ledgers.insert(disk, Ledger::new(rt, limits));
+            ledgers[&disk].forfeit_until(self.started);
         }
         ledgers[&disk].clone()
     }
@@ -85,6 +140,7 @@ impl Ledger {
             requests: pacer(),
             bytes: pacer(),
             delayed: RefCell::default(),
+            held: RefCell::default(),
             last_release: Cell::new(None),
             refilled_at: Cell::default(),
         })
@@ -95,17 +151,27 @@ impl Ledger {
         self.last_release.get().is_some_and(|release| now < release + RELEASE_MEMORY)
     }
 
-    pub fn note_delay(&self, until: Instant) {
+    pub fn hold<'a>(&'a self, rt: &'a Rt, until: Instant) -> Held<'a> {
         self.last_release.update(|release| release.max(Some(until)));
+        *self.held.borrow_mut().entry(until).or_default() += 1;
+        Held { ledger: self, rt, until }
+    }
+
+    fn burst(&self) -> Duration {
+        Duration::from_secs(self.limits.burst_seconds.into()).max(BURST_MIN)
+    }
+
+    fn forfeit_until(&self, time: Instant) {
+        [&self.requests, &self.bytes].into_iter().for_each(|pacer| pacer.forfeit_until(time));
+        self.refilled_at.update(|at| at.max(time + self.burst()));
     }
 
     /// Charges a request to the limits, if there are any, and says when it may go ahead.
     pub fn charge(&self, bytes: u64) -> Option<Instant> {
-        let limits = self.limits;
-        let burst = || Duration::from_secs(limits.burst_seconds.into()).max(BURST_MIN);
-        let by_count = limits.iops.map(|rate| self.requests.charge_with_burst(1, rate, burst()));
-        let by_size = limits.bytes_per_second.map(|rate| self.bytes.charge_with_burst(bytes, rate, burst()));
-        by_count.max(by_size).inspect(|&due| self.refilled_at.set(due + burst()))
+        let (limits, burst) = (self.limits, self.burst());
+        let by_count = limits.iops.map(|rate| self.requests.charge_with_burst(1, rate, burst));
+        let by_size = limits.bytes_per_second.map(|rate| self.bytes.charge_with_burst(bytes, rate, burst));
+        by_count.max(by_size).inspect(|&due| self.refilled_at.set(due + burst))
     }
 
     /// It is noted only while it waits, or clients that leave could make the list, which each request reads, any length.

@@ -18,6 +18,7 @@ use super::session::Session;
 use super::takeover::Setback;
 use super::write::Uncommitted;
 use super::{Disk, RETRY, RETRY_MAX};
+use crate::Gateway;
 use crate::meter::{Demand, Ledger};
 use crate::order::ClientId;
 use crate::url::Url;
@@ -132,6 +133,8 @@ impl Disk {
         if self.attachment().is_some_and(|attachment| Some(attachment.id) != attached) {
             self.fence("the disk was rolled back");
         }
+        let Gateway { ledgers, peers, .. } = &*self.gateway;
+        ledgers.note_arrival(peers.rt(), peers.me(), &session.head.borrow(), url.map(|url| url.id));
         let part = pass.map(|pass| pass.part);
         let attachment = self.attachment().unwrap_or_else(|| {
             let attachment = Rc::new(Attachment::new(self.gateway.rt(), name));
@@ -258,7 +261,7 @@ impl Client {
         // It can't pass a write to its blocks, and the wait for that mustn't count against its time limit.
         let due = ledger.charge(bytes).max(ledger.delayed_until(&blocks, now));
         if let Some(due) = due.filter(|&due| due > rt.now()) {
-            ledger.note_delay(due);
+            let _held = ledger.hold(rt, due);
             let _delayed = is_write.then(|| ledger.delay_write(blocks, due));
             self.serve_time(&ledger, due).await;
         }

@@ -1615,7 +1615,9 @@ fn a_dead_clients_flush_does_not_wait_for_the_limits_and_its_successors_read_doe
         cluster.server(0).call(die).await.unwrap();
 
         let (next, began) = (cluster.server(0).open(&export).await.unwrap(), cluster.rt().now());
-        assert_eq!(read_number(&next, 0).await, 2);
-        assert!(cluster.rt().now() - began > secs(30), "dying has got a guest round its limits");
+        for earlier in 0..40 {
+            assert_eq!(read_number(&next, 0).await, 2);
+            assert!(cluster.rt().now() - began > secs(earlier), "dying has got a guest round its limits");
+        }
     });
 }
