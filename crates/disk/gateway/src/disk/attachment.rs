@@ -8,6 +8,9 @@ use kelpie_inode::{Op, Step};
 use super::session::Session;
 use crate::meter::Meter;
 
+/// The log has changes in the order of their serials. The gaps are for trims that pass withheld writes.
+const SERIAL_STEP: u64 = 1 << 16;
+
 pub(super) struct Attachment {
     pub id: u64,
     pub name: String,
@@ -42,12 +45,12 @@ impl Attachment {
         self.clients.get() > 0
     }
 
-    pub fn last_serial(&self) -> u64 {
-        self.serial.get()
-    }
-
-    pub fn next_serial(&self) -> u64 {
-        self.serial.update(|serial| serial + 1);
+    /// For a record that is appended to `session` at once.
+    pub fn next_serial(&self, session: &Session) -> u64 {
+        if let Some(mut gap) = session.serials_before_withheld() {
+            return gap.next().expect("a trim passes only while there are serials for it");
+        }
+        self.serial.update(|serial| serial + SERIAL_STEP);
         self.serial.get()
     }
 
@@ -81,22 +84,19 @@ impl Attachment {
         if old.has_abandoned() || old.is_short_of_room() {
             new.begin_shortage();
         }
-        if old.withholds_writes() {
-            old.withheld_writes().into_iter().for_each(|step| new.withhold(step));
-        } else {
-            for step in lost.into_iter().rev() {
-                // Another writer's checkpoint may have declared the staged object dead.
-                let op = match step.op {
-                    Op::Staged { serial, block, .. } => Op::Write { serial, block },
-                    ref other => other.clone(),
-                };
-                if withholds {
-                    new.withhold(Step { op, ..step.clone() });
-                } else {
-                    new.append(op, step.body.clone());
-                }
+        for step in lost.into_iter().rev() {
+            // Another writer's checkpoint may have declared the staged object dead.
+            let op = match step.op {
+                Op::Staged { serial, block, .. } => Op::Write { serial, block },
+                ref other => other.clone(),
+            };
+            if withholds {
+                new.withhold(Step { op, ..step.clone() });
+            } else {
+                new.append(op, step.body.clone());
             }
         }
+        old.withheld_writes().into_iter().for_each(|step| new.withhold(step));
         if self.awaited_writes.get() == 0 {
             new.give_up_withheld_writes();
         }

@@ -61,9 +61,9 @@ impl Disk {
                 turn.reached().await;
                 let (parts, _) = session.read(&self.gateway, blocks.clone(), None).await?;
                 let bytes = (blocks.end - blocks.start) * BLOCK;
-                if !session.claim_room(bytes) {
+                if !session.claim_room(bytes, None) {
                     drop(turn);
-                    return session.until_room_in_log(bytes).await.map(Ok);
+                    return session.until_room_in_log(bytes, None).await.map(Ok);
                 }
                 if !session.descends_from(&base.meta) {
                     return Ok(Ok(()));

@@ -114,7 +114,7 @@ impl Session {
         let read: Vec<_> = layer.blocks.iter().zip(read).collect();
         let (layers, _) = self.clean_layers(gateway, slot).await?;
         // Nothing waits from there to the appends, so no write or checkpoint comes between.
-        (self.may_copy_into(slot) && self.claim_room(bytes)).then_some(())?;
+        (self.may_copy_into(slot) && self.claim_room(bytes, None)).then_some(())?;
         let same = layers.into_iter().find(|it| (it.object, it.version) == (layer.object, layer.version));
         let mut mapped = same.map(|it| it.blocks).unwrap_or_default();
         mapped.intersect(&layer.blocks);

@@ -165,7 +165,11 @@ impl Session {
         self.provisional.watch(&mut self.head.borrow_mut(), step.position, self.writer.committed(), apply);
         let head = self.head.borrow();
         if step.blocks().is_some() {
-            assert!(!self.withholds_writes(), "no change passes a withheld write");
+            let gap = self.serials_before_withheld();
+            assert!(
+                gap.is_none_or(|gap| (1..gap.end).contains(&step.op.serial())),
+                "no serial passes a withheld write's"
+            );
         } else {
             self.last_command.set(step.position);
             self.commanded.notify();

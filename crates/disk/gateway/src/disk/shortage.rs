@@ -3,6 +3,7 @@
 //! A record that they refuse holds up all that follows it in the log, even a trim, a delete or a checkpoint that would
 //! make room. So a takeover takes such records out again, and the writes among them are **withheld**: kept in memory,
 //! and appended again when there is room. None of them has been answered, so they are given up once nobody waits for them.
+//! Trims of other blocks pass them.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -22,6 +23,8 @@ use crate::order::overlap;
 
 /// Keepers with this much room take any message of ordinary records.
 const AMPLE: u64 = 1 << 20;
+/// Its whole blocks, and each of its edges.
+const RECORDS_OF_A_TRIM: u64 = 3;
 const POLL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -50,6 +53,18 @@ impl Session {
         !self.shortage.withheld.borrow().is_empty()
     }
 
+    /// If writes are withheld, the serials that lie between the log's last and their first.
+    pub fn serials_before_withheld(&self) -> Option<Range<u64>> {
+        let first = self.shortage.withheld.borrow().first()?.op.serial();
+        Some(self.head.borrow().attached.map_or(first, |attached| attached.serial + 1)..first)
+    }
+
+    fn may_pass_withheld(&self, trimmed: Option<&Range<u64>>) -> bool {
+        let Some(gap) = self.serials_before_withheld() else { return true };
+        gap.start + RECORDS_OF_A_TRIM <= gap.end
+            && trimmed.is_some_and(|it| !self.withholds_from_read(it, None))
+    }
+
     /// Whether a read of `blocks` must wait for a withheld write. Its client may have left, and then the read would
     /// show that it never happened, which it still may. But the `reader` knows which of its own are yet to be answered.
     pub fn withholds_from_read(&self, blocks: &Range<u64>, reader: Option<&Client>) -> bool {
@@ -68,7 +83,9 @@ impl Session {
     pub fn withhold(&self, step: Step) {
         assert!(self.is_short_of_room(), "something must end the wait of a withheld write");
         self.throttle.share.take(weight(&step));
-        self.shortage.withheld.borrow_mut().push(step);
+        let mut withheld = self.shortage.withheld.borrow_mut();
+        assert!(withheld.last().is_none_or(|last| last.op.serial() < step.op.serial()), "serials only grow");
+        withheld.push(step);
     }
 
     pub fn withheld_writes(&self) -> Vec<Step> {
@@ -101,23 +118,24 @@ impl Session {
     }
 
     /// Whether a change with this many bytes may be appended now. If so, it counts against the room.
-    pub fn claim_room(&self, bytes: u64) -> bool {
-        let has_room = self.has_room_in_log(bytes);
+    /// If it is a trim, `trimmed` has the blocks that it touches.
+    pub fn claim_room(&self, bytes: u64, trimmed: Option<&Range<u64>>) -> bool {
+        let has_room = self.has_room_in_log(bytes, trimmed);
         if has_room {
             self.shortage.room.update(|room| room.map(|room| room - bytes));
         }
         has_room
     }
 
-    fn has_room_in_log(&self, bytes: u64) -> bool {
+    fn has_room_in_log(&self, bytes: u64, trimmed: Option<&Range<u64>>) -> bool {
         !self.writer.lacks_room()
             && self.shortage.room.get().is_none_or(|room| room >= bytes && !self.shortage.bars_trims.get())
-            && !self.withholds_writes()
+            && self.may_pass_withheld(trimmed)
     }
 
     /// Waits until [`Self::claim_room`] may succeed.
-    pub async fn until_room_in_log(&self, bytes: u64) -> Result<(), Deposed> {
-        while !self.has_room_in_log(bytes) {
+    pub async fn until_room_in_log(&self, bytes: u64, trimmed: Option<&Range<u64>>) -> Result<(), Deposed> {
+        while !self.has_room_in_log(bytes, trimmed) {
             if self.writer.lacks_room() {
                 self.writer.commit(self.writer.committed().next()).await?;
             } else {

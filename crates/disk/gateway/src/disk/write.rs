@@ -17,8 +17,8 @@ use super::edges::{Edge, Edges, offer_head};
 use super::session::Session;
 use super::staging::Piece;
 use super::{Client, Disk};
-use crate::image::BLOCK;
-use crate::order::{Sequel, Turn};
+use crate::image::{BLOCK, blocks_of};
+use crate::order::{Sequel, Turn, overlap};
 
 /// Longer writes are split, so that no record holds up a connection for long.
 const RECORD_BYTES: usize = 256 << 10;
@@ -74,14 +74,19 @@ pub(super) struct Uncommitted(RefCell<VecDeque<Appended>>);
 
 struct Appended {
     serials: RangeInclusive<u64>,
+    blocks: Range<u64>,
     /// Set if its records have bytes of the next write too.
     sequel: Option<Weak<Sequel>>,
 }
 
 impl Uncommitted {
+    fn touch(&self, blocks: &Range<u64>) -> bool {
+        self.0.borrow().iter().any(|write| overlap(&write.blocks, blocks))
+    }
+
     /// Whether all that this record has is from writes that the client is still waiting for.
     pub fn awaits(&self, serial: u64) -> bool {
-        self.0.borrow().iter().any(|Appended { serials, sequel }| {
+        self.0.borrow().iter().any(|Appended { serials, sequel, .. }| {
             serials.contains(&serial) && sequel.as_ref().is_none_or(|sequel| sequel.strong_count() > 0)
         })
     }
@@ -283,8 +288,13 @@ impl Client {
             Box::pin(blocks.complete(&edges)).await?;
         }
         turn.reached().await;
+        // A write that is withheld in part may be made again whole, so no trim passes it on any of its blocks.
+        let trimmed =
+            matches!(data, Data::Zeros).then(|| blocks_of(bytes)).filter(|it| !self.uncommitted.touch(it));
         let session = loop {
-            let session = self.session_with_room(turn.arrival(), data.size(), blocks.size() as u64).await?;
+            let session = self
+                .session_with_room(turn.arrival(), data.size(), blocks.size() as u64, trimmed.as_ref())
+                .await?;
             if blocks.head.holds(self, &session) && blocks.tail.holds(self, &session) {
                 break session;
             }
@@ -298,22 +308,32 @@ impl Client {
         // Nothing waits from here to the last append, so no snapshot can fall between its records.
         let attached = session.head.borrow().attached.map(|attached| attached.id);
         assert_eq!(attached, Some(self.attachment.id), "only the attachment that the log names may write");
-        let (first_serial, sequel) = (self.attachment.last_serial() + 1, blocks.tail.sequel().cloned());
-        let last = blocks.append_to(&session, || self.attachment.next_serial());
-        let serials = first_serial..=self.attachment.last_serial();
-        assert!(!serials.is_empty(), "each write has a record of its own");
-        Ok((session, last, Appended { serials, sequel }))
+        let (given, sequel) = (Cell::new(None), blocks.tail.sequel().cloned());
+        let last = blocks.append_to(&session, || {
+            let serial = self.attachment.next_serial(&session);
+            given.update(|so_far| Some((so_far.map_or(serial, |(first, _)| first), serial)));
+            serial
+        });
+        let serials =
+            given.get().map(|(first, last)| first..=last).expect("each write has a record of its own");
+        Ok((session, last, Appended { serials, blocks: blocks_of(bytes), sequel }))
     }
 
     /// A session that may take `bytes` more, and whose keepers may take the `logged` bytes.
-    async fn session_with_room(&self, arrival: u64, bytes: u64, logged: u64) -> Result<Rc<Session>, IoError> {
+    async fn session_with_room(
+        &self,
+        arrival: u64,
+        bytes: u64,
+        logged: u64,
+        trimmed: Option<&Range<u64>>,
+    ) -> Result<Rc<Session>, IoError> {
         loop {
             let session = self.session().await?;
-            if Wait::Commit.during(session.until_room_in_log(logged)).await.is_ok()
+            if Wait::Commit.during(session.until_room_in_log(logged, trimmed)).await.is_ok()
                 && Wait::DirtyMemory.during(session.admit(&self.disk.gateway, arrival, bytes)).await.is_ok()
                 && !session.writer.is_deposed()
                 && !self.attachment.fenced.get()
-                && session.claim_room(logged)
+                && session.claim_room(logged, trimmed)
             {
                 return Ok(session);
             }

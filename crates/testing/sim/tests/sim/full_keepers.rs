@@ -202,9 +202,7 @@ fn a_disk_whose_tail_only_two_hosts_have_room_for_is_whole_once_a_third_has() {
     opens_with_room_on_two_hosts(400);
 }
 
-// Known issue: bug 2300.
 #[test]
-#[should_panic(expected = "a trim waits for a withheld write")]
 fn a_trim_passes_a_write_that_the_keepers_have_refused() {
     Cluster::simulate(1, Layout { cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
         let (guest, rt) = (create(&cluster, "disk", 0).await, cluster.rt());
@@ -220,4 +218,76 @@ fn a_trim_passes_a_write_that_the_keepers_have_refused() {
         }
         unreachable!("the drives never filled");
     });
+}
+
+/// What befalls a VM's gateway while it withholds a write that trims have passed.
+#[derive(Clone, Copy, Debug)]
+enum Sequel {
+    Nothing,
+    /// It is cut off with a trim under way, and a snapshot through another node takes its log.
+    LosesTheLog,
+}
+
+fn trim_past_a_withheld_write(seed: u64, sequel: Sequel, finds_room: bool) {
+    Cluster::simulate(seed, Layout { cache_size: 256 << 20, ..Layout::of(5) }, async |cluster| {
+        let (guest, rt) = (create_reserved(&cluster, "disk", 0).await, cluster.rt());
+        write_slots(&guest, 3, 7).await;
+        let drives = Vec::from_iter(cluster.nodes().map(|node| cluster.machine(node).drive()));
+        drives.iter().for_each(|drive| drive.set_capacity(drive.used_space()));
+        let mut offsets = (3 * SLOT..SIZE).step_by(4 * BLOCK);
+        let (offset, write) = loop {
+            let offset = offsets.next().expect("the drives never filled");
+            let mut write = Box::pin(guest.write(offset, block(1).repeat(4)));
+            if rt.timeout(secs(4), write.as_mut()).await.is_err() {
+                break (offset, write);
+            }
+        };
+        for slot in 0..2 {
+            assert_eq!(rt.timeout(secs(2), guest.zero(slot * SLOT, SLOT)).await, Ok(Ok(())));
+        }
+        expect_slots(&guest, 2, 0).await;
+        let mut overlapping = Box::pin(guest.zero(offset, BLOCK as u64));
+        rt.timeout(secs(1), overlapping.as_mut()).await.expect_err("a trim passed a write to its block");
+
+        let last_trim = guest.zero(2 * SLOT, SLOT);
+        let last_trim = match sequel {
+            Sequel::Nothing => Box::pin(last_trim),
+            Sequel::LosesTheLog => {
+                cluster.machine(0).set_isolated(true);
+                let mut last_trim = Box::pin(last_trim);
+                rt.timeout(secs(1) / 10, last_trim.as_mut()).await.unwrap_err();
+                let command = DiskCommand::CreateSnapshot { snapshot: "s".into() };
+                cluster.server(1).execute("disk", command).await.unwrap();
+                cluster.machine(0).set_isolated(false);
+                last_trim
+            }
+        };
+        let make_room = || drives.iter().for_each(|drive| drive.set_capacity(1 << 40));
+        if finds_room {
+            cluster.sleep(secs(2)).await;
+            make_room();
+        }
+        let (written, trimmed, overlapped) = futures::join!(write, last_trim, overlapping);
+        println!("seed {seed}, {sequel:?}, {finds_room}: {written:?} {trimmed:?} {overlapped:?}");
+        assert!(!finds_room || [written, trimmed, overlapped] == [Ok(()); 3]);
+        make_room();
+
+        cluster.start(0);
+        cluster.sleep(secs(10)).await;
+        let guest = open_reserved(&cluster, "disk", 1).await;
+        expect_slots(&guest, 2 + u64::from(trimmed.is_ok()), 0).await;
+        assert!(overlapped.is_err() || read_number(&guest, offset).await == 0);
+        assert_eq!(read_number(&guest, offset + BLOCK as u64).await, u64::from(written.is_ok()));
+    });
+}
+
+#[test]
+fn a_withheld_write_that_trims_have_passed_is_answered_only_if_it_is_saved() {
+    for seed in 0..3 {
+        for sequel in [Sequel::Nothing, Sequel::LosesTheLog] {
+            [true, false]
+                .into_iter()
+                .for_each(|finds_room| trim_past_a_withheld_write(seed, sequel, finds_room));
+        }
+    }
 }
