@@ -51,7 +51,7 @@ Gone are the screening, the file `rejoining`, two fields of a drive's label, the
 
 ## What is left
 
-While recovery hasn't joined them, a block that takes one node's base *and* another's patch may fail to read for a time, once either has fetched a bad copy. It returns with the comparison.
+While recovery hasn't joined them, a block that takes one node's base *and* another's patch may fail to read for a time, once either has fetched a bad copy. It returns with the comparison. Reads now [get round that](bugs/2495-no-one-copy-serves-a-read.md).
 
 Write-back and freeing by a surviving writer aren't fenced at the holders. One that is no keeper, is held up until after the salvage, and hears nothing of that, could replace a block that had been read.
 

@@ -7,9 +7,10 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
+use kelpie_env::Lane;
 use kelpie_epoch::Nodes;
 use kelpie_peers::{Kind, Peers};
-use kelpie_types::{Map, NodeId, Partition};
+use kelpie_types::{BLOCK_SIZE, Map, NodeId, Partition};
 use smallvec::SmallVec;
 
 use super::lateness::Lateness;
@@ -23,6 +24,8 @@ const FAR_TOO_SLOW: Duration = Duration::from_millis(10);
 const PROBATION_CALLS: u8 = 16;
 /// With this many reads under way, the node's thread is what they wait for.
 const DEEP_QUEUE: usize = 32;
+/// It leaves a request time for another holder, if the first has died.
+pub(super) const QUEUEING_MAX: Duration = Duration::from_secs(10);
 
 /// The holders' estimates at one moment, each looked up once however many reads go out then.
 pub(super) struct Ranking<'a> {
@@ -72,6 +75,14 @@ impl<'a> Ranking<'a> {
         let expected = self.peers.expected(node, Kind::Read);
         self.estimates.push((node, expected));
         expected
+    }
+
+    /// How much longer a read is waited for, because all of `holders` have lately had long queues. Asking another
+    /// would then only lengthen those, as when they share this node's full link.
+    pub fn queueing(&self, holders: &[NodeId], blocks: usize) -> Duration {
+        let backlogs =
+            holders.iter().map(|&node| self.peers.backlog(node, Lane::for_holder(blocks * BLOCK_SIZE)));
+        (2 * backlogs.min().unwrap_or_default()).min(QUEUEING_MAX)
     }
 
     pub fn hedge_delay(&mut self, node: NodeId, blocks: usize) -> Duration {

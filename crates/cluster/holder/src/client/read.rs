@@ -44,7 +44,9 @@ impl Objects {
         let (view, object) = (self.peers.view(), wanted.object);
         let mut near = view.first_up(object.partition(), NEAR_NODES).into_vec();
         near.extend(view.homes(object.partition()).into_iter().filter(|&home| !view.is_up(home)));
-        let (mut copies, answered) = self.copies(object, &near).await;
+        let (rt, give_up_at) = (self.peers.rt(), self.peers.rt().now() + READ_TIMEOUT);
+        let (mut all, answered) = self.copies(object, &near).await;
+        let mut copies = all.clone();
         if joined(&copies).version() >= wanted.version {
             let outcome = self.read_from(wanted.clone(), &mut copies).await;
             if outcome.is_ok() {
@@ -54,9 +56,36 @@ impl Objects {
         let far =
             view.members.iter().filter(|member| member.state != State::Out && !near.contains(&member.id));
         if let Some(_leave) = self.peers.broadcast(answered, near.len()) {
-            copies.extend(self.copies(object, &far.map(|member| member.id).collect::<Vec<_>>()).await.0);
+            let (more, _) = self.copies(object, &far.map(|member| member.id).collect::<Vec<_>>()).await;
+            all.extend_from_slice(&more);
+            copies.extend(more);
         }
-        self.read_from(wanted, &mut copies).await
+        let sources = covering(&mut all, wanted.version);
+        match self.read_from(wanted.clone(), &mut copies).await {
+            // Holders that have let a read time out would only be slowed by more.
+            Err(error) if sources.len() > 1 && rt.now() < give_up_at => rt
+                .deadline(give_up_at, self.read_by_halves(wanted, &sources))
+                .await
+                .ok()
+                .flatten()
+                .ok_or(error),
+            outcome => outcome,
+        }
+    }
+
+    /// A copy serves a read whole or not at all, so each may have refused it for a different block.
+    async fn read_by_halves(&self, wanted: Wanted, sources: &Nodes) -> Option<Vec<BlockData>> {
+        let middle = wanted.blocks.iter().nth(wanted.blocks.len().div_ceil(2))?;
+        let (mut front, mut back, mut found) = (wanted.clone(), wanted, Vec::new());
+        back.blocks.remove(0..middle);
+        front.blocks.subtract(&back.blocks);
+        for half in [front, back] {
+            found.extend(match self.reader.read(half.clone(), Sources::InOrder(sources.clone())).await {
+                Ok(blocks) => blocks,
+                Err(_) => Box::pin(self.read_by_halves(half, sources)).await?,
+            });
+        }
+        Some(found)
     }
 
     /// From the best of the copies, or else from all of them joined. It takes out those that prove to be of no use.

@@ -17,7 +17,7 @@ use kelpie_types::{BlockData, NodeId};
 
 use super::ReadError;
 use super::lateness::Lateness;
-use super::ranking::{HEDGE_MAX, Probation, Ranking};
+use super::ranking::{HEDGE_MAX, Probation, QUEUEING_MAX, Ranking};
 use crate::messages::{Read, SHARED_BLOCKS_MAX, Wanted};
 
 /// How long the last holder to be asked is waited for before looking elsewhere.
@@ -26,6 +26,10 @@ pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const SHORT_READ_BLOCKS: usize = 7;
 /// Checking this many blocks takes under 100 µs.
 const CHECKSUMS_PER_YIELD: usize = 128;
+/// Long reads are asked of a further holder only while fewer blocks than this are. All the answers share one link.
+const HEDGED_BLOCKS_MAX: usize = 512;
+/// An answer may wait behind every block that is under way. This is what one takes at 16 Mbit/s.
+const TIME_PER_BLOCK: Duration = Duration::from_millis(2);
 
 type Outcome = Result<Vec<BlockData>, ReadError>;
 
@@ -35,6 +39,8 @@ pub(super) struct Reader {
     /// The reads that are about to be sent, to their first node or their next.
     queue: RefCell<Vec<Weak<Request>>>,
     under_way: Cell<usize>,
+    blocks_under_way: Cell<usize>,
+    hedged_blocks: Cell<usize>,
     probation: Probation,
     hedged_reads: Cell<u64>,
 }
@@ -54,6 +60,8 @@ struct Request {
     untried: RefCell<Sources>,
     /// How many calls have it and are unanswered.
     calls: Cell<u8>,
+    /// Its part of the reader's.
+    hedged_blocks: Cell<usize>,
     /// It has been refused already, and goes on to the next node whatever each says.
     is_search: bool,
     is_settled: Cell<bool>,
@@ -65,6 +73,8 @@ struct Request {
 struct Batch {
     node: NodeId,
     blocks: usize,
+    /// The least of its reads' [`Ranking::queueing`].
+    queueing: Duration,
     is_open: bool,
     requests: Vec<Weak<Request>>,
     message: Vec<Wanted>,
@@ -72,8 +82,17 @@ struct Batch {
 
 impl Reader {
     pub fn new(peers: Peers, lateness: Rc<Lateness>) -> Rc<Self> {
-        let (queue, under_way, probation, hedged_reads) = Default::default();
-        Rc::new(Self { peers, lateness, queue, under_way, probation, hedged_reads })
+        let (queue, under_way, blocks_under_way, hedged_blocks, probation, hedged_reads) = Default::default();
+        Rc::new(Self {
+            peers,
+            lateness,
+            queue,
+            under_way,
+            blocks_under_way,
+            hedged_blocks,
+            probation,
+            hedged_reads,
+        })
     }
 
     pub fn hedged_reads(&self) -> u64 {
@@ -83,6 +102,7 @@ impl Reader {
     /// Asks the sources in turn, without giving up on those asked before.
     pub fn read(self: &Rc<Self>, wanted: Wanted, sources: Sources) -> impl Future<Output = Outcome> + use<> {
         self.under_way.update(|count| count + 1);
+        self.blocks_under_way.update(|count| count + wanted.blocks.len());
         let request = Rc::new(Request {
             reader: self.clone(),
             blocks: wanted.blocks.len(),
@@ -90,6 +110,7 @@ impl Reader {
             is_search: matches!(sources, Sources::InOrder(_)),
             untried: RefCell::new(sources),
             calls: Cell::new(0),
+            hedged_blocks: Cell::new(0),
             is_settled: Cell::new(false),
             outcome: Cell::new(None),
             caller: Cell::new(None),
@@ -127,12 +148,14 @@ impl Reader {
                     batches.iter().any(|batch| batch.takes(node, &request))
                 }),
             };
+            let queueing = ranking.queueing(&untried, request.blocks);
             while !untried.is_empty() {
                 let node = untried.remove(0);
-                Batch::add(&mut batches, node, &request);
-                // If all of them are on probation, asking them all would only add to their load.
-                let has_better = untried.iter().any(|&other| !self.probation.has(other));
-                if !(has_better && self.probation.has(node)) {
+                Batch::add(&mut batches, node, &request, queueing);
+                // If all of them are on probation or behind, asking them all would only add to their load.
+                let has_better =
+                    queueing.is_zero() && untried.iter().any(|&other| !self.probation.has(other));
+                if !(has_better && self.probation.has(node) && request.claim_hedge()) {
                     break;
                 }
             }
@@ -147,15 +170,21 @@ impl Reader {
         }
     }
 
-    fn send(self: &Rc<Self>, Batch { node, blocks, requests, message, .. }: Batch, hedge_delay: Duration) {
+    fn send(
+        self: &Rc<Self>,
+        Batch { node, blocks, queueing, requests, message, .. }: Batch,
+        hedge_delay: Duration,
+    ) {
         let (this, began) = (self.clone(), self.peers.rt().now());
-        let call = self.peers.call(node, Read(message), READ_TIMEOUT);
+        let transfer = (TIME_PER_BLOCK * (self.blocks_under_way.get() - blocks) as u32).min(QUEUEING_MAX);
+        let call = self.peers.call(node, Read(message), READ_TIMEOUT + queueing.max(transfer));
         self.peers.rt().spawn(async move {
             let (rt, mut call) = (this.peers.rt(), pin!(call));
             let is_overtaken = || waiting(&requests).next().is_none();
-            let mut reply = rt.deadline(began + hedge_delay, call.as_mut()).await;
-            if reply.is_err() {
-                waiting(&requests).for_each(|request| this.hedge(&request));
+            let mut reply = rt.deadline(began + hedge_delay + queueing, call.as_mut()).await;
+            // Only a long read can be put off, and it has a message to itself.
+            while reply.is_err() && !waiting(&requests).all(|request| this.hedge(&request)) {
+                reply = rt.timeout(hedge_delay, call.as_mut()).await;
             }
             // Even once others have served its reads, it is given a while to show how slow its holder is.
             while reply.is_err() {
@@ -172,11 +201,16 @@ impl Reader {
         });
     }
 
-    fn hedge(self: &Rc<Self>, request: &Rc<Request>) {
+    /// Says no if that has to be put off.
+    fn hedge(self: &Rc<Self>, request: &Rc<Request>) -> bool {
         if matches!(&*request.untried.borrow(), Sources::InOrder(nodes) if !nodes.is_empty()) {
+            if !request.claim_hedge() {
+                return false;
+            }
             self.hedged_reads.update(|count| count + 1);
             self.enqueue(request);
         }
+        true
     }
 
     async fn take_answer(
@@ -201,6 +235,20 @@ fn waiting(requests: &[Weak<Request>]) -> impl Iterator<Item = Rc<Request>> {
 }
 
 impl Request {
+    fn claim_hedge(&self) -> bool {
+        if self.blocks <= SHORT_READ_BLOCKS {
+            return true;
+        }
+        // One that has a part may need its third holder, and can't give its part back until then.
+        let has_room = self.hedged_blocks.get() > 0 || self.reader.hedged_blocks.get() < HEDGED_BLOCKS_MAX;
+        if has_room {
+            for count in [&self.hedged_blocks, &self.reader.hedged_blocks] {
+                count.update(|count| count + self.blocks);
+            }
+        }
+        has_room
+    }
+
     async fn is_answered_by(&self, data: &[BlockData]) -> bool {
         for (count, (index, block)) in (1..).zip(self.wanted.blocks.iter().zip(data)) {
             if !block.is_intact(self.wanted.object, index) {
@@ -225,6 +273,8 @@ impl Request {
 impl Drop for Request {
     fn drop(&mut self) {
         self.reader.under_way.update(|count| count - 1);
+        self.reader.blocks_under_way.update(|count| count - self.blocks);
+        self.reader.hedged_blocks.update(|count| count - self.hedged_blocks.get());
     }
 }
 
@@ -234,14 +284,22 @@ impl Batch {
         self.node == node && self.is_open && has_room && request.blocks <= SHORT_READ_BLOCKS
     }
 
-    fn add(batches: &mut Vec<Self>, node: NodeId, request: &Rc<Request>) {
+    fn add(batches: &mut Vec<Self>, node: NodeId, request: &Rc<Request>, queueing: Duration) {
         let index = batches.iter().rposition(|batch| batch.takes(node, request)).unwrap_or_else(|| {
             let is_open = request.blocks <= SHORT_READ_BLOCKS;
-            batches.push(Self { node, blocks: 0, is_open, requests: Vec::new(), message: Vec::new() });
+            batches.push(Self {
+                node,
+                blocks: 0,
+                queueing,
+                is_open,
+                requests: Vec::new(),
+                message: Vec::new(),
+            });
             batches.len() - 1
         });
         let batch = &mut batches[index];
         batch.blocks += request.blocks;
+        batch.queueing = batch.queueing.min(queueing);
         batch.requests.push(Rc::downgrade(request));
         batch.message.push(request.wanted.clone());
         request.calls.update(|count| count + 1);

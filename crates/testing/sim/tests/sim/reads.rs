@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_env::Lane;
-use kelpie_node_api::DiskCommand;
+use kelpie_node_api::{ClusterCommand, DiskCommand};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::confirming::calls;
@@ -136,5 +136,47 @@ fn a_request_for_extents_looks_at_a_bounded_part_of_the_dirty_map() {
                 at += extent.length;
             }
         }
+    });
+}
+
+/// Bug 2495. The copies would mend each other, but that may take longer than a request has.
+#[test]
+fn a_read_succeeds_though_no_one_copy_has_all_of_its_blocks() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        let data = (1..=5).flat_map(block).collect::<Vec<_>>();
+        create(&cluster, "disk", 0).await.write(0, data.clone()).await.unwrap();
+        cluster.sleep(2 * QUIET).await;
+        cluster.world.lose_calls_to(Some(kelpie_peers::Kind::Resend as u8));
+        (1..)
+            .zip(locate(&cluster, "disk").await.1)
+            .for_each(|(number, home)| rot_block(&cluster, home, number));
+        let read = cluster.server(1).open("disk").await.unwrap().read(0, data.len()).await;
+        assert!(read.expect("readable blocks gave an error") == data, "wrong answer");
+    });
+}
+
+/// Bug 2496. The link takes about four seconds to bring what the guest keeps outstanding.
+#[test]
+fn reads_that_fill_the_gateways_link_are_not_sent_twice() {
+    const MIB: u64 = 1 << 20;
+    const DEPTH: u64 = 16;
+    const ROUNDS: u64 = 12;
+    Cluster::simulate(1, Layout { cache_size: 8 << 20, ..layout() }, async |cluster| {
+        let (guest, machine) = (create(&cluster, "disk", GATEWAY).await, cluster.machine(GATEWAY));
+        administer(&cluster, ClusterCommand::Drain { node: format!("n{GATEWAY}"), on: true }).await;
+        fill_mebibytes(&cluster, &guest, 4 * DEPTH, 1).await;
+        cluster.sleep(secs(30)).await;
+        machine.set_bandwidth(Some(DEPTH * MIB / 4));
+        let began = cluster.rt().now();
+        join_all((0..DEPTH).map(async |slot| {
+            for round in 0..ROUNDS {
+                let read = guest.read(slot * SLOT + round % 4 * MIB, MIB as usize).await;
+                assert!(read.expect("overload gave an error") == block(1).repeat(256), "wrong answer");
+            }
+        }))
+        .await;
+        let took = cluster.rt().now() - began;
+        println!("{took:?}");
+        assert!(took < secs(4 * ROUNDS) * 3 / 2, "{} s of reads took {took:?}", 4 * ROUNDS);
     });
 }
