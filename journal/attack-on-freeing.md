@@ -33,7 +33,7 @@ A pass now takes pages only until it has that many pins. It can go over by one p
 | 1180: the doubt outlasts a crash | The manifest has it before the frame is wiped, and until the keeper's own note is durable. |
 | 1380: a shard's owner knows every clone | It confirms its log first, and lists the clones that are being made, or are deleted but held. |
 
-One clone whose checkpoint can't be read ends its ancestors' passes, and each pass begins at the first page again. So a large family may seldom be finished. That costs only room.
+One clone whose checkpoint can't be read ends its ancestors' passes, and each pass begins at the first page again. So a large family may seldom be finished. That costs only room, and became [bug 2494](bugs/2494-one-failed-call-ends-a-pass.md).
 `flatten` ignores its ticket, so one that was held up can still run after a rename. It changes no byte that a guest reads.
 
 No salvage was run against the freeing, and nothing was run against the fix of 1380.

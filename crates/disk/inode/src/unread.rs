@@ -20,7 +20,8 @@ use crate::{Census, Inode, Meta, Pages, Proof, Snapshot, Suspect, Unreadable};
 
 /// 32 GiB of the disk, in 8,192 slots. Each clone's checkpoint is read once for so many.
 const PAGES_AT_ONCE: usize = 64;
-/// A busy clone's next checkpoint may free a page that is about to be read.
+/// A busy clone's next checkpoint may free a page that is about to be read. And among thousands of clones, some
+/// call is bound to fail.
 const TRIES: usize = 3;
 
 type Needs = BTreeMap<ObjectId, Versions>;
@@ -121,7 +122,7 @@ async fn add_needs_of_clone(
     family: &impl Family,
 ) -> Option<Meta> {
     for _ in 0..TRIES {
-        let (meta, _) = family.checkpoint(clone).await?;
+        let Some((meta, _)) = family.checkpoint(clone).await else { continue };
         if add_needs(needs, owner, &Vec::from_iter(meta.readable_inodes()), numbers, family).await.is_ok() {
             return Some(meta);
         }

@@ -105,6 +105,8 @@ fn costs_follow_only_what_changed() {
 struct Pass {
     disk: Disk,
     clones: Vec<Meta>,
+    /// The next try to read each one's checkpoint fails.
+    unreachable: RefCell<Vec<DiskId>>,
     proofs: RefCell<Vec<Proof>>,
     /// How many pages were read before each batch of proofs.
     pages_read: RefCell<Vec<usize>>,
@@ -127,6 +129,9 @@ impl Pages for Pass {
 
 impl Family for Pass {
     async fn checkpoint(&self, disk: DiskId) -> Option<(Meta, Position)> {
+        if self.unreachable.borrow_mut().extract_if(.., |it| *it == disk).count() > 0 {
+            return None;
+        }
         let meta = self.clones.iter().chain([&self.disk.meta]).find(|meta| meta.disk == disk)?;
         Some((meta.clone(), self.disk.position))
     }
@@ -137,10 +142,10 @@ impl Family for Pass {
     }
 }
 
-#[test]
-fn a_pass_with_room_for_few_pins_takes_few_pages_at_once_and_keeps_the_same_blocks() {
-    const WRITTEN_PAGES: u64 = 8;
-    const DELETED: u64 = 10;
+const WRITTEN_PAGES: u64 = 8;
+const DELETED: u64 = 10;
+
+fn deleted_snapshots_with_clones() -> Pass {
     let meta = Meta::new(DiskId(256), 16 << 40);
     let mut disk = Disk { store: Store::default(), meta, position: Position::ZERO };
     let mut clones = Vec::new();
@@ -155,7 +160,29 @@ fn a_pass_with_room_for_few_pins_takes_few_pages_at_once_and_keeps_the_same_bloc
         let inode = Inode::stored(root.filter(|_| number % 2 == 1));
         clones.push(Meta { parent: Some(disk.meta.disk), inode, ..Meta::new(clone, disk.meta.size) });
     }
-    let pass = Pass { disk, clones, proofs: RefCell::default(), pages_read: RefCell::default() };
+    Pass {
+        disk,
+        clones,
+        unreachable: RefCell::default(),
+        proofs: RefCell::default(),
+        pages_read: vec![0].into(),
+    }
+}
+
+/// Bug 2494.
+#[test]
+fn a_pass_outlasts_a_failure_to_read_each_clones_checkpoint() {
+    let [calm, troubled] = [(); 2].map(|()| deleted_snapshots_with_clones());
+    troubled.unreachable.replace(troubled.clones.iter().map(|it| it.disk).collect());
+    for pass in [&calm, &troubled] {
+        run(free_unread(pass.disk.meta.disk, pass, usize::MAX)).expect("the pass was given up");
+    }
+    assert_eq!(troubled.proofs, calm.proofs);
+}
+
+#[test]
+fn a_pass_with_room_for_few_pins_takes_few_pages_at_once_and_keeps_the_same_blocks() {
+    let pass = deleted_snapshots_with_clones();
     let [(bounded, few_pages), (unbounded, all_pages)] = [DELETED as usize, usize::MAX].map(|pins_max| {
         pass.pages_read.replace(vec![0]);
         run(free_unread(pass.disk.meta.disk, &pass, pins_max)).unwrap();
