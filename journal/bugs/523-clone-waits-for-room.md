@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: A snapshot that was taken while the drives were too full for its disk's write-back can be read, but not cloned until room is made. The command waits for about 20 s, and is then refused with that reason.
+Known issue: A snapshot that was taken while the drives were too full for its disk's write-back can be read and backed up, but not cloned, compared with another, or sent to a mirror that has an earlier one, until room is made. The command waits for about 20 s, and is then refused with that reason.
 
 ## How it showed
 
@@ -20,7 +20,7 @@ Only the answer. If the parent's write-back still lacks room near the deadline, 
 
 ## What is left, and why
 
-A clone would have to read through its parent's writer, and couldn't make a checkpoint of its own until the parent had. That wasn't built.
+A clone would have to read through its parent's writer, and couldn't make a checkpoint of its own until the parent had. That wasn't built. Nor was a diff of two snapshots through the tail, which needs a new call.
 
 ## Cost
 

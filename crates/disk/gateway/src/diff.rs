@@ -13,7 +13,8 @@ use kelpie_inode::{SlotDiff, Snapshot, Undecided, Unreadable, blocks_of_page, ne
 use kelpie_node_api::{ChangedRange, DiffPage, Error, IoError, PATIENCE, Refusal};
 use kelpie_types::{DiskId, Slot};
 
-use crate::image::BLOCK;
+use crate::image::{BLOCK, Mapped, blocks_of};
+use crate::snapshot::OpenSnapshot;
 use crate::url::Target;
 use crate::{Gateway, Settle, Url};
 
@@ -24,21 +25,39 @@ const SLOTS_AT_ONCE: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const DESCRIBE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Two stored snapshots. They stay the same two, whatever becomes of their names.
+/// Two snapshots. They stay the same two, whatever becomes of their names.
 pub(crate) struct Comparison {
     disk: DiskId,
     /// `None` stands for an empty disk.
     old: Option<Snapshot>,
     new: Snapshot,
+    /// Set if `new` has found no room in objects, and `old` is an empty disk. Its extents are then the diff.
+    unstored: Option<OpenSnapshot>,
     /// QEMU asks for one range at a time.
     last_look: RefCell<Look>,
 }
 
-/// All the changes in some whole slots.
+/// All the changes in some whole blocks.
 #[derive(Default)]
 struct Look {
     bytes: Range<u64>,
     changes: Vec<ChangedRange>,
+}
+
+impl Look {
+    fn of_extents(first: u64, Mapped { stretches, end }: Mapped) -> Self {
+        let (mut changes, mut done) = (Vec::new(), first);
+        // They may overlap.
+        for stretch in stretches {
+            let (from, to) = (stretch.start.max(done), stretch.end.min(end));
+            if from < to {
+                ChangedRange { offset: from * BLOCK, length: (to - from) * BLOCK, zero: false }
+                    .append_to(&mut changes);
+                done = to;
+            }
+        }
+        Self { bytes: first * BLOCK..end * BLOCK, changes }
+    }
 }
 
 impl Comparison {
@@ -54,9 +73,17 @@ impl Comparison {
                 return Err(Refusal::NoSuchSnapshot.into());
             }
             let unstored = old.iter().chain([&new]).find(|it| it.position > description.settled);
-            match unstored {
-                Some(unstored) => drop(gateway.stored_snapshot(url.disk, &unstored.name, deadline).await?),
-                None => return Ok(Self { disk: url.disk, old, new, last_look: RefCell::default() }),
+            match (unstored, &old) {
+                (Some(unstored), Some(_)) => {
+                    drop(gateway.stored_snapshot(url.disk, &unstored.name, deadline).await?)
+                }
+                (Some(_), None) if !description.is_out_of_space => {
+                    drop(gateway.readable_snapshot(url.disk, name, deadline).await?)
+                }
+                _ => {
+                    let unstored = unstored.map(|new| OpenSnapshot::new(url.disk, new.clone(), false, None));
+                    return Ok(Self { disk: url.disk, old, new, unstored, last_look: RefCell::default() });
+                }
             }
         }
     }
@@ -84,6 +111,10 @@ impl Comparison {
     }
 
     async fn look_until_readable(&self, gateway: &Gateway, bytes: Range<u64>) -> Result<Look, IoError> {
+        if let Some(snapshot) = &self.unstored {
+            let first = bytes.start / BLOCK;
+            return Ok(Look::of_extents(first, Box::pin(snapshot.mapped(gateway, blocks_of(&bytes))).await?));
+        }
         loop {
             match Box::pin(self.look(gateway, bytes.clone(), gateway.rt().now() + LOOK_TIME_MAX)).await {
                 Ok(look) => return Ok(look),

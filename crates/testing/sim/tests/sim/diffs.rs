@@ -21,7 +21,7 @@ const WINDOW: u64 = 48 * BYTES_PER_BLOCK;
 /// So few that they are used again and again.
 const NAMES: [&str; 4] = ["a", "b", "c", "d"];
 
-async fn diff_at(cluster: &Cluster, node: usize, old: Option<&str>, new: &str) -> Vec<ChangedRange> {
+pub async fn diff_at(cluster: &Cluster, node: usize, old: Option<&str>, new: &str) -> Vec<ChangedRange> {
     let (old, new) = (old.map(String::from), format!("disk@{new}"));
     let list = async move |node: Rc<Node>| {
         let volume = node.open_by_name(&new).await.unwrap();

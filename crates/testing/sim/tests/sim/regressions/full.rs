@@ -414,6 +414,18 @@ fn a_snapshot_that_has_found_no_room_is_read_across_a_takeover_until_it_is_delet
     });
 }
 
+/// Bug 2497. A full backup begins with this.
+#[test]
+fn the_data_of_a_snapshot_that_is_taken_while_the_drives_are_full_can_be_listed() {
+    Cluster::simulate(0, Layout { drives: 1, cache_size: 256 << 20, ..Layout::of(3) }, async |cluster| {
+        let guest = snapshot_when_full(&cluster).await;
+        guest.zero(SLOT, BLOCK as u64).await.unwrap();
+        let changes = crate::diffs::diff_at(&cluster, 1, None, "late").await;
+        let ranges = Vec::from_iter(changes.iter().map(|it| (it.offset, it.length, it.zero)));
+        assert_eq!(ranges, [(0, 1 << 20, false), (SLOT, 8 << 20, false)]);
+    });
+}
+
 // Known issue: bug 523.
 #[test]
 #[should_panic(expected = "a clone waits for room")]
