@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: If a long read fails midway, its client doesn't use structured replies, and `--data` has under 2 GiB free, the gateway hangs up instead of answering with an error.
+Known issue: If a long read fails midway, and its client doesn't use structured replies, the gateway hangs up instead of answering with an error. That takes under 2 GiB free in `--data`, or a read of hundreds of MiB.
 
 ## How it showed
 

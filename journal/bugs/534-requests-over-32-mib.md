@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: An NBD read or write of over 32 MiB is refused with `EINVAL`. QEMU and other clients that heed the size which the node announces never send one.
+Known issue: An NBD write of over 32 MiB to a URL, over TCP, fails if it stalls five times on its way, or another connection uses its bytes that often. QEMU and other clients that heed the size which the node announces never send one.
 
 ## How it showed
 
@@ -16,12 +16,17 @@ A tester of the clients sent requests of 32 MiB and 512 bytes. Promise D15 says 
 
 ## Fix
 
-Such a write's payload is read and thrown away, like that of any refused write, and the connection lives. Only one that is also longer than the whole disk is still taken for garbage.
+They are served, in pieces like any long request. A length can be 4 GiB, so three things that rested on the bound have changed:
+
+- A write that waits for evidence of its client isn't taken into memory whole, if it is over 32 MiB. Its client is challenged at once, with one byte.
+- Such a read is left unanswered when its node stops, and isn't seen through.
+- The padding of a failed read with DF takes no memory.
+
+The handshake still announces 32 MiB. A write that is also longer than the whole disk is still taken for garbage.
 
 ## What is left, and why
 
-Serving them wasn't built. A write that waits for evidence of its client is taken into memory whole (`nbd/gate.rs`), so 32 MiB is what bounds that, and a length can be 4 GiB.
-A read that has begun is seen through when its node stops, and one with DF is padded to its end if it fails. Those rest on the same bound.
+Each stall of a second, and each overtaking, makes the rest of a write need new evidence. NBD lets a server send only four bytes ahead of a reply, as in [bug 591](591-live-client-is-hung-up-on.md), so the fifth wait times out. Going on without evidence could put a dead client's bytes on top of later ones.
 
 ## Cost
 
@@ -29,9 +34,9 @@ None.
 
 ## Tests
 
-`a_connection_outlives_a_write_that_is_too_long` fails without the fix. `a_read_may_be_of_any_size` and `a_write_may_be_of_any_size` are expected to fail.
+`a_read_may_be_of_any_size` and `a_write_may_be_of_any_size` were expected failures. `nbd/tests/nbd/oversized.rs` checks every byte, the memory and a shutdown. There, `a_write_that_is_overtaken_five_times_succeeds` is expected to fail.
 
 ## Attack
 
-A tester sent writes of 32 MiB and one byte, 32 MiB and 512 bytes, the whole of a 128 MiB disk, and 40 MiB that ran past its end. Their payloads were made of valid write requests. Each was sent with simple and structured replies, in a migration and outside one.
+An earlier fix only kept the connection open. A tester sent writes of 32 MiB and one byte, 32 MiB and 512 bytes, the whole of a 128 MiB disk, and 40 MiB that ran past its end. Their payloads were made of valid write requests. Each was sent with simple and structured replies, in a migration and outside one.
 All got `EINVAL`, the block that the payload aimed at was unchanged, and the connection went on serving. A write of exactly 32 MiB was served. Nothing was found. The changed test, which was only read, asks for the same as before.

@@ -19,7 +19,7 @@ use crate::Hangup;
 use crate::outbox::Outbox;
 use crate::overtaking::{Lane, Mark};
 use crate::piece::Piece;
-use crate::request::{Failure, is_change};
+use crate::request::{Failure, is_change, is_oversized};
 
 /// Sent one at a time. Linux acknowledges two small segments as soon as they are read, but one after 40 ms.
 pub const CHALLENGE_BYTES: usize = 2;
@@ -56,9 +56,15 @@ impl Gate {
         !self.held.is_empty()
     }
 
-    /// Whether the write that is held has more pieces to come.
+    /// Whether the write that is held has more pieces to come, and can be taken in whole.
     pub fn wants_more(&self, lane: &Lane) -> bool {
-        lane.is_waiting() && self.held.last().is_some_and(|(piece, _)| !piece.is_last())
+        lane.is_waiting()
+            && !self.holds_oversized()
+            && self.held.last().is_some_and(|(piece, _)| !piece.is_last())
+    }
+
+    fn holds_oversized(&self) -> bool {
+        self.held.last().is_some_and(|(piece, _)| is_oversized(&piece.request))
     }
 
     /// The node is stopping, so what is held goes unanswered, like what hasn't been read.
@@ -92,6 +98,8 @@ impl Gate {
     /// For each turn that ends with a request held. It sees to it that there is another.
     pub fn keep_waiting(&mut self, cx: &mut Context<'_>, lane: &Lane, outbox: &mut Outbox) {
         let is_whole = !self.wants_more(lane);
+        // The later pieces of an oversized write may need challenges too.
+        let bytes_max = if self.holds_oversized() { 1 } else { CHALLENGE_BYTES };
         let wait = self.wait.get_or_insert_with(|| Wait {
             began: Instant::now(),
             next_look: Box::pin(sleep(LOOK_EVERY.start)),
@@ -106,8 +114,7 @@ impl Gate {
         // The end of the magic number is the last challenge until there is a reply, so others give way to it for
         // as long as it takes. It is kept for a whole write, whose client has shown that it isn't silent.
         let may_finish = || is_whole && (wait.challenge_bytes > 0 || lane.is_acknowledged_up_to_mark());
-        let wants_byte =
-            may_challenge && wait.challenge_bytes < CHALLENGE_BYTES && !outbox.is_out_of_early_bytes();
+        let wants_byte = may_challenge && wait.challenge_bytes < bytes_max && !outbox.is_out_of_early_bytes();
         if wants_byte
             && (outbox.push_early_byte(CHALLENGE_BYTES) || (may_finish() && outbox.push_early_byte(0)))
         {

@@ -16,7 +16,7 @@ use crate::block_status::EXTENTS_SIZE_MAX;
 use crate::gate::Arrival;
 use crate::inbox::Inbox;
 use crate::piece::{OVERHEAD, Piece, Verdict};
-use crate::request::{Agreement, Failure, is_change, is_oversized};
+use crate::request::{Agreement, Failure, is_change, is_oversized, outsizes_disk};
 
 const PIECE_SIZE_MAX: usize = 1 << 20;
 /// Whatever the allowance. While the cache is full, each piece of a write waits for a write-back of its own.
@@ -73,17 +73,17 @@ impl Intake {
         Self { inbox, agreement, current: None, alone: false, closed: false, fenced: false, to_drop: None }
     }
 
-    /// Reads no more. A long read that has begun is still seen through.
+    /// Reads no more. A long read that has begun is still seen through, unless it is oversized.
     pub fn close(&mut self) {
         self.closed = true;
         self.cut_write_short();
+        self.current.take_if(|it| is_oversized(&it.request)).inspect(Current::leave_unanswered);
     }
 
     /// Says how much of its payload is unread, if no piece was being filled.
     fn cut_write_short(&mut self) -> usize {
         let Some(write) = self.current.take_if(|it| it.request.command == Command::Write) else { return 0 };
-        // Otherwise the pieces that did arrive would answer for the whole write.
-        write.verdict.inspect(|verdict| verdict.set(Some(IoError::ShuttingDown.into())));
+        write.leave_unanswered();
         if write.refusal.is_some() { write.to_skip } else { write.request.length as usize - write.done }
     }
 
@@ -190,8 +190,7 @@ impl Intake {
             self.agreement.check(&request, volume.info()).err()
         };
         let mut to_skip = 0;
-        let outsizes_disk = is_oversized(&request) && u64::from(request.length) > volume.info().size;
-        if request.command == Command::Write && outsizes_disk {
+        if request.command == Command::Write && outsizes_disk(&request, volume.info()) {
             // More likely garbage than the start of gigabytes worth waiting for.
             self.closed = true;
         } else if request.command == Command::Write && refusal.is_some() {
@@ -202,6 +201,11 @@ impl Intake {
 }
 
 impl Current {
+    /// Otherwise the pieces that have been handed out would answer for the whole request.
+    fn leave_unanswered(&self) {
+        self.verdict.iter().for_each(|verdict| verdict.set(Some(IoError::ShuttingDown.into())));
+    }
+
     fn is_divisible(&self) -> bool {
         self.refusal.is_none() && matches!(self.request.command, Command::Read | Command::Write)
     }
@@ -256,7 +260,7 @@ impl Current {
         };
         let cost = length + completed_bytes(offset, changed) + OVERHEAD;
         let is_paid_for = match load {
-            Load { is_wanted: true, .. } => account.try_overdraw(cost),
+            Load { is_wanted: true, .. } if !is_oversized(&request) => account.try_overdraw(cost),
             // The requests that a drain leaves running may have the whole allowance.
             Load { running, drain: Some(_), .. } if self.refusal.is_some() => {
                 (running < RUNNING_MAX + DRAINING_MAX).then(|| account.take(cost)).is_some()

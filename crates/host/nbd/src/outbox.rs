@@ -39,18 +39,28 @@ enum Part {
         start: usize,
     },
     Data(Bytes),
-    /// This much of [`PADDING`].
+    /// So many zeros.
     Padding(usize),
     /// Goes back to the account when everything before it has been sent.
     Refund(usize),
 }
 
 impl Part {
-    fn unsent(&self) -> &[u8] {
+    fn length(&self) -> usize {
+        if let Self::Padding(length) = self { *length } else { self.front().len() }
+    }
+
+    /// All that is unsent. Only padding takes more than one.
+    fn slices(&self) -> impl Iterator<Item = &[u8]> {
+        let (front, length) = (self.front(), self.length());
+        (0..length).step_by(front.len().max(1)).map(move |done| &front[..front.len().min(length - done)])
+    }
+
+    fn front(&self) -> &[u8] {
         match self {
             Self::Head { bytes, start } => &bytes[*start..],
             Self::Data(data) => data,
-            Self::Padding(length) => &PADDING[..*length],
+            Self::Padding(length) => &PADDING[..PADDING.len().min(*length)],
             Self::Refund(_) => &[],
         }
     }
@@ -148,8 +158,7 @@ impl Outbox {
             return Err(Hangup::BrokenReply);
         }
         let missing = piece.request.length as usize - (piece.offset - piece.request.offset) as usize;
-        let lengths = (0..missing).step_by(PADDING.len()).map(|done| PADDING.len().min(missing - done));
-        self.parts.extend(lengths.map(Part::Padding));
+        self.parts.push_back(Part::Padding(missing));
         self.push_failure(&piece.request, failure);
         Ok(())
     }
@@ -263,7 +272,7 @@ impl Outbox {
     ) -> Poll<Result<(), Hangup>> {
         while self.challenge_bytes > 0 {
             self.advance(0, account);
-            let byte = &self.parts.front().expect("each challenge has queued a byte").unsent()[..1];
+            let byte = &self.parts.front().expect("each challenge has queued a byte").front()[..1];
             let written = Pin::new(&mut *stream).poll_write(cx, byte)?;
             self.is_blocked = written.is_pending();
             self.note_sent(ready!(written), account)?;
@@ -296,8 +305,7 @@ impl Outbox {
                 return Poll::Pending;
             }
             let mut slices = Vec::with_capacity(self.parts.len().min(SLICES_MAX));
-            let unsent = self.parts.iter().map(Part::unsent).filter(|bytes| !bytes.is_empty());
-            slices.extend(unsent.take(SLICES_MAX).map(IoSlice::new));
+            slices.extend(self.parts.iter().flat_map(Part::slices).take(SLICES_MAX).map(IoSlice::new));
             let written = Pin::new(&mut *stream).poll_write_vectored(cx, &slices)?;
             self.is_blocked = written.is_pending();
             let Poll::Ready(count) = written else {
@@ -323,7 +331,7 @@ impl Outbox {
 
     fn advance(&mut self, mut count: usize, account: &mut Account) {
         while let Some(part) = self.parts.front_mut() {
-            let length = part.unsent().len();
+            let length = part.length();
             match part {
                 Part::Head { start, .. } if count < length => return *start += count,
                 Part::Data(data) if count < length => return data.advance(count),

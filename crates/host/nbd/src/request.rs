@@ -7,6 +7,9 @@ use kelpie_node_api::{IoError, REQUEST_SIZE_MAX, VolumeInfo};
 
 use crate::block_status::Contexts;
 
+/// A chunk's length also counts the offset in front of its data.
+const CHUNK_DATA_MAX: u32 = u32::MAX - size_of::<u64>() as u32;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     #[error("{0}")]
@@ -65,8 +68,10 @@ impl Agreement {
             Ok(())
         } else if info.read_only && is_change(request) {
             Err(IoError::ReadOnly.into())
-        } else if request.length == 0 || is_oversized(request) {
-            Err(Failure::Invalid("the request is empty, or longer than 32 MiB"))
+        } else if request.length == 0 || outsizes_disk(request, info) {
+            Err(Failure::Invalid("the request is empty, or longer than the disk"))
+        } else if request.has(DONT_FRAGMENT) && request.length > CHUNK_DATA_MAX {
+            Err(Failure::Invalid("the read is too long for one chunk"))
         } else if request.offset.checked_add(request.length.into()).is_none_or(|end| end > info.size) {
             Err(IoError::OutOfRange.into())
         } else {
@@ -79,6 +84,11 @@ pub fn is_change(request: &Request) -> bool {
     matches!(request.command, Command::Write | Command::Trim | Command::WriteZeroes)
 }
 
+pub fn outsizes_disk(request: &Request, info: VolumeInfo) -> bool {
+    is_oversized(request) && u64::from(request.length) > info.size
+}
+
+/// Longer than the handshake announced. It is served, but may be 4 GiB, so nothing may hold it whole or wait for its end.
 pub fn is_oversized(request: &Request) -> bool {
     matches!(request.command, Command::Read | Command::Write) && request.length as usize > REQUEST_SIZE_MAX
 }

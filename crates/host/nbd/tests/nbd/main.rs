@@ -9,6 +9,7 @@ mod handshake;
 mod limits;
 mod link;
 mod outages;
+mod oversized;
 mod overtaking;
 mod requests;
 mod schedules;

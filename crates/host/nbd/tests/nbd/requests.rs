@@ -215,7 +215,7 @@ fn bad_requests_are_refused_whole_and_the_connection_lives() {
             for (command, flags, offset, length, errno) in [
                 (READ, 0, SIZE, 1, EINVAL),
                 (READ, 0, u64::MAX, 512, EINVAL),
-                (READ, 0, 0, 33 * MIB, EINVAL),
+                (READ, 0, SIZE - 32 * MIB, 33 * MIB, EINVAL),
                 (READ, 0, 0, 0, EINVAL),
                 (WRITE, 0, SIZE - 2 * MIB, 3 * MIB, ENOSPC),
                 (WRITE, 0, u64::MAX, 512, ENOSPC),
@@ -244,13 +244,13 @@ fn bad_requests_are_refused_whole_and_the_connection_lives() {
 }
 
 #[test]
-fn a_connection_outlives_a_write_that_is_too_long() {
+fn a_connection_outlives_a_long_write_past_the_end() {
     for structured in [false, true] {
         run(Options { memory: 0, ..Options::default() }, async |rig| {
             let mut client = rig.open("disk", structured).await;
-            let is_taken = client.stream.write_all(&write(0, 32 * MIB + 512)).await.is_ok();
+            let is_taken = client.stream.write_all(&write(SIZE - 32 * MIB, 32 * MIB + 512)).await.is_ok();
             assert!(is_taken, "the server hung up");
-            assert_eq!(client.reply(0).await.errno, EINVAL);
+            assert_eq!(client.reply(0).await.errno, ENOSPC);
             assert_eq!(rig.disk.calls(), []);
             assert_eq!(client.ask(WRITE, 0, 0, 512).await.errno, 0);
         });
@@ -357,9 +357,7 @@ proptest! {
     }
 }
 
-// Known issue: bug 534.
 #[test]
-#[should_panic(expected = "a read of over 32 MiB was refused")]
 fn a_read_may_be_of_any_size() {
     run(Options::default(), async |rig| {
         let reply = rig.open("disk", true).await.ask(READ, 0, 0, 32 * MIB + 512).await;
@@ -367,13 +365,23 @@ fn a_read_may_be_of_any_size() {
     });
 }
 
-// Known issue: bug 534.
 #[test]
-#[should_panic(expected = "a write of over 32 MiB was refused")]
 fn a_write_may_be_of_any_size() {
     run(Options::default(), async |rig| {
         let mut client = rig.open("disk", true).await;
         client.send(&write(0, 32 * MIB + 512)).await;
         assert_eq!(client.reply(0).await.errno, 0, "a write of over 32 MiB was refused");
+    });
+}
+
+// Known issue: bug 2484.
+#[test]
+#[should_panic(expected = "NO_HOLE left a hole")]
+fn zeros_that_are_to_leave_no_hole_are_allocated() {
+    run(Options::default(), async |rig| {
+        let mut client = rig.open("disk", true).await;
+        assert_eq!(client.ask(ZEROES, 2, 0, 4096).await.errno, 0);
+        let flags = client.ask(STATUS, 0, 0, 4096).await.data.pop().unwrap();
+        assert_eq!(flags & 1, 0, "NO_HOLE left a hole");
     });
 }
