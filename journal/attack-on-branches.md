@@ -39,6 +39,7 @@ With `Rule::IgnoreHolds` it failed in the 2 seeds that were run. With `Rule::Fre
 **One suspicion remains.** A flattened clone releases its parent again after each branch. The parent gives it a hold if it hasn't yet logged that this is done (`has_let_go` in `gateway/disk/branch.rs`).
 Say that the release is applied just before the parent's search begins, and its answer is held up until the search has asked the clone. The clone then doesn't release again until its next branch or change of listing, and so long the parent frees nothing old.
 No seed left anything behind, though each ends with a power cut, which would mend it. Asking again, where the clone needs no parent but has news, should close it.
+That wasn't done: a clone that can make no checkpoint, as on full drives, would then keep its parent searching, which stops its sweeper too. Later, 80 schedules cut the power of six flattened clones, with 4 or 5% of messages held up for up to 1 or 6 s. In each the parent was freed once deleted.
 
 ## Not attacked
 

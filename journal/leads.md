@@ -12,7 +12,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - While a newcomer reaches the voters only by a relay, the advice to confirm them comes and goes for a few seconds at a time (bug 440).
 - A plain `detach` of the source, just after a migration whose guest stays paused, may come before the hand-over and strand the guest.
 - A node that halts doesn't let go of its folders beside a hung drive, as one that stops does (bug 52).
-- Closing spool files on a hung drive may take all the blocking threads, and stalled clients may hold most of the spool (bug 142).
+- A flattened clone's parent may keep a needless hold until its next branch, if the answer to a release is held up. [Schedules that aimed at it](attack-on-branches.md) didn't show it.
 - On full drives, a piece with one unreadable leaf may refuse `Unwritten` for its other leaves (bug 400).
 - An evacuation whose destinations fill may stall as in bug 220. One schedule that filled three of them, each after 1 MiB of the tail, did not.
 - A node that starts itself again closes its sockets on its own thread, so a lingering descriptor could hold it until the watchdog ends it. And one that is closing a FUSE file that came over vhost-user may not be able to exit until that file's server does (bug 108).
@@ -27,8 +27,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - On full drives, a removal may be said to take the last copies of what `free_early` has freed, since the records of a writer that still runs don't count (bug 204).
 - A bare `accept-loss --yes` exits 0 on a cluster that is merely degraded.
 - Three of five folders were emptied, and their nodes ran while `accept-loss --yes` gave them up. In one run of two, on a busy machine, it exited 3, and `status` then said that agreement waits, since the three "never had this node's epoch". That lasted for the 100 s that were left. Its advice wasn't tried.
-- Throttled writes that are dropped with their connection are still charged to the disk's limits.
-- Under io_uring, a hung FUSE drive blocks the holder's thread, without the node going down.
 
 ## From testers' reading
 

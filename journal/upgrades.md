@@ -24,6 +24,18 @@ One number covers the folder and the wire, since a log's record is both.
 
 The rules of agreement are unchanged, so no model was.
 
+## Calls that come before the upgrade
+
+The manual said that nothing new is sent before `cluster upgrade`, but 0.3.0 sends three calls then. None is stored, and each goes only to a node whose release has it. Holding them back would have left their bugs open for the days before that command, so the manual was changed.
+
+The epoch can be out of date about a node that has just gone back to 0.2.0. What follows was read from that release's source, and not run.
+
+| Call | Goes by the release in | 0.2.0 | The caller |
+|---|---|---|---|
+| `IsLeaving` | the epoch | rejects an unknown kind unread, and relays one unread | counts the node as silent, and never as having said no |
+| `HasGrown` | the epoch | the same | goes on as for a node that doesn't answer |
+| `WaiveMargin` | that process's own last answer | can't decode it | says that the outcome is unknown |
+
 ## Noticing a change
 
 | Option | Against it |

@@ -28,6 +28,8 @@ After an ordinary close over TCP, the client's kernel goes on offering the unsen
 Sending it a byte would draw a reset. But only four can be sent ahead of a reply, writes need those as [evidence](510-closed-write-in-a-migration.md), and the client may die after the last.
 Spooling the queue would reach its end, but not on the full drives where this shows.
 
+TCP's urgent data is outside the stream, so it was tried on bare sockets. One byte drew the reset from a closed client. But when a live one had a reply unread, two of three such bytes went into its stream, which would corrupt its next reply.
+
 ## Cost
 
 A `poll` about ten times a second for each such connection.

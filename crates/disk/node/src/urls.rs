@@ -265,7 +265,10 @@ impl Node {
 
     pub(crate) async fn open_url(&self, export: &str) -> Result<Handle, Error> {
         let Found { token, url, grantee } = self.urls.find(export, self.rt().now())?;
-        let share = self.urls.connections.borrow().take(grantee.as_ref().and_then(|it| it.tenant()));
+        // The operator's URLs go to other people's tools too, so each is a tenant by itself.
+        let by_itself = std::array::from_fn(|index| token.rotate_right(u8::BITS * index as u32) as u8);
+        let tenant = grantee.as_ref().and_then(|it| it.tenant()).unwrap_or(by_itself);
+        let share = self.urls.connections.borrow().take(Some(tenant));
         let share = share.ok_or_else(|| Refusal::TooManyConnections {
             node: self.peers.view().name_of(self.peers.me()),
         })?;

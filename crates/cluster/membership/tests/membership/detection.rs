@@ -134,6 +134,18 @@ fn a_mass_failure_is_all_marked_down_but_nobody_goes_out() {
     }
 }
 
+// Known issue: bug 2485.
+#[test]
+#[should_panic(expected = "a dead node never went out")]
+fn three_dead_hosts_of_eight_go_out() {
+    let cluster = Cluster::formed(1, 8);
+    let voters = cluster.voters();
+    let dead = Vec::from_iter((0..8).filter(|index| !voters.contains(index)));
+    dead.iter().for_each(|&index| cluster.machine(index).kill());
+    cluster.run_for(secs(300));
+    assert!(dead.iter().all(|&index| cluster.state(index) == Some(State::Out)), "a dead node never went out");
+}
+
 #[test]
 fn an_unfit_node_is_down_while_three_hosts_stay_up() {
     let cluster = Cluster::formed(1, 4);

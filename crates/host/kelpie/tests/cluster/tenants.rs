@@ -190,6 +190,20 @@ fn a_tenant_is_told_no_other_disks_name_and_nothing_of_the_hosts_files() {
     }
 }
 
+// Known issue: bug 2488.
+#[test]
+#[should_panic(expected = "a tenant took another's path")]
+fn a_tenant_cannot_take_the_path_of_anothers_stopped_vm() {
+    let mut cluster = Cluster::plan(3, &[]);
+    let sockets = cluster.path("s").display().to_string();
+    cluster.set_flag(0, "socket-dir", &sockets);
+    let cluster = cluster.launch();
+    let token = issue(&cluster, "shop --role disk-manager --prefix shop-");
+    cluster.run("disk create shop-a --size 1M");
+    let line = format!("disk attach shop-a --node n0 --socket {sockets}/bank.kelpie");
+    assert_ne!(with_token(&cluster, 0, &token, &line).code, Some(0), "a tenant took another's path");
+}
+
 #[test]
 fn a_misspelt_node_or_a_control_character_in_a_path_is_refused_at_once() {
     let shop = Shop::start();

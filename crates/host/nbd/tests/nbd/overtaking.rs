@@ -231,3 +231,24 @@ fn a_client_may_not_begin_until_its_connection_is_on_the_disks_thread() {
         assert_eq!(client.ask(WRITE, 0, 0, 1).await.errno, 0);
     });
 }
+
+// Known issue: bug 2480.
+#[test]
+#[should_panic(expected = "a dead client's write landed on a later one")]
+fn a_dead_clients_queue_changes_nothing_through_a_proxy() {
+    run(Options::default(), async |rig| {
+        let (mut replies, mut requests) = tokio::io::split(rig.open("disk", false).await.stream);
+        let (mut old, mut proxy) = tokio::io::duplex(64 << 20);
+        tokio::task::spawn_local(async move { tokio::io::copy(&mut proxy, &mut requests).await });
+        tokio::task::spawn_local(async move { tokio::io::copy(&mut replies, &mut tokio::io::sink()).await });
+        rig.disk.hold(0..TARGET);
+        old.write_all(&write(MIB, 32 * MIB)).await.unwrap();
+        drop(old);
+        settle().await;
+
+        assert_eq!(rig.open("disk", false).await.ask(WRITE, 0, TARGET, 1).await.errno, 0);
+        rig.disk.hold(0..0);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(rig.disk.contents(TARGET, 1), [1], "a dead client's write landed on a later one");
+    });
+}

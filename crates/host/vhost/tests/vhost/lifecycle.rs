@@ -220,3 +220,16 @@ fn a_relay_ends_with_its_qemu_and_leaves_nothing_behind_even_if_its_node_is_away
         });
     }
 }
+
+// Known issue: bug 2481.
+#[test]
+#[should_panic(expected = "a request waited over 30 s")]
+fn a_request_is_answered_on_time_though_its_node_stays_away() {
+    run(async |mut node, _| {
+        let mut driver = Driver::start(&node.socket("disk")).await;
+        node.kill().await;
+        driver.submit(0, IN, 0, 512);
+        let answer = tokio::time::timeout(Duration::from_secs(30), driver.answer()).await;
+        assert_eq!(answer.expect("a request waited over 30 s"), (0, IOERR, 1));
+    });
+}

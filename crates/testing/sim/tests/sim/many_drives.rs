@@ -167,6 +167,20 @@ fn a_drive_that_dies_is_not_felt() {
     expect_unfelt(Drive::die, |drive| drive.state == DriveState::Failed);
 }
 
+// Known issue: bug 2482.
+#[test]
+#[should_panic(expected = "one drive has ended its node")]
+fn a_node_outlives_the_drive_of_its_data_folder() {
+    Cluster::simulate(0, layout(6), async |cluster| {
+        let guest = create(&cluster, "disk", VICTIM).await;
+        draw_log(&cluster, "disk", &guest, 0).await;
+        cluster.machine(VICTIM).drive().die();
+        let _ = cluster.rt().timeout(secs(30), guest.write(0, block(1))).await;
+        cluster.sleep(secs(30)).await;
+        assert_eq!(cluster.member(VICTIM).exit_reason(), None, "one drive has ended its node");
+    });
+}
+
 #[test]
 fn a_drive_that_hangs_is_not_felt() {
     expect_unfelt(Drive::freeze, |drive| drive.state == DriveState::Stalled && drive.given_up);

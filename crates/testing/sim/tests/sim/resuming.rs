@@ -514,6 +514,22 @@ fn four_of_five_go_on_and_bear_a_rollback_that_left_no_sign() {
     }
 }
 
+// Known issue: bug 2490.
+#[test]
+#[should_panic(expected = "a resume undid a saved write")]
+fn a_resume_bears_two_rollbacks_that_left_no_sign() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        let before = write_on_three(&cluster).await;
+        cut_power(&cluster);
+        [0, 2].into_iter().for_each(|node| cluster.machine(node).drive().restore(&before[node]));
+        start(&cluster, &[0, 2, 3, 4]).await;
+        assert_eq!(resume(&cluster, 3).await, Ok(()));
+        if let Some(guest) = open_in_time(&cluster, "disk", 3).await {
+            assert_eq!(read_number(&guest, 0).await, 2, "a resume undid a saved write");
+        }
+    });
+}
+
 #[test]
 fn three_of_four_hosts_have_no_margin() {
     Cluster::simulate(0, Layout { trust_drives: true, ..Layout::of(4) }, async |cluster| {

@@ -143,3 +143,17 @@ fn a_guest_that_keeps_writing_to_one_slot_does_not_keep_the_scrubber_there() {
         kelpie_env::race(writes, rounds).await;
     });
 }
+
+// Known issue: bug 2491.
+#[test]
+#[should_panic(expected = "missing copies")]
+fn health_is_not_ok_over_rot_that_nothing_has_read() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        write_block(&create(&cluster, "disk", 0).await, 0, 1).await;
+        cluster.sleep(secs(60)).await;
+        rot_block(&cluster, locate(&cluster, "disk").await.1[0], 1);
+        cluster.sleep(secs(10)).await;
+        cluster.until_healthy(RECOVERY).await;
+        expect_three_copies(&cluster, "disk").await;
+    });
+}

@@ -80,3 +80,37 @@ fn in_format_10_a_url_from_another_node_ends_with_its_token_too() {
         script.await.unwrap();
     });
 }
+
+// Known issue: bug 2487.
+#[test]
+#[should_panic(expected = "a node that is cut off still takes the token")]
+fn a_revocation_holds_at_a_node_that_is_cut_off() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let server = cluster.server(0);
+        server.call(async |node| node.create_token(token(0), u64::MAX).await).await.unwrap().unwrap();
+        cluster.sleep(secs(5)).await;
+        cluster.machine(4).set_isolated(true);
+        server.call(async |node| node.revoke_token("t0", u64::MAX).await).await.unwrap().unwrap();
+        cluster.sleep(secs(60)).await;
+        let known = cluster.server(4).call(async |node| node.tokens_after(None).await).await.unwrap();
+        assert!(known.tokens.is_empty(), "a node that is cut off still takes the token");
+    });
+}
+
+/// Bug 2489. The operator makes URLs for other people's tools too.
+#[test]
+fn one_url_cannot_take_every_connection() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        for disk in ["a", "b"] {
+            execute(&cluster, disk, DiskCommand::Create { size: SIZE }).await;
+        }
+        let (server, mut flood) = (cluster.server(0), Vec::new());
+        server.call(async |node| node.limit_url_connections(16)).await;
+        let export = server.url("a").await.unwrap();
+        while let Ok(connection) = server.open(&export).await {
+            flood.push(connection);
+        }
+        assert_eq!(flood.len(), 8);
+        write_block(&server.open("b").await.unwrap(), 0, 1).await;
+    });
+}

@@ -1,6 +1,6 @@
 //! A block map on bad sectors costs only its own object, even while no other holder can vouch for a copy.
 
-use kelpie_node_api::{CheckOptions, Control, Health};
+use kelpie_node_api::{CheckOptions, Control, DiskCommand, Health};
 use kelpie_sim::{Cluster, Guest};
 
 use crate::rig::*;
@@ -92,4 +92,25 @@ fn a_copy_whose_map_is_unreadable_is_replaced_once_the_other_homes_are_back() {
             assert_eq!((read_number(&guest, 0).await, read_number(&guest, BLOCK as u64).await), (2, 1));
         });
     }
+}
+
+/// What the first home still uses, once the disk has been repaired and deleted.
+fn bytes_left_over(harmed: usize) -> u64 {
+    Cluster::simulate(0, with_maps_on_drives(3), async |cluster| {
+        let (guest, homes) = with_unreadable_maps(&cluster, harmed).await;
+        drop(guest);
+        scrub(&cluster).await;
+        cluster.sleep(secs(60)).await;
+        execute(&cluster, "disk", DiskCommand::Delete { with_snapshots: false }).await;
+        cluster.until_empty(RECOVERY).await;
+        cluster.sleep(secs(60)).await;
+        cluster.until_healthy(RECOVERY).await.nodes[homes[0]].used_bytes
+    })
+}
+
+// Known issue: bug 2486.
+#[test]
+#[should_panic(expected = "a forgotten copy keeps its space")]
+fn the_space_of_a_copy_whose_map_was_unreadable_comes_back() {
+    assert!(bytes_left_over(1) < bytes_left_over(0) + 20 * BLOCK as u64, "a forgotten copy keeps its space");
 }
