@@ -19,7 +19,7 @@ Moving the note there was only thought about. Nodes on one machine may share a f
 
 ## What is left
 
-A node that can't identify its clients, or has no run directory, still relies on the note alone.
+A node that can't identify its clients relies on the note alone, since removing that is how an operator frees such a path. [Bug 2542](2542-remade-folder-with-no-run-directory.md) is about a node with no run directory.
 
 ## Tests
 

@@ -4,6 +4,7 @@ Status: fixed.
 
 QEMU's back end is now [the relay](../relay.md), which outlives the node and never hangs up, so QEMU never drops a log of pages. If the relay itself dies, QEMU blocks before the copy can end.
 Tests: `a_guest_that_is_saved_as_it_runs_and_restored_while_its_node_is_away_each_time_has_all_that_it_read`, `a_guest_that_reads_and_resets_its_device_while_it_migrates_has_every_page_even_if_its_node_was_lost`, and `guests/relays.rs`.
+There is no hand-over any more, so a prompt `detach` of a paused guest's source strands nothing: `a_guest_that_is_left_paused_after_its_migration_outlives_a_crash_of_its_new_node` does just that.
 
 The rest of this page describes the code before that, in which the node itself served vhost-user. All that it says is left has gone with that code, and none of its tests is still expected to fail.
 

@@ -27,6 +27,7 @@ The gate couldn't do this: a write that has passed it can wait for the log for a
   challenges with no reply between them. A dead client's host that sends no reset could thus stall the VM at the other node for 10 s.
 
 As for bare names, a proxy acknowledges for its client. The vhost-user front end gave no evidence, so its writes didn't wait, which was [bug 590](590-destroyed-vhost-qemu-writes.md).
+A relay's link now goes through the same code, with QEMU's socket as the evidence. `a_doubted_write_lands_only_if_its_qemu_is_still_there` holds that, and the model of reservations has relays and their resends.
 
 ## Tests
 

@@ -168,12 +168,11 @@ fn restore_a_node_whose_path_has_changed_hands(are_notes_stale: bool) {
     cluster.spawn(0);
     eventually("the socket", || UnixStream::connect(&path));
     let mut stream = UnixStream::connect(&path).unwrap();
+    let backlog = || cluster.shell(&format!("ss -Hxl src {} | awk '{{ print $3 }}'", path.display())).stdout;
+    until("the node to take the connection", backlog, |length| length.trim() == "0");
     cluster.thaw(&[1, 2, 3, 4]);
-    // It may be turned away as the path changes hands, but never given the wrong disk.
-    let mut client = match kelpie_nbd_wire::client::open(&mut stream, "") {
-        Ok(size) => Client::over(OwnedFd::from(stream).into(), size as usize),
-        Err(_) => eventually("the socket", || Client::connect_unix(&path, "")),
-    };
+    let size = kelpie_nbd_wire::client::open(&mut stream, "").expect("a waiting client is kept");
+    let mut client = Client::over(OwnedFd::from(stream).into(), size as usize);
     assert_same(&client.read(0, BLOCK).unwrap(), &data, "the disk at the socket");
 }
 
@@ -588,7 +587,22 @@ fn a_vm_that_left_unnoticed_does_not_keep_its_socket_from_the_next_in_an_outage(
 /// Bug 1146. This process is the QEMU that was forced out.
 #[test]
 fn a_replaced_vm_is_kept_from_a_path_whose_folder_was_removed_and_made_again() {
+    remake_a_replaced_vms_folder(start());
+}
+
+/// Bug 2542.
+#[test]
+fn a_replaced_vm_is_kept_from_a_remade_folder_by_a_node_with_no_run_directory() {
     let (mut cluster, top) = start();
+    cluster.stop(0);
+    fs::write(cluster.path("file"), "").unwrap();
+    cluster.set_flag(0, "run-dir", cluster.path("file/run").display());
+    cluster.revive(&[0]);
+    cluster.await_ok();
+    remake_a_replaced_vms_folder((cluster, top));
+}
+
+fn remake_a_replaced_vms_folder((mut cluster, top): (Cluster, TempDir)) {
     for restarts in [false, true] {
         let folder = top.path().join(format!("sockets/{restarts}"));
         let path = folder.join("vda");

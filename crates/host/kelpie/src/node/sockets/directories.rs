@@ -53,13 +53,19 @@ impl Directories {
             false => SocketError::Outside,
         })?;
         let is_dedicated = |top: &PathBuf| parent == *top || parent.parent() == Some(top);
-        // Notes, and relays' sockets, have such names.
-        let is_hidden = name.as_encoded_bytes().starts_with(b".");
-        if is_hidden || !(self.shared.contains(&parent) || self.dedicated.iter().any(is_dedicated)) {
+        if is_hidden(path) || !(self.shared.contains(&parent) || self.dedicated.iter().any(is_dedicated)) {
             return Err(SocketError::Outside);
         }
         let real = parent.join(name);
         SocketAddr::from_pathname(&real).map(|_| real).map_err(|_| SocketError::TooLong)
+    }
+
+    /// How the paths of spare notes begin. They must outlast the removal of a VM's folder.
+    pub(super) fn spares(&self, run_dir: &Path) -> PathBuf {
+        match self.dedicated.first() {
+            Some(top) if tempfile::tempfile_in(run_dir).is_err() => top.join(".socket-"),
+            _ => run_dir.join("socket-"),
+        }
     }
 
     /// The real path of each socket that has a note. Directories that can't be read have none.
@@ -70,6 +76,15 @@ impl Directories {
         let mut all: Vec<_> = self.dedicated.iter().chain(&self.shared).cloned().chain(nested).collect();
         all.sort();
         all.dedup();
-        all.iter().flat_map(entries).filter_map(|entry| noted_socket(&entry.path())).collect()
+        all.iter()
+            .flat_map(entries)
+            .filter_map(|entry| noted_socket(&entry.path()))
+            .filter(|it| !is_hidden(it))
+            .collect()
     }
+}
+
+/// Notes, their spares and relays' sockets have such names.
+fn is_hidden(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
 }

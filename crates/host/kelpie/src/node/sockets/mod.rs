@@ -64,7 +64,7 @@ enum SocketError {
 pub struct Sockets {
     pub node_name: String,
     directories: Directories,
-    run_dir: PathBuf,
+    spares: PathBuf,
     servers: Rc<Servers>,
     /// By real path. One that has been closed stays for as long as it has connections.
     by_path: RefCell<BTreeMap<PathBuf, Rc<Socket>>>,
@@ -90,8 +90,8 @@ impl Sockets {
         });
         let sockets = Self {
             node_name: settings.name.clone(),
+            spares: directories.spares(&settings.run_dir),
             directories,
-            run_dir: settings.run_dir.clone(),
             servers,
             by_path: RefCell::default(),
             libvirt_questions: Semaphore::new(LIBVIRT_QUESTIONS_MAX),
@@ -126,7 +126,7 @@ impl Sockets {
         if let Some(socket) = by_path.get(path) {
             return Ok(socket.clone());
         }
-        let mut note = Note::open(path, &self.run_dir, &self.node_name)?;
+        let mut note = Note::open(path, &self.spares, &self.node_name)?;
         if note.node != self.node_name && note.service.is_some() {
             return Err(SocketError::OtherNode(note.node));
         }

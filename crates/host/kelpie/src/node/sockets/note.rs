@@ -100,11 +100,11 @@ impl Note {
         Self { node: node.into(), service: None, clients: Vec::new(), spare: None }
     }
 
-    /// The socket's note, or else its spare, or else a new one of `node`'s.
-    pub fn open(socket: &Path, run_dir: &Path, node: &str) -> io::Result<Self> {
+    /// The socket's note, or else its spare, or else a new one of `node`'s. Spares' paths begin with `spares`.
+    pub fn open(socket: &Path, spares: &Path, node: &str) -> io::Result<Self> {
         let digest = xxh3_128(socket.as_os_str().as_encoded_bytes());
-        let spare = run_dir.join(format!("socket-{digest:032x}"));
-        // A node may run with no run directory that it can use, and has warned of that.
+        let mut spare = spares.to_owned();
+        spare.as_mut_os_string().push(format!("{digest:032x}"));
         let found = Self::load(socket)?.or_else(|| Self::load(&spare).ok().flatten());
         Ok(Self { spare: Some(spare), ..found.unwrap_or_else(|| Self::new(node)) })
     }
