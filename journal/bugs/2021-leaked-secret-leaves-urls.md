@@ -16,8 +16,10 @@ A node can't tell a routine change from one after a leak. A routine one must giv
 
 ## Fix
 
-A retired secret's transfers and unfinished requests now end, and revoking a token ends [its URLs](1834-old-customer-keeps-url.md). URLs that were asked for with the secret itself stay. Ending them too needs a way to say that the secret has leaked, which hasn't been built.
+A retired secret's transfers and unfinished requests now end, and revoking a token ends [its URLs](1834-old-customer-keeps-url.md). URLs that were asked for with the secret itself stay. `change-secret` says so, and names the two steps for a leak.
+
+Ending them at every change wasn't built. A tool's connection by such a URL is a thief's exactly, and the audit requires that it is neither cut nor refused when it comes back.
 
 ## Tests
 
-`an_unused_url_ends_with_the_secret_that_asked_for_it` is expected to fail.
+`a_change_names_what_outlasts_it_and_those_steps_end_all_of_that` takes those steps, restarting the node itself. `an_unused_url_ends_with_the_secret_that_asked_for_it` is expected to fail.

@@ -107,6 +107,8 @@ async fn change_secret(client: &Client, output: Output) -> Result {
     if !absent.is_empty() {
         message += &format!(" These are away, and need the new one to return: {}.", absent.join(", "));
     }
+    message += " Tokens and URLs still work. If the old secret has leaked, run `kelpie token revoke` for each token, \
+        and `kelpie cluster restart`.";
     output.show_changed(&json!({"done": true, "absent": absent}), |_| message)
 }
 

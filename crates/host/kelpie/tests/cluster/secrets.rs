@@ -122,6 +122,29 @@ fn a_new_secret_ends_with_its_files_and_the_cluster_does_not_go_over_to_it() {
     cluster.await_ok();
 }
 
+/// Bug 2021.
+#[test]
+fn a_change_names_what_outlasts_it_and_those_steps_end_all_of_that() {
+    let mut cluster = start(3);
+    ["a", "b"].iter().for_each(|disk| _ = cluster.run(&format!("disk create {disk} --size 1M")));
+    let token = cluster.run("token create planted --role viewer")["token"].as_str().unwrap().to_owned();
+    let exports = ["a", "b"].map(|disk| cluster.export(0, disk));
+    let mut held = cluster.try_connect(0, &exports[1]).unwrap();
+    cluster.shell("$KELPIE secret >secret.new");
+    give_new_secret(&cluster, &[0, 1, 2]);
+    let line = format!("$KELPIE --api {} --secret-file secret cluster change-secret", cluster.flag(0, "api"));
+    let said = until("the change", || cluster.try_shell(&line), |it| it.code != Some(1)).stdout;
+    assert!(said.contains("kelpie token revoke") && said.contains("kelpie cluster restart"), "{said}");
+
+    cluster.shell("mv secret.new secret");
+    cluster.run("token revoke planted");
+    cluster.stop(0);
+    cluster.revive(&[0]);
+    cluster.await_ok();
+    status_with(&cluster, 0, &format!("KELPIE_TOKEN={token}")).exits(1);
+    assert!(held.read(0, 512).is_err() && exports.iter().all(|it| cluster.try_connect(0, it).is_err()));
+}
+
 // Known issue: bug 2021.
 #[test]
 #[should_panic(expected = "a URL outlived the secret that asked for it")]
