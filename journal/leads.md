@@ -9,8 +9,8 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
   Its last status had only one waiting seat, which may be no clue: with no fault, 10 of 127 polls of that workload had some. But it does rule out a patch or a doubt that lasted throughout.
   Eighteen more trials at 3beaac37, at a load of up to 500, passed, and the slowest recovery took 39 s. So did 196 simulated schedules that delete a clone's parent while two emptied nodes are repaired.
   The audit now logs every problem of a wait in `audit.log`, and a failure lists them by how long they lasted.
+- A vhost-user guest that is resumed, or resets its device, while its node can open no file may wait beyond 30 s for a link (bug 2545).
 - While a newcomer reaches the voters only by a relay, the advice to confirm them comes and goes for a few seconds at a time (bug 440).
-- A plain `detach` of the source, just after a migration whose guest stays paused, may come before the hand-over and strand the guest.
 - A node that halts doesn't let go of its folders beside a hung drive, as one that stops does (bug 52).
 - A flattened clone's parent may keep a needless hold until its next branch, if the answer to a release is held up. [Schedules that aimed at it](attack-on-branches.md) didn't show it.
 - On full drives, a piece with one unreadable leaf may refuse `Unwritten` for its other leaves (bug 400).
@@ -32,9 +32,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 None of these was run to a result.
 
-- Bug 510 may have a vhost-user side.
 - A survey turns any error into "data is lost".
-- If a socket's path has changed hands while both its note and the list are stale, a waiting vhost-user QEMU may be hung up on.
 - Two mirror destinations that share a secret may delete each other's base, so that each transfer sends everything.
 - A node with no usable drive was reported as "out of space".
 - `status` once advised `accept-loss` while the voters only waited for `confirm-voter`, after a rejoin and a power cut.
@@ -46,7 +44,7 @@ None of these was run to a result.
 
 ## The checks
 
-- The hand-over of a vhost-user guest has no model.
+- A vhost-user guest's stamp has no model.
 - A second salvage that missed the first has only unit tests.
 - Nobody has tried: NBD over TLS under faults, or a real systemd. QEMU 10.0 has run only a dozen of the vhost-user tests.
 - On starved cores, an `ambush` trial at idle priority had drives given up as stalled, and 86 requests failed. The same seed passed at normal priority. It wasn't traced.

@@ -17,6 +17,7 @@ The stamp named the earlier writer, and the failed write landed later under the 
 ## Fix
 
 A writer none of whose writes is known to have landed now goes with the stamp, and a disk that it wrote last fits too. That is kept in the page that only a PC has. Waiting at the stop for the node's word would make a pause hang in an outage.
+Another machine has only the rings' 48 bits. Dividing those between two writers would let more stale guests through, so its error stays.
 
 ## Tests
 

@@ -17,6 +17,7 @@ The relay compared the size with what the new QEMU had been told, and not with w
 ## Fix
 
 The size that the guest knows goes with its stamp. QEMU 7.2 passes on only a size that is new to itself, so it is given that one first, and then the true one. The size is kept in the page that only a PC has. Any other guest, or one that a relay of 0.2.0 saved, learns at the next growth.
+Without the old size, the relay could only show the guest a false one first, by which it might lose or gain an end.
 
 ## Tests
 

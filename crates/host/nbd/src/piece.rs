@@ -47,6 +47,8 @@ pub struct Workshop<V> {
     pub volume: V,
     pub contexts: Contexts,
     pub is_relays: bool,
+    /// Each piece holds the one that was here when it began, so that those which are slow can be noticed.
+    pub cohort: RefCell<Rc<()>>,
     pub outage: Outage<IoError>,
     /// Pieces that have been let through, but have yet to take their first step and so their place in the volume.
     pub unbegun: Cell<usize>,
@@ -77,6 +79,7 @@ impl Piece {
     pub async fn run(self, workshop: &Workshop<impl Volume>, input: Result<Bytes, Failure>) -> Finished {
         let Workshop { volume, outage, unbegun, .. } = workshop;
         unbegun.update(|count| count - 1);
+        let _cohort = workshop.cohort.borrow().clone();
         if let Some(spooled) = workshop.spooled.take()
             && input.is_ok()
             && let Some(data) = Box::pin(spooled.read(self.offset, self.length)).await

@@ -61,6 +61,7 @@ pub async fn transmit(
         unbegun: 0.into(),
         read_spools: (!agreement.structured).then_some(read_spools),
         spooled: None.into(),
+        cohort: Default::default(),
     };
     let mut connection = Connection {
         input: ReadAhead::new(stream, account.sibling(), spool),
@@ -103,14 +104,24 @@ pub async fn transmit(
         biased;
         never = watch_growth => never,
         end = tokio::task::unconstrained(poll_fn(turn)) => if is_outgrown.get() { Err(Hangup::Outgrown) } else { end },
-        () = until_resized(&workshop.volume, agreement.relay_size) => Ok(()),
+        () = until_resized(&workshop, agreement.relay_size) => Ok(()),
     }
 }
 
-async fn until_resized(volume: &impl Volume, size_told: Option<u64>) {
+/// A relay hears of growth only by a new link. So this waits for a moment at which that is harmless: no request would
+/// begin a long wait again, and the node can open another socket.
+async fn until_resized(workshop: &Workshop<impl Volume>, size_told: Option<u64>) {
     let Some(size_told) = size_told else { return std::future::pending().await };
-    while volume.info().size == size_told {
+    let mut slow = Vec::new();
+    while workshop.volume.info().size == size_told
+        || (!slow.is_empty()
+            && workshop.volume.outage() == OutagePolicy::Fail
+            && !workshop.volume.is_throttled())
+        || std::os::unix::net::UnixDatagram::unbound().is_err()
+    {
+        slow.push(std::rc::Rc::downgrade(&workshop.cohort.take()));
         sleep(SIZE_POLL_INTERVAL).await;
+        slow.retain(|cohort| cohort.strong_count() > 0);
     }
 }
 

@@ -473,6 +473,31 @@ fn a_write_that_is_held_behind_a_late_success_fails_in_time() {
     });
 }
 
+/// Bug 2546.
+#[test]
+fn growth_does_not_begin_a_waiting_request_again() {
+    run(async |node, disk| {
+        let mut driver = Driver::start(&node.socket("disk")).await;
+        disk.hold(0..4096);
+        driver.submit(0, OUT, 0, 4096);
+        let write = Call::Write { offset: 0, length: 4096 };
+        disk.until_calls(|calls| calls.contains(&write)).await;
+        // The node shares this thread, so it looks at the size meanwhile however slow the machine is.
+        let let_it_look = async || {
+            for _ in 0..3 {
+                tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+            }
+        };
+        let_it_look().await;
+        disk.resize(2 * SIZE);
+        let_it_look().await;
+        assert_eq!(disk.calls().iter().filter(|&call| *call == write).count(), 1);
+        disk.hold(0..0);
+        assert_eq!(driver.answer().await, (0, OK, 1));
+        while driver.ask(IN, SIZE / 512, 512).await != OK {}
+    });
+}
+
 #[test]
 fn a_read_passes_writes_that_wait_for_room() {
     run(async |node, disk| {

@@ -196,6 +196,19 @@ fn disks_whose_names_begin_alike_have_different_serial_numbers() {
     assert!(first != second && first.starts_with("custom"), "{first} and {second}");
 }
 
+/// Bug 2545.
+#[test]
+fn a_guest_whose_disk_grows_while_its_node_can_open_no_file_is_served_and_told_later() {
+    let (cluster, _sockets) = start();
+    let vm = Vm::boot(&Vhost.attach(&cluster, 0, ""));
+    vm.run(WRITE);
+    cluster.shell(&format!("prlimit --pid {} --nofile=3:", cluster.pid(0)));
+    cluster.via(1, "disk resize vm --size 1G");
+    vm.run("sleep 3; dd if=/dev/zero of=/dev/vda bs=4k count=1 oflag=direct");
+    cluster.shell(&format!("prlimit --pid {} --nofile=1024:", cluster.pid(0)));
+    until("the new size", || vm.run("cat /sys/block/vda/size"), |sectors| sectors == "2097152");
+}
+
 const WRITE: &str = "yes | dd of=/dev/vda bs=1M count=16 iflag=fullblock oflag=direct";
 
 /// The guest has written once, and its next buffers will be in a DIMM of this `backend`.
