@@ -18,6 +18,8 @@ By the threshold: each holds one of the source libvirtd's 20 workers while it wa
 
 The questions give up at different times, so that the first few free workers for the rest. Then 7 of 44 failed. The error says to try fewer at once.
 
+It stays because the node has no other source. libvirt's file of a domain's status has the job, but only root may read that, and the package's node isn't root.
+
 ## Tests
 
 `as_many_peer_to_peer_migrations_as_libvirtd_has_workers_succeed` is an expected failure. It gives libvirtd one worker and one migration, so that nothing races. With five workers the same migration succeeds.

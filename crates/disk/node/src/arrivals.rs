@@ -113,25 +113,26 @@ impl Node {
             .filter(|it| it.id != self.peers.me() && (it.state != State::Out || named.contains(&it.name)))
             .partition(|it| named.contains(&it.name));
         let is_old = |node| !view.has_release_with(node, FORMAT_MIN);
+        // Then a host that is away for its turn of the upgrade isn't suspected.
+        let seems_from_old = arrival.run.is_none() && likely.iter().any(|it| is_old(it.id));
 
         let question = IsLeaving { domain: arrival.domain.clone(), run: arrival.run.clone() };
         let (mut denials, mut silent) = (String::new(), None);
         let spread = ANSWER_TIMEOUT_MIN * (self.rt().random() % 2000) as u32 / 1000;
         for (members, patience) in [(&likely, ANSWER_TIMEOUT_MIN + spread), (&rest, ANSWER_TIMEOUT_MIN)] {
             let calls = members.iter().filter(|it| !is_old(it.id)).map(async |member| {
-                (
-                    &member.name,
-                    self.peers.call_by_any_way(member.id, question.clone(), patience, SILENCE).await,
-                )
+                (*member, self.peers.call_by_any_way(member.id, question.clone(), patience, SILENCE).await)
             });
             let mut answers = FuturesUnordered::from_iter(calls);
-            while let Some((name, answer)) = answers.next().await {
+            while let Some((member, answer)) = answers.next().await {
+                let name = &member.name;
                 match answer {
                     Ok(Ok(leaving)) => return Ok(leaving),
                     Ok(Err(why)) if named.contains(name) => {
                         denials += &format!("; it is reserved at {name}, and {why}")
                     }
                     Ok(Err(_)) => {}
+                    Err(_) if member.maintenance && seems_from_old => {}
                     Err(_) => silent = silent.or(Some(name)),
                 }
             }

@@ -37,6 +37,8 @@ pub struct Layout {
     pub trust_drives: bool,
     /// The newest format that the nodes' release claims.
     pub newest_format: u32,
+    /// So many of the first nodes claim the one before it.
+    pub older_nodes: usize,
     pub bounds: Bounds,
     /// The longest that a message between a node's threads is now and then held up.
     pub thread_stall_max: Duration,
@@ -65,6 +67,7 @@ impl Layout {
             scrub_period: kelpie_node::SCRUB_PERIOD_DEFAULT,
             trust_drives: false,
             newest_format: kelpie_membership::Release::this().newest_format,
+            older_nodes: 0,
             bounds: Bounds::STANDARD,
             thread_stall_max: Duration::ZERO,
             drive_sizes: Vec::new(),
@@ -304,7 +307,7 @@ impl Cluster {
             bootstrap,
             trust_drives: self.layout.trust_drives,
             release: kelpie_membership::Release {
-                newest_format: self.newest_format.get(),
+                newest_format: self.newest_format.get() - u32::from(index < self.layout.older_nodes),
                 ..kelpie_membership::Release::this()
             },
             repair_after: self.layout.repair_after,

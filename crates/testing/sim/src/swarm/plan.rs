@@ -150,6 +150,7 @@ impl Plan {
         let drives = *for_drives.pick(&[0, 0, 0, 0, 0, 0, 1, 2, 3, 4]);
         let layout = Layout {
             newest_format: kelpie_membership::Release::this().newest_format,
+            older_nodes: 0,
             drives,
             thread_stall_max: Duration::from_millis([0, 1, 8, 50][seed as usize % 4]),
             gateway_threads: [1, 2, 4][seed as usize / 4 % 3],

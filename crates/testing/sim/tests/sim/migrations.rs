@@ -1,6 +1,9 @@
 //! Each part has a token of its own, and a migration goes one way. So no old QEMU gets back in, and none needs force.
 
-use kelpie_node_api::{Control, DiskCommand, IoError, OutagePolicy, Refusal, ReservationCommand};
+use kelpie_node_api::{
+    Arrival, ArrivingDisk, ClusterCommand, Control, DiskCommand, Error, GuestSocket, IoError, OutagePolicy,
+    Protocol, Refusal, ReservationCommand,
+};
 use kelpie_sim::{Cluster, Guest, Layout};
 
 use crate::reservations::{ENDED, attach, detach, migrate, migrate_to, reserve, restart, start_vm};
@@ -60,6 +63,49 @@ async fn move_node(cluster: &Cluster, node: usize) {
 async fn create_vm(cluster: &Cluster) -> String {
     execute(cluster, "vm", DiskCommand::Create { size: SIZE }).await;
     reserve(cluster, "vm", attach(0, OutagePolicy::Wait, None)).await.unwrap()
+}
+
+/// Bug 2544.
+#[test]
+fn a_destination_reads_for_itself_once_a_source_that_loses_large_messages_is_down() {
+    for seed in 0..3 {
+        Cluster::simulate(seed, Layout::of(5), async |cluster| {
+            execute(&cluster, "vm", DiskCommand::Create { size: SIZE }).await;
+            let export = reserve(&cluster, "vm", attach(0, OutagePolicy::Fail, None)).await.unwrap();
+            let source = connect(&cluster, 0, &export).await;
+            write_block(&source, 0, 7).await;
+            let destination = connect(&cluster, 1, &migrate_to(&cluster, 1).await).await;
+            assert_eq!(read_number(&destination, 0).await, 7);
+            (1..5).for_each(|node| {
+                cluster.world.cut_large_messages(&cluster.machine(0), &cluster.machine(node))
+            });
+            assert_eq!(read_number(&destination, 0).await, 7);
+        });
+    }
+}
+
+/// Bug 2547.
+#[test]
+fn a_host_in_maintenance_does_not_block_an_arrival_from_an_old_node() {
+    Cluster::simulate(1, Layout { older_nodes: 1, ..Layout::of(5) }, async |cluster| {
+        create_vm(&cluster).await;
+        let refusal = async |run: Option<&str>| {
+            let socket = GuestSocket { protocol: Protocol::Nbd, path: "/vm.kelpie".into() };
+            let disks = vec![ArrivingDisk { place: "vda".into(), name: "vm".into(), socket }];
+            let arrival = Arrival { domain: "1".into(), run: run.map(Into::into), disks };
+            cluster.server(1).call(async |node| node.receive(arrival, None).await).await.unwrap().unwrap_err()
+        };
+        let suspicion = Error::from(Refusal::NodeSilent { node: "n4".into() });
+        cluster.machine(4).kill();
+        cluster.sleep(secs(30)).await;
+        assert_eq!(refusal(None).await, suspicion);
+        let command = ClusterCommand::Maintenance { node: "n4".into(), on: true };
+        cluster.server(1).call(async |node| node.administer(command, u64::MAX).await).await.unwrap().unwrap();
+        cluster.sleep(secs(5)).await;
+        // On this, the hook goes by names.
+        assert!(matches!(refusal(None).await, Error::Refused(Refusal::NotReady { .. })));
+        assert_eq!(refusal(Some("2")).await, suspicion);
+    });
 }
 
 fn attach_at(node: usize, owner: Option<&str>, force: bool) -> ReservationCommand {

@@ -104,16 +104,28 @@ impl Router {
             let request = ForwardedRead { disk, pass, offset: start, length: cut - start, is_stopping };
             let call =
                 gateway.peers.call_while_alive(writer, request, FORWARDED_READ_TIMEOUT, WRITER_SILENCE);
+            let call = race(call.map(Result::ok), Box::pin(self.until_down(writer)).map(|()| None));
             let answer = self.in_time(gateway.rt().now(), call).map(Some);
             // The writer may be holding it back, so it is sent again.
             let Some(answer) = race(answer, lifting.map(|()| None)).await else { continue };
-            let reply = answer?.ok()??;
+            let reply = answer???;
             self.is_writer_throttled.set(reply.is_throttled);
             parts.extend(reply.parts);
             if cut == end {
                 return Some(parts).filter(|parts| parts.iter().map(Bytes::len).sum::<usize>() == length);
             }
             start = cut;
+        }
+    }
+
+    /// A node that is marked down may still answer pings, as when it loses only large messages.
+    async fn until_down(&self, writer: NodeId) {
+        let peers = &self.disk.gateway.peers;
+        let mut views = peers.views();
+        while peers.view().is_up(writer) {
+            if views.changed().await.is_err() {
+                return;
+            }
         }
     }
 

@@ -285,7 +285,7 @@ impl Router {
         self.pass.find(&description.meta).ok_or(Refusal::ExportEnded)?;
         self.note_size(description.meta.size);
         match description.attached_to.filter(|&node| node != gateway.peers.me()) {
-            Some(other) if need == Need::Writer => {
+            Some(other) if need == Need::Writer && gateway.peers.view().is_up(other) => {
                 self.writer.set(Some(other));
                 return Ok(());
             }
