@@ -220,7 +220,7 @@ pub enum Refusal {
     #[error("the parent has {limit} clones, which is the limit; delete or flatten some")]
     TooManyClones { limit: u64 },
     #[error(
-        "this name's part of the catalog has {limit} disks, which is the limit; delete some, or choose another name"
+        "this name's part of the catalog has its limit of {limit} disks, or this token's share of those; delete some, or choose another name"
     )]
     TooManyDisks { limit: u64 },
     #[error(
@@ -294,7 +294,7 @@ pub enum Refusal {
     )]
     TooManyLabels,
     #[error(
-        "this part of the catalog has no room for more labels or new names; remove some labels, or delete disks"
+        "this part of the catalog has no room for more labels or new names, or none in this token's share; remove some labels, or delete disks"
     )]
     CatalogFull,
     #[error("{} MiB is to be copied, and the drives have room for {} MiB; make room", .bytes.div_ceil(1 << 20), .room >> 20)]
@@ -368,7 +368,17 @@ pub trait Control: 'static {
     fn has_writing_guests(&self) -> bool;
 
     async fn ticket(&self, disk: &str) -> Result<Ticket, Error>;
-    async fn execute(&self, disk: &str, command: DiskCommand, ticket: Ticket) -> Result<(), Error>;
+    async fn execute(&self, disk: &str, command: DiskCommand, ticket: Ticket) -> Result<(), Error> {
+        self.execute_for(disk, command, ticket, None).await
+    }
+    /// Like [`execute`](Self::execute), for a token with this prefix, which gets only a share of the catalog.
+    async fn execute_for(
+        &self,
+        disk: &str,
+        command: DiskCommand,
+        ticket: Ticket,
+        prefix: Option<&str>,
+    ) -> Result<(), Error>;
     /// Grants an export, unless the command is a detach.
     async fn reserve(
         &self,

@@ -56,6 +56,15 @@ impl Catalog {
         }
     }
 
+    /// `prefix` is that of the token which asks, if it has one.
+    pub(crate) fn rationed(&self, change: Change, prefix: Option<&str>) -> Query {
+        const SHARES_FORMAT: u32 = 11;
+        match prefix.filter(|_| self.peers.view().format >= SHARES_FORMAT) {
+            Some(prefix) => Query::CustomersChange(change, prefix.into()),
+            None => Query::Change(change),
+        }
+    }
+
     async fn change(&self, disk: DiskId, change: Change, deadline: Instant) -> Result<(), Unanswered> {
         match self.ask(shard_of_disk(disk), Query::Change(change), deadline).await? {
             Answer::Changed => Ok(()),
@@ -212,10 +221,15 @@ impl Catalog {
     }
 
     /// Draws a new id for a disk that is being made. It has no claim on the name until it is published.
-    pub async fn reserve(&self, draft: DiskSummary, deadline: Instant) -> Result<DiskId, Error> {
+    pub async fn reserve(
+        &self,
+        draft: DiskSummary,
+        prefix: Option<&str>,
+        deadline: Instant,
+    ) -> Result<DiskId, Error> {
         let shard = shard_of_name(&draft.name);
         let limit = self.peers.rt().bounds().disks_per_shard as u64;
-        match self.ask(shard, Query::Change(Change::Reserve(draft.into())), deadline).await {
+        match self.ask(shard, self.rationed(Change::Reserve(draft.into()), prefix), deadline).await {
             Ok(Answer::Reserved(disk)) => Ok(disk),
             Ok(Answer::Full) => Err(Refusal::TooManyDisks { limit }.into()),
             // At worst an id was drawn, which lapses by itself.

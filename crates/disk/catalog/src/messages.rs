@@ -26,19 +26,17 @@ impl Call for Request {
     type Reply = Option<Answer>;
 
     fn is_well_formed(&self) -> bool {
-        let is_valid = match &self.query {
-            Query::Change(Change::Branched { .. } | Change::SalvagedV9 { .. } | Change::UpdateV9(..)) => {
-                false
-            }
-            Query::Change(Change::Reserve(draft)) => {
+        let is_valid = match self.query.change() {
+            Some(Change::Branched { .. } | Change::SalvagedV9 { .. } | Change::UpdateV9(..)) => false,
+            Some(Change::Reserve(draft)) => {
                 let parent = draft.parent.iter().flat_map(|parent| [&parent.disk, &parent.snapshot]);
                 parent.chain([&draft.name]).all(|name| check_name(name).is_ok())
             }
-            Query::Change(Change::Update { listing, .. }) => {
+            Some(Change::Update { listing, .. }) => {
                 listing.reserved_at.len() <= 2
                     && listing.reserved_at.iter().all(|node| check_name(node).is_ok())
             }
-            Query::Change(Change::Naming(
+            Some(Change::Naming(
                 NamingChange::BeginRename { to: name, .. } | NamingChange::Link { name, .. },
             )) => check_name(name).is_ok(),
             _ => true,
@@ -69,6 +67,17 @@ pub(crate) enum Query {
     /// The disks that are found by way of links.
     Renamed,
     Summaries(Vec<DiskId>),
+    /// A change for a token with this prefix, whose names get only a share of the shard. From format 11 on.
+    CustomersChange(Change, String),
+}
+
+impl Query {
+    pub fn change(&self) -> Option<&Change> {
+        match self {
+            Self::Change(change) | Self::CustomersChange(change, _) => Some(change),
+            _ => None,
+        }
+    }
 }
 
 /// An entry in a name's shard that leads to a disk in any shard. It counts only while that shard says so.

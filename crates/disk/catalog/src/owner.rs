@@ -52,11 +52,21 @@ enum Claim<'a> {
 impl Owned {
     /// The writer must have been confirmed since the query arrived.
     async fn answer(&self, rt: &Rt, query: &Query) -> Result<Answer, Deposed> {
-        if let Query::Change(change) = query {
+        if let Some(change) = query.change() {
             self.writer.admit(change.claim()).await?;
         }
+        // What a customer has is counted twice, so it gets more only while it has less than is left.
+        let rationed;
+        let (query, held) = match query {
+            Query::CustomersChange(change, prefix) => {
+                let shard = self.shard.borrow();
+                rationed = Query::Change(shard.with_share_of_room(change.clone(), prefix));
+                (&rationed, shard.entries_within(prefix))
+            }
+            query => (query, 0),
+        };
         // Decided here and not by the shard, so that its log replays whatever the limit has become since.
-        let is_full = self.shard.borrow().entries() >= rt.bounds().disks_per_shard;
+        let is_full = self.shard.borrow().entries() + held >= rt.bounds().disks_per_shard;
         if is_full && matches!(query, Query::Change(Change::Reserve(_))) {
             rt.reached(Bound::DisksPerShard);
             return self.commit().await.map(|()| Answer::Full);

@@ -56,6 +56,15 @@ impl Catalog {
     }
 
     async fn change_naming(&self, change: NamingChange, deadline: Instant) -> Result<bool, Error> {
+        self.change_naming_for(None, change, deadline).await
+    }
+
+    async fn change_naming_for(
+        &self,
+        prefix: Option<&str>,
+        change: NamingChange,
+        deadline: Instant,
+    ) -> Result<bool, Error> {
         let shard = match &change {
             NamingChange::Link { name, .. } | NamingChange::Unlink { name, .. } => shard_of_name(name),
             NamingChange::BeginRename { link, .. }
@@ -64,7 +73,7 @@ impl Catalog {
             | NamingChange::Disown(link) => shard_of_disk(link.disk),
             NamingChange::Label { disk, .. } => shard_of_disk(*disk),
         };
-        match self.ask(shard, Query::Change(Change::Naming(change)), deadline).await {
+        match self.ask(shard, self.rationed(Change::Naming(change), prefix), deadline).await {
             Ok(Answer::Named(outcome)) => outcome,
             Ok(_) | Err(_) => Err(Error::Unknown),
         }
@@ -127,6 +136,7 @@ impl Catalog {
         from: &str,
         to: &str,
         ticket: Ticket,
+        prefix: Option<&str>,
         deadline: Instant,
     ) -> Result<Option<PreparedRename>, Error> {
         let (link, seen, room) = (Link { disk, ticket: ticket.id }, ticket.catalog_seen, self.room());
@@ -136,11 +146,11 @@ impl Catalog {
                 break Refusal::NameTaken.into();
             }
             let begin = NamingChange::BeginRename { link, seen, from: from.into(), to: to.into(), room };
-            if self.change_naming(begin, deadline).await? {
+            if self.change_naming_for(prefix, begin, deadline).await? {
                 return Ok(None);
             }
             let claim = NamingChange::Link { name: to.into(), link, seen: removals_seen, room };
-            match self.change_naming(claim, deadline).await {
+            match self.change_naming_for(prefix, claim, deadline).await {
                 Ok(true) => return Ok(Some(PreparedRename { link, seen })),
                 Ok(false) if self.peers.rt().now() < deadline => {}
                 Ok(false) => break Error::Unavailable,
@@ -172,10 +182,13 @@ impl Catalog {
         disk: DiskId,
         labels: BTreeMap<String, Option<String>>,
         ticket: Ticket,
+        prefix: Option<&str>,
         deadline: Instant,
     ) -> Result<(), Error> {
         let (ticket, seen, room) = (ticket.id, ticket.catalog_seen, self.room());
-        self.change_naming(NamingChange::Label { disk, ticket, seen, labels, room }, deadline).await.map(drop)
+        self.change_naming_for(prefix, NamingChange::Label { disk, ticket, seen, labels, room }, deadline)
+            .await
+            .map(drop)
     }
 
     /// Does a [`Chore::Unlink`](crate::Chore::Unlink).

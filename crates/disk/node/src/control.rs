@@ -65,7 +65,13 @@ impl Control for Node {
         self.issue_ticket(disk).await
     }
 
-    async fn execute(&self, name: &str, command: DiskCommand, ticket: Ticket) -> Result<(), Error> {
+    async fn execute_for(
+        &self,
+        name: &str,
+        command: DiskCommand,
+        ticket: Ticket,
+        prefix: Option<&str>,
+    ) -> Result<(), Error> {
         check_name(name)?;
         ticket.check_is_for(name)?;
         let ticket = self.bind(ticket, &command);
@@ -73,14 +79,16 @@ impl Control for Node {
         let named = |snapshot: String| check_name(&snapshot).map(|()| snapshot);
         let action = match command {
             DiskCommand::Create { size } => {
-                return self.settle_creation(name, ticket, self.create(name, size, ticket).await).await;
+                return self
+                    .settle_creation(name, ticket, self.create(name, size, ticket, prefix).await)
+                    .await;
             }
             DiskCommand::Clone { parent, snapshot } => {
-                let outcome = self.create_clone(name, &parent, &named(snapshot)?, ticket).await;
+                let outcome = self.create_clone(name, &parent, &named(snapshot)?, ticket, prefix).await;
                 return self.settle_creation(name, ticket, outcome).await;
             }
-            DiskCommand::Rename { to } => return self.rename(disk?, name, &to, ticket).await,
-            DiskCommand::Label { labels } => return self.label(disk?, labels, ticket).await,
+            DiskCommand::Rename { to } => return self.rename(disk?, name, &to, ticket, prefix).await,
+            DiskCommand::Label { labels } => return self.label(disk?, labels, ticket, prefix).await,
             DiskCommand::Reconnect => return self.gateway.reconnect_clients(disk?, ticket, deadline).await,
             DiskCommand::Flatten => return self.gateway.flatten(disk?, ticket, deadline).await,
             DiskCommand::Resize { size } => check_size(size).map(|()| Action::Resize { size })?,

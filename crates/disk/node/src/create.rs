@@ -15,7 +15,13 @@ use crate::Node;
 const RETRY: Duration = Duration::from_millis(100);
 
 impl Node {
-    pub(crate) async fn create(&self, name: &str, size: u64, ticket: Ticket) -> Result<(), Error> {
+    pub(crate) async fn create(
+        &self,
+        name: &str,
+        size: u64,
+        ticket: Ticket,
+        prefix: Option<&str>,
+    ) -> Result<(), Error> {
         check_size(size)?;
         let draft = DiskSummary {
             name: name.into(),
@@ -26,7 +32,7 @@ impl Node {
         };
         let deadline = self.deadline();
         let blank = async |disk| Ok(Meta::new(disk, size));
-        while !self.try_to_make(&draft, ticket, deadline, &blank).await? {}
+        while !self.try_to_make(&draft, ticket, prefix, deadline, &blank).await? {}
         Ok(())
     }
 
@@ -36,6 +42,7 @@ impl Node {
         parent_name: &str,
         snapshot_name: &str,
         ticket: Ticket,
+        prefix: Option<&str>,
     ) -> Result<(), Error> {
         let deadline = self.deadline();
         let parent = DiskId(self.find(parent_name, deadline).await?.id);
@@ -59,7 +66,7 @@ impl Node {
                 self.gateway.act(parent, self.rt().random(), meta.recent.count(), action, deadline).await?;
                 Ok(Meta::clone_of(clone, parent, &snapshot))
             };
-            if self.try_to_make(&draft, ticket, deadline, hold).await? {
+            if self.try_to_make(&draft, ticket, prefix, deadline, hold).await? {
                 return Ok(());
             }
         }
@@ -105,13 +112,14 @@ impl Node {
         &self,
         draft: &DiskSummary,
         ticket: Ticket,
+        prefix: Option<&str>,
         deadline: Instant,
         prepare: impl AsyncFnOnce(DiskId) -> Result<Meta, Error>,
     ) -> Result<bool, Error> {
         if ticket.disk.is_some() {
             return Err(Refusal::NameTaken.into());
         }
-        let disk = self.catalog.reserve(draft.clone(), deadline).await?;
+        let disk = self.catalog.reserve(draft.clone(), prefix, deadline).await?;
         let created = async {
             let state = codec::encode(&prepare(disk).await?);
             Ok(self.logs.create(disk.into(), state).await)

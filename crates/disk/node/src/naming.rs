@@ -61,13 +61,15 @@ impl Node {
         from: &str,
         to: &str,
         ticket: Ticket,
+        prefix: Option<&str>,
     ) -> Result<(), Error> {
         check_name(to)?;
         // No two renames may share an id, which the caller chooses. But of those that saw one count, only one begins.
         let unique = ticket.id << u32::BITS | u64::from(ticket.catalog_seen as u32);
         let ticket = if self.binds_tickets() { Ticket { id: unique, ..ticket } } else { ticket };
         let deadline = self.deadline();
-        let Some(prepared) = self.catalog.prepare_rename(disk, from, to, ticket, deadline).await? else {
+        let Some(prepared) = self.catalog.prepare_rename(disk, from, to, ticket, prefix, deadline).await?
+        else {
             return Ok(());
         };
         let fenced = match broken(Rule::KeepTicketsAcrossRename) {
@@ -82,8 +84,9 @@ impl Node {
         disk: DiskId,
         labels: BTreeMap<String, Option<String>>,
         ticket: Ticket,
+        prefix: Option<&str>,
     ) -> Result<(), Error> {
         check_labels(labels.iter().map(|(key, value)| (&**key, value.as_deref().unwrap_or_default())))?;
-        self.catalog.label(disk, labels, ticket, self.deadline()).await
+        self.catalog.label(disk, labels, ticket, prefix, self.deadline()).await
     }
 }

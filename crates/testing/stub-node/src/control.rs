@@ -42,7 +42,13 @@ impl Control for Pretend {
         Ok(Ticket { disk: self.with(disk, |disk| disk.summary.id).ok(), ..Ticket::default() })
     }
 
-    async fn execute(&self, disk: &str, command: DiskCommand, _: Ticket) -> Result<(), Error> {
+    async fn execute_for(
+        &self,
+        disk: &str,
+        command: DiskCommand,
+        _: Ticket,
+        _: Option<&str>,
+    ) -> Result<(), Error> {
         self.changing_step(|state| {
             if let (DiskCommand::Delete { .. }, Some(error)) = (&command, &state.delete_failure) {
                 return Err(error.clone());

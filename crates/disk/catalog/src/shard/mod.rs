@@ -140,6 +140,7 @@ impl Shard {
                 self.deletions.iter().find(|(dead, _)| dead == disk).map(|&(_, ticket)| ticket),
             ),
             Query::Change(change) => self.apply(change),
+            Query::CustomersChange(..) => unreachable!("the owner makes it a plain change"),
             Query::InDoubt => Answer::InDoubt(self.ids.in_doubt()),
             Query::Unconfirmed => Answer::List(self.listed_if(|entry| entry.unconfirmed_since.is_some())),
             Query::Listing(disk) => {
@@ -290,6 +291,10 @@ impl Shard {
     /// How many disks it has an entry for, in any phase.
     pub fn entries(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn entries_within(&self, prefix: &str) -> usize {
+        self.entries.values().filter(|entry| entry.draft.name.starts_with(prefix)).count()
     }
 
     /// Ends a reservation that hasn't been published.

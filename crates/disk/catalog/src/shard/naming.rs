@@ -12,7 +12,7 @@ use kelpie_types::{DiskId, Novelty, Recent, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Chore, Phase, Shard};
-use crate::messages::{Found, Link, NamingChange};
+use crate::messages::{Change, Found, Link, NamingChange};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Naming {
@@ -80,6 +80,26 @@ impl Naming {
 }
 
 impl Shard {
+    /// Takes what the names with this prefix have already off the change's room.
+    pub fn with_share_of_room(&self, mut change: Change, prefix: &str) -> Change {
+        if let Change::Naming(
+            NamingChange::BeginRename { room, .. }
+            | NamingChange::Link { room, .. }
+            | NamingChange::Label { room, .. },
+        ) = &mut change
+        {
+            let Naming { links, renamed, pending, dead, labels, commands: _ } = &self.naming;
+            let is_own = |disk| self.entries.get(disk).is_some_and(|it| it.draft.name.starts_with(prefix));
+            let sizes = (links.iter().filter(|it| it.0.starts_with(prefix)).map(|it| codec::size(&it)))
+                .chain(dead.iter().filter(|it| it.0.starts_with(prefix)).map(codec::size))
+                .chain(renamed.iter().filter(|it| is_own(it.0)).map(|it| codec::size(&it)))
+                .chain(pending.iter().filter(|it| is_own(it.0)).map(|it| codec::size(&it)))
+                .chain(labels.iter().filter(|it| is_own(it.0)).map(|it| codec::size(&it)));
+            *room = room.saturating_sub(sizes.sum::<usize>() as u64);
+        }
+        change
+    }
+
     pub(super) fn labelled_summary(&self, disk: DiskId) -> DiskSummary {
         let labels = self.naming.labels.get(&disk).cloned().unwrap_or_default();
         DiskSummary { labels, ..self.entries[&disk].summary() }

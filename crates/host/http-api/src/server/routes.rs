@@ -386,7 +386,13 @@ async fn execute<N: Control>(
         check_room_to_flatten(&link, name.clone()).await?;
     }
     check_tickets_disk(&link, &caller, &name, ticket).await?;
-    Ok(Json(link.tell(move |node| async move { node.execute(&name, command, ticket).await }).await??))
+    let prefix = caller.prefix.clone();
+    Ok(Json(
+        link.tell(
+            move |node| async move { node.execute_for(&name, command, ticket, prefix.as_deref()).await },
+        )
+        .await??,
+    ))
 }
 
 /// The second step of reserving a disk for a VM, migrating it or detaching it. A detach answers `null`.

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 
 use kelpie_http_api::{Credential, Request, Run, Session};
+use kelpie_node_api::{GuestSocket, Protocol, ReservationCommand};
 use kelpie_stub_node::Caller;
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -131,6 +132,35 @@ fn a_write_of_too_many_runs_is_refused_and_one_of_single_sectors_works() {
     assert!(!shop.is_served(&mut transfer, Request::Write { runs }));
     shop.runtime.block_on(transfer.close());
     assert_same(&shop.cluster.connect(0, "shop-a").read(0, MIB).unwrap(), &data, "the disk");
+}
+
+#[test]
+fn a_tenant_gets_only_a_share_of_the_sockets() {
+    let sockets = tempfile::tempdir().unwrap();
+    let folder = sockets.path().to_str().unwrap();
+    let cluster = Cluster::plan(3, &[("socket-dir", folder)]).launch();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let take = |(name, wanted): (&str, usize)| {
+        let token = issue(&cluster, &format!("{name} --role disk-manager --prefix {name}"));
+        cluster.run(&format!("disk create {name} --size 1M"));
+        cluster.run(&format!("snapshot create {name}@s"));
+        let client =
+            kelpie_http_api::Client::new(cluster.flag(0, "api"), Credential::from_token(&token).unwrap());
+        let is_given = |number: &usize| {
+            let socket =
+                Some(GuestSocket { protocol: Protocol::Nbd, path: format!("{folder}/{name}{number}") });
+            let attach = ReservationCommand::Attach {
+                node: "n0".into(),
+                owner: None,
+                socket,
+                outage: None,
+                force: false,
+            };
+            runtime.block_on(client.reserve(&format!("{name}@s"), attach)).is_ok()
+        };
+        (0..wanted).take_while(is_given).count()
+    };
+    assert_eq!([("greedy", 600), ("other", 10)].map(take), [512, 10]);
 }
 
 #[test]

@@ -57,6 +57,46 @@ fn a_tenant_gets_half_of_the_urls_and_its_revocation_frees_them() {
     });
 }
 
+/// Bug 2541.
+#[test]
+fn a_prefix_gets_only_a_share_of_the_catalog() {
+    let mut layout = Layout::of(5);
+    (layout.bounds.disks_per_shard, layout.bounds.checkpoint_bytes) = (16, 24 << 10);
+    Cluster::simulate(1, layout, async |cluster| {
+        let server = cluster.server(0);
+        let script = server.call(async |node| {
+            let run = async |name: &str, command| {
+                let ticket = node.ticket(name).await.unwrap();
+                let try_it =
+                    async || node.execute_for(name, Clone::clone(&command), ticket, Some(&name[..1])).await;
+                let is_done = try_it().await.is_ok();
+                assert_eq!(try_it().await.is_ok(), is_done, "a repeat has the same outcome");
+                is_done
+            };
+            let label = |length: Option<usize>| DiskCommand::Label {
+                labels: ["a", "b", "c", "d", "e", "f"]
+                    .map(|key| (key.into(), length.map(|it| "x".repeat(it))))
+                    .into(),
+            };
+            let mut counts = Vec::new();
+            for prefix in ["a", "b"] {
+                let (mut made, mut labelled) = (Vec::new(), Vec::new());
+                for name in (0..400).map(|number| format!("{prefix}{number}")) {
+                    made.extend(run(&name, DiskCommand::Create { size: SIZE }).await.then_some(name));
+                }
+                for name in &made {
+                    labelled.extend(run(name, label(Some(128))).await.then_some(name));
+                }
+                counts.push((made.len(), labelled.len()));
+                assert!(run(labelled[0], label(None)).await && run(labelled[0], label(Some(128))).await);
+            }
+            assert_eq!([counts[0].0, counts[1].0], [16 * 8, 16 * 4]);
+            assert!(counts[0].1 == 16 * 3 && counts[1].1 >= 16, "{counts:?}");
+        });
+        script.await.unwrap();
+    });
+}
+
 #[test]
 fn in_format_10_a_url_from_another_node_ends_with_its_token_too() {
     Cluster::simulate(1, Layout { newest_format: 10, ..Layout::of(5) }, async |cluster| {
