@@ -11,7 +11,7 @@ use std::time::UNIX_EPOCH;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_http_api::Client;
-use kelpie_node_api::{SnapshotInfo, check_name};
+use kelpie_node_api::{Refusal, SnapshotInfo, check_name};
 use serde::Serialize;
 
 use crate::disks::{Disk, PackReader, Snapshots};
@@ -100,7 +100,14 @@ impl<'a> Creation<'a> {
         let snapshot = format!("{}{id}", self.snapshot_prefix());
         let begin = async {
             let (details, taken) = disk.take_snapshot(&snapshot).await?;
-            let index = Index::of(&disk.diff(base.map(|(it, _)| &it.snapshot), &taken).await?.changes);
+            let (base, diff) = match disk.diff(base.map(|(it, _)| &it.snapshot), &taken).await {
+                Err(error) if base.is_some() && error.is_refusal(&Refusal::NoRoomForSnapshot) => {
+                    notes.push("This is a full backup, because the cluster's drives are too full to compare snapshots".into());
+                    (None, disk.diff(None, &taken).await?)
+                }
+                diff => (base, diff?),
+            };
+            let index = Index::of(&diff.changes);
             let increment = Increment {
                 parent: base.map(|(it, _)| it.id),
                 depth: base.map_or(1, |(_, record)| record.depth + 1),

@@ -37,6 +37,7 @@ pub struct State {
     /// Unset while its node is of release 0.2.0.
     pub history_id: Option<String>,
     pub image: Image,
+    pub are_drives_full: bool,
     past: Vec<Id>,
     snapshots: Vec<(SnapshotInfo, Image)>,
 }
@@ -128,6 +129,9 @@ impl Snapshots for MemoryDisk<'_> {
     }
 
     async fn diff_by_name(&self, old: Option<&str>, new: &str) -> Result<DiffPage> {
+        if old.is_some() && self.state.borrow().are_drives_full {
+            return Err(Refusal::NoRoomForSnapshot.into());
+        }
         let (old, before) = old.map(|it| self.snapshot(it)).transpose()?.unzip();
         let ((new, after), before, mut changes) =
             (self.snapshot(new)?, before.unwrap_or_default(), Vec::new());

@@ -287,3 +287,17 @@ async fn backups_that_met_lost_blocks_neither_pile_up_nor_stop_a_later_one() {
         assert_eq!(site.whole().await, ["c"]);
     }
 }
+
+/// Bug 2497.
+#[tokio::test(start_paused = true)]
+async fn a_backup_on_full_drives_is_made_in_full_and_outlasts_its_base() {
+    let site = Site::new();
+    let disk = MemoryDisk::new(&site.truth);
+    site.back_up(&disk, "before", 2, false).await;
+    disk.state.borrow_mut().are_drives_full = true;
+    disk.state.borrow_mut().image[1] = 0;
+    site.back_up(&disk, "full", 1, false).await;
+    assert_eq!(site.whole().await, ["before", "full"]);
+    prune(&site.repository, named(&["before"]), false).await.unwrap();
+    assert_eq!(site.whole().await, ["full"]);
+}
