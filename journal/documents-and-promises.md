@@ -7,7 +7,7 @@ No promise was weakened, and D14 lost its exceptions. Each new bug's page says w
 
 | | Promise | What stood against it | Outcome |
 |--:|---|---|---|
-| 1 | D2, D11 | Old voters can bring an old cluster back. | Listed: [2](bugs/02-removed-voter-forks.md), [127](bugs/127-keeper-restored-long-ago.md), [130](bugs/130-removed-a-second-time.md), [136](bugs/136-five-voters-rolled-back-with-former-ones.md), [2237](bugs/2237-ghosts-with-one-rollback.md) |
+| 1 | D2, D11 | Old voters can bring an old cluster back. | Listed: [2](bugs/02-removed-voter-forks.md), [127](bugs/127-keeper-restored-long-ago.md), [130](bugs/130-removed-a-second-time.md), [136](bugs/136-five-voters-rolled-back-with-former-ones.md) |
 | 2 | D2 | A resume loses writes after one rollback, or one erased write. | Fixed: [1722](bugs/1722-resume-after-a-rollback.md), [1603](bugs/1603-resume-misses-an-erased-commit.md). Two rollbacks, or `--yes`, are now listed: [2490](bugs/2490-resume-after-two-rollbacks.md) |
 | 3 | D20 | The runbook counted hosts that missed a resume among the two losses. | Corrected, since they count again when they return. The exceptions are [1600](bugs/1600-absent-hosts-count-as-losses.md), [1200](bugs/1200-a-second-resume-with-two-of-the-first.md) |
 | 4 | D25, O5 | A later drive turns readable blocks into errors. | Fixed: [1900](bugs/1900-a-later-drive-counts-as-good.md) |

@@ -25,3 +25,4 @@ When a holder freezes under a deep queue of long reads, they go to the next 2 Mi
 ## Tests
 
 `reads::reads_that_fill_the_gateways_link_are_not_sent_twice` got an error without the fix.
+The outside test was run again once, on a debug build and a busy machine. At 100 Mbit/s it had no error in 528 reads, and 111 useful Mbit/s where it had 61 to 79, local copies included. But its longest wait was still 21.7 s. At 20 Mbit/s it had none in 116, and waited at most 10.6 s.

@@ -22,4 +22,4 @@ Until room is made, each backup is a full one, and first waits about 20 s if it 
 
 ## Tests
 
-`the_data_of_a_snapshot_that_is_taken_while_the_drives_are_full_can_be_listed` failed without the fix.
+`the_data_of_a_snapshot_that_is_taken_while_the_drives_are_full_can_be_listed` and `a_backup_on_full_drives_is_made_in_full_and_outlasts_its_base` failed without the fix. The outside test, which makes a first backup, no longer shows the bug.

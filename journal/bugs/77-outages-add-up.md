@@ -28,6 +28,8 @@ is overdue for one, and mustn't fail for the other. So both promises can't be ke
 
 The same goes for one outage on a slow link. If the rest of the queue takes 9 s to cross, the node must begin to throw it away by 21 s to answer the last write by 30 s ([bug 78](78-deep-queue-is-late.md)). Those writes fail, even if the disk is back at 22 s.
 
+The proof needs a queue that the node has nowhere to put. The 2 GiB and the 512 MiB are choices, which keep room for the keeper's log and for other guests. So a queue that would fit in what is free can meet this too. Other bounds would only move the case.
+
 ## Cost
 
 After a stall of a second or more, a queue that outgrew the spool has its replies held for at least 0.3 s and at most 5 s. None is held beyond 25 s from when the node stopped reading.

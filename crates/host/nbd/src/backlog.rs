@@ -121,10 +121,10 @@ impl Backlog {
         self.unseen.get_or_insert_with(|| Unseen::begin(is_link_slow));
     }
 
-    pub fn note_success(&mut self, queued_since: Option<Instant>) {
+    pub fn note_success(&mut self, command: Command, queued_since: Option<Instant>) {
         (self.drain, self.trials) = (None, Trials::default());
         self.unseen.iter_mut().for_each(|unseen| unseen.note_success(queued_since));
-        self.window.note_success();
+        self.window.note_success(command);
     }
 
     /// For the end of each turn.

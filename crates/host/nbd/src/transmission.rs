@@ -389,7 +389,7 @@ where
                 }
                 Ok(_) => {
                     self.input.note_progress();
-                    self.backlog.note_success(finished.piece.queued_since);
+                    self.backlog.note_success(finished.piece.request.command, finished.piece.queued_since);
                     self.outbox.relay_writes = self.workshop.volume.relay_writes();
                 }
                 _ => {}

@@ -50,7 +50,7 @@ pub struct Counts {
 
 #[derive(Default)]
 pub struct Window {
-    /// What had come when the client last had all its answers.
+    /// What had come when the client last had all its answers, and the flushes that have succeeded since.
     settled: Arrivals,
     answers: u64,
     is_empty: bool,
@@ -118,7 +118,8 @@ impl Window {
         }
     }
 
-    pub fn note_success(&mut self) {
+    pub fn note_success(&mut self, command: Command) {
+        self.settled.flushes += u64::from(command == Command::Flush);
         self.held_back.take_if(|held_back| held_back.has_all_come());
         self.held_back.iter_mut().for_each(|held_back| held_back.note_success(self.answers));
     }

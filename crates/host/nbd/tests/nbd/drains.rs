@@ -119,6 +119,28 @@ fn a_write_that_takes_a_second_survives_the_timeout_of_an_unreadable_block() {
     }
 }
 
+#[test]
+fn a_flush_that_has_succeeded_does_not_make_a_young_write_fail_with_an_old_read() {
+    run(spooling(), async |rig| {
+        let mut client = rig.open("disk", true).await;
+        rig.disk.behave_like_a_gateway(Duration::from_secs(1));
+        rig.disk.hold(MIB..2 * MIB);
+        client.send(&request(FLUSH, 0, 0, 0)).await;
+        sleep_until(Instant::now() + Duration::from_millis(500)).await;
+        client.send(&request(READ, 0, MIB, 4096)).await;
+        let began = Instant::now();
+        assert_eq!(client.reply(0).await, Reply::default());
+        sleep_until(began + Duration::from_secs(1)).await;
+        client.send(&request(READ, 0, MIB, 4096)).await;
+        sleep_until(began + Duration::from_millis(25_900)).await;
+        client.send(&write(0, 4096)).await;
+        for _ in 0..3 {
+            let reply = client.reply(0).await;
+            assert_eq!(reply.errno, if reply.cookie == MIB { EIO } else { 0 }, "at {}", reply.cookie);
+        }
+    });
+}
+
 // Known issue: bug 245.
 #[test]
 #[should_panic(expected = "a young write failed with an old read")]
