@@ -80,3 +80,39 @@ Another model, which wrote none of these tests, read them again. It tightened no
 | `space`, `confirming` | Stricter: the same schedules, and bug 1420's must now pass. |
 | `scripts/test` | The same seeds, and a failure of either batch still counts. |
 | `scripts/starve`, which CI doesn't run | **Looser above 3,000 disks:** the last 1% may take 120 s, where all had 60. That is the goal for that size. |
+
+## Where the excuses and gaps stand for 0.3.0
+
+| Test | Outcome |
+|---|---|
+| The swarm beside a slow drive | Its excuse for bug 186 is gone. Service is required beside a drive that takes up to 1.1 s for each operation. |
+| The audit's operator | It gives `confirm-history` only where its own faults can have made that due. |
+| Bug 881's test | Still expected to fail, since the bug is open. |
+| The three tests of merging | They stay as they are, since nothing merges in the background. |
+| The membership's storms | **Still loose:** beyond two losses they restore all hosts, and never try `accept-loss`. |
+| `--restores` | It now has requests in flight, lost messages, late hosts and hosts that are left out. Its other gaps weren't looked at again. |
+| The swarm on full drives | It no longer makes room before it reads. Bugs 166 and 523 are open, and need the two excuses that are left. Its operator's rule for four keepers is unchanged. |
+| NBD's `schedules.rs` | Bug 306 is open, and its excuse stays. |
+| The device of rubbish, and two racks | They stay. ext4 chooses when to fail, and those warnings are true of the machine. |
+| Scripts that pass over seeds | **Unchanged.** Those of `eras::gaps` and `unmounted` fail if no seed suits, but still judge that by a failed command. |
+| Pinned seeds | Each has a forced schedule beside it. |
+| The models | Bug 1560's stop is no longer allowed, and salvages have a model. That of epochs leaves out bug 136, which is open. The vhost-user hand-over has none. |
+| `scripts/starve` | `flood` must overload the fleet. It still isn't in CI, and nor are `scripts/migrations` and `scripts/next-release`. |
+| Tests that failed once, and limits in real time | [Unchanged](flaky-tests.md), and not run again for this. |
+| The swarm's stopwatch | It accused a node whose clock was 4 to 5% fast. An error is now also in time after the full 25 s by the node's own clock. No seed was found to show that. |
+| The audit's relays | Its scenario `relays` kills them all, and three trials passed. Their guests may hang, and get no other new excuse. It still checks no log of dirty pages. |
+
+### Eight gateway threads
+
+Real nodes in tests have the default number, and random seeds have up to four. Scripts had one. With `KELPIE_SIM_GATEWAY_THREADS=8`, 226 of those about gateways were run, and two failed. CI now runs about 200 that way too.
+
+- Bug 1080's test has lanes 512 times too small, and with more threads their queues refused thousands of calls. With the real bounds, eight threads and 2,000 disks, no lane filled and every disk opened in time. So that test's lanes now grow with the threads.
+- Eight clones that boot together fetched their image 1.56 times, where one thread stays under 1.25. Every read was right. That wasn't traced, and `reads::` keeps one thread.
+
+### Twelve members and more
+
+`kelpie-sim --fleet` gives a seed 12 to 16 nodes and more slow links, so that the rules for [hot spots](short-of-cpu.md#hot-spots) apply. Its first 128 seeds found nothing. How often a node became a hot spot wasn't counted.
+
+### The proof of three copies
+
+Few seeds have a home that lags just after health was `ok`. So that proof was also tried on every object of every check, in 60 seeds. It never found a copy missing. In one seed those checks didn't finish in time, which wasn't traced.

@@ -13,7 +13,14 @@ use crate::rig::*;
 #[test]
 fn questions_about_a_silent_hosts_many_logs_leave_room_in_the_control_lanes() {
     const SILENT: usize = 3;
-    let bounds = Bounds { lane_divisor: 512, requests_per_peer: 8, long_calls: 1, ..Bounds::STANDARD };
+    // Each gateway thread has takeovers of its own, and so gets that much room.
+    let threads = Layout::of(4).gateway_threads;
+    let bounds = Bounds {
+        lane_divisor: 512 / threads,
+        requests_per_peer: 8 * threads,
+        long_calls: threads,
+        ..Bounds::STANDARD
+    };
     for loses_power in [false, true] {
         Cluster::simulate(0, Layout { bounds, ..Layout::of(4) }, async |cluster| {
             let (names, mut guests) = (Vec::from_iter((0..60).map(|nth| format!("d{nth}"))), Vec::new());
