@@ -24,3 +24,5 @@ A node that can't identify its clients relies on the note alone, since removing 
 ## Tests
 
 `a_replaced_vm_is_kept_from_a_path_whose_folder_was_removed_and_made_again`.
+
+A reader suspected that a restored node with a stale note hangs up on a client that waits at a path which has changed hands. It doesn't, since a remembered socket stays open until every disk that is reserved there has answered. `a_stale_note_gives_no_new_client_the_disk_that_its_path_once_had` now requires that, over NBD.

@@ -4,7 +4,7 @@ Status: open.
 
 Harm: data.
 
-Known issue: One emulated vhost-user guest failed its own checksums after a migration, once in 427. QEMU 7.2's emulator loses a page about as often with no Kelpie, but that isn't proven to be the cause. No test repeats it.
+Known issue: One emulated vhost-user guest failed its own checksums after a migration, once in 427, for no known reason. QEMU 7.2's emulator has also lost a page with no Kelpie. In 290 more migrations every page was compared, and none was wrong.
 
 ## How it showed
 
@@ -16,8 +16,25 @@ Unknown. [The emulator](../emulated-guests.md#a-write-that-a-migration-loses) is
 
 ## Fix
 
-None. Every check of a guest's files now reads a bad one again past the guest's cache, and says whether its memory or its disk was wrong.
+None, since that run left no evidence. A repeat would say which it was:
+
+- Every page of a guest's memory is compared with its source's before it runs. A wrong one is the emulator's, and is mended, only if no relay has had it in its page tables. Any other fails the test, even if the emulator lost it.
+- A bad file is read again past the guest's cache, which tells its memory from its disk.
+
+The comparison is in the tests whose migrations are allowed only a short pause, and so take several rounds.
 
 ## Tests
 
-`scripts/migrations`. With that check, 20 migrations over each protocol and 6 saves were right under QEMU 7.2.22, which is far too few to tell.
+`a_wrong_page_is_excused_only_if_no_relay_has_touched_it` tries that judge. These runs of the tests of `scripts/migrations` had the release binary from before bug 2540's fix, on an overloaded machine. No page or file was wrong in any.
+
+| QEMU | Disks | Migrations | Saves and restores | Reboots |
+|---|---|--:|--:|--:|
+| 7.2.22 | vhost-user | 120 | 24 | 12 |
+| 7.2.22 | NBD | 50 | 10 | 5 |
+| 7.2.22 | plain files | 140 | | |
+| 10.0.2 | vhost-user | 70 | 14 | 7 |
+| 10.0.2 | NBD | 50 | 10 | 5 |
+| 10.0.2 | plain files | 60 | | |
+
+A guess was that the emulator loses a write when it reads its dirty bitmap. So a busy guest with no disk was migrated 322 times under 7.2.22 and 265 under 10.0.2, with 9,281 such readings. No page was wrong there either, so these runs neither blame the emulator nor clear it.
+The test that failed in CI passed ten more times.

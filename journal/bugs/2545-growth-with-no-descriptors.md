@@ -16,4 +16,4 @@ It keeps the link until it can open a socket, so the guest is served and learns 
 
 ## Tests
 
-`a_guest_whose_disk_grows_while_its_node_can_open_no_file_is_served_and_told_later` fails without the fix.
+`a_guest_whose_disk_grows_while_its_node_can_open_no_file_is_served_and_told_later` fails without the fix. The script that first showed the bug no longer does.

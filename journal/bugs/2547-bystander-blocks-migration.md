@@ -17,4 +17,4 @@ The cost is that [bug 1993](1993-migration-beside-an-old-node.md) now also cover
 
 ## Tests
 
-`a_host_in_maintenance_does_not_block_an_arrival_from_an_old_node`, which wasn't run without the fix.
+`a_host_in_maintenance_does_not_block_an_arrival_from_an_old_node`, which wasn't run without the fix. The script that first showed the bug no longer does.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use kelpie_event_loop::{GuardedListener, GuardedStream};
 use kelpie_nbd::Departure;
-use kelpie_node_api::{PATIENCE, Protocol};
+use kelpie_node_api::Protocol;
 use kelpie_vhost::{Launcher, Serial};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Access, Mode};
@@ -93,8 +93,6 @@ pub struct Socket {
     /// The disk's log has said what it serves. Otherwise that is only remembered, and the path may be another's.
     is_confirmed: watch::Sender<bool>,
     accepting: RefCell<Option<AbortHandle>>,
-    /// The clients that have come while it wasn't confirmed.
-    waiting: RefCell<VecDeque<GuardedStream>>,
     connections_made: Cell<u64>,
     departures: Notify,
     /// The processes whose connections this node has ended, as by a restart, each with its export. An idle QEMU comes
@@ -115,7 +113,6 @@ impl Socket {
             note: note.into(),
             is_confirmed: watch::Sender::new(false),
             accepting: RefCell::default(),
-            waiting: RefCell::default(),
             connections_made: Cell::new(0),
             departures: Notify::new(),
         })
@@ -203,17 +200,7 @@ impl Socket {
     }
 
     /// Connections that are open stay so.
-    pub fn close(self: &Rc<Self>) -> io::Result<()> {
-        if !self.waiting.borrow().is_empty() {
-            // They may have come for the disk that has the path now, whose log has yet to say so.
-            let socket = self.clone();
-            spawn_local(async move {
-                tokio::time::sleep(PATIENCE).await;
-                if socket.service().is_none() {
-                    socket.waiting.take();
-                }
-            });
-        }
+    pub fn close(&self) -> io::Result<()> {
         self.is_confirmed.send_replace(false);
         self.is_closed.take().store(true, Ordering::SeqCst);
         self.note.borrow_mut().service = None;
@@ -247,14 +234,14 @@ impl Socket {
     }
 
     async fn accept(self: Rc<Self>, listener: GuardedListener, servers: Rc<Servers>) {
-        let mut stopping = servers.stopping.subscribe();
+        let (mut stopping, mut waiting) = (servers.stopping.subscribe(), VecDeque::new());
         loop {
             let clients = self.note.borrow().clients.len();
             let accepting = async {
                 if clients > CLIENTS_WITHOUT_REST {
                     tokio::time::sleep(REST_PER_CLIENT * clients as u32).await;
                 }
-                let client = self.next_client(&listener).await;
+                let client = self.next_client(&listener, &mut waiting).await;
                 self.wait_for_vacancy().await;
                 client
             };
@@ -286,14 +273,17 @@ impl Socket {
     }
 
     /// Until the socket is confirmed, new clients are set aside, so that they don't hold up a VM that returns.
-    async fn next_client(&self, listener: &GuardedListener) -> io::Result<GuardedStream> {
+    async fn next_client(
+        &self,
+        listener: &GuardedListener,
+        waiting: &mut VecDeque<GuardedStream>,
+    ) -> io::Result<GuardedStream> {
         let mut confirmed = self.is_confirmed.subscribe();
         loop {
             // One that has left would take a vhost-user socket's only place from the next.
-            self.waiting.borrow_mut().retain(|stream| !has_hung_up(stream));
+            waiting.retain(|stream| !has_hung_up(stream));
             if self.is_confirmed() {
-                let first = self.waiting.borrow_mut().pop_front();
-                return match first {
+                return match waiting.pop_front() {
                     Some(stream) => Ok(stream),
                     None => listener.accept().await,
                 };
@@ -305,9 +295,9 @@ impl Socket {
             if self.is_returning(&stream)? {
                 return Ok(stream);
             }
-            self.waiting.borrow_mut().retain(|stream| !has_hung_up(stream));
-            if self.waiting.borrow().len() < BACKLOG as usize {
-                self.waiting.borrow_mut().push_back(stream);
+            waiting.retain(|stream| !has_hung_up(stream));
+            if waiting.len() < BACKLOG as usize {
+                waiting.push_back(stream);
             }
             tokio::time::sleep(REST_PER_CLIENT).await;
         }
