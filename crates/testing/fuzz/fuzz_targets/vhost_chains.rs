@@ -43,6 +43,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| MEMORY.with(|memory| {
     let mut chain =
         chain::Chain::read(&memory.guest, GuestAddress(0), (*table_length).into(), (*head).into());
     if chain.flaw.is_none() {
+        assert!(!chain.is_unanswerable);
         let header = chain.readable.length() >= 16;
         assert_eq!(chain.readable.read_array::<16>(memory).is_ok(), header);
         let (readable, writable) = (chain.readable.length() as usize, chain.writable.length() as usize);
