@@ -4,7 +4,7 @@ Status: open.
 
 Harm: data.
 
-Known issue: One emulated vhost-user guest failed its own checksums after a migration, once in 427, for no known reason. QEMU 7.2's emulator has also lost a page with no Kelpie. In 290 more migrations every page was compared, and none was wrong.
+Known issue: One emulated vhost-user guest failed its own checksums after a migration, once in 427, for no known reason. QEMU 7.2's emulator has also lost a page with no Kelpie. In 290 more migrations every page was compared, and none was wrong. No test repeats it.
 
 ## How it showed
 
