@@ -26,7 +26,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - In one seed with `--chores`, a drained node still couldn't be removed after four minutes, and one keeper seat was still waiting. It wasn't traced.
 - On full drives, a removal may be said to take the last copies of what `free_early` has freed, since the records of a writer that still runs don't count (bug 204).
 - A bare `accept-loss --yes` exits 0 on a cluster that is merely degraded.
-- Three of five folders were emptied, and their nodes ran while `accept-loss --yes` gave them up. In one run of two, on a busy machine, it exited 3, and `status` then said that agreement waits, since the three "never had this node's epoch". That lasted for the 100 s that were left. Its advice wasn't tried.
 
 ## From testers' reading
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: If a voter is restored from a snapshot of its volume, or on a file system without birth times, and no newer host answers, `status` can advise removing a node that was removed long ago. Disks then read as of the backups. Before any removal, check that `status` lists every host that has joined.
+Known issue: If a voter is restored from a snapshot of its volume, or on a file system without birth times, and no newer host answers, `status` can advise removing nodes that were removed or lost long ago. Disks then read as of the backups. Before any removal, check that `status` lists every host that has joined.
 
 In full: if two of five voters are restored from old backups, of which one is a snapshot of the volume or is on a file system with no birth times, and two others have been off since then, and no newer host answers, `status` can advise removing a node that was removed long ago. Doing so needs no `--yes`, and disks then read as of the backups. With three or four voters, two such snapshots are enough. Check first that `status` lists every host that has joined.
 

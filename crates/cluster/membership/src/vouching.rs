@@ -151,6 +151,11 @@ impl Node {
         let is_newcomer = mine.member(me).is_none();
         let is_in_place = |peer: &Sender| mine.named(&peer.name).is_none_or(|it| it.address == peer.address);
         let is_steady = |it: &&Opinion| is_newcomer || (it.is_proven && is_in_place(&it.voter));
+        // Those that were admitted together would each wait for the others.
+        let is_fellow_newcomer = |voter: &&Member| {
+            let is_behind = |it: &Opinion| it.voter.node == voter.id && !it.vouches(is_new_era);
+            is_newcomer && mine.member(voter.id).is_none() && opinions.iter().any(is_behind)
+        };
         let vouching = opinions.iter().filter(|it| it.vouches(is_new_era));
         let removed = mine.members.iter().map(|it| it.id).filter(|&it| theirs.is_removed(it));
         evidence = Evidence {
@@ -161,7 +166,10 @@ impl Node {
                 .members
                 .iter()
                 .any(|it| mine.member(it.id).or_else(|| mine.named(&it.name)).is_none()),
-            other_voters: theirs.voting_members().filter(is_other).count(),
+            other_voters: theirs
+                .voting_members()
+                .filter(|it| is_other(it) && !is_fellow_newcomer(it))
+                .count(),
             steady_voters: vouching
                 .filter(|it| theirs.voters.contains(&it.voter.node))
                 .filter(is_steady)

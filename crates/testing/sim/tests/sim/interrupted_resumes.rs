@@ -74,13 +74,11 @@ async fn recover(cluster: &Cluster, kept: &[usize]) -> bool {
     drop(cluster.server(3).administer(ClusterCommand::ConfirmHistory).await);
     let waits = open_in_time(cluster, "disk", 3).await.is_none();
     if waits {
-        let is_forked = status(cluster, 3).await.problems.iter().any(|it| it.contains("two histories"));
+        let problems = status(cluster, 3).await.problems;
+        let is_forked = problems.iter().any(|it| it.contains("two histories"));
+        assert!(is_forked, "the absent hosts have lost the log: {problems:?}");
         let nodes = kept.iter().map(|&node| cluster.member(node).name.clone()).collect();
-        let command = match is_forked {
-            true => ClusterCommand::KeepHistory { nodes },
-            false => ClusterCommand::AcceptLoss { lost: Vec::new() },
-        };
-        administer(cluster, command).await;
+        administer(cluster, ClusterCommand::KeepHistory { nodes }).await;
     }
     let guest = open_in_time(cluster, "disk", 3).await.expect("the disk is still stopped");
     for index in 0..WRITES {

@@ -238,8 +238,8 @@ fn repair_goes_round_a_link_that_loses_large_messages() {
     }
 }
 
-/// n0 can send no large packets, so its VM can't write. Gives how long it takes to start that VM on n1.
-fn time_to_move_a_vm(seed: u64, has_stalled_drive: bool, is_reserved: bool) -> Duration {
+/// n0 loses large packets, so its VM can't work. Gives how long it takes to start that VM on n1.
+fn time_to_move_a_vm(filter: Filter, seed: u64, has_stalled_drive: bool, is_reserved: bool) -> Duration {
     Cluster::simulate(seed, Layout { repair_after: secs(8), ..Layout::of(7) }, async |cluster| {
         let start_at = async |node| match is_reserved {
             true => open_reserved(&cluster, "vm", node).await,
@@ -254,7 +254,7 @@ fn time_to_move_a_vm(seed: u64, has_stalled_drive: bool, is_reserved: bool) -> D
             let is_out = |status: &Status| status.nodes[0].state == NodeState::Out;
             until(&cluster, 0, secs(90), is_out).await;
         }
-        cluster.machine(0).set_filter(Some(Filter::OutgoingLarge));
+        cluster.machine(0).set_filter(Some(filter));
         let trying = async {
             loop {
                 let _ = old.write(8 * SLOT, block(2)).await;
@@ -274,7 +274,7 @@ fn time_to_move_a_vm(seed: u64, has_stalled_drive: bool, is_reserved: bool) -> D
 #[test]
 fn a_vm_is_moved_off_a_node_that_sends_no_data_even_if_its_drive_has_stalled_too() {
     for (seed, has_stalled_drive) in (0..5).flat_map(|seed| [(seed, true), (seed, false)]) {
-        let took = time_to_move_a_vm(seed, has_stalled_drive, true);
+        let took = time_to_move_a_vm(Filter::OutgoingLarge, seed, has_stalled_drive, true);
         assert!(took < secs(5), "seed {seed}, stalled drive {has_stalled_drive}: {took:?}");
     }
 }
@@ -282,6 +282,16 @@ fn a_vm_is_moved_off_a_node_that_sends_no_data_even_if_its_drive_has_stalled_too
 #[test]
 fn a_bare_name_is_taken_from_a_node_that_sends_no_data_even_if_its_drive_has_stalled_too() {
     let cases = (0..5).flat_map(|seed| [(seed, true), (seed, false)]);
-    let times: Vec<_> = cases.map(|(seed, is_stalled)| time_to_move_a_vm(seed, is_stalled, false)).collect();
+    let times: Vec<_> = cases
+        .map(|(seed, is_stalled)| time_to_move_a_vm(Filter::OutgoingLarge, seed, is_stalled, false))
+        .collect();
     assert!(times.iter().all(|&took| took < secs(5)), "{times:?}");
+}
+
+// Known issue: bug 2405.
+#[test]
+#[should_panic(expected = "InUse")]
+fn a_bare_name_is_taken_from_a_node_that_receives_no_data() {
+    let took = time_to_move_a_vm(Filter::IncomingLarge, 0, false, false);
+    assert!(took < secs(5), "{took:?}");
 }

@@ -194,3 +194,26 @@ fn the_second_of_two_survivors_follows_an_epoch_that_was_forced_just_before_a_re
         assert_eq!(epoch(1).await, epoch(0).await, "it waits for `confirm-history`");
     });
 }
+
+/// Bug 2404. They miss the forced epoch, and the next makes all three voters.
+#[test]
+fn three_emptied_hosts_follow_an_era_that_admitted_them_together() {
+    for step in 0..5 {
+        Cluster::simulate(step.into(), Layout::of(5), async |cluster| {
+            let emptied = [1, 3, 4];
+            emptied.iter().for_each(|&node| cluster.destroy(node));
+            start(&cluster, &emptied).await;
+            cluster.sleep(secs(5) + step * secs(1) / 5).await;
+            cut_off(&cluster, &emptied);
+            let (server, lost) = (cluster.server(0), names(&cluster, &emptied));
+            let healing = async {
+                cluster.sleep(secs(3)).await;
+                cluster.world.heal();
+            };
+            let (outcome, ()) =
+                futures::join!(server.administer(ClusterCommand::AcceptLoss { lost }), healing);
+            assert_eq!(outcome, Some(Ok(())), "{:?}", status(&cluster, 0).await.problems);
+            assert_eq!(cluster.until_healthy(RECOVERY).await.nodes.len(), 5);
+        });
+    }
+}
