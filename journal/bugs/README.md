@@ -241,7 +241,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [530](530-failed-import-keeps-the-cluster-full.md) | an import that doesn't fit leaves the cluster full, and its draft can't be deleted for another minute | fixed |
 | [531](531-a-low-limit-fails-an-export.md) | `disk export` fails on a healthy cluster if the disk has a low limit | fixed |
 | [532](532-throttled-client-delays-a-stop.md) | one throttled client makes its node take 30 s to stop, while the other guests are already cut off | fixed |
-| [533](533-reconnecting-refills-the-burst.md) | reconnecting refills a disk's burst, so its caps don't hold | **partly fixed** |
+| [533](533-reconnecting-refills-the-burst.md) | reconnecting refills a disk's burst, so its caps don't hold | fixed |
 | [534](534-requests-over-32-mib.md) | an NBD read or write of over 32 MiB is refused | **partly fixed** |
 | [535](535-racing-deletes.md) | a delete that loses a race may exit 3 on a healthy cluster | fixed |
 | [540](540-fetch-passes-a-lifted-shadow.md) | a fetch that is under way while a host rejoins can bring back an overwritten block | fixed |
@@ -267,8 +267,8 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [621](621-late-removal-after-refusal.md) | a `member remove` that exited 3 takes effect after its repeat was refused | **partly fixed** |
 | [622](622-limits-at-once.md) | of two `disk limit` commands at once, one is silently undone | fixed |
 | [623](623-new-disks-said-to-be-lost.md) | `member remove` says that disks would be lost, if they are created while it runs | fixed |
-| [624](624-attach-beside-removal.md) | `disk attach` and `member remove` of that node both succeed | **open** |
-| [625](625-up-waits-for-an-unadmitted-node.md) | `kelpie up` doesn't bring three nodes back if one waits to be admitted | **partly fixed** |
+| [624](624-attach-beside-removal.md) | `disk attach` and `member remove` of that node both succeed | fixed |
+| [625](625-up-waits-for-an-unadmitted-node.md) | `kelpie up` doesn't bring three nodes back if one waits to be admitted | fixed |
 | [627](627-old-draft-left-in-silence.md) | a repeated import leaves the old draft, and says nothing | fixed |
 | [628](628-flatten-spins.md) | `disk flatten` spins for ever on a disk that has lost an inode page | fixed |
 | [629](629-draining-host-does-not-count.md) | five hosts don't ride out two failures while one of them is draining | **open** |
@@ -376,7 +376,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1241](1241-slow-drive-warning-outlasts-a-stall.md) | a drive that has recovered from a stall is still called slow | fixed |
 | [1360](1360-holds-outlive-a-promotion.md) | after a record that ends all tickets, a disk kept its dead clones' holds | fixed |
 | [1380](1380-a-clone-that-only-late-hosts-know.md) | after a restore, a parent frees the blocks of a clone that only late hosts know of | fixed |
-| [1381](1381-a-handshake-that-never-ended.md) | one NBD handshake got no answer after a power cut | **open** |
+| [1381](1381-a-handshake-that-never-ended.md) | one NBD handshake got no answer after a power cut | fixed |
 | [1382](1382-rollback-to-a-discarded-block.md) | a takeover discards staged blocks that a rollback went back to | fixed |
 | [1383](1383-gateway-threads-send-more-messages.md) | a gateway with several threads sends more messages than its limits allow | **open** |
 | [1384](1384-an-error-on-a-starved-machine.md) | a request failed on a starved machine with slow links | **open** |
@@ -512,7 +512,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1884](1884-many-guests-outgrow-memory.md) | a node with thousands of guests outgrows its bound on memory | **partly fixed** |
 | [1885](1885-many-guests-get-eio.md) | when many guests filled the drives, some got `EIO` and not `ENOSPC` | fixed |
 | [1886](1886-listings-outgrow-memory.md) | many disks, and listings of them, take a node past its bound on memory | **partly fixed** |
-| [1891](1891-vhost-chain-waits.md) | over vhost-user, overlapping requests wait 50 s, 75 s and longer in one outage | **partly fixed** |
+| [1891](1891-vhost-chain-waits.md) | over vhost-user, overlapping requests wait 50 s, 75 s and longer in one outage | fixed |
 | [1892](1892-hung-drive-after-a-move.md) | one hung FUSE drive gave I/O errors to a disk that moved between two other hosts | fixed |
 | [1900](1900-a-later-drive-counts-as-good.md) | a later drive of a restored epoch counts as a good copy, and can cost old blocks | fixed |
 | [1901](1901-the-survey-takes-silence-for-a-no.md) | after a restore, the survey can pass a disk that has lost blocks | fixed |
@@ -520,9 +520,9 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1903](1903-a-drain-waits-for-dead-blocks.md) | a drain of outdated copies waits while one of their homes is full | fixed |
 | [1904](1904-a-home-with-two-copies-confirms-nothing.md) | health never returns to ok while a home has an object on two drives | fixed |
 | [1931](1931-bare-mount-point-is-taken-for-empty.md) | an unmounted `--data` is taken for an empty folder, so `accept-loss` gives up intact writes | fixed |
-| [1960](1960-backup-built-on-a-rotten-pack.md) | a backup succeeds on top of a pack whose bytes have rotted | **open** |
+| [1960](1960-backup-built-on-a-rotten-pack.md) | a backup succeeds on top of a pack whose bytes have rotted | fixed |
 | [1961](1961-backup-under-a-bare-mount-point.md) | a backup goes to the drive beneath an unmounted store, and exits 0 | fixed |
-| [1962](1962-other-programs-files-in-a-store.md) | another program's file in a store fails `list`, `verify` and `prune` | **partly fixed** |
+| [1962](1962-other-programs-files-in-a-store.md) | another program's file in a store fails `list`, `verify` and `prune` | fixed |
 | [1963](1963-pruned-backup-returns-after-a-power-cut.md) | after a power cut, a pruned backup is listed again, and is damaged | fixed |
 | [1964](1964-mirror-follows-a-disk-back-in-time.md) | a mirror deletes its copy of writes that the original has lost | fixed |
 | [1965](1965-whole-diff-in-memory.md) | backing up a huge, fragmented disk takes gigabytes of memory | **open** |
@@ -568,7 +568,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2077](2077-labels-are-never-mended.md) | a drive's damaged label is never mended | fixed |
 | [2078](2078-a-stalled-drive-cannot-be-replaced.md) | a stalled drive can't be replaced after `repair-after` | fixed |
 | [2080](2080-restart-believes-an-empty-list.md) | `cluster restart` took a node for back while the node that it asked was still joining | fixed |
-| [2081](2081-hostname-moves-a-member.md) | hosts that boot under one hostname stop the cluster | **open** |
+| [2081](2081-hostname-moves-a-member.md) | hosts that boot under one hostname stop the cluster | fixed |
 | [2082](2082-a-note-aborts-a-command.md) | `check` and `drive list` aborted if stderr was full or closed | fixed |
 | [2101](2101-a-torn-block-is-a-last-copy.md) | a torn block that nothing needs makes `member remove` refuse | fixed |
 | [2102](2102-broken-links-mark-most-hosts-down.md) | steady broken links mark up to four hosts of five down | fixed |
@@ -591,7 +591,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2234](2234-second-survivor-misses-a-forced-epoch.md) | an interrupted `accept-loss` splits its two survivors | fixed |
 | [2235](2235-an-old-node-resumes-without-a-margin.md) | one node on 0.2.0 takes the margin out of a plain `cluster resume` | fixed |
 | [2236](2236-ghosts-log-replaces-the-real-one.md) | the real cluster takes the log of ghosts that began no era | fixed |
-| [2237](2237-ghosts-with-one-rollback.md) | one rollback, two sleepers and two new drives bring an old cluster back | **open** |
+| [2237](2237-ghosts-with-one-rollback.md) | one rollback, two sleepers and two new drives bring an old cluster back | fixed |
 | [2270](2270-undecodable-field-is-taken-for-absent.md) | a checkpoint's last fields are taken for absent if they can't be decoded | fixed |
 | [2271](2271-write-over-a-lost-page.md) | a write that is saved over a lost inode page can't be read through another gateway | fixed |
 | [2272](2272-undone-mark-frees-restored-blocks.md) | a host that is left out of a restore, and not rebooted, has restored blocks freed | fixed |
@@ -603,7 +603,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2278](2278-keep-brings-back-an-undone-disk.md) | `accept-loss --keep` of the restored hosts brings back a disk that the restore undid | **open** |
 | [2279](2279-moved-folders-fork-busy-disks.md) | moving three folders by copying stops disks that were busy when the nodes stopped | **open** |
 | [2280](2280-unborn-disk-is-at-stake.md) | after a power cut, `member remove` says that a disk which was being created would lose its last copies | fixed |
-| [2300](2300-trim-waits-for-a-withheld-write.md) | on full drives, a trim waits for the first writes that the keepers refused | **open** |
+| [2300](2300-trim-waits-for-a-withheld-write.md) | on full drives, a trim waits for the first writes that the keepers refused | fixed |
 | [2301](2301-trims-run-out.md) | on full drives, a disk's trims get `ENOSPC` after some thousands | **open** |
 | [2302](2302-two-drains-at-once.md) | two drains that begin together can fill the other hosts | fixed |
 | [2330](2330-busy-node-blamed-for-its-network.md) | a node that is far busier than the rest is marked down for its network | fixed |
@@ -618,9 +618,47 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2365](2365-backups-stuck-after-a-loss.md) | one backup that met lost blocks fails every later one | fixed |
 | [2366](2366-slow-drives-hide-data.md) | drives that are only slow hide the last copies, and guests get errors | fixed |
 | [2367](2367-peers-take-all-files.md) | connections between nodes use up a low limit on open files, and nodes halt | fixed |
-| [2368](2368-task-limit-fails-drives.md) | at the limit on tasks, a node takes sound drives for failed | **partly fixed** |
+| [2368](2368-task-limit-fails-drives.md) | at the limit on tasks, a node takes sound drives for failed | fixed |
 | [2369](2369-scrub-skips-a-stalled-drive.md) | the scrubber leaves out a drive that stalls for some seconds | fixed |
-| [2370](2370-promotion-escapes-the-reading.md) | damage in a staged write escapes the reading of its store | **open** |
+| [2370](2370-promotion-escapes-the-reading.md) | damage in a staged write escapes the reading of its store | fixed |
 | [2371](2371-advice-keeps-the-ghosts-side.md) | `status` advises a choice of history that undoes saved writes | fixed |
+| [2400](2400-ghosts-checkpoint-frees-real-blocks.md) | a checkpoint of ghosts frees the real cluster's blocks | fixed |
+| [2401](2401-keeping-an-unfinished-branch.md) | keeping the branch of an interrupted resume gives up saved writes | **partly fixed** |
+| [2402](2402-late-host-is-erased-too-soon.md) | a host that boots during a resume is erased before its writes are copied | fixed |
+| [2403](2403-ghosts-erase-before-they-learn.md) | ghosts erase the real cluster's data before they get its epoch | fixed |
+| [2404](2404-newcomers-wait-for-each-other.md) | three emptied hosts don't join after `accept-loss` | fixed |
+| [2405](2405-partly-cut-off-gateway-keeps-its-disk.md) | a gateway that is partly cut off keeps its disk for over 5 s | **open** |
+| [2450](2450-exit-1-after-a-change.md) | a command exits 1 after one of its steps has changed something | fixed |
+| [2451](2451-repeat-settles-nothing.md) | `disk limit` and `accept-loss --yes` give a definite answer, and leave an earlier attempt alive | fixed |
+| [2452](2452-losing-import-finds-no-disk.md) | an import that loses a race says that there is no such disk | fixed |
+| [2453](2453-unknown-shown-as-nothing.md) | reports show what they couldn't see as nothing | fixed |
+| [2454](2454-df-ignores-racks.md) | `df` ignores racks | fixed |
+| [2455](2455-drain-of-a-running-node-that-is-out.md) | `member drain` says to start a node that is running | fixed |
+| [2456](2456-up-stops-a-cluster-that-needs-a-command.md) | `kelpie up` stops a cluster that is waiting for a command | fixed |
+| [2480](2480-closed-write-through-a-proxy.md) | through a proxy, a dead tool's write can land on a later one | **open** |
+| [2481](2481-vhost-waits-without-its-node.md) | a vhost-user request waits without end while its node has no process | **open** |
+| [2482](2482-data-drive-ends-its-node.md) | the drive of `--data` takes its node with it | **open** |
+| [2483](2483-a-lying-member-can-crash-a-node.md) | a member's well-formed lie may crash a node | **open** |
+| [2484](2484-departures-from-the-specifications.md) | four replies depart from NBD or vhost-user | **open** |
+| [2485](2485-nobody-goes-out-in-a-mass-failure.md) | in a mass failure no node goes out | **open** |
+| [2486](2486-unreadable-map-leaks-its-pages.md) | a copy whose block map is unreadable keeps its space | **open** |
+| [2487](2487-cut-off-node-takes-a-revoked-token.md) | a node that is cut off goes on taking a revoked token | **open** |
+| [2488](2488-socket-paths-are-not-confined.md) | a token's prefix doesn't confine the paths of its sockets | **open** |
+| [2489](2489-one-url-takes-every-connection.md) | whoever had one URL could take all of a node's connections for URLs | fixed |
+| [2490](2490-resume-after-two-rollbacks.md) | a resume undoes saved writes if two running hosts were rolled back unseen | **open** |
+| [2491](2491-health-is-ok-over-unread-rot.md) | health is `ok` over rot that nothing has read | **open** |
+| [2492](2492-dropped-requests-are-charged.md) | a limited disk waits for requests that were dropped | fixed |
+| [2493](2493-hung-spools-take-every-thread.md) | spools on a hung drive can take all of an event loop's blocking threads | fixed |
+| [2494](2494-one-failed-call-ends-a-pass.md) | one failed call ends the freeing for a whole family of clones | fixed |
+| [2495](2495-no-one-copy-serves-a-read.md) | a read fails although each of its blocks has a good copy | fixed |
+| [2496](2496-hedges-swamp-a-full-link.md) | on a full link, hedged reads multiply the load until guests get errors | fixed |
+| [2497](2497-full-drives-refuse-backups.md) | while the drives are full, no disk can be backed up | fixed |
+| [2540](2540-unanswerable-write-succeeds.md) | a vhost-user write whose descriptors are in unshared memory succeeds and saves nothing | fixed |
+| [2541](2541-tenant-fills-the-catalog.md) | one tenant can fill the catalog, so that nobody can make, rename or label a disk | fixed |
+| [2542](2542-remade-folder-with-no-run-directory.md) | with no run directory, a remade folder lets a replaced QEMU into the next VM's disk | fixed |
+| [2544](2544-destination-reads-from-a-sick-source.md) | a migration's destination gets errors while its source loses large packets | fixed |
+| [2545](2545-growth-with-no-descriptors.md) | growing a disk hangs its vhost-user guest while its node can open no file | fixed |
+| [2546](2546-growth-restarts-the-clock.md) | each resize gives a waiting vhost-user request a new 25 s | fixed |
+| [2547](2547-bystander-blocks-migration.md) | a host that is stopped for its upgrade blocks migrations from a node of 0.2.0 | fixed |
 
 <!-- End of the list. -->
