@@ -30,6 +30,7 @@ Each has the problem, the options and their figures, what was chosen, and what w
 | [dropping-copies](dropping-copies.md) | a copy is read before another goes in its favour; everything that deletes, and its proof |
 | [cost-of-0.3.0](cost-of-0.3.0.md) | what its fixes cost in speed, memory and availability |
 | [judging-losses](judging-losses.md) | needed and gone, not needed, or unknown |
+| [following-advice](following-advice.md) | a test for everything that `status` advises |
 | [recovery](recovery.md) | pushed by whoever has the data |
 | [recovery-pacing](recovery-pacing.md) | fitting repair to the links and drives |
 | [room](room.md) | who may use the last of a full drive, and tails that don't fit |

@@ -11,7 +11,7 @@ The survey, `check`, removals and the holders each had their own test of "lost",
 
 | Answer | When | The survey | `check` | A removal |
 |---|---|---|---|---|
-| none | Some node serves each | sound, once one home serves all | good or degraded | safe |
+| none | Some node serves each, or [several pieces do](bugs/2420-blocks-in-pieces-are-called-lost.md) | sound, once one home serves all | good or degraded | safe |
 | unknown | A drive is out of service | "lost or out of reach" | counted, with no bytes named | last copies |
 | unknown | Damage may yet be mended | unfinished | the same | last copies, if every copy has it |
 | unknown | A node is silent or loading, or later records may have replaced the block | unfinished | the same, or unchecked | unexamined |

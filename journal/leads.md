@@ -10,7 +10,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
   Eighteen more trials at 3beaac37, at a load of up to 500, passed, and the slowest recovery took 39 s. So did 196 simulated schedules that delete a clone's parent while two emptied nodes are repaired.
   The audit now logs every problem of a wait in `audit.log`, and a failure lists them by how long they lasted.
 - A vhost-user guest that is resumed, or resets its device, while its node can open no file may wait beyond 30 s for a link (bug 2545).
-- While a newcomer reaches the voters only by a relay, the advice to confirm them comes and goes for a few seconds at a time (bug 440).
 - A node that halts doesn't let go of its folders beside a hung drive, as one that stops does (bug 52).
 - A flattened clone's parent may keep a needless hold until its next branch, if the answer to a release is held up. [Schedules that aimed at it](attack-on-branches.md) didn't show it.
 - On full drives, a piece with one unreadable leaf may refuse `Unwritten` for its other leaves (bug 400).
@@ -24,16 +23,12 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 - A swarm seed once had an attach time out in a calm cluster, on a build between two of the fixes. It wasn't traced, and seeds have shifted since. Later a migration's destination took over 6 s to connect, in a calm cluster that lost and held up 1% of its messages. The cause wasn't found.
 - Once, a node that was restored from a backup while the others were paused served no socket, and the cluster was not healthy for 75 s, until the run was ended. The others' logs were not kept, and about 450 more such restores didn't repeat it (bug 601).
 - In one seed with `--chores`, a drained node still couldn't be removed after four minutes, and one keeper seat was still waiting. It wasn't traced.
-- On full drives, a removal may be said to take the last copies of what `free_early` has freed, since the records of a writer that still runs don't count (bug 204).
-- A bare `accept-loss --yes` exits 0 on a cluster that is merely degraded.
 
 ## From testers' reading
 
 None of these was run to a result.
 
-- A survey turns any error into "data is lost".
 - Two mirror destinations that share a secret may delete each other's base, so that each transfer sends everything.
-- A node with no usable drive was reported as "out of space".
 - `status` once advised `accept-loss` while the voters only waited for `confirm-voter`, after a rejoin and a power cut.
 - After a rejoin, objects of undone disks got three copies that `check --repair` didn't free, in two runs of two.
 - `confirm-history` may exit 1, for one member's refusal, after this node or others have taken the word.
@@ -50,5 +45,9 @@ None of these was run to a result.
 
 ## From the work on dropping copies
 
-- The judge of losses asks each node alone, so the survey may call a disk lost while a stand-in's patch is yet to be joined to an older copy, as a takeover did in bug [2277](bugs/2277-one-rollback-forks-a-sound-disk.md). It waits for recovery first, which may rule that out.
 - While the scrubber read twice as much of the log, which only changed timing, seed 19 of the store's `a_full_drive_loses_nothing` was left with 23 pages more than an empty store should have. It wasn't traced.
+
+## From the work on advice
+
+- After an interrupted resume with one host away, `status` once said that giving it up "can lose saved writes", and a plain removal was enough. By reading, `Kept::obstacle` doesn't look ahead to the retraction.
+- `status` once said that "some data may have no copy left" after one emptied host and one restart, on full drives. Nothing was lost, and it didn't repeat.

@@ -12,7 +12,7 @@ Such a disk can't be taken over, and the survey now took every error for unknown
 
 ## Fix
 
-After an error, the survey loads the checkpoint itself, and judges the list that it can't read. `check` still fails with "too few nodes answer" there.
+After an error, the survey loads the checkpoint itself, and judges the list that it can't read. `check` was left for [bug 2421](2421-no-way-out-of-a-lost-snapshot-list.md).
 
 ## Tests
 

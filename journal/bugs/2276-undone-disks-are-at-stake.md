@@ -1,10 +1,6 @@
 # Bug 2276: `member remove` warns of nameless disks that a restore has undone
 
-Status: open.
-
-Harm: report.
-
-Known issue: If a host was kept on a folder from after a restored backup, `member remove` after a power cut can ask for `--yes` because of nameless disks that the restore undid. Empty that host once health is `ok`.
+Status: fixed.
 
 ## How it showed
 
@@ -16,9 +12,10 @@ That folder has the logs of disks that were made after the backup. Their keeper 
 
 ## Fix
 
-None was built. A removal could pass over ids that the catalog never issued. But after backups that were made host by host, such a disk can be real, and the hosts that are leaving can have the rest of its log.
-It would take a stored note that the log was set aside with every member heard.
+A removal could pass over ids that the catalog never issued. But after backups that were made host by host, such a disk can be real, and the hosts that are leaving can have the rest of its log.
+Instead a node stores which logs it has set aside with every member heard, in the file `undone-logs`, and leaves them out of its holdings while their rosters and checkpoints are unchanged.
+Nothing else reads that file, so its loss only brings the warning back.
 
 ## Tests
 
-`left_out::a_removal_does_not_warn_of_the_undone_disks_on_a_later_folder` is expected to fail. `--restores` allows a nameless disk there only if a stray was kept.
+`left_out::a_removal_does_not_warn_of_the_undone_disks_on_a_later_folder` was its expected failure. `--restores` no longer allows a nameless disk there.

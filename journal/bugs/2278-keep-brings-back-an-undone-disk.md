@@ -19,7 +19,9 @@ By reading: only the later folder has such a log, so it has no fork, and the sal
 ## Fix
 
 None was tried. `--keep` could pass over logs that none of its nodes has, but it also salvages the cluster's other stranded logs, whose keepers it doesn't name.
+And a salvage of the catalog puts every id in doubt, so nothing then tells such a disk from a real one that has lost its name. Listing it errs on the safe side.
 
 ## Tests
 
 `left_out::keeping_the_backup_brings_back_no_disk_that_only_a_later_folder_has` is expected to fail.
+`advice::false_alarms::an_undone_disk_that_a_salvage_has_listed_can_be_deleted` takes the way out.

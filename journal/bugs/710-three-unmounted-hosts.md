@@ -41,7 +41,7 @@ A tester ran the first case again, and no write was lost. The third host also wa
 - **A third that has gone out was never admitted while it ran** ([bug 713](713-third-folder-waits-for-itself.md), since fixed), in 4 runs of 4, although all was repaired without it. Its own wait is listed as a problem, so health isn't `ok`, and the surveyor never clears the losses. `status` also goes on saying that some data may have no copy left.
   With that node switched off until health was `ok`, it joined at once, in 2 of 2. `member remove` ends it too.
 - If three hosts have run unmounted past an `ok`, and are then all mounted, the third rightly waits. But `status` advises mounting it, and the last copies are in the folder under the mount point. Unmounting it brought back six writes of six.
-- With three hosts, `status` also advises `confirm-voter` while the third waits. That succeeds, and changes nothing.
+- With three hosts, `status` also advises `confirm-voter` while the third waits. That succeeds, and changes nothing. This and the last became [bug 2424](2424-confirmation-that-changes-nothing.md).
 
 A tester who hadn't written the change checked the changed tests. The all-clear was needed: without it the same ten membership tests fail. No limit, seed or assertion of theirs changed, and it adds one, that every member is up.
 It stands in for what the surveyor does, and comes only where the cluster has settled. No storm now begins with replaced folders unrepaired, so none tests the wait.

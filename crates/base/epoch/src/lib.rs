@@ -49,7 +49,7 @@ pub enum Sickness {
 impl fmt::Display for Sickness {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
-            Self::Network => "data doesn't get through, though its heartbeats do; check its firewall and MTU",
+            Self::Network => "data doesn't get through, though its heartbeats do",
             Self::Drive => "its drive has stalled",
         })
     }

@@ -223,9 +223,7 @@ pub enum Refusal {
         "this name's part of the catalog has its limit of {limit} disks, or this token's share of those; delete some, or choose another name"
     )]
     TooManyDisks { limit: u64 },
-    #[error(
-        "the disk is stopped, because {cause}; it needs the release that wrote it, or `kelpie disk delete --with-snapshots`"
-    )]
+    #[error("the disk is stopped, because {cause}; {}", crate::Advice::for_stopped_log(cause, true))]
     Stopped { cause: String },
     #[error("the disk is {size} bytes, and can only grow")]
     WouldShrink { size: u64 },

@@ -5,6 +5,7 @@
 #![allow(async_fn_in_trait, reason = "the futures never leave their thread")]
 
 mod access;
+mod advice;
 mod arrival;
 mod capacity;
 mod control;
@@ -24,6 +25,7 @@ mod url;
 mod volume;
 
 pub use access::{Grantee, KnownToken, Role, TokenInfo, TokenList};
+pub use advice::Advice;
 pub use arrival::{Arrival, ArrivingDisk, LeavingDisk};
 pub use capacity::Capacity;
 pub use control::{CheckOptions, ClusterCommand, Control, DiskCommand, Error, Limits, Refusal, Ticket};

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kelpie_epoch::{Member, State, is_majority};
+use kelpie_node_api::Advice;
 use kelpie_types::{Lineage, NodeId};
 
 use crate::attestation::FIRST_FORMAT_WITH_MARGIN;
@@ -103,13 +104,10 @@ impl Node {
         let attendance = self.attendance.borrow();
         self.holds_up_takeovers().then(|| {
             format!(
-                "{} has heard only {} of {} hosts since it was rebooted, so the rest may have gone on without it. Start \
-                 more of them. Failing that, check that no running host was given up, removed or restored, and run \
-                 `kelpie cluster resume`",
+                "{} has heard only {} of {} hosts since it was rebooted, so the rest may have gone on without it. {}",
                 self.config.name,
                 attendance.heard(),
-                attendance.hosts
-            )
+                attendance.hosts, Advice::ResumeWithoutMajority)
         })
     }
 }

@@ -18,6 +18,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use kelpie_env::{Address, Instant};
 use kelpie_epoch::{Member, witnesses_needed};
+use kelpie_node_api::Advice;
 use kelpie_types::{EpochId, EraId, Lineage, NodeId};
 
 use crate::StartError;
@@ -183,12 +184,11 @@ impl Node {
     /// Notes that `peer` has an epoch which this node can't take on.
     pub fn dispute(self: &Rc<Self>, theirs: &Ledger, peer: &Sender, is_outnumbered: bool) {
         let complaint = format!(
-            "{0} has {1}, which too few hosts vouch for, so {2} takes nothing from it. If {0} runs on the folder of a \
-             drill, or on one from after a backup that was restored, stop it and empty it. If it has the real cluster's \
-             history, start the other hosts or, failing that, see `kelpie cluster confirm-history` there",
+            "{} has {}, which too few hosts vouch for, so {} takes nothing from it. {}",
             peer.name,
             theirs.id(),
-            self.config.name
+            self.config.name,
+            Advice::EmptyContender { node: &peer.name }
         );
         self.warn_once(peer, &complaint);
         if self.is_proven() {

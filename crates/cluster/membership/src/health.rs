@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kelpie_epoch::Sickness;
+use kelpie_node_api::Advice;
 use kelpie_types::NodeId;
 
 use crate::node::{Node, Phase};
@@ -10,6 +11,14 @@ use crate::seats;
 
 /// A change that has waited this long isn't just being gathered.
 const STALLED: Duration = Duration::from_secs(3);
+
+/// With its advice, for a status.
+pub fn describe_sickness(sickness: Sickness) -> String {
+    match sickness {
+        Sickness::Network => format!("{sickness}; {}", Advice::CheckFirewall),
+        Sickness::Drive => sickness.to_string(),
+    }
+}
 
 impl Node {
     pub fn suspects(&self) -> Vec<NodeId> {
@@ -41,10 +50,14 @@ impl Node {
             problems.push(format!("{me} has a failing or very slow drive"));
         }
         if self.links.borrow().are_mostly_blocked() {
-            problems.push(format!("{me} can't reach most of its neighbours: {}", Sickness::Network));
+            problems.push(format!(
+                "{me} can't reach most of its neighbours: {}",
+                describe_sickness(Sickness::Network)
+            ));
         }
-        if findings.deaf {
-            problems.push(format!("{me} hears no heartbeats; check that UDP gets through"));
+        // Nodes that dispute an epoch ignore each other's heartbeats.
+        if findings.deaf && !self.is_contested() {
+            problems.push(format!("{me} hears no heartbeats; {}", Advice::CheckUdp));
         }
         if self.rival.get().is_some() {
             problems.push(format!("two different epochs have the number {}", ledger.number));

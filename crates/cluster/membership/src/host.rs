@@ -5,6 +5,7 @@
 //! changed, it is on another machine, which it may share.
 
 use kelpie_env::Address;
+use kelpie_node_api::Advice;
 
 use crate::Config;
 use crate::ledger::Ledger;
@@ -29,8 +30,8 @@ impl Node {
         let host = self.config.host_in(&ledger);
         (host != hostname).then(|| {
             format!(
-                "{name} still counts as the host {host}, though its hostname is now {hostname}. Start it with --host \
-                 {host}, or with the host of any other node on its machine"
+                "{name} still counts as the host {host}, though its hostname is now {hostname}. {}",
+                Advice::SetHost { host }
             )
         })
     }
@@ -41,7 +42,8 @@ impl Node {
         let other = &ledger.members.iter().find(|it| host != hostname && it.host == *hostname)?.name;
         Some(format!(
             "one machine may count as two hosts, since the hostname of {name} is now {hostname}, which is the host of \
-             {other}. Start {name} with --host {hostname} if they share a machine, and with --host {host} if not"
+             {other}. {}",
+            Advice::ChooseHost { node: name, shared: hostname, own: host }
         ))
     }
 }

@@ -40,6 +40,7 @@ mod spread;
 mod start;
 mod verdict;
 mod vouching;
+mod whereabouts;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,6 +52,7 @@ pub use attestation::Margin;
 pub use bulletin::Bulletin;
 use bytes::Bytes;
 pub use contents::{Contents, FileLabel};
+pub use health::describe_sickness;
 pub use heartbeats::Heartbeats;
 use kelpie_env::{Address, Env, FileError, Local};
 use kelpie_epoch::{Identity, RetiredSecrets, Views};
@@ -64,6 +66,7 @@ pub use releases::WrongRelease;
 pub use round::Awaited;
 pub use secrets::HeldSecrets;
 pub use start::StartError;
+pub use whereabouts::Whereabouts;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The first byte of every request that this crate sends.
@@ -300,10 +303,9 @@ impl Membership {
         }
     }
 
-    /// Whether a new folder answers under the member's name within `limit`. It takes the member's place as soon as the
-    /// voters can decide.
-    pub async fn is_emptied(&self, node: NodeId, limit: Duration) -> bool {
-        self.0.is_emptied(node, limit).await
+    /// By who answers under the member's name within `limit`.
+    pub async fn whereabouts(&self, node: NodeId, limit: Duration) -> Whereabouts {
+        self.0.whereabouts(node, limit).await
     }
 
     /// Where the node was last met, if that isn't its address in the epoch. It may have left again.

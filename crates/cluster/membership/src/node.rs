@@ -276,16 +276,6 @@ impl Node {
         futures::future::join_all(calls).await
     }
 
-    pub async fn is_emptied(self: &Rc<Self>, node: NodeId, limit: Duration) -> bool {
-        let ledger = self.ledger();
-        let Some(member) = ledger.member(node) else { return false };
-        let calls = self.addresses_for_name(member).into_iter().map(async |address| {
-            let reply = self.ask(&address, Ask::Hello, limit).await;
-            reply.is_ok_and(|reply| reply.from.is_successor_of(member, &ledger))
-        });
-        futures::future::join_all(calls).await.contains(&true)
-    }
-
     fn met(self: &Rc<Self>, peer: &Sender) {
         self.note_work();
         if !self.is_ours(peer) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use kelpie_env::Instant;
 use kelpie_epoch::{Member, Release, State};
+use kelpie_node_api::Advice;
 use kelpie_types::NodeId;
 
 use crate::node::Node;
@@ -47,7 +48,8 @@ impl fmt::Display for WrongRelease {
         write!(
             f,
             "{name} runs kelpie {version}, which is too {age}: the cluster uses format {format}, and that release has \
-             none {limit}. Install there the release that `kelpie member list` shows for the others"
+             none {limit}. {}",
+            Advice::InstallRelease
         )
     }
 }

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use kelpie_env::{Address, FileError, Folder, small_file};
 use kelpie_epoch::{Member, Rivalry, State, is_majority};
+use kelpie_node_api::Advice;
 use kelpie_types::{EpochId, EraId, Lineage, NodeId, codec};
 
 use crate::eras::STRAY_REVIEW;
@@ -220,22 +221,18 @@ impl Node {
         let (rivals, me) = (self.rivals.borrow(), &self.config.name);
         let names = rivals.meeting.as_ref().map(|it| it.names.as_str());
         if self.is_superseded() {
-            let way_back = match rivals.meeting.as_ref().map(|it| it.may_rejoin) {
-                Some(true) => "stop it, and start it once with --rejoin",
-                Some(false) => "stop it, set its files aside, and start it empty",
-                None => "stop it, and keep its files",
-            };
+            let may_rejoin = rivals.meeting.as_ref().map(|it| it.may_rejoin);
             return Some(format!(
                 "{me} serves nothing, since {} have shown it a history of this cluster that supersedes its own; nothing \
-                 was erased. If they are the real cluster, {way_back}. If they are a drill, or were given up, or are from \
-                 after a backup that was restored, stop them and run `kelpie cluster confirm-history` at {me}",
-                names.unwrap_or("three hosts")
+                 was erased. {}",
+                names.unwrap_or("three hosts"),
+                Advice::YieldOrConfirm { node: me, may_rejoin }
             ));
         }
         names.map(|names| {
             format!(
                 "{names} are running with another history of this cluster than {me}'s, so a disk may have other data \
-                 there. Stop the side that isn't the real cluster, and erase nothing until `kelpie check` passes"
+                 there. {}", Advice::StopWrongSide
             )
         })
     }

@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use kelpie_epoch::{Evidence, Member, Verdict};
+use kelpie_node_api::Advice;
 use kelpie_types::{EpochId, Incarnation, Lineage, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -220,11 +221,10 @@ impl Node {
         let removed = proposal.removed.iter().copied().filter(may_hold_writes);
         let running = self.roll_call(removed.filter(|_| ledger.voters.len() == SEATS)).await;
         let complaint = running.first().map(|&node| {
+            let (leaving, voters) = (&ledger.name_of(node), &names(ledger, holders));
             format!(
-                "agreement on epochs waits: {1} has an unfinished order, from before it was restarted, to remove {0}, \
-                 which is running. If {1} runs on a folder from after a backup that was restored, stop it and \
-                 empty it. Otherwise stop {0}, and the removal ends",
-                ledger.name_of(node), names(ledger, holders)
+                "agreement on epochs waits: {voters} has an unfinished order, from before it was restarted, to remove \
+                 {leaving}, which is running. {}", Advice::EndHeldRemoval { leaving, voters }
             )
         });
         if self.ledger().stamp() == ledger.stamp() {

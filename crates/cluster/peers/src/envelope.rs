@@ -76,6 +76,8 @@ pub enum Kind {
     ChangeSnapshotSockets = 110,
 
     Report = 60,
+    ReportOnLiving = 242,
+    RecallDeaths = 243,
     FindLeaks = 61,
     Salvage = 62,
     Survey = 63,

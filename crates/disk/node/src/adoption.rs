@@ -96,7 +96,9 @@ impl Node {
             Ok(Fate::Dead) => self.keeper.read(move |keeper| keeper.destroy(log)).await,
             // Its maker is still seating it, or its reservation will be buried.
             Ok(Fate::Creating) => {}
-            Ok(Fate::Unissued) if self.keeper.read(move |it| it.set_aside_if_hopeless(log)).await => {}
+            Ok(Fate::Unissued) if self.keeper.read(move |it| it.set_aside_if_hopeless(log)).await => {
+                self.store_undone_logs().await
+            }
             Ok(Fate::Unissued) => self.name_forgotten_disk(disk).await,
             // A disk's log doesn't depend on the catalog's being well.
             Ok(Fate::Alive) | Err(_) => {

@@ -101,8 +101,14 @@ impl Node {
         let _permit = self.check_permits.acquire().await;
         let &CheckRegion { ref name, disk, ref region, options } = request;
         let mut report = CheckReport::default();
-        let Inventory { meta, has_clones, named, is_whole, is_behind, .. } =
-            self.inventory(disk, region).await?;
+        let Inventory { meta, has_clones, named, is_whole, is_behind, .. } = match self
+            .inventory(disk, region)
+            .await
+        {
+            Ok(inventory) => inventory,
+            Err(Error::Unavailable) => return Ok((Box::pin(self.report_lost_list(name, disk)).await?, None)),
+            Err(error) => return Err(error),
+        };
         if is_behind {
             report.unchecked = 1;
             note(&mut report, || {
@@ -163,6 +169,23 @@ impl Node {
         }
         let size = meta.snapshots.iter().map(|snapshot| snapshot.size).fold(meta.size, u64::max);
         Ok((report, region.next(size)))
+    }
+
+    /// For a disk that can't be taken over, if that is because its list of snapshots has no copy.
+    async fn report_lost_list(&self, name: &str, disk: DiskId) -> Result<CheckReport, Error> {
+        let inspection = self.lost_snapshot_list(disk).await.ok_or(Error::Unavailable)?;
+        let finding = format!(
+            "{name}: it can't be opened, since its list of snapshots has {}. Bring back a drive or a node that has that. \
+             Failing that, the disk can be deleted after `kelpie cluster accept-loss`",
+            describe(&self.peers.view(), &inspection)
+        );
+        Ok(CheckReport {
+            objects: 1,
+            lost: 1,
+            unchecked: 1,
+            findings: vec![finding],
+            ..CheckReport::default()
+        })
     }
 
     /// Also gives the blocks that the live disk has lost.

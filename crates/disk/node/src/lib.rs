@@ -105,6 +105,7 @@ pub struct Node {
     membership: Membership,
     peers: Peers,
     folder: Rc<dyn Folder>,
+    undone_logs: tokio::sync::OnceCell<stakes::UndoneLogs>,
     keeper: RemoteKeeper,
     logs: Logs,
     holder: Remote<HolderThread>,
@@ -228,6 +229,7 @@ impl Node {
         let node = Rc::new(Self {
             keeper,
             folder: env.folder.clone(),
+            undone_logs: Default::default(),
             holder,
             gateway,
             shards,
@@ -261,6 +263,8 @@ impl Node {
         });
         node.gateway.belong_to(Rc::<Self>::downgrade(&node));
         peers.serve(&node, Self::report);
+        peers.serve(&node, Self::report_on_living);
+        peers.serve(&node, Self::recall_deaths);
         peers.serve(&node, Self::check_for_peer);
         peers.serve(&node, Self::find_leaks);
         peers.serve(&node, Self::judge_copies);

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use kelpie_epoch::{Member, State, View};
 use kelpie_holder::{HolderReport, ScrubReport};
 use kelpie_log::KeeperReport;
-use kelpie_node_api::{DiskLoad, DriveStatus, NodeMetrics, ScrubProgress, Traffic};
+use kelpie_node_api::{Advice, DiskLoad, DriveStatus, NodeMetrics, ScrubProgress, Traffic};
 use kelpie_peers::{Call, Kind};
 use kelpie_types::{LogId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -95,13 +95,15 @@ impl Node {
         }
         if reread_failed {
             problems.push(format!(
-                "{} can't read its logs' files back; if this lasts, replace its drive before you restart another node",
-                view.name_of(self.peers.me())
+                "{} can't read its logs' files back; {}",
+                view.name_of(self.peers.me()),
+                Advice::ReplaceDataDrive
             ));
         } else if has_rot {
             problems.push(format!(
-                "{} is mending damage in its logs' files; if this lasts, see that it has room, and then restart it alone",
-                view.name_of(self.peers.me())
+                "{} is mending damage in its logs' files; {}",
+                view.name_of(self.peers.me()),
+                Advice::RestartAlone
             ));
         }
         problems.extend(self.survey_problem(&view));

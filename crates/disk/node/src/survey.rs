@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kelpie_epoch::{State, View};
-use kelpie_holder::{Loss, Unsure};
+use kelpie_holder::{Inspection, Loss, Unsure};
 use kelpie_inode::{Action, Checkpoint, Region, Unreadable};
 use kelpie_membership::Request;
-use kelpie_node_api::{Error, Health, Refusal};
+use kelpie_node_api::{Advice, Error, Health, Refusal};
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::{DiskId, NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -156,7 +156,8 @@ impl Node {
         let names = list_some(self.unsurveyed_disks.borrow().iter()).filter(|_| view.losses.is_grave())?;
         Some(format!(
             "these disks can't be looked over yet, since their write-back is behind, or a node or a drive \
-             doesn't answer: {names}; nothing has been found lost in them, and `kelpie check` says more"
+             doesn't answer: {names}; nothing has been found lost in them, and {}",
+            Advice::CheckUnsurveyed
         ))
     }
 
@@ -170,19 +171,20 @@ impl Node {
             }
             Err(Error::Refused(Refusal::Stopped { .. })) => Verdict::Harmed,
             Err(_) if self.logs.is_nowhere(disk.into()).await => Verdict::Harmed,
-            Err(_) if Box::pin(self.lacks_snapshot_list(disk)).await => Verdict::Harmed,
+            Err(_) if Box::pin(self.lost_snapshot_list(disk)).await.is_some() => Verdict::Harmed,
             Err(_) => Verdict::Unfinished,
         }
     }
 
     /// Such a disk can't be taken over, and so has no inventory.
-    async fn lacks_snapshot_list(&self, disk: DiskId) -> bool {
-        let Ok(mark) = self.logs.read_mark(disk.into()).await else { return false };
-        let Ok(checkpoint) = codec::decode::<Checkpoint>(&mark.state) else { return false };
-        let Err(Unreadable(list)) = checkpoint.load(&*self.gateway).await else { return false };
-        let found = self.gateway.objects().inspect([(list, list.birth)].into(), None).await;
-        let loss = found.faulty.get(&list).map(|inspection| inspection.loss(&self.peers.view()));
-        matches!(loss, Some(Loss::Gone | Loss::Unknown(Unsure::Drive)))
+    pub(crate) async fn lost_snapshot_list(&self, disk: DiskId) -> Option<Inspection> {
+        let mark = self.logs.read_mark(disk.into()).await.ok()?;
+        let Unreadable(list) =
+            codec::decode::<Checkpoint>(&mark.state).ok()?.load(&*self.gateway).await.err()?;
+        let inspection =
+            self.gateway.objects().inspect([(list, list.birth)].into(), None).await.faulty.remove(&list)?;
+        matches!(inspection.loss(&self.peers.view()), Loss::Gone | Loss::Unknown(Unsure::Drive))
+            .then_some(inspection)
     }
 
     /// It goes a region at a time. A walk starts again whenever a checkpoint frees a page that it was about to read,

@@ -258,6 +258,13 @@ impl Cluster {
         self.boot(index, false);
     }
 
+    /// The same, with settings that last until its next start.
+    pub fn start_with(&self, index: usize, change: impl FnOnce(&mut kelpie_membership::Config)) {
+        let mut config = self.config(index, false);
+        change(&mut config.membership);
+        self.boot_with(index, config);
+    }
+
     /// The same, with another `--host` label.
     pub fn restart_on_host(&self, index: usize, host: usize) {
         self.restart_as(index, self.member(index).name.clone(), host);
@@ -332,7 +339,11 @@ impl Cluster {
     }
 
     fn boot(&self, index: usize, bootstrap: bool) {
-        let (member, config) = (self.member(index), self.config(index, bootstrap));
+        self.boot_with(index, self.config(index, bootstrap));
+    }
+
+    fn boot_with(&self, index: usize, config: Config) {
+        let member = self.member(index);
         let process = member.machine.boot();
         member.node.take();
         member.process.replace(Some(process.clone()));

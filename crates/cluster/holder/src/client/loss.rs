@@ -1,11 +1,14 @@
 //! The one judgement of whether blocks are lost. The survey, `kelpie check` and removals all go by it.
 
-use futures::future::join_all;
+use std::collections::BTreeMap;
+
+use futures::future::{join_all, try_join_all};
 use kelpie_drives::Presence;
+use kelpie_peers::CallError;
 use kelpie_types::{BlockMask, Coverage, NodeId, ObjectId, Pin, Position};
 
 use super::{Objects, PATIENCE, SILENCE};
-use crate::messages::{Inspect, ListPieces, Missed};
+use crate::messages::{Inspect, ListPieces, Missed, Unwritten, Wanted};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Loss {
@@ -67,7 +70,7 @@ impl Objects {
         let mut lost: Vec<_> = pins.iter().map(|pin| pin.blocks.clone()).collect();
         let (mut remains, mut unsure) = (Remains::default(), None);
         // The homes twice, since a copy that has just left the others has gone there.
-        for nodes in [&homes, &others, &homes] {
+        for (nodes, joins) in [(&homes, false), (&others, true), (&homes, false)] {
             for (&node, reply) in nodes.iter().zip(join_all(nodes.iter().map(ask)).await) {
                 match reply {
                     Ok(Some(missed)) if missed.len() == pins.len() => {
@@ -77,6 +80,12 @@ impl Objects {
                     }
                     Ok(_) => unsure = unsure.max(Some(self.why_unsure(node, object).await)),
                     Err(_) => unsure = Some(Unsure::NoAnswer),
+                }
+            }
+            if joins && unsure != Some(Unsure::NoAnswer) && !lost.iter().all(BlockMask::is_empty) {
+                let all = [&homes[..], &others].concat();
+                if self.strike_off_pieced(object, &pins, &mut lost, &all).await.is_err() {
+                    unsure = Some(Unsure::NoAnswer);
                 }
             }
             if lost.iter().all(BlockMask::is_empty) {
@@ -89,6 +98,48 @@ impl Objects {
         let may_be_replaced = needed.is_dirty && !remains.harms_snapshots;
         remains.loss = unsure.max(may_be_replaced.then_some(Unsure::Tail)).map_or(Loss::Gone, Loss::Unknown);
         remains
+    }
+
+    /// Takes out of `lost`, which has a mask for each pin, the blocks that a read gets from several pieces together. One
+    /// that wasn't written in a patch's stretch is as it was when that began, and another piece may have it as of then.
+    async fn strike_off_pieced(
+        &self,
+        object: ObjectId,
+        pins: &[Pin],
+        lost: &mut [BlockMask],
+        nodes: &[NodeId],
+    ) -> Result<(), CallError> {
+        let list = |&node| self.peers.call_while_alive(node, ListPieces(object), PATIENCE, SILENCE);
+        let pieces = try_join_all(nodes.iter().map(list)).await?;
+        if pieces.iter().flatten().all(Coverage::is_whole) {
+            return Ok(());
+        }
+        for (pin, lost) in pins.iter().zip(lost).filter(|(_, lost)| !lost.is_empty()) {
+            let mut sought = BTreeMap::from([(pin.version, lost.clone())]);
+            while let Some((version, blocks)) = sought.pop_last() {
+                let covers = |pieces: &[Coverage]| pieces.iter().any(|piece| piece.contains(version));
+                for (&node, _) in nodes.iter().zip(&pieces).filter(|(_, pieces)| covers(pieces)) {
+                    let pins = vec![Pin { version, blocks: blocks.clone() }];
+                    let missed = Missed { object, pins, counts_gone: true };
+                    if let Some([missed]) =
+                        self.peers.call_while_alive(node, missed, PATIENCE, SILENCE).await?.as_deref()
+                    {
+                        let mut served = blocks.clone();
+                        served.subtract(missed);
+                        lost.subtract(&served);
+                    }
+                    let unwritten = Unwritten(Wanted { object, version, blocks: blocks.clone() });
+                    if let Some((since, older)) =
+                        self.peers.call_while_alive(node, unwritten, PATIENCE, SILENCE).await?
+                        && since < version
+                        && !older.is_empty()
+                    {
+                        sought.entry(since).or_default().add(&older);
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether all the members' copies and patches together cover the version, as they do after any two losses. `None`

@@ -37,6 +37,11 @@ pub struct KeeperReport {
 impl Keeper {
     /// Nodes in `absent` are taken to be down.
     pub fn report(&self, absent: &[NodeId]) -> KeeperReport {
+        self.report_without(absent, &BTreeSet::new())
+    }
+
+    /// The same, but the logs of the `dead` don't count as stranded.
+    pub fn report_without(&self, absent: &[NodeId], dead: &BTreeSet<LogId>) -> KeeperReport {
         let view = self.peers.view();
         let mut report = KeeperReport { bytes: self.wal.live_bytes(), ..KeeperReport::default() };
         self.examine(&view, |kept, need| {
@@ -54,7 +59,7 @@ impl Keeper {
         let seated = logs.values().filter(|kept| kept.duty.tenure.is_some()).map(|kept| kept.log);
         report.logs = seated.clone().count() as u64;
         report.shards = seated.take_while(|log| log.disk().is_none()).collect();
-        for (log, obstacle) in self.obstacles(absent) {
+        for (log, obstacle) in self.obstacles(absent).into_iter().filter(|(log, _)| !dead.contains(log)) {
             if report.stranded.len() < STRANDED_LISTED_MAX {
                 report.stranded.push(log);
             }

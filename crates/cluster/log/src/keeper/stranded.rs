@@ -181,6 +181,10 @@ impl Keeper {
         kept.is_set_aside(&view)
     }
 
+    pub fn is_set_aside(&self, log: LogId) -> bool {
+        self.logs.borrow().get(&log).is_some_and(|kept| kept.is_set_aside(&self.peers.view()))
+    }
+
     /// Whether a writer has seated this keeper in the log since it last rebooted.
     pub fn has_seat_in(&self, log: LogId) -> bool {
         self.logs.borrow().get(&log).is_some_and(|kept| self.is_seated(kept))

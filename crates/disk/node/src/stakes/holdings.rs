@@ -174,8 +174,13 @@ impl Node {
         let mut in_use = self.shards.each(Gateway::disks_in_use).await.concat();
         in_use.extend(self.snapshots_in_use());
         let HolderState { report: holder, ruined_copies, .. } = self.holder.read(HolderThread::state).await;
-        let Kept { logs, pointers, staged, catalog_records } =
+        let Kept { mut logs, pointers, mut staged, catalog_records } =
             self.keeper.read(move |keeper| Kept::by(keeper, part)).await;
+        let note = self.undone_logs().await;
+        let undone = BTreeSet::from_iter(
+            logs.extract_if(.., |it| note.is_some_and(|note| note.has(it))).map(|it| it.log),
+        );
+        staged.retain(|write| !undone.contains(&write.object.disk.into()));
         let view = self.peers.view();
         let life = self.membership.identity().life;
         let has_unreported_restart = view.member(self.peers.me()).is_none_or(|me| me.life != life);

@@ -5,6 +5,7 @@
 //! among them. Whatever can't be shown to be safe is listed.
 
 mod holdings;
+mod undone;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -21,6 +22,7 @@ use kelpie_log::{KnownRoster, Tenure};
 use kelpie_node_api::{DiskRef, Stakes};
 use kelpie_types::{COPIES, DiskId, Life, LogId, NodeId, Position};
 
+pub(crate) use self::undone::UndoneLogs;
 use crate::Node;
 
 const SILENCE: Duration = Duration::from_millis(1500);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kelpie_epoch::Member;
-use kelpie_node_api::{DriveState, DriveStatus};
+use kelpie_node_api::{Advice, DriveState, DriveStatus};
 
 use super::RollCall;
 use super::problems::{SENTENCES_MAX, SLOW_FACTOR};
@@ -39,11 +39,9 @@ impl RollCall<'_> {
             .filter(|(_, drive)| self.view.losses.accepted && drive.state.hides_copies());
         let advise = |(member, drive): (&Member, &DriveStatus)| {
             format!(
-                "{}, and may have data that is otherwise lost, so disks may wait for it; bring it back or, if it \
-                 is gone for good, run `kelpie drive remove {} {} --force`",
+                "{}, and may have data that is otherwise lost, so disks may wait for it; {}",
                 describe(member, drive),
-                member.name,
-                drive.path
+                Advice::GiveUpDrive { node: &member.name, path: &drive.path }
             )
         };
         hiding.map(advise).take(SENTENCES_MAX).collect()
@@ -57,7 +55,11 @@ impl RollCall<'_> {
         let usual = Duration::from_micros(times.get(times.len() / 2).copied().unwrap_or(0));
         let lost = self.drives().filter(|(_, drive)| drive.given_up && drive.state != DriveState::Removed);
         let lost = lost.map(|(member, drive)| {
-            format!("{}; replace it, or see `kelpie drive remove`", describe(member, drive))
+            format!(
+                "{}; {}",
+                describe(member, drive),
+                Advice::ReplaceDrive { node: &member.name, path: &drive.path }
+            )
         });
         let slow = self.drives().filter_map(|(member, drive)| {
             let time = Duration::from_micros(drive.write_micros);

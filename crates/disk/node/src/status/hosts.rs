@@ -1,5 +1,7 @@
 //! What a status warns of in how a node is set up on its host.
 
+use kelpie_node_api::Advice;
+
 use super::RollCall;
 use super::problems::SENTENCES_MAX;
 use crate::Node;
@@ -11,14 +13,13 @@ impl Node {
         let file_system = kelpie_epoch::Usage::new(self.folder.used_space(), self.folder.free_space());
         let fullness = file_system.is_nearly_full().then(|| {
             format!(
-                "the file system of {me}'s data folder is nearly full ({:.0}%), and writes stop when it is; make room there",
-                100.0 * file_system.fullness()
+                "the file system of {me}'s data folder is nearly full ({:.0}%), and writes stop when it is; {}", 100.0 * file_system.fullness(), Advice::MakeRoomForLogs
             )
         });
         let naming = self.membership.unused_name().map(|unused| {
             format!(
-                "{me} was started as {unused}, but a member keeps its name. Set --name {me}, or an empty folder there \
-                 would join beside it"
+                "{me} was started as {unused}, but a member keeps its name. {}",
+                Advice::SetName { node: me }
             )
         });
         let refusal = self.membership.recent_refusal().map(|wrong| wrong.to_string());

@@ -1,5 +1,6 @@
 //! The cluster's status, put together from what every node says of itself. A missing report is never ok.
 
+mod deleted;
 mod drives;
 mod figures;
 mod hosts;
@@ -13,10 +14,11 @@ use futures::future::join_all;
 use kelpie_env::Instant;
 use kelpie_epoch::{Member, State, View};
 use kelpie_log::KeeperReport;
-use kelpie_membership::Awaited;
-use kelpie_node_api::{Health, Status};
+use kelpie_membership::{Awaited, Whereabouts};
+use kelpie_node_api::{Advice, Health, Status};
 use kelpie_types::{LogId, NodeId};
 
+use self::deleted::Testimony;
 pub(crate) use self::problems::list_some;
 use crate::Node;
 use crate::report::{NodeReport, SECOND_PATIENCE, STOPPED_MAX};
@@ -66,6 +68,8 @@ struct RollCall<'a> {
     suspects: Vec<NodeId>,
     /// The members that sent no report, and whose names new folders answer to.
     emptied: Vec<NodeId>,
+    /// Those that sent none, but have answered some other call.
+    reached: BTreeMap<NodeId, Whereabouts>,
     /// The members that sent no report, but are running or may well be. No advice gives those up.
     running: BTreeSet<NodeId>,
     /// Most nodes are slow to answer this one, so a missing report says little.
@@ -134,16 +138,18 @@ impl Node {
         let reports = self.current_reports(view);
         let ((reports, are_outdated), awaited) = futures::join!(reports, self.membership.awaited_voters());
         let suspects = self.membership.suspects();
-        let ((emptied, running), is_congested) = (Default::default(), self.peers.is_congested());
-        let mut roll = RollCall { view, reports, awaited, suspects, emptied, running, is_congested };
+        let ((emptied, reached, running), is_congested) = (Default::default(), self.peers.is_congested());
+        let mut roll = RollCall { view, reports, awaited, suspects, emptied, reached, running, is_congested };
         roll.running = roll.running_unheard(&self.membership.heard());
         let of_those_out =
             self.reports(view, |member| view.losses.accepted && member.state == State::Out, &[]);
-        let (stranded, (running, emptied), of_those_out) =
-            futures::join!(self.stranded_logs(&roll), self.running_after_all(&roll), of_those_out);
+        let (stranded, mut reached, of_those_out) =
+            futures::join!(self.stranded_logs(&roll, deadline), self.running_after_all(&roll), of_those_out);
+        let emptied =
+            Vec::from_iter(reached.extract_if(.., |_, it| *it == Whereabouts::Emptied).map(|it| it.0));
         roll.running.retain(|node| !emptied.contains(node));
-        roll.running.extend(running);
-        roll.emptied = emptied;
+        roll.running.extend(reached.keys());
+        (roll.emptied, roll.reached) = (emptied, reached);
         if scope == Scope::WithoutLosses {
             // One that is out has no copies that count, and may be waiting for the losses to be cleared.
             roll.emptied.retain(|&id| view.member(id).is_some_and(|member| member.state != State::Out));
@@ -227,34 +233,43 @@ impl Node {
     }
 
     /// What the keepers say, if the silent nodes count as down too.
-    async fn stranded_logs(&self, roll: &RollCall<'_>) -> Stranded {
-        let mut stranded = Stranded::default();
-        roll.answers().for_each(|report| stranded.add(&report.keeper));
+    async fn stranded_logs(&self, roll: &RollCall<'_>, deadline: Instant) -> Stranded {
         let is_only_late = |node: &NodeId| roll.is_congested && roll.running.contains(node);
         let silent: Vec<NodeId> =
             roll.silent().map(|member| member.id).filter(|it| !is_only_late(it)).collect();
+        let mut again = Vec::new();
         if !silent.is_empty() {
             let is_heard = |member: &Member| member.state == State::Up && !silent.contains(&member.id);
-            let again = self.reports(roll.view, is_heard, &silent).await;
-            again.iter().flatten().for_each(|report| stranded.add(&report.keeper));
+            again = self.reports(roll.view, is_heard, &silent).await;
         }
+        let mut testimonies = Vec::new();
+        for (reports, absent) in [(&roll.reports, &[][..]), (&again, &silent)] {
+            testimonies.extend(roll.view.members.iter().zip(reports).filter_map(|(member, report)| {
+                Some(Testimony { keeper: member.id, absent, report: report.as_ref()?.keeper.clone() })
+            }));
+        }
+        self.leave_out_deleted(&mut testimonies, deadline).await;
+        let mut stranded = Stranded::default();
+        testimonies.iter().for_each(|it| stranded.add(&it.report));
         stranded
     }
 
-    /// The nodes that sent no report but answer a ping, if anything may be waiting for them. One was only late,
-    /// and one that is out wasn't asked. Also gives those that run on an empty folder.
-    async fn running_after_all(&self, roll: &RollCall<'_>) -> (Vec<NodeId>, Vec<NodeId>) {
+    /// The nodes that sent no report but answer other calls, if anything may be waiting for them. One was only late,
+    /// one that is out wasn't asked, and one of another era or on an empty folder refuses.
+    async fn running_after_all(&self, roll: &RollCall<'_>) -> BTreeMap<NodeId, Whereabouts> {
         let has_waits = roll.answers().any(|report| !report.keeper.awaited.is_empty());
         let may_be_kept_out = roll.unheard().any(|member| roll.view.is_third_replacement(member, &[]));
         if !has_waits && !may_be_kept_out && roll.awaited.is_none() && roll.silent().next().is_none() {
             return Default::default();
         }
-        let unheard = || roll.unheard().map(|member| member.id);
-        let pings = unheard().map(async |node| self.peers.ping(node, SECOND_PATIENCE).await.then_some(node));
-        let greetings = unheard()
-            .map(async |node| self.membership.is_emptied(node, SECOND_PATIENCE).await.then_some(node));
-        let (running, emptied) = futures::join!(join_all(pings), join_all(greetings));
-        (running.into_iter().flatten().collect(), emptied.into_iter().flatten().collect())
+        let looks = roll.unheard().map(async |&Member { id, .. }| {
+            let (is_pinged, found) = futures::join!(
+                self.peers.ping(id, SECOND_PATIENCE),
+                self.membership.whereabouts(id, SECOND_PATIENCE)
+            );
+            (id, found.max(if is_pinged { Whereabouts::Running } else { Whereabouts::Silent }))
+        });
+        join_all(looks).await.into_iter().filter(|&(_, found)| found != Whereabouts::Silent).collect()
     }
 
     /// A sentence for each log that can't be replayed.
@@ -263,9 +278,10 @@ impl Node {
         let causes: BTreeMap<_, _> = stopped.take(STOPPED_MAX).collect();
         let names = self.name_logs(causes.keys().copied().collect(), deadline).await;
         let describe = |(name, (log, cause)): (String, (LogId, String))| {
-            let way_out =
-                if log.disk().is_some() { ", or `kelpie disk delete --with-snapshots`" } else { "" };
-            format!("{name} is stopped, because {cause}; it needs the release that wrote it{way_out}")
+            format!(
+                "{name} is stopped, because {cause}; {}",
+                Advice::for_stopped_log(&cause, log.disk().is_some())
+            )
         };
         names.into_iter().zip(causes).map(describe).collect()
     }

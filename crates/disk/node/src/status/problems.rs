@@ -6,6 +6,8 @@ use std::time::Duration;
 use kelpie_catalog::SHARDS;
 use kelpie_epoch::{Member, RackLoss, State};
 use kelpie_holder::Examples;
+use kelpie_membership::{Whereabouts, describe_sickness};
+use kelpie_node_api::{Advice, DriveState};
 use kelpie_types::{COPIES, DiskId, NodeId, ObjectId};
 
 use super::{RollCall, Stranded};
@@ -18,9 +20,6 @@ pub(super) const SLOW_FACTOR: u32 = 4;
 const STARVED_DELAY: Duration = Duration::from_millis(5);
 /// The most sentences of a kind that every node may have one of.
 pub(super) const SENTENCES_MAX: usize = 10;
-/// What an operator vouches for, to voters that can't be sure of it.
-const LIST_IS_CURRENT: &str =
-    "no node that is listed here has been removed or replaced, and none that has joined is missing";
 
 type Example = fn(&Examples) -> Option<ObjectId>;
 
@@ -51,18 +50,23 @@ impl RollCall<'_> {
         let behind = self.awaited.as_ref()?.behind.iter().filter_map(|&voter| self.view.member(voter));
         if let Some(names) = name_some(behind) {
             return Some(format!(
-                "agreement on epochs waits: {names} never had this node's epoch, and too few hosts vouch for it. Start any \
-                 that are off. If this node runs on the folder of a drill, or on one from after a backup that was \
-                 restored, stop it and empty it. If instead {names} missed it while away, or by a rollback, and \
-                 {LIST_IS_CURRENT}, say so here with `kelpie cluster confirm-history`, which gives up what only they have"
+                "agreement on epochs waits: {names} never had this node's epoch, and too few hosts vouch for it. {}",
+                Advice::ConfirmDisputedHistory { behind: &names }
             ));
         }
         let voters = self.awaited.as_ref()?.unconfirmed.as_ref()?;
+        // The word seats the voters that answer, and admits an emptied one. It may be able to do neither.
+        let are_seated = voters
+            .iter()
+            .all(|&(id, it)| self.view.member(id).is_some_and(|voter| voter.voter_incarnation == it));
+        if are_seated && self.kept_out().is_some() && !self.unheard().any(|it| self.is_replaceable(it)) {
+            return None;
+        }
         let names = name_some(voters.iter().filter_map(|&(voter, _)| self.view.member(voter)))?;
         Some(format!(
             "agreement on epochs and the disks wait: after reboots, or lost or copied folders, {names} can't tell whether the \
-             cluster has since gone on with other members. If {LIST_IS_CURRENT}, run `kelpie cluster confirm-voter`. \
-             If not, stop the nodes that had left, and start those that are missing"
+             cluster has since gone on with other members. {}",
+            Advice::ConfirmVoters
         ))
     }
 
@@ -79,18 +83,16 @@ impl RollCall<'_> {
                 Vec::from_iter(members.map(|it| it.name.as_str()).collect::<BTreeSet<_>>()).join(",")
             };
             problem += &format!(
-                ". Some have two histories: one on {}, and an earlier or different one on {}. Empty any host that \
-                 started on a folder of a drill, or was left out when the whole cluster was meant to go back to a backup. \
-                 Otherwise erase nothing. In the following, name the side that has no restored host, or both sides if \
-                 no host was restored: \
-                 `kelpie cluster accept-loss --keep NODES` goes on from the newest history that those nodes have, \
-                 and gives up the writes of any other",
+                ". Some have two histories: one on {}, and an earlier or different one on {}. {}",
                 names(&stranded.forks.ahead),
-                names(&stranded.forks.others)
+                names(&stranded.forks.others),
+                Advice::KeepHistory
             );
         } else if stranded.has_lost_too_many && !self.may_only_be_late(stranded) {
-            problem += ". Three or more keepers of some are silent or lost, so giving those up can lose saved \
-                        writes, and takes `kelpie cluster accept-loss`";
+            problem += &format!(
+                ". Three or more keepers of some are silent or lost, so {}",
+                Advice::AcceptLostKeepers
+            );
         }
         Some(problem)
     }
@@ -106,10 +108,7 @@ impl RollCall<'_> {
         let losses = &self.view.losses;
         let only_restarts = losses.folders.is_empty() && !losses.found && !losses.accepted;
         match list_some(self.answers().flat_map(|report| &report.harmed_disks)) {
-            Some(names) => format!(
-                "data is lost or out of reach in: {names}; `kelpie check` shows where. Overwrite or delete it, \
-                 or see `kelpie cluster dismiss-loss`"
-            ),
+            Some(names) => format!("data is lost or out of reach in: {names}; {}", Advice::SeeToLostData),
             None if only_restarts => {
                 "three or more hosts have restarted, so every disk is being looked over \
                                       in case their drives have gone back in time"
@@ -140,20 +139,17 @@ impl RollCall<'_> {
             2 => "some older data may have one copy, and is being re-copied first",
             _ => "some older data may have no copy in reach",
         };
+        let reached = |how| name_some(self.silent().filter(|it| self.reached.get(&it.id) == Some(&how)));
         let problems = [
             name_some(down())
                 .map(|names| format!("down: {names}; new writes still get three copies, but {risk}")),
-            name_some(self.silent().filter(|member| !self.is_emptied(member)))
+            name_some(self.silent().filter(|it| !self.is_emptied(it) && !self.reached.contains_key(&it.id)))
                 .map(|names| format!("not answering: {names}")),
+            reached(Whereabouts::Running).map(|names| format!("running, but sent no report in time: {names}")),
+            reached(Whereabouts::Apart).map(|names| format!("running, but in another era of the cluster's history than this node: {names}")),
             name_some(self.unheard().filter(|member| self.is_emptied(member)))
                 .map(|names| format!("running on an empty folder, and waiting to be admitted: {names}")),
-            name_some(self.unheard().filter(|member| self.is_emptied(member) && !self.is_replaceable(member))).map(|names| {
-                format!(
-                    "two hosts' folders were replaced and are yet to be repaired, so the last copies of saved writes \
-                     may be in the old folders of: {names}. If a data file system isn't mounted, mount it and restart \
-                     the node. If the old folder is gone for good, `kelpie member remove` lets the empty one join"
-                )
-            }),
+            self.kept_out(),
             name_some(self.silent().filter(|member| self.is_congested && self.running.contains(&member.id))).map(|names| {
                 format!("most nodes are slow to answer, so these may only be busy: {names}; look at the hosts' CPU")
             }),
@@ -162,10 +158,22 @@ impl RollCall<'_> {
         problems.into_iter().flatten().chain(self.sicknesses(State::Down, "down")).collect()
     }
 
+    fn kept_out(&self) -> Option<String> {
+        let members = || self.unheard().filter(|it| self.is_emptied(it) && !self.is_replaceable(it));
+        Some(format!(
+            "two hosts' folders were replaced and are yet to be repaired, so the last copies of saved writes may be in \
+             the old folders of: {}. {}",
+            name_some(members())?,
+            Advice::MountOldFolder { nodes: &as_arguments(members()) }
+        ))
+    }
+
     /// Why the nodes in `state` are there, of those that didn't simply fall silent.
     pub fn sicknesses(&self, state: State, word: &str) -> Vec<String> {
         let members = self.view.members.iter().filter(|member| member.state == state);
-        let describe = |member: &Member| Some(format!("{} is {word}: {}", member.name, member.sickness?));
+        let describe = |member: &Member| {
+            Some(format!("{} is {word}: {}", member.name, describe_sickness(member.sickness?)))
+        };
         members.filter_map(describe).take(SENTENCES_MAX).collect()
     }
 
@@ -198,11 +206,10 @@ impl RollCall<'_> {
             return Vec::new();
         }
         if self.awaited.as_ref().is_some_and(|it| it.voters.is_empty() && !it.can_be_removed) {
-            return vec![
-                "agreement on epochs waits, since empty folders answer for too many of the voters. Bring back their \
-                 old folders or, if those are gone for good, see `kelpie cluster accept-loss`"
-                    .into(),
-            ];
+            return vec![format!(
+                "agreement on epochs waits, since empty folders answer for too many of the voters. {}",
+                Advice::AcceptEmptiedVoters
+            )];
         }
         // A voter whose drive has stalled still reports, but can't vote.
         let ailing =
@@ -213,26 +220,15 @@ impl RollCall<'_> {
         let missing = self.missing_voters().chain(self.missing_keepers(stranded));
         let missing = missing.chain(self.missing_with_sole_voter());
         let missing = missing.filter(|member| !self.running.contains(&member.id));
-        let names = Vec::from_iter(missing.map(|member| member.name.as_str()).collect::<BTreeSet<_>>());
-        let remedy = (!names.is_empty()).then(|| {
-            let command = match is_beyond_removal {
-                true => "see `kelpie cluster accept-loss`".into(),
-                // However many voters there are, those that run may have gone back to an epoch with a node that left.
-                false => format!(
-                    "check that {LIST_IS_CURRENT}, and run `kelpie member remove {}`",
-                    names.join(" ")
-                ),
-            };
-            let wanted = match self.missing_with_sole_voter().any(|member| self.is_emptied(member)) {
-                true => "the old folders of the nodes that are waited for (the empty ones join afterwards)",
-                false => "the nodes that are waited for",
-            };
-            let consent = match self.missing_with_sole_voter().next() {
-                Some(_) => " with `--yes`, since that forces an epoch",
-                None => "",
-            };
-            format!("bring back {wanted} or, if they are gone for good, {command}{consent}")
-        });
+        let nodes = &as_arguments(missing);
+        let remedy = if is_beyond_removal {
+            Advice::AcceptLostVoters
+        } else if self.missing_with_sole_voter().any(|member| self.is_emptied(member)) {
+            Advice::RemoveOldFolders { nodes }
+        } else {
+            Advice::Remove { nodes }
+        };
+        let remedy = (!nodes.is_empty()).then(|| remedy.to_string());
         voters
             .map(|names| format!("agreement on epochs waits for {names}"))
             .into_iter()
@@ -263,7 +259,10 @@ impl RollCall<'_> {
                 disk_names.get(&object.disk).map(|name| format!(" of disk {name}")).unwrap_or_default();
             format!(" (one is object {object}{disk}, on {})", member.name)
         };
-        let paused = if view.settings.recovery_rate == Some(0) { " (recovery is paused)" } else { "" };
+        let paused = match view.settings.recovery_rate {
+            Some(0) => format!(" (recovery is paused; {})", Advice::ResumeRecovery),
+            _ => String::new(),
+        };
         let objects_left = self.sum(|r| r.holder.objects_left);
         // Keepers speak for the logs that they have. This notices a shard that none of them has.
         let served: BTreeSet<_> = self.answers().flat_map(|report| &report.shards).collect();
@@ -290,23 +289,24 @@ impl RollCall<'_> {
         }),
         total(|r| r.holder.beyond_repair).filter(|_| !view.losses.dismissed).map(|(count, names)| {
             format!(
-                "{count} copies have damaged blocks that no node has intact, on: {names}{}; `kelpie check` names them",
-                one(|it| it.beyond_repair)
+                "{count} copies have damaged blocks that no node has intact, on: {names}{}; {}",
+                one(|it| it.beyond_repair),
+                Advice::CheckDamage
             )
         }),
         those(&|r| r.holder.seen_damaged > 0)
-            .map(|names| format!("a check has found damaged copies on: {names}; run `kelpie check --repair`")),
+            .map(|names| format!("a check has found damaged copies on: {names}; {}", Advice::RepairDamage)),
         those(&|r| r.holder.has_unread_copies)
             .map(|names| format!("stores that were not closed, or have been changed since, are being read for damage on: {names}")),
         those(&|r| r.has_unreported_damage).map(|names| format!("copies have been found ruined on: {names}")),
         total(|r| r.keeper.unsettled).map(|(count, names)| {
             format!("{count} keeper seats wait for their log to be moved, replayed or re-trusted, on: {names}")
         }),
-        those(&|r| !r.holder.usage().has_room() && !r.holder.is_loading)
-            .map(|names| format!("out of space: {names}; delete data or add nodes")),
+        those(&|r| !r.holder.usage().has_room() && knows_its_room(r))
+            .map(|names| format!("out of space: {names}; {}", Advice::MakeRoom)),
         those(&|r| r.writes_lack_space).map(|names| {
             format!(
-                "writes through {names} are held up by drives that are out of space; delete data or add nodes"
+                "writes through {names} are held up by drives that are out of space; {}", Advice::MakeRoom
             )
         }),
     ];
@@ -324,7 +324,7 @@ impl RollCall<'_> {
                 RackLoss::Keepers => "take three of some disks' five keepers, and stop those disks",
                 RackLoss::Voters => "take three of the five voters, and stop repair",
             };
-            format!("losing {rack} would {effect}; three racks of two or more hosts can lose any one")
+            format!("losing {rack} would {effect}; {}", Advice::AddRacks)
         };
         self.view.critical_racks().into_iter().map(describe).take(SENTENCES_MAX).collect()
     }
@@ -332,9 +332,9 @@ impl RollCall<'_> {
     pub fn nearly_full(&self) -> Vec<String> {
         let nodes = self
             .answered()
-            .filter(|(_, report)| report.holder.usage().is_nearly_full() && !report.holder.is_loading);
+            .filter(|(_, report)| report.holder.usage().is_nearly_full() && knows_its_room(report));
         let names = name_some(nodes.map(|(member, _)| member));
-        let now = names.map(|names| format!("nearly full: {names}; if that lasts, delete data or add nodes"));
+        let now = names.map(|names| format!("nearly full: {names}; if that lasts, {}", Advice::MakeRoom));
         now.into_iter().chain(self.no_room_for_repair()).collect()
     }
 
@@ -351,7 +351,8 @@ impl RollCall<'_> {
         let largest = capacity.remove_largest_host()?;
         let lacking = capacity.mebibytes_lacking(used)?;
         Some(format!(
-            "if host {largest} were lost, the others would lack {lacking}M of room to make its copies afresh; delete data or add nodes"
+            "if host {largest} were lost, the others would lack {lacking}M of room to make its copies afresh; {}",
+            Advice::MakeRoom
         ))
     }
 
@@ -397,8 +398,8 @@ impl RollCall<'_> {
             |report: &NodeReport| report.holder.scrub.round_seconds > report.holder.scrub.period_seconds;
         let overdue = self.answered().filter(|(_, report)| is_overdue(report)).map(|(member, _)| member);
         let cause = match self.view.settings.scrub_rate {
-            Some(_) => "`kelpie scrub resume` lifts the limit on its pace",
-            None => "it is catching up",
+            Some(_) => Advice::ResumeScrubbing.to_string(),
+            None => "it is catching up".into(),
         };
         Vec::from_iter(name_some(overdue).map(|names| format!("scrubbing is overdue on {names}; {cause}")))
     }
@@ -409,10 +410,24 @@ impl RollCall<'_> {
         cut_off.sort_by_key(|(member, report)| (std::cmp::Reverse(report.relayed.len()), &member.name));
         let describe = |(member, report): (&Member, &NodeReport)| {
             let names = name_some(report.relayed.iter().filter_map(|&node| self.view.member(node)))?;
-            Some(format!("{} reaches {names} only by way of other nodes; check the network", member.name))
+            Some(format!(
+                "{} reaches {names} only by way of other nodes; {}",
+                member.name,
+                Advice::CheckLinks
+            ))
         };
         cut_off.into_iter().filter_map(describe).take(SENTENCES_MAX).collect()
     }
+}
+
+/// A node with no drive in service shows no free space, but deleting data would give it none.
+fn knows_its_room(report: &NodeReport) -> bool {
+    !report.holder.is_loading && report.drives.iter().any(|drive| drive.state == DriveState::Ok)
+}
+
+/// All the names, as a command takes them.
+fn as_arguments<'a>(members: impl Iterator<Item = &'a Member>) -> String {
+    Vec::from_iter(members.map(|member| member.name.as_str()).collect::<BTreeSet<_>>()).join(" ")
 }
 
 /// A few names, and how many more there are.

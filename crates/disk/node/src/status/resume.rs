@@ -1,6 +1,7 @@
 //! When a status advises going on without missing hosts: `kelpie cluster resume`, or `confirm-history`.
 
 use kelpie_epoch::Member;
+use kelpie_node_api::Advice;
 use kelpie_types::{COPIES, Life, NodeId};
 
 use super::{RollCall, Stranded, list_some};
@@ -23,15 +24,11 @@ impl RollCall<'_> {
         // Three would vouch for it.
         (ahead.len() < COPIES).then_some(())?;
         let [ahead, behind] = [ahead, behind].map(|side| list_some(side.iter().map(|(it, _)| &it.name)));
-        let command = match newest == self.view.number {
-            true => "say so here with `kelpie cluster confirm-history`",
-            false => "run `kelpie cluster confirm-history` there",
-        };
+        let advice = Advice::ConfirmNewestEpoch { ahead: &ahead?, is_here: newest == self.view.number };
         Some(format!(
             "{} can't take on epoch {newest} while so many former voters are silent, and no removal can be agreed \
-             before that. Start any that are off. Failing that, if the folders of {} are not from a drill, or from after \
-             a backup that was restored, {command}",
-            behind?, ahead?
+             before that. {advice}",
+            behind?
         ))
     }
 
@@ -61,14 +58,11 @@ impl RollCall<'_> {
             names.splice(NAMES_MAX.., ["and more"]);
         }
         let advice = if would_help(&|_, report| !report.is_attested) {
-            "If no running host's files have been restored from a backup or a snapshot, run `kelpie cluster resume`, \
-             which goes on without them wherever that leaves a margin, and removes nobody"
+            Advice::Resume
         } else if (could_agree || !do_voters_wait)
             && would_help(&|member, _| waived_life(member.id) != Some(member.life))
         {
-            "All that has a margin is resuming. For what stays stopped, start one of them. Failing that, \
-             `kelpie cluster resume --yes` goes on with no margin: if even one running host is on older files than it \
-             last had, or its drive has lost its last write, saved writes are undone"
+            Advice::ResumeWithoutMargin
         } else {
             return None;
         };

@@ -145,7 +145,14 @@ async fn accept_loss(client: &Client, named: Vec<String>, yes: bool, output: Out
         (named, stakes)
     };
     // Nodes that came back with empty folders are up, yet what they had is gone.
-    if lost.is_empty() && status.health == Health::Ok {
+    let may_have_lost = match status.health {
+        Health::Ok => false,
+        Health::Degraded => {
+            status.hosts_short_of_copies >= kelpie_types::COPIES as u64 || stakes.risks_data()
+        }
+        Health::Unavailable => true,
+    };
+    if lost.is_empty() && !may_have_lost {
         return Err(Error::failed("no node is known to be missing, so there is no loss to accept"));
     }
     let mut lines = vec![match lost.is_empty() {

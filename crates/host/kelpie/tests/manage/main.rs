@@ -388,6 +388,18 @@ fn loss_is_accepted_only_with_yes_and_includes_silent_nodes() {
     );
 }
 
+/// Bug 2427.
+#[test]
+fn a_cluster_that_is_only_being_repaired_has_no_loss_to_accept() {
+    let rig = Rig::new();
+    rig.node.state().status.health = Health::Degraded;
+    rig.node.state().status.hosts_short_of_copies = 2;
+    assert!(rig.run(1, "cluster accept-loss --yes").contains("no loss to accept"));
+    assert_eq!(rig.node.state().administered, []);
+    rig.node.state().status.hosts_short_of_copies = 3;
+    rig.run(0, "cluster accept-loss --yes");
+}
+
 #[test]
 fn a_history_is_chosen_only_with_yes_and_removes_nobody() {
     let rig = Rig::new();

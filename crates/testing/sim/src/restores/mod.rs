@@ -69,7 +69,6 @@ struct Site {
     undone: Vec<Undone>,
     /// Whether data may be lost, so that health need not return.
     may_have_losses: bool,
-    has_kept_a_stray: bool,
     /// The hosts that are on a data directory of another history, and the most that have been at once.
     on_stray_folders: BTreeSet<usize>,
     stray_folders_max: usize,
@@ -130,7 +129,6 @@ impl Site {
             customers,
             undone: Vec::new(),
             may_have_losses: false,
-            has_kept_a_stray: false,
             on_stray_folders: BTreeSet::new(),
             stray_folders_max: 0,
             story: Vec::new(),
@@ -201,11 +199,7 @@ impl Site {
         self.start_all_but(gone, 2 * QUIET).await;
         let (server, leaving) = (self.customers.server(), nodes.clone());
         let stakes = server.call(async move |node| node.stakes(&leaving).await).await;
-        let mut stakes = stakes.expect("a sound node runs on").expect("those are members");
-        // What a stray has left of undone disks is listed too, which is bug 2276.
-        for disks in [&mut stakes.latest_writes, &mut stakes.last_copies] {
-            disks.retain(|disk| disk.name.is_some() || !self.has_kept_a_stray);
-        }
+        let stakes = stakes.expect("a sound node runs on").expect("those are members");
         assert_eq!(stakes, Stakes::default(), "two hosts are said to have data that no other has");
         assert_eq!(server.administer(ClusterCommand::Remove { nodes, yes: true }).await, Some(Ok(())));
         cluster.sleep(QUIET).await;
@@ -439,8 +433,6 @@ impl Site {
                 self.on_stray_folders.remove(&node);
                 cluster.destroy(node);
                 cluster.start(node);
-            } else {
-                self.has_kept_a_stray = true;
             }
         }
         self.settle().await;

@@ -107,3 +107,44 @@ fn a_disk_whose_list_of_snapshots_is_gone_is_called_a_loss() {
         assert!(said.contains("data is lost"), "{said}");
     });
 }
+
+/// Bug 2420. Three hosts have an object's start, three a patch that replaces all of that, and three a later patch.
+#[test]
+fn a_block_that_only_two_patches_together_can_serve_is_not_called_lost() {
+    Cluster::simulate(0, Layout { drives: 1, ..Layout::of(9) }, async |cluster| {
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        let (guest, drive) =
+            (create(&cluster, "disk", 0).await, |it| cluster.machine(it).drives()[1].clone());
+        for (turn, index) in [0, 0, 1].into_iter().enumerate() {
+            cluster.nodes().map(drive).for_each(|it| it.set_capacity(it.used_space()));
+            (3 * turn..3 * turn + 3).map(drive).for_each(|it| it.mend());
+            write_block(&guest, index * BLOCK as u64, 1 + turn as u64).await;
+            cluster.sleep(8 * QUIET).await;
+        }
+        drop(guest);
+        let at_stake = async |hosts: std::ops::Range<usize>| {
+            let names = Vec::from_iter(hosts.map(|it| format!("n{it}")));
+            let stakes = cluster.server(0).call(async move |node| node.stakes(&names).await).await;
+            stakes.unwrap().unwrap().last_copies.len()
+        };
+        let alarms = [at_stake(0..3).await, at_stake(3..6).await, at_stake(6..9).await];
+
+        for node in 0..3 {
+            cluster.machine(node).kill();
+            cluster.machine(node).mount_new("/drives/0");
+            cluster.start(node);
+        }
+        cluster.sleep(secs(20)).await;
+        let check = cluster.server(0);
+        let check =
+            check.call(async |node| node.check_disk("disk", kelpie_node_api::CheckOptions::PLAIN).await);
+        let report = check.await.unwrap().unwrap();
+        assert!(
+            open(&cluster, "disk").await.read(0, 2 * BLOCK).await.unwrap() == [block(2), block(3)].concat()
+        );
+        assert_eq!((alarms, report.lost), ([0, 1, 1], 0), "{report:?}");
+        cluster.nodes().map(drive).for_each(|it| it.mend());
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.until_healthy(RECOVERY).await;
+    });
+}

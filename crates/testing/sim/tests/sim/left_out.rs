@@ -229,9 +229,8 @@ fn a_later_folder_brings_back_no_write_that_snapshots_of_volumes_undid() {
     after_a_fork(Plan { is_written_back: false, ..BY_VOLUMES }, empty);
 }
 
-// Known issue: bug 2276.
+/// Bug 2276.
 #[test]
-#[should_panic(expected = "undone disks are at stake")]
 fn a_removal_does_not_warn_of_the_undone_disks_on_a_later_folder() {
     Cluster::simulate(0, Layout::of(7), async |cluster| {
         cluster.sleep(secs(30)).await;

@@ -136,7 +136,7 @@ fn the_third_of_three_drives_replaced_faster_than_recovery_waits_and_the_loss_is
         let third = cluster.member(doomed[2]).name.clone();
         for _ in 0..240 {
             let status = cluster.any_server().await.status().await.unwrap();
-            let is_advice = |it: &String| it.contains(&third) && it.contains("`kelpie member remove`");
+            let is_advice = |it: &String| it.contains(&format!("`kelpie member remove {third}` lets"));
             assert!(status.health != Health::Ok && status.problems.iter().any(is_advice), "{status:?}");
             cluster.sleep(secs(1) / 2).await;
         }

@@ -1,5 +1,6 @@
 //! Whole clusters in the fake world: scripted scenarios, and a sample of seeds. Times are virtual.
 
+mod advice;
 mod balance;
 mod bounds;
 mod branches;

@@ -97,7 +97,9 @@ fn a_node_that_is_late_with_one_report_is_not_put_up_for_removal() {
             late.resume();
         };
         let problems = futures::join!(async { cluster.server(3).status().await }, hiccup).0.unwrap().problems;
-        assert!(problems.iter().any(|it| it.contains("not answering: n0, n4")), "{problems:?}");
+        for sentence in ["not answering: n0", "running, but sent no report in time: n4"] {
+            assert!(problems.iter().any(|it| it == sentence), "{problems:?}");
+        }
         assert!(problems.iter().any(|it| it.contains("`kelpie member remove n0`")), "{problems:?}");
     });
 }

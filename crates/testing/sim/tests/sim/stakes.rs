@@ -230,9 +230,8 @@ fn remove_a_node_after_a_deletion(has_rollback: bool) -> Vec<String> {
     })
 }
 
-// Known issue: bug 692.
+/// Bug 692.
 #[test]
-#[should_panic(expected = "the status warns of a deleted disk's writes")]
 fn the_status_does_not_ask_for_accept_loss_because_of_a_deleted_disk() {
     let problems = remove_a_node_after_a_deletion(true);
     let warns = problems.iter().any(|problem| problem.contains("accept-loss"));

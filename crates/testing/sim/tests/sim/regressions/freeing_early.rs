@@ -207,3 +207,22 @@ fn the_next_writer_finds_a_staged_write_that_was_trimmed_on_full_drives() {
 fn the_next_writer_finds_a_staged_write_whose_slot_was_trimmed_on_full_drives() {
     take_over_after_freeing(SLOT);
 }
+
+// Known issue: bug 2426.
+#[test]
+#[should_panic(expected = "freed blocks are at stake")]
+fn what_a_trim_has_freed_on_full_drives_is_not_at_stake() {
+    Cluster::simulate(0, layout(), async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        write_slots(&guest, 2, 1).await;
+        cluster.sleep(QUIET).await;
+        stall_write_back(&cluster, &guest, 24).await;
+        guest.zero(SLOT, SLOT).await.unwrap();
+        cluster.sleep(2 * QUIET).await;
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(20)).await;
+        assert_eq!(read_number(&open(&cluster, "disk").await, SLOT).await, 0);
+        let stakes = cluster.server(0).call(async |node| node.stakes(&["n2".into()]).await).await;
+        assert_eq!(stakes.unwrap().unwrap().last_copies, [], "freed blocks are at stake");
+    });
+}

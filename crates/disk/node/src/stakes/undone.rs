@@ -1,0 +1,70 @@
+//! The stored note of which logs this node has set aside, as what is left of disks that a restore undid.
+//!
+//! Setting one aside takes the catalog and every member. A removal after a power cut has neither, and would take those
+//! logs for disks that have lost their keepers. Only the stakes go by the note, so losing it costs a false warning.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kelpie_env::{Folder, small_file};
+use kelpie_log::KeptLog;
+use kelpie_types::{LogId, codec};
+
+use crate::Node;
+
+const FILE: &str = "undone-logs";
+const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct UndoneLogs {
+    /// Each with its [`state_of`] at the time.
+    logs: RefCell<BTreeMap<LogId, Bytes>>,
+    is_outdated: Cell<bool>,
+    saving: tokio::sync::Mutex<()>,
+}
+
+/// A log that has had a writer since differs in this.
+fn state_of(kept: &KeptLog) -> Bytes {
+    codec::encode(&(&kept.roster, kept.checkpoint))
+}
+
+impl UndoneLogs {
+    async fn load(folder: &dyn Folder) -> Self {
+        let stored = small_file::load(folder, FILE).await.ok().flatten();
+        let logs = stored.and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default();
+        Self { logs: RefCell::new(logs), is_outdated: Cell::new(false), saving: Default::default() }
+    }
+
+    pub fn has(&self, kept: &KeptLog) -> bool {
+        self.logs.borrow().get(&kept.log).is_some_and(|state| *state == state_of(kept))
+    }
+}
+
+impl Node {
+    /// `None` while the drive keeps the note waiting, which mustn't make the node seem silent.
+    pub(super) async fn undone_logs(&self) -> Option<&UndoneLogs> {
+        let load = self.undone_logs.get_or_init(|| UndoneLogs::load(&*self.folder));
+        self.rt().timeout(LOAD_TIMEOUT, load).await.ok()
+    }
+
+    /// The calls that come during one save share the next.
+    pub(crate) async fn store_undone_logs(&self) {
+        let Some(undone) = self.undone_logs().await else { return };
+        undone.is_outdated.set(true);
+        let _turn = undone.saving.lock().await;
+        if !undone.is_outdated.take() {
+            return;
+        }
+        let look = |keeper: &kelpie_log::Keeper| {
+            Vec::from_iter(keeper.kept_logs().into_iter().map(|kept| (keeper.is_set_aside(kept.log), kept)))
+        };
+        let mut logs = self.keeper.read(look).await;
+        logs.retain(|(is_set_aside, kept)| *is_set_aside || undone.has(kept));
+        undone.logs.replace(logs.iter().map(|(_, kept)| (kept.log, state_of(kept))).collect());
+        let bytes = codec::encode(&*undone.logs.borrow());
+        if let Err(error) = small_file::save(&*self.folder, FILE, &bytes).await {
+            tracing::debug!(%error, "can't store which logs are set aside");
+        }
+    }
+}
