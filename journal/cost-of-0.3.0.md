@@ -27,6 +27,8 @@ The memory is a real cost, whose cause wasn't found. 9bbde4dd had it too.
 
 - [The margin](bugs/1722-resume-after-a-rollback.md): after a power cut, a disk that lacks two keepers waits for `resume --yes`, even with `--trust-drives`.
 - [Three hosts](bugs/135-power-cut-needs-an-operator.md) have no margin, so they need an operator after a reboot even with `--trust-drives`. Any cluster waits for more than half its hosts after a power cut, or for `cluster resume`.
+- [Two emptied voters](bugs/2237-ghosts-with-one-rollback.md) beside a rebooted one need `confirm-voter`.
+- [Each backup reads its ancestors](bugs/1960-backup-built-on-a-rotten-pack.md), which takes about a restore's traffic.
 - The first takeover from a silent host that is already down takes about a second longer. A node that is both busy and blocked is marked down after about 90 s, where it was 15.
 - [Reading before a drop](dropping-copies.md): drains and rebalancing read each byte on three hosts first, and drop nothing while recovery is paused.
 - A host that goes back to 0.2.0 reads its stores once.
