@@ -42,7 +42,7 @@ A first trial of those reads wanted 2,000 in each 20 s, and failed under load on
 ## A write that a migration loses
 
 A guest with no Kelpie wrote its memory slowly, checked it, and was migrated again and again. In 1 of 271 migrations a page arrived wrong. Under 10.0.2 none of 73 did.
-This is so although the memory's size already avoids another such fault. The tests that migrate a busy guest in several rounds now [find and mend such a page](bugs/1994-checksums-after-one-migration.md), unless a relay has touched it. Later controls didn't repeat it.
+This is so although the memory's size already avoids another such fault. The tests that migrate a busy guest in several rounds now [find such a page](bugs/1994-checksums-after-one-migration.md), and say whether a relay has touched it. Later controls didn't repeat it.
 
 ## What a stuck test shows
 

@@ -4,6 +4,10 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 ## Stops and needless errors
 
+- If a keeper that has resumed is full, hosts that return may be kept out of its log until room is made (bug 2402).
+- Each refused command on the cluster takes an epoch, and one of 16 receipts. So a script that polls one may make a slow command's outcome unknown (bug 621).
+- If all three holders have lately been slow and one then freezes, a read may wait up to 10 s for its hedge (bug 2496).
+- An outside test saw each of these once: nodes at their limit on files were marked down for stalled drives; 1 MiB writes on links of 10 Mbit/s waited 24.6 s; and health took over 80 s to return, after a power cut and after crashes during two drains.
 - Health may stay degraded until a clone, or its deleted parent, is freed. One trial of `kelpie-audit run --scenario moving --seed 1` at 580ceb4c, on an overloaded machine, wasn't healthy for 120 s, and gave no wrong answer. Seven more passed, six of them on a later build.
   This is only read from its logs and counts: the losses were cleared 10 s into the wait, a disk with a clone was deleted just then, and the first node said `ok` again a second after the clone was deleted. The seat counts showed no leftover keeper, so it doesn't look like bug 900.
   Its last status had only one waiting seat, which may be no clue: with no fault, 10 of 127 polls of that workload had some. But it does rule out a patch or a doubt that lasted throughout.

@@ -18,7 +18,7 @@ Unknown. [The emulator](../emulated-guests.md#a-write-that-a-migration-loses) is
 
 None, since that run left no evidence. A repeat would say which it was:
 
-- Every page of a guest's memory is compared with its source's before it runs. A wrong one is the emulator's, and is mended, only if no relay has had it in its page tables. Any other fails the test, even if the emulator lost it.
+- Every page of a guest's memory is compared with its source's before it runs. A wrong one is the emulator's, and is left to the guest's own checks, only if no relay has had it in its page tables. Any other fails the test, even if the emulator lost it.
 - A bad file is read again past the guest's cache, which tells its memory from its disk.
 
 The comparison is in the tests whose migrations are allowed only a short pause, and so take several rounds.

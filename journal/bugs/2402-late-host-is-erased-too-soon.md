@@ -12,7 +12,8 @@ A writer invited keepers from the moment that it had stored its roster. An invit
 
 ## Fix
 
-Until the takeover has ended, and a quorum has stored that, the writer invites no node whose seat it has excused or vacated. The exception is where fewer than three other hosts are up, since nothing could be committed otherwise.
+Until the takeover has ended, and a quorum has stored that, the writer invites no node whose seat it has excused or vacated. The exception is where its seats and the hosts that are up make fewer than three without it, since nothing could be committed otherwise.
+The first fix didn't count a seat whose node was down. An outside test stopped one of the three that had resumed, and lost the writes again.
 
 Such a keeper is back up to 2 s later than it was. And a resumed log can't be evacuated onto it from full keepers.
 

@@ -22,6 +22,8 @@ The second alone was tried first, and failed. If the link is shared evenly, no r
 
 When a holder freezes under a deep queue of long reads, they go to the next 2 MiB at a time, and not all at once. A read whose last holder is silent waits up to 10 s longer before its search. Neither was timed.
 
+The first form took a message's blocks from those under way, which overflowed in seed 200 of the swarm.
+
 ## Tests
 
 `reads::reads_that_fill_the_gateways_link_are_not_sent_twice` got an error without the fix.

@@ -1,6 +1,10 @@
 # Bug 2547: a host that is stopped for its upgrade blocks migrations from a node of 0.2.0
 
-Status: fixed.
+Status: open.
+
+Harm: error.
+
+Known issue: During the upgrade, `virsh migrate` from a node of 0.2.0 is refused while any node of 0.3.0 is stopped. Migrate between the restarts.
 
 ## How it showed
 
@@ -10,11 +14,11 @@ An outside test of operations stopped a node that had no VM, in maintenance. `vi
 
 An old source can't be asked, so all the others were, and any silent one was suspected.
 
-## Fix
+## What was tried
 
-One in maintenance isn't, if the disks are reserved at an old node and the run has no id, and so began under 0.2.0. Any other silent node still is, since a replaced VM is likeliest to be there.
-The cost is that [bug 1993](1993-migration-beside-an-old-node.md) now also covers such a VM that was replaced while its node was in maintenance.
+Not suspecting a node in maintenance, if the disks are reserved at an old node and the run began under 0.2.0. That was built, and ended the refusal.
+A review found that it lets a VM which was replaced during that maintenance have its disk back, as in [bug 1993](1993-migration-beside-an-old-node.md). Right data comes first, so it was taken out.
 
 ## Tests
 
-`a_host_in_maintenance_does_not_block_an_arrival_from_an_old_node`, which wasn't run without the fix. The script that first showed the bug no longer does.
+`a_host_in_maintenance_does_not_block_an_arrival_from_an_old_node` is expected to fail.

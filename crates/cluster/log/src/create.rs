@@ -74,6 +74,7 @@ impl Logs {
         let mut ancestry = Ancestry::default();
         ancestry.propose(branch);
         ancestry.begin(branch);
+        ancestry.settle();
         // The chores have a keeper adopt it.
         let head = MarkHead { chores: true, ..MarkHead::default() };
         self.create_from(log, ancestry, Mark { head, state }).await.map(|()| true).map_err(|_| Unavailable)

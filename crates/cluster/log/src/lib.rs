@@ -51,6 +51,7 @@ use kelpie_env::{Rt, race};
 use kelpie_epoch::Nodes;
 use kelpie_peers::{Call, CallError, Peers};
 use kelpie_types::{Life, NodeId};
+pub use lone_mark::LoneCheckpoint;
 pub use owner::Unanswered;
 use recalls::Recalls;
 use record::Generation;

@@ -16,6 +16,13 @@ use crate::{Logs, TakeoverError};
 
 const FORMAT_WITH_STRAND: u32 = 11;
 
+pub struct LoneCheckpoint {
+    pub through: Position,
+    pub state: Bytes,
+    /// That of the highest mark of the keepers that haven't reached it.
+    pub earlier_state: Bytes,
+}
+
 impl Answers {
     /// How far the log goes without its highest mark, if this fence shows that to be a lone one. A copy that has it was
     /// restored on purpose.
@@ -38,7 +45,7 @@ impl Logs {
         log: LogId,
         generation: Generation,
         answers: &Answers,
-        lacks_data: impl AsyncFnOnce(Position, Bytes) -> Option<bool>,
+        lacks_data: impl AsyncFnOnce(LoneCheckpoint) -> Option<bool>,
     ) -> Result<(), TakeoverError> {
         let Some(end) = answers.end_before_lone_mark().filter(|_| answers.view.format >= FORMAT_WITH_STRAND)
         else {
@@ -48,7 +55,13 @@ impl Logs {
         // A later one may have freed what the mark names.
         let newest = self.newest_checkpoint(log, self.fetch_mark(log, answers).await?, &keepers).await;
         let (through, state) = newest.ok_or(TakeoverError::Unavailable)?;
-        if !lacks_data(through, state).await.ok_or(TakeoverError::Unavailable)? {
+        let behind = answers.holdings().filter(|(node, _)| answers.by_node[node].end <= end);
+        let (keeper, _) = behind.max_by_key(|(_, holdings)| holdings.mark).expect("three are behind");
+        let earlier_state = self.read_mark_from(keeper, log).await.ok_or(TakeoverError::Unavailable)?.state;
+        if !lacks_data(LoneCheckpoint { through, state, earlier_state })
+            .await
+            .ok_or(TakeoverError::Unavailable)?
+        {
             return Ok(());
         }
         tracing::warn!(%log, "fewer than three keepers have the log's last checkpoint, and no node has its data");

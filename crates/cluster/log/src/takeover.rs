@@ -23,7 +23,7 @@ use crate::retraction::RETRACTING_FORMAT;
 use crate::roster::{Roster, Seat, Stamp};
 use crate::salvage::Salvage;
 use crate::writer::{Inheritance, Writer};
-use crate::{KnownRoster, Logs, PATIENCE};
+use crate::{KnownRoster, Logs, LoneCheckpoint, PATIENCE};
 
 /// For one log. It leaves room for others, so that a short tail doesn't wait for a long one.
 const RECALLS_AT_ONCE: usize = 16;
@@ -106,7 +106,7 @@ impl Logs {
         log: LogId,
         still_exists: impl AsyncFnOnce() -> bool,
     ) -> Result<(Writer, Replay), TakeoverError> {
-        self.take_over_with_data(log, still_exists, async |_, _| Some(false)).await
+        self.take_over_with_data(log, still_exists, async |_| Some(false)).await
     }
 
     /// The same for a log whose checkpoints name data. If keepers have evidently gone back, `lacks_data` is asked
@@ -115,7 +115,7 @@ impl Logs {
         &self,
         log: LogId,
         still_exists: impl AsyncFnOnce() -> bool,
-        lacks_data: impl AsyncFnOnce(Position, Bytes) -> Option<bool>,
+        lacks_data: impl AsyncFnOnce(LoneCheckpoint) -> Option<bool>,
     ) -> Result<(Writer, Replay), TakeoverError> {
         self.attempt(log, Mode::Takeover, still_exists, lacks_data).await
     }
@@ -124,7 +124,7 @@ impl Logs {
     ///
     /// If they have two histories, it goes on from that of the `kept` nodes, and fails if those don't settle it.
     pub async fn salvage(&self, log: LogId, kept: &[NodeId]) -> Result<(Writer, Replay), TakeoverError> {
-        self.attempt(log, Mode::Salvage { kept }, async || true, async |_, _| Some(false)).await
+        self.attempt(log, Mode::Salvage { kept }, async || true, async |_| Some(false)).await
     }
 
     /// The checkpoint that a takeover from these keepers would start from: how far it goes, and its state. Nobody
@@ -181,7 +181,7 @@ impl Logs {
         log: LogId,
         mode: Mode<'_>,
         still_exists: impl AsyncFnOnce() -> bool,
-        lacks_data: impl AsyncFnOnce(Position, Bytes) -> Option<bool>,
+        lacks_data: impl AsyncFnOnce(LoneCheckpoint) -> Option<bool>,
     ) -> Result<(Writer, Replay), TakeoverError> {
         if self.stopped(log).is_some() {
             return Err(TakeoverError::Stopped);

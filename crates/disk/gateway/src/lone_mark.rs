@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use kelpie_epoch::Member;
 use kelpie_holder::{Loss, Needed, Unsure};
 use kelpie_inode::{Census, Checkpoint, Region, Unreadable};
+use kelpie_log::LoneCheckpoint;
 use kelpie_types::{Position, codec};
 
 use crate::Gateway;
@@ -15,15 +15,16 @@ const SILENCE: Duration = Duration::from_secs(2);
 
 impl Gateway {
     /// See [`kelpie_log::Logs::take_over_with_data`].
-    pub(crate) async fn lacks_data(&self, through: Position, state: Bytes) -> Option<bool> {
-        let Ok(checkpoint) = codec::decode(&state) else { return Some(false) };
-        let loss = match self.first_loss(through, checkpoint).await {
-            Ok(loss) => loss,
-            Err(Unreadable(page)) => {
-                let found = self.objects.inspect([(page, page.birth)].into(), None).await;
-                found.faulty.get(&page).map_or(Loss::None, |it| it.loss(&self.peers.view()))
-            }
-        };
+    pub(crate) async fn lacks_data(&self, lone: LoneCheckpoint) -> Option<bool> {
+        let Ok(checkpoint) = codec::decode(&lone.state) else { return Some(false) };
+        let loss =
+            match self.first_loss(lone.through, checkpoint, codec::decode(&lone.earlier_state).ok()).await {
+                Ok(loss) => loss,
+                Err(Unreadable(page)) => {
+                    let found = self.objects.inspect([(page, page.birth)].into(), None).await;
+                    found.faulty.get(&page).map_or(Loss::None, |it| it.loss(&self.peers.view()))
+                }
+            };
         if loss != Loss::Unknown(Unsure::NoAnswer) {
             return Some(loss == Loss::Gone);
         }
@@ -34,8 +35,21 @@ impl Gateway {
         join_all(view.members.iter().map(will_say)).await.contains(&false).then_some(false)
     }
 
-    async fn first_loss(&self, through: Position, checkpoint: Checkpoint) -> Result<Loss, Unreadable> {
+    async fn first_loss(
+        &self,
+        through: Position,
+        checkpoint: Checkpoint,
+        earlier: Option<Checkpoint>,
+    ) -> Result<Loss, Unreadable> {
         let meta = checkpoint.load(self).await?.without_deleted_snapshots();
+        // What both name is just as lost if the log goes back, so there is nothing to choose.
+        if let Some(earlier) = earlier
+            && let Ok(earlier) = earlier.load(self).await
+            && earlier.inode == meta.inode
+            && earlier.without_deleted_snapshots().snapshots == meta.snapshots
+        {
+            return Ok(Loss::None);
+        }
         let census = Census { meta: &meta, as_of: through, pages: self };
         for (object, version) in self.objects.missing(census.named(&Region::ALL).await?, &[]).await {
             let live = census.pins_on(object, meta.readable_inodes()).await?;

@@ -113,8 +113,6 @@ impl Node {
             .filter(|it| it.id != self.peers.me() && (it.state != State::Out || named.contains(&it.name)))
             .partition(|it| named.contains(&it.name));
         let is_old = |node| !view.has_release_with(node, FORMAT_MIN);
-        // Then a host that is away for its turn of the upgrade isn't suspected.
-        let seems_from_old = arrival.run.is_none() && likely.iter().any(|it| is_old(it.id));
 
         let question = IsLeaving { domain: arrival.domain.clone(), run: arrival.run.clone() };
         let (mut denials, mut silent) = (String::new(), None);
@@ -132,7 +130,6 @@ impl Node {
                         denials += &format!("; it is reserved at {name}, and {why}")
                     }
                     Ok(Err(_)) => {}
-                    Err(_) if member.maintenance && seems_from_old => {}
                     Err(_) => silent = silent.or(Some(name)),
                 }
             }

@@ -176,7 +176,8 @@ impl Reader {
         hedge_delay: Duration,
     ) {
         let (this, began) = (self.clone(), self.peers.rt().now());
-        let transfer = (TIME_PER_BLOCK * (self.blocks_under_way.get() - blocks) as u32).min(QUEUEING_MAX);
+        let transfer =
+            (TIME_PER_BLOCK * self.blocks_under_way.get().saturating_sub(blocks) as u32).min(QUEUEING_MAX);
         let call = self.peers.call(node, Read(message), READ_TIMEOUT + queueing.max(transfer));
         self.peers.rt().spawn(async move {
             let (rt, mut call) = (this.peers.rt(), pin!(call));

@@ -181,10 +181,11 @@ impl Shared {
         if !roster.is_branch_unrecorded || !was_left_out(node) || has_ended() {
             return false;
         }
-        let others = Placement::of(self.log, state.to_follow, &view).nodes.into_iter().chain(roster.nodes());
-        let others =
-            others.filter(|&it| view.is_up(it) && !was_left_out(it)).filter_map(|it| view.member(it));
-        BTreeSet::from_iter(others.map(|member| &member.host)).len() >= COPIES
+        // A seat's node counts even if it is down, since no newcomer can commit in its place.
+        let seated = roster.all_seats().filter(|seat| seat.is_filled()).map(|seat| seat.node);
+        let wanted = Placement::of(self.log, state.to_follow, &view).nodes;
+        let others = wanted.into_iter().filter(|&it| view.is_up(it) && !was_left_out(it)).chain(seated);
+        BTreeSet::from_iter(others.filter_map(|it| Some(&view.member(it)?.host))).len() >= COPIES
     }
 
     /// Adopts the joint roster of step 2, or else says why there is no move to make.

@@ -101,7 +101,7 @@ impl Disk {
         };
         let taken = match takeover {
             Takeover::Ordinary => {
-                let lacks_data = async |through, state| self.gateway.lacks_data(through, state).await;
+                let lacks_data = async |lone| self.gateway.lacks_data(lone).await;
                 logs.take_over_with_data(log, still_exists, lacks_data).await
             }
             Takeover::Salvage { kept } => logs.salvage(log, &kept).await,

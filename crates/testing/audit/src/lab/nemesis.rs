@@ -36,7 +36,7 @@ pub struct Nemesis<'a> {
     pub silent: Vec<usize>,
     /// Nodes that have been rebooted, emptied or rolled back since the cluster was last healthy.
     pub doubted: BTreeSet<usize>,
-    /// Those of them that have had a folder emptied.
+    /// Those of them that have had their data folder emptied.
     pub emptied: BTreeSet<usize>,
     /// Nodes that have been removed. Their machines may have joined again since.
     pub removed: BTreeSet<usize>,
@@ -189,8 +189,9 @@ impl<'a> Nemesis<'a> {
             return self.empty_all(node);
         }
         self.doubted.insert(node);
-        self.emptied.insert(node);
-        self.some_folders(node).iter().try_for_each(|folder| drive::empty(folder))
+        let folders = self.some_folders(node);
+        self.emptied.extend(folders.contains(&self.cluster.drives[node].data()).then_some(node));
+        folders.iter().try_for_each(|folder| drive::empty(folder))
     }
 
     pub fn empty_all(&mut self, node: usize) -> Result<()> {

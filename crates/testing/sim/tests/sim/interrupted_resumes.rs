@@ -40,8 +40,8 @@ fn blocks_in_log(drive: &Drive) -> u64 {
         .sum()
 }
 
-/// Resumes, lets the `late` hosts boot while the tail is being copied, and cuts the power before that has ended.
-async fn resume_in_part(cluster: &Cluster, late: &[usize]) {
+/// Resumes, lets the `late` hosts boot and another be `stopped` while the tail is being copied, and cuts the power before that has ended.
+async fn resume_in_part(cluster: &Cluster, late: &[usize], stopped: Option<usize>) {
     let drives = [3, 4].map(|node| cluster.machine(node).drive());
     start(cluster, &RESUMED).await;
     drives.iter().for_each(|drive| drive.set_bandwidth(2 << 20));
@@ -58,7 +58,11 @@ async fn resume_in_part(cluster: &Cluster, late: &[usize]) {
         // The copying all but stops, but epochs and invitations are prompt.
         cluster.world.delay_calls_to(Some((kelpie_peers::Kind::Append as u8, secs(60))));
         drives.iter().for_each(|drive| drive.set_bandwidth(1 << 30));
-        start(cluster, late).await;
+        late.iter().for_each(|&node| cluster.machine(node).set_isolated(false));
+        late.iter().for_each(|&node| cluster.start(node));
+        if let Some(node) = stopped {
+            cluster.machine(node).kill();
+        }
         cluster.sleep(secs(20)).await;
     }
     cut_power(cluster);
@@ -94,7 +98,7 @@ fn a_disk_bears_one_loss_after_a_resume_that_was_cut_short_twice() {
     Cluster::simulate(0, Layout::of(5), async |cluster| {
         write_tail(&cluster).await;
         for _ in 0..2 {
-            resume_in_part(&cluster, &[]).await;
+            resume_in_part(&cluster, &[], None).await;
         }
         cluster.destroy(0);
         assert!(!recover(&cluster, &[1, 2, 3, 4]).await, "one loss takes `accept-loss`");
@@ -105,7 +109,7 @@ fn roll_one_back(newest_format: u32) -> bool {
     Cluster::simulate(0, Layout { newest_format, ..Layout::of(5) }, async |cluster| {
         let before = write_tail(&cluster).await;
         cluster.newest_format.set(Layout::of(5).newest_format);
-        resume_in_part(&cluster, &[]).await;
+        resume_in_part(&cluster, &[], None).await;
         cluster.machine(0).drive().restore(&before);
         recover(&cluster, &[3, 4]).await
     })
@@ -134,10 +138,12 @@ fn a_rollback_after_a_resume_that_was_cut_short_needs_no_choice() {
 /// Bug 2402.
 #[test]
 fn hosts_that_boot_during_a_resume_keep_their_copies_until_it_has_ended() {
-    Cluster::simulate(0, Layout::of(5), async |cluster| {
-        write_tail(&cluster).await;
-        resume_in_part(&cluster, &[1, 2]).await;
-        cluster.destroy(0);
-        recover(&cluster, &[1, 2, 3, 4]).await;
-    });
+    for stopped in [None, Some(3), Some(4)] {
+        Cluster::simulate(0, Layout::of(5), async |cluster| {
+            write_tail(&cluster).await;
+            resume_in_part(&cluster, &[1, 2], stopped).await;
+            cluster.destroy(0);
+            recover(&cluster, &[1, 2, 3, 4]).await;
+        });
+    }
 }

@@ -222,6 +222,35 @@ fn a_later_folder_destroys_no_block_that_snapshots_of_volumes_restored() {
     after_a_fork(Plan { is_voter: true, ..BY_VOLUMES }, empty);
 }
 
+/// Bug 2406.
+#[test]
+fn a_later_checkpoint_that_changes_no_data_forks_no_disk_that_had_lost_some() {
+    Cluster::simulate(0, Layout { drives: 1, ..Layout::of(5) }, async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        let mut stores = Vec::new();
+        for slot in 0..2 {
+            stores = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drives()[1].copy()));
+            write_block(&guest, slot * SLOT, OLDER).await;
+            cluster.sleep(2 * QUIET).await;
+        }
+        drop(guest);
+        cluster.sleep(secs(90)).await;
+        let folders = Vec::from_iter(cluster.nodes().map(|it| cluster.machine(it).drive().copy()));
+        drop(open(&cluster, "disk").await);
+        cluster.sleep(secs(90)).await;
+        for node in cluster.nodes() {
+            cluster.machine(node).power_cut();
+            cluster.machine(node).drives()[1].restore(&stores[node]);
+        }
+        (1..5).for_each(|node| cluster.machine(node).drive().restore(&folders[node]));
+        cluster.nodes().for_each(|node| cluster.start(node));
+        cluster.sleep(secs(20)).await;
+        let guest = cluster.server(1).open("disk").await.expect("the disk waits for a choice");
+        assert_eq!(read_number(&guest, 0).await, OLDER);
+        assert!(guest.read(SLOT, BLOCK).await.is_err(), "wrong answer: a lost block is read");
+    });
+}
+
 // Known issue: bug 1728.
 #[test]
 #[should_panic(expected = "undone writes are back")]

@@ -2,7 +2,7 @@
 //!
 //! QEMU's emulator now and then fails to send a page that its CPU has written (journal/emulated-guests.md). A relay
 //! that didn't log a write would do the same harm. So every page is compared, and a wrong one is the emulator's only
-//! if no relay has ever had it in its page tables. Such a page is mended. Any other fails the test.
+//! if no relay has ever had it in its page tables. Such a page is left to the guest's checks. Any other fails the test.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -85,7 +85,6 @@ impl Departed {
                     "wrong: the guest's memory, in page {page}, which a relay has touched"
                 );
                 println!("outcome: the emulator lost a page");
-                file.write_all_at(sent, (page * PAGE) as u64).unwrap();
             }
         }
     }
@@ -108,7 +107,7 @@ fn a_wrong_page_is_excused_only_if_no_relay_has_touched_it() {
 
     spoil((0..).find(|page| !departed.touched_by_relays.contains(page)).unwrap());
     let verdict = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| departed.judge(&destination)));
-    assert!(verdict.is_ok() && contents(&file) == departed.bytes, "the emulator's page wasn't mended");
+    assert!(verdict.is_ok(), "a relay is blamed for the emulator's page");
 
     let mut block = [0; PAGE];
     File::open(cluster.path("blank")).unwrap().read_exact_at(&mut block, 0).unwrap();
