@@ -225,7 +225,9 @@ fn config(settings: &Settings, front_ends: &FrontEnds) -> Config {
         address: settings.advertise.as_str().into(),
         nbd_addresses: settings.nbd.iter().chain(&settings.vm_nbd).map(ToString::to_string).collect(),
         host: settings.host.clone(),
-        host_is_default: settings.host_is_default,
+        // A name can follow its node to a machine that it shares, so such a node goes by its hostname.
+        host_is_default: settings.host_is_default
+            && settings.advertise.parse::<std::net::SocketAddr>().is_ok(),
         rack: settings.rack.clone(),
         weight: settings.weight,
         join: settings.join.iter().map(|address| address.as_str().into()).collect(),

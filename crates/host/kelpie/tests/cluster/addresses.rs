@@ -13,27 +13,32 @@ fn use_own_resolver(cluster: &Cluster) {
     );
 }
 
+/// Its four nodes advertise names.
+fn start_with_names() -> Cluster {
+    let mut cluster = Cluster::plan(4, &[]);
+    use_own_resolver(&cluster);
+    let (mut hosts, mut names) = (String::new(), Vec::new());
+    for node in cluster.all() {
+        let (ip, port) = cluster.flag(node, "listen").split_once(':').unwrap();
+        hosts += &format!("{ip} store{node}\n");
+        names.push(format!("store{node}:{port}"));
+    }
+    for node in cluster.all() {
+        cluster.set_flag(node, "advertise", &names[node]);
+        cluster.set_flag(node, "join", &names[0]);
+    }
+    fs::write(cluster.path("hosts"), hosts).unwrap();
+    cluster.launch()
+}
+
 #[test]
 fn a_cluster_restarts_and_serves_while_no_name_resolves() {
     in_namespaces(|| {
-        let mut cluster = Cluster::plan(4, &[]);
-        use_own_resolver(&cluster);
-        let (mut hosts, mut names) = (String::new(), Vec::new());
-        for node in cluster.all() {
-            let (ip, port) = cluster.flag(node, "listen").split_once(':').unwrap();
-            hosts += &format!("{ip} store{node}\n");
-            names.push(format!("store{node}:{port}"));
-        }
-        for node in cluster.all() {
-            cluster.set_flag(node, "advertise", &names[node]);
-            cluster.set_flag(node, "join", &names[0]);
-        }
-        fs::write(cluster.path("hosts"), hosts).unwrap();
-        let mut cluster = cluster.launch();
+        let mut cluster = start_with_names();
         let mut image = cluster.fill("vm", MIB);
         for node in cluster.all() {
             let saved = || fs::read_to_string(cluster.data(node).join("resolved-names")).unwrap_or_default();
-            until("every name to be saved", saved, |text| text.lines().count() == names.len());
+            until("every name to be saved", saved, |text| text.lines().count() == cluster.all().len());
         }
 
         fs::write(cluster.path("hosts"), "").unwrap();
@@ -83,6 +88,44 @@ fn members_that_boot_under_one_hostname_keep_their_hosts() {
     }
     image.scribble(&mut cluster.connect(0, "vm"), 0, BLOCK);
     cluster.assert_heals(&[("vm", &image)]);
+}
+
+/// Bug 2573.
+#[test]
+fn members_whose_names_follow_them_to_one_machine_count_as_one_host() {
+    in_namespaces(|| {
+        let mut cluster = start_with_names();
+        let image = cluster.fill("vm", MIB);
+        for node in [2, 3] {
+            cluster.stop(node);
+            cluster.unset_flag(node, "host");
+            let port = cluster.flag(node, "listen").split_once(':').unwrap().1.to_owned();
+            cluster.set_flag(node, "listen", format!("127.0.0.{node}:{port}"));
+            cluster.shell(&format!(
+                "sed '/store{node}/c 127.0.0.{node} store{node}' hosts >moved; cat moved >hosts"
+            ));
+            cluster.revive(&[node]);
+            cluster.await_ok();
+        }
+        assert_eq!(cluster.status_of(2)["host"], cluster.status_of(3)["host"]);
+        cluster.assert_heals(&[("vm", &image)]);
+    });
+}
+
+// Known issue: bug 2081.
+#[test]
+#[should_panic(expected = "it has moved to another host")]
+fn a_member_that_advertises_a_name_keeps_its_host_under_another_hostname() {
+    let mut cluster = Cluster::plan(3, &[]);
+    let port = cluster.flag(2, "listen").split_once(':').unwrap().1.to_owned();
+    cluster.set_flag(2, "listen", format!("127.0.0.1:{port}"));
+    cluster.set_flag(2, "advertise", format!("localhost:{port}"));
+    let mut cluster = cluster.launch();
+    cluster.stop(2);
+    cluster.unset_flag(2, "host");
+    cluster.revive(&[2]);
+    cluster.await_ok();
+    assert_eq!(cluster.status_of(2)["host"], "n2", "it has moved to another host");
 }
 
 /// Here n3 and n4 share the machine, and its hostname was `before`.
