@@ -23,7 +23,7 @@ Three things are no change: clearing away what an earlier attempt left, mending 
 | `member drain`, `drive drain`, `drive add` | the change; then it waits and looks | | |
 | `cluster restart` | for each batch: maintenance on; the operator's command; maintenance off | it has restarted nothing, and has ended the maintenance | restarts |
 | `libvirt grow` | resize; pause; hang up; tell QEMU; resume | | |
-| `libvirt hook` | reserve or release each disk | | |
+| `libvirt hook` | reserve or release each disk | it is a `start`, which libvirt's `release` then undoes | |
 | `up` | the manifest; start each node; confirm the voters | it has stopped what it started, and added no node | processes |
 | `down` | stop each node | | processes |
 

@@ -18,10 +18,13 @@ use crate::error::{Context, Result};
 const MANAGED_SAVES: &str = "/var/lib/libvirt/qemu/save";
 const SNAPSHOTS: &str = "/var/lib/libvirt/qemu/snapshot";
 const MAGIC: &[u8; 16] = b"LibvirtQemudSave";
+/// libvirt's header is followed by the XML, whose padded size it gives, and then by what QEMU wrote.
+const HEADER_SIZE: u64 = 92;
+const XML_SIZE_OFFSET: u64 = 20;
 /// The XML is within so much of an image's start, and the state of its CPUs and timers within so much of its end.
 const END_SIZE: u64 = 8 << 20;
 
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Fingerprint(u64);
 
 /// What was known of a run's images when it ended in a save.
@@ -31,35 +34,51 @@ pub struct Images {
     last: Option<Fingerprint>,
     /// Those of its external snapshots.
     earlier: Vec<Fingerprint>,
+    /// Snapshots' files that couldn't be read then. A restore tries them again.
+    #[serde(default)]
+    unread: Vec<PathBuf>,
+}
+
+/// Why an image isn't taken for its run's last.
+#[derive(Clone, Copy)]
+pub enum Doubt {
+    NotTheManagedSave,
+    ListedForSnapshot,
 }
 
 impl Images {
     pub fn of(domain: &Domain, run: &str) -> Result<Self> {
         let of_run = |path: &Path| fingerprint(path, run).on("read", path);
         let last = of_run(&Path::new(MANAGED_SAVES).join(format!("{}.save", domain.name)))?;
-        let mut earlier = Vec::new();
+        let (mut earlier, mut unread) = (Vec::new(), Vec::new());
         if last.is_none() {
             for path in memory_files_of_snapshots(domain)? {
-                earlier.extend(of_run(&path)?);
+                match of_run(&path) {
+                    Ok(found) => earlier.extend(found),
+                    Err(_) => unread.push(path),
+                }
             }
         }
-        Ok(Self { last, earlier })
+        Ok(Self { last, earlier, unread })
     }
 
-    /// Whether libvirt is seen to be loading an image of the run that isn't its last.
-    pub fn is_another_open(&self, run: &str) -> bool {
-        let is_another = |open: Fingerprint| {
-            self.earlier.contains(&open) || self.last.as_ref().is_some_and(|it| *it != open)
-        };
-        (self.last.is_some() || !self.earlier.is_empty())
-            && open_in_libvirt().filter_map(|path| fingerprint(&path, run).ok()?).any(is_another)
+    /// About the image of the run that libvirt is seen to be loading.
+    pub fn doubt(&self, run: &str) -> Option<Doubt> {
+        let of_run = |path: &PathBuf| fingerprint(path, run).ok()?;
+        let mut open = open_in_libvirt().filter_map(|path| of_run(&path));
+        if let Some(last) = &self.last {
+            return open.any(|it| it != *last).then_some(Doubt::NotTheManagedSave);
+        }
+        let listed: Vec<_> =
+            self.unread.iter().filter_map(of_run).chain(self.earlier.iter().copied()).collect();
+        (!listed.is_empty() && open.any(|it| listed.contains(&it))).then_some(Doubt::ListedForSnapshot)
     }
 }
 
 /// Unset unless the file is an image of that run.
 fn fingerprint(path: &Path, run: &str) -> io::Result<Option<Fingerprint>> {
     let length = match path.metadata() {
-        Ok(found) if found.is_file() && found.len() > MAGIC.len() as u64 => found.len(),
+        Ok(found) if found.is_file() && found.len() > HEADER_SIZE => found.len(),
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
         _ => return Ok(None),
     };
@@ -73,7 +92,13 @@ fn fingerprint(path: &Path, run: &str) -> io::Result<Option<Fingerprint>> {
     if !String::from_utf8_lossy(&end).contains(run) {
         return Ok(None);
     }
-    file.read_exact_at(&mut end, length.saturating_sub(END_SIZE))?;
+    // The header and the XML are left out, since `virsh save-image-define` rewrites them.
+    let mut xml_size = [0; 4];
+    file.read_exact_at(&mut xml_size, XML_SIZE_OFFSET)?;
+    let after_xml = length.saturating_sub(HEADER_SIZE + u64::from(u32::from_ne_bytes(xml_size)));
+    let size = after_xml.min(END_SIZE);
+    end.truncate(size as usize);
+    file.read_exact_at(&mut end, length - size)?;
     Ok(Some(Fingerprint(xxhash_rust::xxh3::xxh3_64(&end))))
 }
 

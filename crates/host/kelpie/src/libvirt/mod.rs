@@ -93,7 +93,9 @@ async fn hook(target: &Target, operation: &str, xml: &str) -> Result {
         "migrate" => output::write(run::announce(&domain, Origin::Migration)?),
         "restore" => output::write(run::announce(&domain, Origin::Save)?),
         // At `prepare`, the XML doesn't yet say which user QEMU will be.
-        "start" => start(&own_node::client(target).await?, &domain).await,
+        "start" => {
+            start(&own_node::client(target).await?, &domain).await.inspect_err(|_| target.changes.forget())
+        }
         "started" => started(&domain),
         "stopped" if Status::of(&domain)?.is_some_and(|status| status.is_saving()) => {
             save::record(&own_node::client(target).await?, &domain).await

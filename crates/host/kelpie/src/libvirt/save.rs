@@ -11,7 +11,7 @@ use kelpie_node_api::{Protocol, is_snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::domain::{Disk, Domain};
-use super::image::Images;
+use super::image::{Doubt, Images};
 use super::notes::Note;
 use super::{insist, parts_owned_by, release};
 use crate::error::{Context, Error, Result};
@@ -71,10 +71,12 @@ pub async fn record(client: &Client, domain: &Domain<'_>) -> Result {
 
 /// The disks must have been reserved, so that nobody can write them after this.
 pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<String>) -> Result {
-    let (saved, is_earlier) = match Saved::load(domain)?.filter(|saved| saved.run == run).zip(run) {
-        Some((saved, run)) if saved.images.is_another_open(&run) => (BTreeMap::new(), true),
-        Some((saved, _)) => (saved.disks, false),
-        None => (BTreeMap::new(), false),
+    let (doubt, saved) = match Saved::load(domain)?.filter(|saved| saved.run == run).zip(run) {
+        Some((saved, run)) => match saved.images.doubt(&run) {
+            None => (None, saved.disks),
+            doubt => (doubt, BTreeMap::new()),
+        },
+        None => (None, BTreeMap::new()),
     };
     for disk @ Disk { name, place, .. } in &domain.disks {
         match saved.get(place) {
@@ -83,23 +85,29 @@ pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<String>) ->
                     "{name} has been changed or replaced since the domain was saved, and its guest would corrupt it; {WAY_OUT}"
                 )));
             }
-            None if is_earlier && !is_stamped(domain, disk) => {
-                return Err(Error::failed(format!(
-                    "the guest ran on after this image was made, and may have written {name}. Restore its later \
-                     save, or {WAY_OUT}"
-                )));
-            }
-            None if !is_stamped(domain, disk) => {
-                return Err(Error::failed(format!(
-                    "nothing shows that {name} is as it was at this save. If another host made the save, copy {} from \
-                     there. Otherwise {WAY_OUT}",
-                    Saved::path(domain).display()
-                )));
-            }
+            None if !is_stamped(domain, disk) => return Err(unproven(domain, name, doubt)),
             _ => {}
         }
     }
     Ok(())
+}
+
+fn unproven(domain: &Domain, name: &str, doubt: Option<Doubt>) -> Error {
+    let record = Saved::path(domain).display().to_string();
+    let ran_on = format!(
+        "the guest ran on after this image was made, and may have written {name}. Restore its later save, or {WAY_OUT}"
+    );
+    Error::Failed(match doubt {
+        Some(Doubt::NotTheManagedSave) => ran_on,
+        Some(Doubt::ListedForSnapshot) => format!(
+            "libvirt listed this file as a snapshot's memory. If so, {ran_on}. But if the last `virsh save` \
+             overwrote that snapshot's file, delete the field `images` from {record}, and try again"
+        ),
+        None => format!(
+            "nothing shows that {name} is as it was at this save. If another host made the save, copy {record} from \
+             there. Otherwise {WAY_OUT}"
+        ),
+    })
 }
 
 /// For a QEMU that loads a guest's memory although the hook was told of no restore, as at a `snapshot-revert`.

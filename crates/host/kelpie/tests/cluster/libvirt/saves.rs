@@ -145,6 +145,61 @@ fn after_a_managed_save_any_other_image_is_refused() {
     assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
 }
 
+/// Bugs 2570 and 2572.
+#[test]
+fn a_snapshots_image_that_was_unreadable_at_a_save_is_refused_but_the_save_is_not() {
+    let Some(hosts) = Hosts::start() else { return };
+    run_on_after_a_snapshot(&hosts, "");
+    let (older, away) = (hosts.image("older"), hosts.image("away"));
+    let make_unreadable = || hosts.shell(0, &format!("mv {older} {away}; ln -s older {older}"));
+    make_unreadable();
+    hosts.save("later");
+    std::fs::rename(&away, &older).unwrap();
+    hosts.restore(0, "older").exits(1).says("as a snapshot's memory").says("exit status 1");
+    hosts.assert_reserved_at(&[]);
+    make_unreadable();
+    hosts.restore(0, "later").exits(0);
+    assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
+}
+
+/// Bug 2570.
+#[test]
+fn a_small_managed_save_is_restored_after_it_has_been_edited() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    hosts.virsh(0, "start web1 --paused");
+    hosts.await_run_id();
+    hosts.shell(
+        0,
+        "virsh managedsave web1; virsh managedsave-dumpxml web1 >/run/saved.xml
+         virsh managedsave-define web1 /run/saved.xml --running; virsh start web1",
+    );
+    assert_eq!(hosts.virsh(0, "domstate web1 --reason"), "running (restored)");
+}
+
+/// Bug 2571.
+#[test]
+fn a_save_over_a_snapshots_image_is_restored_as_its_refusal_advises() {
+    let Some(hosts) = Hosts::start() else { return };
+    run_on_after_a_snapshot(&hosts, "");
+    hosts.save("older");
+    hosts.restore(0, "older").exits(1).says("delete the field `images` from /var/lib/libvirt/kelpie-saves/");
+    hosts.shell(0, r#"sed -i 's/,"images":{[^}]*}//' /var/lib/libvirt/kelpie-saves/*.json"#);
+    hosts.restore(0, "older").exits(0);
+    assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
+}
+
+// Known issue: bug 2571.
+#[test]
+#[should_panic(expected = "as a snapshot's memory")]
+fn a_save_over_a_snapshots_image_is_restored_at_once() {
+    need_root_to_show("as a snapshot's memory");
+    let hosts = Hosts::start().unwrap();
+    run_on_after_a_snapshot(&hosts, "");
+    hosts.save("older");
+    hosts.restore(0, "older").exits(0);
+}
+
 // Known issue: bug 1995.
 #[test]
 #[should_panic(expected = "an older image was restored")]
