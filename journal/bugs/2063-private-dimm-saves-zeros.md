@@ -21,6 +21,7 @@ The relay opens QEMU's list of mappings while it is still root, and leaves out e
 A relay that may not see that list uses only the boot memory at first. When the guest names another address, it adds each file that has any byte that isn't zero, since a private mapping leaves its file blank. The cost is reading a blank file through at each such request.
 
 **What is left** can't be told by such a relay. A private file with old contents looks like a shared one in use, and a shared one that nothing has written yet looks like a private one. Using no second file at all would end the wrong bytes, and stop every guest that has two NUMA nodes.
+An outside test met the second case in 7 runs of 8, by plugging in a shared DIMM while the guest read its disk. That worked before the fix, which stays: serving a read into a blank file would give a guest with a private DIMM wrong bytes, and no error.
 
 ## Tests
 

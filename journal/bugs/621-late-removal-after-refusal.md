@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: A command on the cluster that exited 3 can still take effect for 30 s, if its repeat was refused while the voters couldn't agree, or before `cluster upgrade`. Look at `kelpie member list` again after a minute.
+Known issue: A command on the cluster that exited 3 can still take effect for 30 s, if its repeat was refused while the voters couldn't agree or before `cluster upgrade`, or was an `accept-loss` that named no node. Look at `kelpie member list` again after a minute.
 
 ## How it showed
 
@@ -23,6 +23,8 @@ A refused command on the cluster is recorded in an epoch, by a hash of the comma
 That takes voters who can agree, and format 11. Without voters nothing can be recorded, so the only true status would be 3. But those refusals are the ones that say which hosts to bring back, and a script that repeats on 3 would never stop. They still exit 1.
 `resume`, `confirm-voter` and `confirm-history` are for just that time, so theirs are never recorded.
 
+An outside test of this fix found that a bare `accept-loss --yes` is refused by the client, which records nothing. It no longer knows which nodes its first attempt named, so ending that takes a call that the API lacks. A repeat that names them ends it.
+
 ## Cost
 
 A refused drive command makes others on that node start again. A refused command on the cluster costs an epoch, and a refused removal works out what is at stake twice.
@@ -30,7 +32,7 @@ A refused drive command makes others on that node start again. A refused command
 ## Tests
 
 `a_drive_command_cannot_take_effect_after_its_repeat_was_refused` and `a_removal_cannot_take_effect_after_its_repeat_was_refused` fail without the fix. `a_refusal_ends_the_earlier_attempts_of_that_command_and_of_no_other` wasn't run without it.
-`a_removal_cannot_take_effect_after_its_repeat_was_refused_for_lack_of_voters` is expected to fail.
+`a_removal_cannot_take_effect_after_its_repeat_was_refused_for_lack_of_voters` and `a_bare_accept_loss_cannot_take_effect_after_its_repeat_was_refused` are expected to fail.
 
 ## Attack
 

@@ -21,8 +21,17 @@ pub struct Output {
 
 impl Output {
     pub fn show<T: Serialize>(self, value: &T, for_people: impl FnOnce(&T) -> String) -> Result {
+        write(self.render(value, for_people))
+    }
+
+    /// For what the caller can't do without, such as a new token. Here a reader that has gone is an error too.
+    pub fn deliver<T: Serialize>(self, value: &T, for_people: impl FnOnce(&T) -> String) -> Result {
+        print(self.render(value, for_people)).doing("print the result")
+    }
+
+    fn render<T: Serialize>(self, value: &T, for_people: impl FnOnce(&T) -> String) -> String {
         let json = || serde_json::to_string_pretty(value).expect("reports have only string keys");
-        write(format_args!("{}\n", if self.json { json() } else { for_people(value) }))
+        format!("{}\n", if self.json { json() } else { for_people(value) })
     }
 
     /// Reports a change. Failing to print must not make it look as if nothing had changed.
@@ -40,11 +49,15 @@ impl Output {
 
 /// A reader that has seen enough, such as `head`, is no error.
 pub fn write(text: impl Display) -> Result {
-    let mut stdout = io::stdout().lock();
-    match write!(stdout, "{text}").and_then(|()| stdout.flush()) {
+    match print(text) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         outcome => outcome.doing("print the result"),
     }
+}
+
+fn print(text: impl Display) -> io::Result<()> {
+    let mut stdout = io::stdout().lock();
+    write!(stdout, "{text}").and_then(|()| stdout.flush())
 }
 
 pub fn note(text: impl Display) {

@@ -117,7 +117,7 @@ fn show_grant(name: &str, grant: Option<Grant>, output: Output) -> Result {
     if !output.json {
         note(format!("{name} is reserved at {}.", describe(&grant.reservation)));
     }
-    output.show(&grant, |grant| grant.export.clone())
+    output.deliver(&grant, |grant| grant.export.clone())
 }
 
 pub fn describe(reservation: &ReservationInfo) -> String {

@@ -64,7 +64,7 @@ impl Command {
                 if !output.json {
                     note("Keep this token now, since it can't be shown again.");
                 }
-                output.show(&issued, |issued| issued.token.clone()).map_err(|error| {
+                output.deliver(&issued, |issued| issued.token.clone()).map_err(|error| {
                     let name = &issued.info.name;
                     Error::Unfinished(format!(
                         "{error}\nRun `kelpie token revoke {name}`, and make it again."

@@ -68,3 +68,16 @@ fn the_operators_certificate_is_shown_to_curl_and_commands_still_need_no_set_up(
     with_token(&cluster, 1, token, "disk create a --size 1M").exits(1).says("has the role viewer");
     with_token(&cluster, 1, &token[..token.len() - 1], "status").exits(1).says("not a whole token");
 }
+
+/// Bug 2574.
+#[test]
+fn a_token_or_export_that_is_printed_into_a_closed_pipe_leaves_its_command_unfinished() {
+    let cluster = Cluster::start(3);
+    cluster.run("disk create vm --size 1M");
+    for line in ["token create lost --role viewer", "disk attach vm --node n0"] {
+        // The pipe's only reader is closed before the command starts.
+        let closed_pipe = "rm -f pipe; mkfifo pipe; exec 3<>pipe >pipe 3<&-";
+        let kelpie = format!("$KELPIE --secret-file secret --api {}", cluster.flag(0, "api"));
+        cluster.try_shell(&format!("{closed_pipe}; {kelpie} {line}")).exits(3).says("can't print the result");
+    }
+}

@@ -195,3 +195,25 @@ fn health_is_not_ok_after_three_holders_lose_their_objects_but_keep_their_identi
         status["problems"].to_string().contains("in: vm;")
     });
 }
+
+// Known issue: bug 621.
+#[test]
+#[should_panic(expected = "the first attempt took effect")]
+fn a_bare_accept_loss_cannot_take_effect_after_its_repeat_was_refused() {
+    let mut cluster = Cluster::start(5);
+    let token = crate::access::issue(&cluster, "operator --role administrator");
+    cluster.shell("$KELPIE certificate --secret-file secret >ca.pem");
+    cluster.stop(4);
+    let ticket = number(&cluster.await_state(4, "down")["epoch"]);
+    cluster.revive(&[4]);
+    cluster.await_ok();
+    cluster.try_run("cluster accept-loss --yes").exits(1);
+    cluster.stop(4);
+    cluster.await_state(4, "down");
+    let first_attempt = cluster.try_shell(&format!(
+        r#"curl -sSf --noproxy '*' --cacert ca.pem --oauth2-bearer {token} -H Content-Type:application/json \
+           -d '{{"accept_loss":{{"lost":["n4"]}}}}' 'https://{}/v1/cluster/commands?epoch={ticket}'"#,
+        cluster.flag(0, "api")
+    ));
+    assert!(!first_attempt.stderr.is_empty(), "the first attempt took effect");
+}
