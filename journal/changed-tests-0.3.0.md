@@ -96,3 +96,18 @@ Two excuses of `--restores` came earlier, in 3c2e1aad. That for a damaged disk's
 | `keepers_reserve::trims_on_full_drives_…`, again | mended | It opens an idle disk, and writes a new one. |
 | `seeds::random_restores_…` | mended | A host must have been left out. |
 | `roles::listings_that_are_not_read_…` | still weak | Unchanged. |
+
+## From 36941e40 to f06f7552
+
+A model that wrote none of these changes read them. It built nothing and ran no test.
+
+| Test | Verdict | Why, and what became of it |
+|---|---|---|
+| Those that empty two voters beside a reboot, and the operators of the swarm and the audit | looser | They give `confirm-voter`, which bug 2237 requires. The audit also counted an emptied drive of objects, and no longer does. Two in `last_frames` got the same word after the review. |
+| Guests' migrations | looser, then mended | They overwrote a wrong page that no relay had touched, and now leave it to the old checks. A destination is still held while its pages are compared, which moves faults away from its first requests. |
+| Bugs 534 and 2492 | justified | They required those bugs. |
+| The swarm's stopwatch | looser | An error may also come after 25 s by its node's own clock, which is all that the node can know. |
+| The audit beside a killed relay | justified | Stalls aren't counted from then on, in a new scenario only. |
+| `up`'s test of bug 625, and the backup that falls back to a full one | weak | The first never sees the cluster return. The second has only a mock's refusal. |
+
+The tests of bugs 621, 2050, 2081, 2427, 2453, 2454, 2541, 2544 and 2546 weren't run without their fixes.

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: Until `cluster upgrade`, if a resume is cut short and one of its hosts then loses its folder, `accept-loss --keep` of that side gives up writes that only the absent hosts have. Finish the upgrade soon.
+Known issue: Until `cluster upgrade`, if a resume is cut short and one of its hosts then loses its folder, `accept-loss --keep` of that side gives up writes that only the absent hosts have. After the upgrade, that takes eight interruptions in a row.
 
 ## How it showed
 
@@ -28,7 +28,7 @@ The count is the top byte of a number that rosters already had, so no layout cha
 
 ## What is left
 
-A keeper of 0.2.0 drops its records on a retracted roster, and would misread the count, so both begin with `cluster upgrade`. And at most seven branches are retracted, so it takes eight interruptions in a row and then a loss to defeat this.
+A keeper of 0.2.0 drops its records on a retracted roster, and would misread the count, so both begin with `cluster upgrade`. And at most seven branches are retracted, so it takes eight interruptions in a row and then a loss to defeat this. An outside test did that with nine, and kept every write with six.
 
 ## Tests
 

@@ -147,3 +147,31 @@ fn hosts_that_boot_during_a_resume_keep_their_copies_until_it_has_ended() {
         });
     }
 }
+
+// Known issue: bug 2407.
+#[test]
+#[should_panic(expected = "one loss takes `accept-loss`")]
+fn one_loss_needs_no_operator_while_absent_hosts_are_seated_again() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        drop(create(&cluster, "disk", 1).await);
+        cluster.sleep(QUIET).await;
+        cut_power(&cluster);
+        start(&cluster, &RESUMED).await;
+        assert_eq!(resume_without_margin(&cluster, 3).await, Ok(()));
+        let guest = open_in_time(&cluster, "disk", 0).await.expect("the disk is served");
+        write_slots(&guest, 4, 1).await;
+        cluster.sleep(QUIET).await;
+        // The move that seats them begins, and can't end.
+        cluster.world.delay_calls_to(Some((kelpie_peers::Kind::Brief as u8, secs(600))));
+        start(&cluster, &[1, 2]).await;
+        cluster.destroy(0);
+        cluster.world.delay_calls_to(None);
+        start(&cluster, &[0]).await;
+        let waits = open_in_time(&cluster, "disk", 3).await.is_none();
+        if waits {
+            administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
+        }
+        expect_slots(&open(&cluster, "disk").await, 4, 1).await;
+        assert!(!waits, "one loss takes `accept-loss`");
+    });
+}

@@ -115,6 +115,7 @@ fn disks_return_after_a_cut_that_leaves_the_sectors_in_mid_write_unreadable() {
         cut_power(&cluster);
         (3..5).for_each(|node| cluster.destroy(node));
         start(&cluster, &[0, 1, 2, 3, 4]).await;
+        assert_eq!(cluster.server(0).administer(ClusterCommand::ConfirmVoter).await, Some(Ok(())));
         cluster.until_healthy(RECOVERY).await;
         assert_eq!(read_number(&open(&cluster, "idle").await, 0).await, 5);
     });
@@ -149,6 +150,9 @@ fn last_frames_that_cannot_be_read_count_as_lost_beside_an_emptied_keeper() {
             (0..harmed).for_each(|node| harm(&cluster, node, &frames[node]));
             (harmed..3).for_each(|node| cluster.destroy(node));
             start(&cluster, &[0, 1, 2, 3, 4]).await;
+            if (harmed..3).len() == 2 {
+                assert_eq!(cluster.server(0).administer(ClusterCommand::ConfirmVoter).await, Some(Ok(())));
+            }
             assert!(
                 open_in_time(&cluster, "disk", 3).await.is_none(),
                 "wrong answer: a saved write is undone"
