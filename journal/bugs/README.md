@@ -290,7 +290,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [670](670-bare-name-reads-fail-while-logged.md) | a vhost-user device with a bare name has its reads failed while its pages are logged | fixed |
 | [690](690-folder-under-another-members-name.md) | a member's folder that starts under another member's name ends that member, and saved writes are lost | fixed |
 | [691](691-ok-before-a-replacement-is-on-record.md) | health is `ok` before the epoch records that a replaced or removed node has been done without | fixed |
-| [692](692-status-fears-for-a-deleted-disk.md) | `status` says that a harmless removal takes `accept-loss`, because of a deleted disk | **open** |
+| [692](692-status-fears-for-a-deleted-disk.md) | `status` says that a harmless removal takes `accept-loss`, because of a deleted disk | fixed |
 | [700](700-later-files-after-a-restore.md) | After a cluster is restored to a backup, one host with later files overwrites saved writes | fixed |
 | [701](701-short-store-counts-as-good.md) | Health is `ok` for a node whose data file is missing, cut short, or from a backup of a running node | fixed |
 | [702](702-a-stray-stops-the-cluster.md) | One host from the other side of a restore stops every healthy node, and each is told to empty itself | fixed |
@@ -568,7 +568,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2077](2077-labels-are-never-mended.md) | a drive's damaged label is never mended | fixed |
 | [2078](2078-a-stalled-drive-cannot-be-replaced.md) | a stalled drive can't be replaced after `repair-after` | fixed |
 | [2080](2080-restart-believes-an-empty-list.md) | `cluster restart` took a node for back while the node that it asked was still joining | fixed |
-| [2081](2081-hostname-moves-a-member.md) | hosts that boot under one hostname stop the cluster | fixed |
+| [2081](2081-hostname-moves-a-member.md) | hosts that boot under one hostname stop the cluster | **partly fixed** |
 | [2082](2082-a-note-aborts-a-command.md) | `check` and `drive list` aborted if stderr was full or closed | fixed |
 | [2101](2101-a-torn-block-is-a-last-copy.md) | a torn block that nothing needs makes `member remove` refuse | fixed |
 | [2102](2102-broken-links-mark-most-hosts-down.md) | steady broken links mark up to four hosts of five down | fixed |
@@ -598,7 +598,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2273](2273-rejoined-keepers-strand-a-disk.md) | a lost keeper that rejoins leaves a disk that can be neither salvaged nor deleted | fixed |
 | [2274](2274-given-up-salvage-outranks-the-log.md) | a salvage that a rejoined host brings back outranks the real log | fixed |
 | [2275](2275-host-with-its-own-era-cannot-rejoin.md) | after a restore, a host that has been through a later power cut can't rejoin with its copies | **open** |
-| [2276](2276-undone-disks-are-at-stake.md) | `member remove` warns of nameless disks that a restore has undone | **open** |
+| [2276](2276-undone-disks-are-at-stake.md) | `member remove` warns of nameless disks that a restore has undone | fixed |
 | [2277](2277-one-rollback-forks-a-sound-disk.md) | one rollback forks a sound disk, and following `status` then loses saved writes | fixed |
 | [2278](2278-keep-brings-back-an-undone-disk.md) | `accept-loss --keep` of the restored hosts brings back a disk that the restore undid | **open** |
 | [2279](2279-moved-folders-fork-busy-disks.md) | moving three folders by copying stops disks that were busy when the nodes stopped | **open** |
@@ -628,6 +628,16 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2403](2403-ghosts-erase-before-they-learn.md) | ghosts erase the real cluster's data before they get its epoch | fixed |
 | [2404](2404-newcomers-wait-for-each-other.md) | three emptied hosts don't join after `accept-loss` | fixed |
 | [2405](2405-partly-cut-off-gateway-keeps-its-disk.md) | a gateway that is partly cut off keeps its disk for over 5 s | **open** |
+| [2406](2406-old-loss-forks-an-idle-disk.md) | an idle disk that had lost data waits for a choice after a restore | fixed |
+| [2407](2407-returning-absentees-count-as-lost.md) | one loss while absent hosts are being seated again takes `accept-loss` | **open** |
+| [2420](2420-blocks-in-pieces-are-called-lost.md) | `check` names readable bytes as lost, if it takes two patches to read them | fixed |
+| [2421](2421-no-way-out-of-a-lost-snapshot-list.md) | the advice on a disk whose list of snapshots is lost leads nowhere | fixed |
+| [2422](2422-running-hosts-are-called-silent.md) | `status` calls running hosts silent, and advises removing them | fixed |
+| [2423](2423-driveless-node-is-called-full.md) | a node whose only drive has failed is called full | fixed |
+| [2424](2424-confirmation-that-changes-nothing.md) | while a third empty folder waits, `status` gives advice that changes nothing | fixed |
+| [2425](2425-health-flickers.md) | health is `degraded` for a moment with no fault | **open** |
+| [2426](2426-freed-blocks-are-at-stake.md) | on full drives, a removal is said to take blocks that a trim has freed | **open** |
+| [2427](2427-accepting-no-loss.md) | a bare `accept-loss --yes` succeeds where nothing is lost | fixed |
 | [2450](2450-exit-1-after-a-change.md) | a command exits 1 after one of its steps has changed something | fixed |
 | [2451](2451-repeat-settles-nothing.md) | `disk limit` and `accept-loss --yes` give a definite answer, and leave an earlier attempt alive | fixed |
 | [2452](2452-losing-import-finds-no-disk.md) | an import that loses a race says that there is no such disk | fixed |
@@ -659,6 +669,11 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2544](2544-destination-reads-from-a-sick-source.md) | a migration's destination gets errors while its source loses large packets | fixed |
 | [2545](2545-growth-with-no-descriptors.md) | growing a disk hangs its vhost-user guest while its node can open no file | fixed |
 | [2546](2546-growth-restarts-the-clock.md) | each resize gives a waiting vhost-user request a new 25 s | fixed |
-| [2547](2547-bystander-blocks-migration.md) | a host that is stopped for its upgrade blocks migrations from a node of 0.2.0 | fixed |
+| [2547](2547-bystander-blocks-migration.md) | a host that is stopped for its upgrade blocks migrations from a node of 0.2.0 | **open** |
+| [2570](2570-good-save-is-refused.md) | libvirt's hook refuses a domain's last save | fixed |
+| [2571](2571-save-over-a-snapshots-image.md) | a save over a snapshot's memory file is taken for that snapshot | **partly fixed** |
+| [2572](2572-hook-advises-a-repeat.md) | the hook's final refusals say that it is safe to repeat them | fixed |
+| [2573](2573-moved-nodes-keep-their-hosts.md) | nodes that advertise names keep their hosts when they move to one machine | fixed |
+| [2574](2574-token-into-a-closed-pipe.md) | `token create` and `disk attach` exit 0 into a closed pipe | fixed |
 
 <!-- End of the list. -->
