@@ -4,6 +4,7 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 
 ## Stops and needless errors
 
+- At a load of about 100 on 32 cores, the audit's `moving` with seed 1 missed its 120 s for recovery at f06f7552. Repair never stood still, but made about 10 objects a second for most of its last 40 s. Whether pacing or the CPU held it back wasn't found.
 - If a keeper that has resumed is full, hosts that return may be kept out of its log until room is made (bug 2402).
 - Each refused command on the cluster takes an epoch, and one of 16 receipts. So a script that polls one may make a slow command's outcome unknown (bug 621).
 - If all three holders have lately been slow and one then freezes, a read may wait up to 10 s for its hedge (bug 2496).

@@ -675,5 +675,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2572](2572-hook-advises-a-repeat.md) | the hook's final refusals say that it is safe to repeat them | fixed |
 | [2573](2573-moved-nodes-keep-their-hosts.md) | nodes that advertise names keep their hosts when they move to one machine | fixed |
 | [2574](2574-token-into-a-closed-pipe.md) | `token create` and `disk attach` exit 0 into a closed pipe | fixed |
+| [2575](2575-nodes-that-move-with-their-addresses.md) | nodes that move to one machine with their IP addresses still count as separate hosts | **open** |
 
 <!-- End of the list. -->
