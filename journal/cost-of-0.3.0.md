@@ -7,16 +7,16 @@ Six hosts on one otherwise idle 32-core AMD EPYC VM, over NBD at 10 Gbit/s, with
     scripts/compare --kelpie OLD_OR_NEW --bench NEW --systems kelpie --rows six-hosts:tmpfs \
         --scale 0.4 --small-span-mib 4 --seed 1 --repeats 2
 
-| Three runs of seeds 1 and 2 | bc661c56 | 63010a43 |
+| Three runs of seeds 1 and 2 | bc661c56 | d4c73244 |
 |---|---|---|
-| Durable write's p99 before the freeze, ms | 30.0, 25.8, 15.8, 15.3, 16.0, 18.0 | 14.2, 17.0, 13.8, 12.1, 16.1, 13.6 |
-| p99 after it | 22.7, 16.9, 11.9, 12.0, 11.7, 12.9 | 14.1, 19.7, 13.6, 13.0, 16.8, 16.7 |
-| p99.9 after it | 25 to 44 | 22 to 31 |
-| Back to three copies, s | 14.0 to 16.6 | 13.8 to 16.4 |
-| CPU for an I/O, µs | 439 to 490 | 446 to 468 |
-| A node's memory beyond its cache, MiB | 111 to 141 | 171 to 191 |
+| Durable write's p99 before the freeze, ms | 28.8, 16.1, 20.0, 14.0, 13.1, 14.2 | 25.1, 19.5, 15.2, 20.4, 15.0, 15.2 |
+| p99 after it | 29.5, 20.8, 14.6, 11.4, 10.8, 16.9 | 16.0, 27.4, 14.7, 13.2, 14.2, 14.2 |
+| p99.9 after it | 23 to 44 | 26 to 44 |
+| Back to three copies, s | 14.1 to 16.6 | 14.2 to 17.2 |
+| CPU for an I/O, µs | 447 to 515 | 454 to 514 |
+| A node's memory beyond its cache, MiB | 124 to 140 | 187 to 203 |
 
-The VM was short of CPU in bc661c56's first run. Without that run, every new p99 after the freeze and every new figure for CPU is above every old one. So about 3 ms and 3% are likely costs. Six seeds at 9bbde4dd also had a higher p99 in five.
+The VM was short of CPU in each commit's first run. Without those, the median p99 after the freeze is 13.0 ms against 14.2, and with them 15.8 against 14.5. The same race at 63010a43 gave 12.5 against 15.4, and 3% more CPU. So a cost of 1 to 3 ms is likely, but isn't shown.
 The memory is a real cost, whose cause wasn't found. 9bbde4dd had it too.
 
 ## Keepers' drives
