@@ -630,6 +630,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2405](2405-partly-cut-off-gateway-keeps-its-disk.md) | a gateway that is partly cut off keeps its disk for over 5 s | **open** |
 | [2406](2406-old-loss-forks-an-idle-disk.md) | an idle disk that had lost data waits for a choice after a restore | fixed |
 | [2407](2407-returning-absentees-count-as-lost.md) | one loss while absent hosts are being seated again takes `accept-loss` | **open** |
+| [2408](2408-url-connections-on-other-threads.md) | with several gateway threads, connections by URLs escape their limit | **open** |
 | [2420](2420-blocks-in-pieces-are-called-lost.md) | `check` names readable bytes as lost, if it takes two patches to read them | fixed |
 | [2421](2421-no-way-out-of-a-lost-snapshot-list.md) | the advice on a disk whose list of snapshots is lost leads nowhere | fixed |
 | [2422](2422-running-hosts-are-called-silent.md) | `status` calls running hosts silent, and advises removing them | fixed |

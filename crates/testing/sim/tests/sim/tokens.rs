@@ -140,7 +140,18 @@ fn a_revocation_holds_at_a_node_that_is_cut_off() {
 /// Bug 2489. The operator makes URLs for other people's tools too.
 #[test]
 fn one_url_cannot_take_every_connection() {
-    Cluster::simulate(1, Layout::of(5), async |cluster| {
+    flood_one_url(1);
+}
+
+// Known issue: bug 2408.
+#[test]
+#[should_panic(expected = "one URL has more than its share")]
+fn nor_can_it_with_several_gateway_threads() {
+    flood_one_url(8);
+}
+
+fn flood_one_url(gateway_threads: usize) {
+    Cluster::simulate(1, Layout { gateway_threads, ..Layout::of(5) }, async |cluster| {
         for disk in ["a", "b"] {
             execute(&cluster, disk, DiskCommand::Create { size: SIZE }).await;
         }
@@ -149,6 +160,7 @@ fn one_url_cannot_take_every_connection() {
         let export = server.url("a").await.unwrap();
         while let Ok(connection) = server.open(&export).await {
             flood.push(connection);
+            assert!(flood.len() <= 8, "one URL has more than its share");
         }
         assert_eq!(flood.len(), 8);
         write_block(&server.open("b").await.unwrap(), 0, 1).await;
