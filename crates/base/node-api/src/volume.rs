@@ -108,7 +108,7 @@ pub trait Volume: 'static {
     {
         job(self).await
     }
-    /// The front end must then hang up. It is to be asked for before [`on_own_thread`](Self::on_own_thread).
+    /// The front end must then hang up.
     fn withdrawal(&self) -> Withdrawal {
         Box::pin(std::future::pending())
     }

@@ -183,13 +183,10 @@ impl Volume for Handle {
     where
         F: Future<Output: Send> + 'static,
     {
-        match &self.0 {
-            Place::Here(_) => job(self).await,
-            Place::Elsewhere(proxy) => {
-                proxy
-                    .served
-                    .ask(|served| job(Self(Place::Here(served.take().expect(MOVED)), Terms::default())))
-                    .await
+        match self {
+            Self(Place::Here(_), _) => job(self).await,
+            Self(Place::Elsewhere(proxy), terms) => {
+                proxy.served.ask(|served| job(Self(Place::Here(served.take().expect(MOVED)), terms))).await
             }
         }
     }

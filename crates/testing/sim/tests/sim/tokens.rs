@@ -143,9 +143,8 @@ fn one_url_cannot_take_every_connection() {
     flood_one_url(1);
 }
 
-// Known issue: bug 2408.
+/// Bug 2408.
 #[test]
-#[should_panic(expected = "one URL has more than its share")]
 fn nor_can_it_with_several_gateway_threads() {
     flood_one_url(8);
 }
