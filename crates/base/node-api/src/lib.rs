@@ -39,8 +39,8 @@ pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_sna
 pub use reports::*;
 pub use reservation::{
     Grant, GuestSocket, Leaving, Listeners, Listening, OutagePolicy, Protocol, RelayFault,
-    ReservationCommand, ReservationInfo, ReservedExport, ReservedNode, SocketExport, Token, is_reserved,
-    loggable,
+    ReservationCommand, ReservationInfo, ReservedExport, ReservedNode, SOCKET_SUFFIX, SocketExport, Token,
+    is_reserved, loggable, name_at,
 };
 pub use shares::{Share, Shares, Tenant};
 pub use space::Space;

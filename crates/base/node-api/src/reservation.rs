@@ -40,6 +40,14 @@ pub struct GuestSocket {
     pub path: String,
 }
 
+/// A socket named `NAME.kelpie` asks for that disk or snapshot. libvirt's hook leaves any other alone.
+pub const SOCKET_SUFFIX: &str = ".kelpie";
+
+/// The name that a socket's path asks for.
+pub fn name_at(path: &str) -> Option<&str> {
+    std::path::Path::new(path).file_name()?.to_str()?.strip_suffix(SOCKET_SUFFIX)
+}
+
 /// A change to the reservation of the disk that it is addressed to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

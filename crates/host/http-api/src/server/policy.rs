@@ -1,7 +1,7 @@
 //! What each role may do. A call that isn't named here is for administrators alone.
 
 use axum::http::Method;
-use kelpie_node_api::{DiskCommand, ReservationCommand, Role, TokenInfo};
+use kelpie_node_api::{DiskCommand, GuestSocket, ReservationCommand, Role, TokenInfo, name_at};
 
 use crate::Fault;
 
@@ -66,11 +66,12 @@ pub(super) fn check_command(caller: &TokenInfo, command: &DiskCommand) -> Result
 }
 
 pub(super) fn check_reservation(caller: &TokenInfo, command: &ReservationCommand) -> Result<(), Fault> {
-    let (node, ends_others) = match command {
-        ReservationCommand::Attach { node, force, .. } => (node, *force),
-        ReservationCommand::Migrate { to: node, .. }
-        | ReservationCommand::Detach { node, .. }
-        | ReservationCommand::DetachIfDown { node } => (node, false),
+    let (node, socket, ends_others) = match command {
+        ReservationCommand::Attach { node, socket, force, .. } => (node, socket.as_ref(), *force),
+        ReservationCommand::Migrate { to, socket } => (to, socket.as_ref(), false),
+        ReservationCommand::Detach { node, .. } | ReservationCommand::DetachIfDown { node } => {
+            (node, None, false)
+        }
     };
     if caller.role == Role::VmHost && (ends_others || caller.node.as_ref() != Some(node)) {
         let own = caller.node.as_deref().unwrap_or_default();
@@ -79,7 +80,16 @@ pub(super) fn check_reservation(caller: &TokenInfo, command: &ReservationCommand
             format!("reserves and releases only at node {own}, and forces no attach"),
         ));
     }
-    Ok(())
+    socket.map_or(Ok(()), |socket| check_socket(caller, socket))
+}
+
+/// A domain's paths are free at every node where it isn't running, so only their names say whose they are.
+pub(super) fn check_socket(caller: &TokenInfo, socket: &GuestSocket) -> Result<(), Fault> {
+    let Some(name) = name_at(&socket.path).filter(|name| !caller.reaches(name)) else { return Ok(()) };
+    Err(forbidden(
+        caller,
+        format!("can't have a socket that is named after {name:?}; give it your own disk's name"),
+    ))
 }
 
 fn check_reaches(caller: &TokenInfo, disk: &str) -> Result<(), Fault> {

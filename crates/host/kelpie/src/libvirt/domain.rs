@@ -3,12 +3,11 @@
 use std::ops::Range;
 
 use kelpie_node_api::{GuestSocket, Protocol, is_snapshot};
+pub use kelpie_node_api::{SOCKET_SUFFIX as SUFFIX, name_at};
 use roxmltree::{Document, Node};
 
 use crate::error::{Context, Error, Result};
 
-/// A socket named `NAME.kelpie` asks for that disk or snapshot. The hook leaves any other alone.
-pub const SUFFIX: &str = ".kelpie";
 /// libvirt keeps one element of metadata for each namespace, and 0.2.0's hook needs its own to itself.
 pub const RUN_NAMESPACE: &str = "urn:kelpie:run";
 /// libvirt takes an alias from the XML only if it begins so.
@@ -63,11 +62,6 @@ pub struct Domain<'a> {
 
 fn child<'a, 'xml>(parent: Node<'a, 'xml>, name: &str) -> Option<Node<'a, 'xml>> {
     parent.children().find(|node| node.has_tag_name(name))
-}
-
-/// The name that a socket's path asks for.
-pub fn name_at(path: &str) -> Option<&str> {
-    path.rsplit('/').next()?.strip_suffix(SUFFIX)
 }
 
 fn disk_of(source: Node) -> Option<Disk> {

@@ -21,7 +21,10 @@ struct Shop {
 
 impl Shop {
     fn start() -> Self {
-        let cluster = Cluster::start(3);
+        Self::open_in(Cluster::start(3))
+    }
+
+    fn open_in(cluster: Cluster) -> Self {
         let token = issue(&cluster, "shop --role disk-manager --prefix shop-");
         cluster.run("disk create shop-a --size 4M");
         cluster.run("snapshot create shop-a@s");
@@ -220,18 +223,48 @@ fn a_tenant_is_told_no_other_disks_name_and_nothing_of_the_hosts_files() {
     }
 }
 
-// Known issue: bug 2488.
-#[test]
-#[should_panic(expected = "a tenant took another's path")]
-fn a_tenant_cannot_take_the_path_of_anothers_stopped_vm() {
+/// With the folder in which n0 serves sockets.
+fn shop_with_sockets() -> (Shop, String) {
     let mut cluster = Cluster::plan(3, &[]);
     let sockets = cluster.path("s").display().to_string();
     cluster.set_flag(0, "socket-dir", &sockets);
-    let cluster = cluster.launch();
-    let token = issue(&cluster, "shop --role disk-manager --prefix shop-");
-    cluster.run("disk create shop-a --size 1M");
-    let line = format!("disk attach shop-a --node n0 --socket {sockets}/bank.kelpie");
-    assert_ne!(with_token(&cluster, 0, &token, &line).code, Some(0), "a tenant took another's path");
+    (Shop::open_in(cluster.launch()), sockets)
+}
+
+/// Bug 2488.
+#[test]
+fn a_tenant_cannot_take_the_path_of_anothers_stopped_vm() {
+    let (shop, sockets) = shop_with_sockets();
+    let take = |command: &str| {
+        for file in ["bank.kelpie", "bank.kelpie/", "bank.kelpie/.", "bank@shop-a.kelpie"] {
+            let outcome = shop.run(&format!("disk {command} {sockets}/{file}"));
+            assert_ne!(outcome.code, Some(0), "a tenant took another's path");
+            outcome.says("your own disk's name");
+        }
+    };
+    take("attach shop-a --node n0 --socket");
+    take("attach shop-a@s --node n0 --socket");
+    shop.run("disk attach shop-a --node n1").exits(0);
+    take("migrate shop-a --to n0 --socket");
+    let socket = serde_json::json!({"protocol": "nbd", "path": format!("{sockets}/bank.kelpie")});
+    let disks = [serde_json::json!({"place": "vda", "name": "shop-a", "socket": socket})];
+    let arrival = serde_json::json!({"domain": "uuid", "run": null, "disks": disks}).to_string();
+    let (_, reply) = shop.caller(&shop.token).call("POST", "/v1/node/arrivals", &arrival);
+    assert!(reply.to_string().contains("your own disk's name"), "{reply}");
+
+    shop.run(&format!("disk migrate shop-a --to n0 --socket {sockets}/shop-a.kelpie")).exits(0);
+    shop.run(&format!("disk attach shop-a@s --node n0 --socket {sockets}/shop-a@s.kelpie")).exits(0);
+    shop.cluster.run("disk create bank --size 1M");
+    shop.cluster.attach("bank", 0, &format!("--socket {sockets}/bank.kelpie"));
+}
+
+// Known issue: bug 2488.
+#[test]
+#[should_panic(expected = "a tenant took another's path")]
+fn nor_one_that_names_no_disk_and_is_yet_to_be_attached() {
+    let (shop, sockets) = shop_with_sockets();
+    let outcome = shop.run(&format!("disk attach shop-a --node n0 --socket {sockets}/vm7.sock"));
+    assert_ne!(outcome.code, Some(0), "a tenant took another's path");
 }
 
 #[test]
