@@ -14,9 +14,17 @@ Known issue: A node that is cut off from the others takes a revoked token until 
 
 Each node checks tokens against its own epoch. One that is cut off hasn't the epoch that revokes it.
 
-## Why it stays
+## Why it can't be fixed
 
-It has the same bits as a node in an outage, when the dashboard and `status` are needed most. Refusing tokens whenever the voters are silent would need a timer, and would still leave that long. Waiting for every node would let one dead host hold up a revocation. Neither was tried.
+Take two runs in which a node hears nothing from the voters. In one they are down, and the token is good. In the other they have revoked it. The node has had the same messages in both, so it must answer alike. That leaves three choices, and each breaks something:
+
+| Choice | Breaks |
+|---|---|
+| It takes the token, as now | this |
+| It refuses tokens without the voters' word | Every token stops with the voters. libvirt's hook then starts no VM, although disks need no voters, and the dashboard goes when it is needed most |
+| A revocation waits for every node | One dead host holds up every revocation, and the cut-off node still takes the token meanwhile |
+
+A lease is the second choice after a delay, and the first until then. It would also rest on clocks. None of these was built.
 
 ## Tests
 

@@ -22,6 +22,12 @@ The package's ports are now 340 to 342, which no ordinary user may bind, and the
 A socket unit would have started a stopped node at the next heartbeat, and hidden a dead one from its peers. A higher port is still open to anyone while its node is away, since nothing holds it then.
 Starting without the API's port was weighed, and not built. The same user can take the peers' port instead, and browsers would go on reaching that user while the node looked healthy.
 
+## Why the rest can't be fixed
+
+Linux gives a free port above 1023 to whoever binds it first. A port is held only by a running process, and after a kill or a reboot none of Kelpie's need be running. A node that an ordinary user starts has no right that the other user lacks, so nothing that it does beforehand can keep the port, or take it back.
+Nor can it move: its peers and browsers know it by that port. And a page that came by plain HTTP can't prove whose it is, since the other user can serve a copy.
+So it takes a privilege, which is what the package uses.
+
 ## Cost
 
 One more command, and one more signature to check on a request that the secret didn't sign.
