@@ -16,10 +16,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kelpie_event_loop::Account;
+use kelpie_node_api::PATIENCE;
 use kelpie_types::crc32c;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::Instant;
+use tokio::time::{Instant, Sleep, sleep_until};
 use tracing::warn;
 
 use crate::read_ahead::{CHUNK_SIZE_MAX, STUCK_AFTER};
@@ -30,6 +31,8 @@ const CHUNKS_PER_PAGE: usize = 4;
 const PAGE_SIZE_MAX: usize = CHUNKS_PER_PAGE * CHUNK_SIZE_MAX;
 /// A page has one time, that of its last byte, so it is closed when it is this old.
 const PAGE_AGE_MAX: Duration = Duration::from_millis(250);
+/// The least that the reading of a page is given, however overdue its requests are.
+const READ_TIME_MIN: Duration = Duration::from_secs(3);
 
 /// A job keeps its thread for as long as the drive hangs. Each event loop has only 32, and needs some to let VMs in
 /// and to look names up.
@@ -89,7 +92,7 @@ pub struct Spool {
     /// The queue is these pages, and then `last`.
     written: VecDeque<WrittenPage>,
     last: Option<LastPage>,
-    reading: Option<JoinHandle<io::Result<Vec<u8>>>>,
+    reading: Option<Reading>,
     /// A write has failed, so it takes no more until it has been emptied.
     has_failed: bool,
 }
@@ -114,6 +117,11 @@ struct LastPage {
 struct Writing {
     since: Instant,
     job: JoinHandle<io::Result<(Arc<File>, WrittenPage)>>,
+}
+
+struct Reading {
+    job: JoinHandle<io::Result<Vec<u8>>>,
+    overdue: Pin<Box<Sleep>>,
 }
 
 impl Spool {
@@ -176,14 +184,25 @@ impl Spool {
     }
 
     /// Takes out the oldest page, with the time by which it had arrived.
+    ///
+    /// It fails if the drive hangs until the page's requests are overdue. Only the page says what they are, so ending
+    /// the connection is the one answer that they can be given.
     pub fn poll_pop(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Option<(Instant, Bytes)>>> {
         let page = match self.written.front() {
             Some(&page) => {
                 let reading = self.reading.get_or_insert_with(|| {
                     let file = self.file.clone().expect("a page has been written");
-                    spawn_job(move || read_page(&file, page))
+                    let deadline = (page.arrived + PATIENCE).max(Instant::now() + READ_TIME_MIN);
+                    Reading {
+                        job: spawn_job(move || read_page(&file, page)),
+                        overdue: Box::pin(sleep_until(deadline)),
+                    }
                 });
-                let bytes = ready!(poll_job(reading, cx));
+                let Poll::Ready(bytes) = poll_job(&mut reading.job, cx) else {
+                    ready!(reading.overdue.as_mut().poll(cx));
+                    let why = "the drive that has its spooled requests doesn't answer";
+                    return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, why)));
+                };
                 self.reading = None;
                 self.written.pop_front();
                 Some((page.arrived, bytes?))
@@ -235,7 +254,11 @@ fn read_page(file: &File, page: WrittenPage) -> io::Result<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
+    use std::future::poll_fn;
     use std::sync::RwLock;
+
+    use kelpie_event_loop::Budget;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -245,6 +268,31 @@ mod tests {
     impl Drop for HungFile {
         fn drop(&mut self) {
             drop(self.0.read());
+        }
+    }
+
+    /// Bug 2620.
+    #[tokio::test(start_paused = true)]
+    async fn a_page_on_a_hung_drive_is_awaited_only_until_its_requests_are_overdue() {
+        for (age, hang, wait) in [(4, 20, None), (4, 60, Some(21)), (40, 2, None), (40, 60, Some(3))] {
+            let directory =
+                SpoolDirectory { free_space_min: 0, ..SpoolDirectory::new(&std::env::temp_dir()) };
+            let mut spool = Spool::new(Some(directory), Account::new(Budget::new(1 << 30)));
+            spool.push(b"requests", CHUNK_SIZE_MAX, Instant::now());
+            sleep(Duration::from_secs(age)).await;
+            assert!(poll_fn(|cx| spool.poll_room(cx, CHUNK_SIZE_MAX)).await);
+
+            // A job that gets no thread is like one that hangs, and lets the clock move.
+            let threads = THREADS.acquire_many(16).await.unwrap();
+            let drive = tokio::spawn(async move {
+                sleep(Duration::from_secs(hang)).await;
+                drop(threads);
+            });
+            let began = Instant::now();
+            let page = poll_fn(|cx| spool.poll_pop(cx)).await;
+            assert_eq!(page.is_err().then(|| began.elapsed().as_secs()), wait);
+            assert!(page.is_err() || page.unwrap().unwrap().1 == "requests");
+            drive.await.unwrap();
         }
     }
 
