@@ -13,7 +13,7 @@ The gateway completes a change's partial blocks before it waits for room, and NB
 ## Fix
 
 NBD also charges a block for each misaligned end of a write or trim. So fewer of them run at once when its memory is short.
-In three runs each of the first case, in turn, bc661c56 peaked at 873 to 1,004 MiB, and e4cbe3ba at 511 to 521.
+In three runs each of the first case, in turn, bc661c56 peaked at 873 to 1,004 MiB, and e4cbe3ba at 511 to 521. That was on four cores. On more, the case also met [bug 2700](2700-spool-threads-outgrow-memory.md).
 
 ## Tests
 

@@ -97,8 +97,8 @@ impl SpooledRead {
             "it holds the whole read"
         );
         let (file, position) = (self.file.clone().expect("it holds something"), offset - self.held.start);
+        let mut data = vec![0; length];
         let read = move || {
-            let mut data = vec![0; length];
             file.read_exact_at(&mut data, position)?;
             Ok((checksums(&data), data))
         };

@@ -39,6 +39,9 @@ const READ_TIME_MIN: Duration = Duration::from_secs(3);
 static THREADS: Semaphore = Semaphore::const_new(16);
 
 /// Runs a job that uses a spool's file. It goes on without its handle, so that a file is never closed on this thread.
+///
+/// The caller gives it any buffer that it needs. A node has over a hundred threads for jobs, and the allocator keeps
+/// spare room on each for every size that it has asked for.
 pub(crate) fn spawn_job<T: Send + 'static>(
     job: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> JoinHandle<io::Result<T>> {
@@ -192,9 +195,10 @@ impl Spool {
             Some(&page) => {
                 let reading = self.reading.get_or_insert_with(|| {
                     let file = self.file.clone().expect("a page has been written");
+                    let space = vec![0; page.length];
                     let deadline = (page.arrived + PATIENCE).max(Instant::now() + READ_TIME_MIN);
                     Reading {
-                        job: spawn_job(move || read_page(&file, page)),
+                        job: spawn_job(move || read_page(&file, page, space)),
                         overdue: Box::pin(sleep_until(deadline)),
                     }
                 });
@@ -243,8 +247,7 @@ fn write_page(
     Ok((file, WrittenPage { arrived, offset, length: bytes.len(), checksum: crc32c(bytes) }))
 }
 
-fn read_page(file: &File, page: WrittenPage) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; page.length];
+fn read_page(file: &File, page: WrittenPage, mut bytes: Vec<u8>) -> io::Result<Vec<u8>> {
     file.read_exact_at(&mut bytes, page.offset)?;
     if crc32c(&bytes) != page.checksum {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "its spooled requests were damaged"));
@@ -258,9 +261,45 @@ mod tests {
     use std::sync::RwLock;
 
     use kelpie_event_loop::Budget;
+    use kelpie_sim_env::CountingHeap;
     use tokio::time::sleep;
 
     use super::*;
+    use crate::long_read::ReadSpools;
+
+    #[global_allocator]
+    static HEAP: CountingHeap = CountingHeap;
+
+    /// Bug 2700.
+    #[test]
+    fn the_threads_of_jobs_allocate_no_buffers() {
+        const LENGTH: usize = 30_000;
+        let folder = tempfile::tempdir().unwrap();
+        let directory = SpoolDirectory { path: folder.path().into(), free_space_min: 0 };
+        let (budget, bytes) = (Budget::new(64 << 20), Bytes::from(vec![7; LENGTH]));
+        let assert_none_allocated = async |what: &str| {
+            let peak = spawn_blocking(|| HEAP.peak()).await.unwrap();
+            assert!(peak < 4096, "the thread held {peak} bytes for {what}");
+        };
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        // A paused clock waits for jobs, so none is given up as late.
+        runtime.enable_time().start_paused(true).max_blocking_threads(1).build().unwrap().block_on(async {
+            let mut spool = Spool::new(Some(directory.clone()), Account::new(budget.clone()));
+            spool.push(&bytes, CHUNK_SIZE_MAX, Instant::now());
+            tokio::time::advance(PAGE_AGE_MAX).await;
+            assert!(poll_fn(|cx| spool.poll_room(cx, CHUNK_SIZE_MAX)).await);
+            assert_eq!(spool.written.len(), 1);
+            spawn_blocking(|| HEAP.reset()).await.unwrap();
+            assert_eq!(poll_fn(|cx| spool.poll_pop(cx)).await.unwrap().unwrap().1, bytes);
+            assert_none_allocated("a queue").await;
+
+            let read = ReadSpools::new(Some(directory), budget).begin(&(0..LENGTH as u64)).unwrap();
+            let read = read.append(vec![bytes.clone()]).await.unwrap();
+            spawn_blocking(|| HEAP.reset()).await.unwrap();
+            assert_eq!(read.read(0, LENGTH).await, Some(bytes));
+            assert_none_allocated("a long read").await;
+        });
+    }
 
     /// Closing it takes until the drive's lock is free.
     struct HungFile(Arc<RwLock<()>>);
