@@ -28,7 +28,8 @@ Smaller pieces were tried, and undone. While the cache is full each piece waits 
 | 64 KiB, before the fix | 3,000 | 755 | 0 of 3 |
 | 32 KiB | 3,000 | 575 | 2 of 5 |
 
-The runs with 3,000 are an outside test's, with its own load. The present form hasn't been measured.
+The runs with 3,000 are an outside test's, with its own load. With the present form, 4,000 guests took a node on 14 busy cores to 1,312 MiB, and to 869 with [bug 2700](2700-spool-threads-outgrow-memory.md)'s fix, in one run each and with no I/O error.
+That was a copy of the first case which reserves 1,000 of the disks, since URLs now get only three quarters of a node's connections.
 
 ## Tests
 
