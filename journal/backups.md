@@ -65,4 +65,5 @@ On a drive at a load of 85, the rounds gave 1.2, 2.2 and 3.8. A restore waits fo
 ## Not done
 
 A backup has no labels.
-S3 has been tested only against `s3s-fs`, over plain HTTP.
+The tests' S3 server is `s3s-fs`, over plain HTTP. MinIO of 2025-01-20 was tried once over TLS, with its authority in `SSL_CERT_FILE`, and a disk of 200 MiB. Full and incremental backups restored byte for byte, also after a prune and after a killed command.
+Of two backups that raced for one name, one was refused. When the server was killed, the command gave up after ten tries in 2 s, and exited 3. That trial found [bug 2680](bugs/2680-s3-error-hides-its-cause.md). Amazon's S3 hasn't been tried.

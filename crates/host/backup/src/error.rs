@@ -16,7 +16,7 @@ pub enum Error {
     NoCredentials,
     #[error("can't use the directory {path}: {source}")]
     Directory { path: String, source: std::io::Error },
-    #[error("can't {action} {file}: {source}")]
+    #[error("can't {action} {file}: {}", with_root_cause(source))]
     Store { action: &'static str, file: String, source: Box<object_store::Error> },
     #[error("there is no backup {0}; `kelpie backup list` shows them all")]
     NoSuchBackup(String),
@@ -45,6 +45,16 @@ pub enum Error {
     UnexpectedReply,
     #[error(transparent)]
     Cluster(#[from] ClientError),
+}
+
+/// The HTTP client has the same words for a closed port as for a certificate that isn't trusted.
+fn with_root_cause(error: &object_store::Error) -> String {
+    let causes = std::iter::successors(std::error::Error::source(error), |cause| cause.source());
+    let text = error.to_string();
+    match causes.last().map(ToString::to_string).filter(|root| !text.contains(root)) {
+        Some(root) => format!("{text}: {root}"),
+        None => text,
+    }
 }
 
 impl Error {

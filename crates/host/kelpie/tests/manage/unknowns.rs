@@ -73,3 +73,17 @@ fn the_drain_of_a_running_node_that_is_out_waits_for_the_repair() {
         assert!(drain.join().unwrap().contains("is out, and nothing is left to copy"));
     });
 }
+
+/// Bug 2680.
+#[test]
+fn an_s3_server_that_cannot_be_reached_is_reported_with_the_cause() {
+    // While this end of a connection has the port, nothing can listen on it.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let connection = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let closed = connection.local_addr().unwrap();
+    let s3 = format!(
+        "NO_PROXY=127.0.0.1 AWS_ENDPOINT_URL_S3=http://{closed} AWS_ACCESS_KEY_ID=a AWS_SECRET_ACCESS_KEY=b"
+    );
+    let said = Rig::new().shell(1, &format!("{s3} kelpie backup list --from s3://bucket"));
+    assert!(said.contains("Connection refused"), "{said}");
+}
