@@ -32,5 +32,6 @@ Prometheus jobs that follow the old runbook scrape in clear. So the port looks a
 Its first run against three real nodes, with 1,337 cases and all calls but those on drives, had six failures. Three calls didn't describe their refusals. And every `u64` was described as `int64`, though tickets' ids use all 64 bits. Both are mended.
 In that run 14 calls got only 401 or 403, most likely since it had revoked its own token. `scripts/check-api` leaves that call out.
 Its 1,455 cases then had one failure: a list was described as having no repeats, and took them.
+With 0.3.0 and schemathesis 4.32.5, all of 1,981 cases passed, on 30 of the 33 calls. Seven of those refused most of what was generated, and two never found their disk.
 
 A command takes about 21 ms in a debug build on a busy machine. The old cost and the transfers' rate weren't measured.
