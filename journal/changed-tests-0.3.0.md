@@ -108,6 +108,22 @@ A model that wrote none of these changes read them. It built nothing and ran no 
 | Bugs 534 and 2492 | justified | They required those bugs. |
 | The swarm's stopwatch | looser | An error may also come after 25 s by its node's own clock, which is all that the node can know. |
 | The audit beside a killed relay | justified | Stalls aren't counted from then on, in a new scenario only. |
-| `up`'s test of bug 625, and the backup that falls back to a full one | weak | The first never sees the cluster return. The second has only a mock's refusal. |
+| `up`'s test of bug 625, and the backup that falls back to a full one | weak | The first never saw the cluster return, and now reads its disk back. The second has only a mock's refusal. |
 
-The tests of bugs 621, 2050, 2081, 2427, 2453, 2454, 2541, 2544 and 2546 weren't run without their fixes.
+## From f06f7552 to 05781b6d
+
+A model that wrote none of these changes read them, and ran those that it mended.
+
+| Test | Verdict | Why, and what became of it |
+|---|---|---|
+| The membership's `needs_confirming` | looser, then mended | It took any voter that hadn't answered for an emptied one. It now goes by the hosts' folders. |
+| `migrations::a_host_in_maintenance_…` | looser, then mended | It became an expected failure (bug 2547), which skipped its last check, that a named run is still suspected. That check now comes first. |
+| `interrupted_resumes::hosts_that_boot_…` | weak, then mended | Its late hosts had 5 s less. Its cases with a stopped host passed without bug 2402's second fix, since the takeover gave up before that host was marked down. |
+| Two in `last_frames` | justified | They give `confirm-voter`, which bug 2237 requires. The second would otherwise pass for the wrong reason. |
+| Guests' memory, the audit's emptied hosts, `--restores`, `losses`, `power_cuts`, and bugs 692 and 2276 | stricter | An excuse has gone or narrowed, or a sentence must be exact. |
+| `addresses`, and the simulator's `boot` | as strict | A helper was split out. |
+
+The fixes of bugs 621, 625, 2050, 2427, 2453, 2454, 2541, 2544 and 2546 were then taken out behind a switch, and each one's tests failed. Bug 2081's wasn't.
+
+The product's changes were read for regressions too, with the fixes of bugs 534, 2300, 2402, 2404, 2406, 2495 and 2496. One suspicion was that bug 2423's fix leaves health `ok` while one of three hosts has no drive.
+The simulator refuted that: with or without data, and with the drive dead or removed, health was `degraded`.

@@ -48,9 +48,9 @@ The tester also read what the fixes of bugs 623, 660, 661, 663, 666, 690 and 691
 `a_vms_user_reaches_its_own_disk_and_nothing_else` failed in CI, and had always passed before. It was no race. The README's quick start had been run on that machine in between, and a command that is given no secret
 prefers that of `kelpie up`'s folder to the package's. So the test failed every time while that folder was there. The harness now gives every command an empty `XDG_STATE_HOME`, and hides the user's `KELPIE_API` and `KELPIE_SECRET_FILE`.
 
-## Not mended
+## A race in QEMU
 
-[A suspended guest's migration](bugs/112-suspended-guest-moves.md#attack) hung, by a race in QEMU.
+[A suspended guest's migration](bugs/112-suspended-guest-moves.md#attack) hung by it. The test now has QEMU pause before the switchover.
 
 ## Limits that a starved machine could still break
 
@@ -61,7 +61,6 @@ None of these failed in CI. Each is a time that the system promises or chooses, 
 - A plain `disk detach` waits only 500 ms for the node to see its QEMU leave.
 - `a_full_catalog_shard_...` has 180 s for 8,192 disks to be looked over after three restarts. The whole test takes about 25 s in CI. At a load of 85 on 24 cores the looking took 70 s, and once it overran.
 - `sickness::` wants no healthy node to be marked down.
-- A seed of the simulator has 120 s of real time. Two that need 25 and 31 s of CPU overran that at a load of 125 on 32 cores.
 - Two tests of `bench` need a load of 300 ms to be offered within a stall of 1.5 s.
 
 The fuzzers' inputs are random too, and so is where the audit's faults fall.

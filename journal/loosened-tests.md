@@ -89,16 +89,16 @@ Another model, which wrote none of these tests, read them again. It tightened no
 | The audit's operator | It gives `confirm-history` only where its own faults can have made that due. |
 | Bug 881's test | Still expected to fail, since the bug is open. |
 | The three tests of merging | They stay as they are, since nothing merges in the background. |
-| The membership's storms | **Still loose:** beyond two losses they restore all hosts, and never try `accept-loss`. |
+| The membership's storms | A split between eras is no longer excused by restoring all hosts: `accept-loss` must end it, and the others must then join. Two of the first 2,500 seeds had one, and both passed. None of CI's 100 has. |
 | `--restores` | It now has requests in flight, lost messages, late hosts and hosts that are left out. Its other gaps weren't looked at again. |
 | The swarm on full drives | It no longer makes room before it reads. Bugs 166 and 523 are open, and need the two excuses that are left. Its operator's rule for four keepers is unchanged. |
 | NBD's `schedules.rs` | Bug 306 is open, and its excuse stays. |
 | The device of rubbish, and two racks | They stay. ext4 chooses when to fail, and those warnings are true of the machine. |
-| Scripts that pass over seeds | **Unchanged.** Those of `eras::gaps` and `unmounted` fail if no seed suits, but still judge that by a failed command. |
+| Scripts that pass over seeds | `unmounted` chooses its seeds by placement, and its commands must then succeed. In `eras`, an open may fail only if the absent host keeps the name's shard, and enough seeds must suit. Two of `salvage` check what they read in the seeds that they pass over. |
 | Pinned seeds | Each has a forced schedule beside it. |
 | The models | Bug 1560's stop is no longer allowed, and salvages have a model. That of epochs leaves out bug 136, which is open. The vhost-user hand-over has none. |
 | `scripts/starve` | `flood` must overload the fleet. It still isn't in CI, and nor are `scripts/migrations` and `scripts/next-release`. |
-| Tests that failed once, and limits in real time | [Unchanged](flaky-tests.md), and not run again for this. |
+| Tests that failed once, and limits in real time | [Unchanged](flaky-tests.md), and not run again for this. The wait that was added after a save hung was read, and is as strict. |
 | The swarm's stopwatch | It accused a node whose clock was 4 to 5% fast. An error is now also in time after the full 25 s by the node's own clock. No seed was found to show that. |
 | The audit's relays | Its scenario `relays` kills them all, and three trials passed. Their guests may hang, and get no other new excuse. It still checks no log of dirty pages. |
 

@@ -24,4 +24,4 @@ With no table, it must be as long as the superblock of ext2 to ext4, XFS, NTFS, 
 
 ## Tests
 
-`whole_images::a_raw_image_must_be_as_long_as_its_partition_table_says` failed before the fix. `a_raw_image_must_be_as_long_as_its_superblock_says` has real ext2 and ext4 images, and wasn't run without its fix. It lays the other headers out by hand, and those weren't compared with their own tools'. `a_raw_stream_with_no_partition_table_is_refused_if_its_writer_fails` is expected to fail.
+`whole_images::a_raw_image_must_be_as_long_as_its_partition_table_says` failed before the fix. `a_raw_image_must_be_as_long_as_its_superblock_says` has real ext2 and ext4 images, and fails without its fix. It lays the other headers out by hand, and those weren't compared with their own tools'. `a_raw_stream_with_no_partition_table_is_refused_if_its_writer_fails` is expected to fail.

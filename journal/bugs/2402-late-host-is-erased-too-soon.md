@@ -19,4 +19,4 @@ Such a keeper is back up to 2 s later than it was. And a resumed log can't be ev
 
 ## Tests
 
-`interrupted_resumes::hosts_that_boot_during_a_resume_keep_their_copies_until_it_has_ended` finds the late hosts without the log if the rule is taken out.
+`interrupted_resumes::hosts_that_boot_during_a_resume_keep_their_copies_until_it_has_ended` finds the late hosts without the log if the rule is taken out, and also with the first fix alone.

@@ -17,4 +17,4 @@ With three, as after any power cut until the survey has ended, it is still taken
 
 ## Tests
 
-`a_cluster_that_is_only_being_repaired_has_no_loss_to_accept`, which wasn't run without the fix.
+`a_cluster_that_is_only_being_repaired_has_no_loss_to_accept` fails without the fix.

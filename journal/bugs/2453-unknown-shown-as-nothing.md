@@ -29,4 +29,4 @@ As in the table. JSON keeps its shapes, so a node's figures there are still 0 wh
 
 ## Tests
 
-The first three in `tests/manage/unknowns.rs` fail on the earlier program. `what_a_store_has_yet_to_count_is_left_out` and `a_silent_node_is_not_taken_to_have_no_events_and_no_traffic` weren't run without the fix. The rows for disks' metrics, `disk show` and the dashboard have no test.
+The first three in `tests/manage/unknowns.rs` fail on the earlier program. `what_a_store_has_yet_to_count_is_left_out` and `a_silent_node_is_not_taken_to_have_no_events_and_no_traffic` fail with either half of their fix taken out. The rows for disks' metrics, `disk show` and the dashboard have no test.

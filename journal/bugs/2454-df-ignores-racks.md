@@ -16,4 +16,4 @@ Both use `node-api/capacity.rs`. The check for room before a flatten still goes 
 
 ## Tests
 
-`df_offers_no_more_than_the_smallest_of_three_racks_can_take`, which wasn't run without the fix.
+`df_offers_no_more_than_the_smallest_of_three_racks_can_take` fails without the fix.

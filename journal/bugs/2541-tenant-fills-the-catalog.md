@@ -19,4 +19,4 @@ A lone tenant now gets 65,536 disks, and each of its changes costs a pass over o
 
 ## Tests
 
-`a_prefix_gets_only_a_share_of_the_catalog` counts what two tenants get. It uses the new call, so it wasn't seen to fail. `everything_that_a_tenant_can_make_a_node_hold_is_listed_with_its_bound` has the list. It notices a new call or command, but not an old one that comes to hold more.
+`a_prefix_gets_only_a_share_of_the_catalog` counts what two tenants get. It fails if the prefix isn't sent, and if only the room for labels has no share. `everything_that_a_tenant_can_make_a_node_hold_is_listed_with_its_bound` has the list. It notices a new call or command, but not an old one that comes to hold more.

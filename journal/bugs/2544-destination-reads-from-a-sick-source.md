@@ -16,4 +16,4 @@ It takes the log instead once the other node is marked down, as a write would. A
 
 ## Tests
 
-`a_destination_reads_for_itself_once_a_source_that_loses_large_messages_is_down`, which wasn't run without the fix. The script that first showed the bug no longer does.
+`a_destination_reads_for_itself_once_a_source_that_loses_large_messages_is_down` fails with either half of the fix taken out. The script that first showed the bug no longer does.

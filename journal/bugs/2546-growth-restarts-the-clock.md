@@ -17,4 +17,4 @@ Sending each request's age on the next link was only thought about. A relay can'
 
 ## Tests
 
-`growth_does_not_begin_a_waiting_request_again`, which wasn't run without the fix. The script that first showed the bug no longer does.
+`growth_does_not_begin_a_waiting_request_again` fails without the fix. The script that first showed the bug no longer does.

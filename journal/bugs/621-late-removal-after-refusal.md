@@ -31,7 +31,7 @@ A refused drive command makes others on that node start again. A refused command
 
 ## Tests
 
-`a_drive_command_cannot_take_effect_after_its_repeat_was_refused` and `a_removal_cannot_take_effect_after_its_repeat_was_refused` fail without the fix. `a_refusal_ends_the_earlier_attempts_of_that_command_and_of_no_other` wasn't run without it.
+`a_drive_command_cannot_take_effect_after_its_repeat_was_refused` and `a_removal_cannot_take_effect_after_its_repeat_was_refused` fail without the fix. So does `a_refusal_ends_the_earlier_attempts_of_that_command_and_of_no_other`.
 `a_removal_cannot_take_effect_after_its_repeat_was_refused_for_lack_of_voters` and `a_bare_accept_loss_cannot_take_effect_after_its_repeat_was_refused` are expected to fail.
 
 ## Attack

@@ -20,4 +20,4 @@ It waits 10 s for such a node first.
 
 ## Tests
 
-`up_brings_back_three_of_which_one_waits_to_be_admitted` was this bug's expected failure. No test has a waiting node with a newer epoch.
+`up_brings_back_three_of_which_one_waits_to_be_admitted` reads the disk back, and fails without the fix. No test has a waiting node with a newer epoch.

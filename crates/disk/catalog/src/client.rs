@@ -26,7 +26,7 @@ fn decode_remains(checkpoint: &Bytes, records: &BTreeSet<Bytes>) -> Option<(Shar
     Some((Shard::decode(checkpoint).ok()?, changes))
 }
 
-pub(crate) fn shard_of_name(name: &str) -> LogId {
+pub fn shard_of_name(name: &str) -> LogId {
     LogId(xxh3_64(name.as_bytes()) % SHARDS)
 }
 

@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
+pub use client::shard_of_name;
 use kelpie_log::Logs;
 use kelpie_peers::Peers;
 use kelpie_types::{LogId, Map, Set};

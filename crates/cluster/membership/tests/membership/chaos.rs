@@ -131,6 +131,7 @@ impl Storm {
                 let is_beyond_budget = self.weather == Weather::BeyondBudget;
                 let is_split = is_beyond_budget && cluster.running().into_iter().any(is_contested);
                 let (membership, process) = (cluster.membership(via), cluster.machine(via).process());
+                let folders = cluster.folders();
                 drop(process.expect("it runs").spawn(async move {
                     let awaited = membership.awaited_voters().await?;
                     // Within two losses, five voters must do without this word.
@@ -139,7 +140,7 @@ impl Storm {
                         return membership.confirm_history().await.ok();
                     }
                     let incarnations = awaited.unconfirmed?;
-                    let is_needed = needs_confirming(&membership.views().borrow(), &incarnations);
+                    let is_needed = needs_confirming(&membership.views().borrow(), &incarnations, &folders);
                     assert!(is_needed || is_split, "a needless wait");
                     membership.request(Request::ConfirmVoters { incarnations }).await.ok()
                 }));
@@ -148,13 +149,28 @@ impl Storm {
         }
     }
 
-    fn restore_all(&mut self, backups: &[DriveImage]) {
-        for (host, backup) in self.cluster.hosts.iter().zip(backups) {
-            host.machine.power_cut();
-            host.machine.drive().restore(backup);
+    /// Keeps the era that most hosts have, and gives up the other hosts, which then join on empty folders.
+    fn keep_one_era(&mut self, seed: u64) {
+        let cluster = &mut self.cluster;
+        let eras = Vec::from_iter((0..cluster.hosts.len()).map(|index| cluster.stored_era(index)));
+        let has_joined = |&index: &usize| cluster.outcome(index) == Some(Ok(()));
+        let support = |&index: &usize| eras.iter().filter(|&&era| era == eras[index]).count();
+        let joined = cluster.running().into_iter().filter(has_joined);
+        let via = joined.max_by_key(|it| (support(it), cluster.view(*it).number)).expect("some node runs");
+        let is_stray = |index: &usize| eras[*index] != eras[via] || !has_joined(index);
+        let strays = Vec::from_iter((0..cluster.hosts.len()).filter(is_stray));
+        strays.iter().for_each(|&index| cluster.machine(index).kill());
+        cluster.run_for(secs(10));
+
+        let kept = Vec::from_iter(cluster.running().into_iter().map(|index| cluster.id(index)));
+        let lost = cluster.view(via).members.iter().map(|it| it.id).filter(|it| !kept.contains(it)).collect();
+        let outcome = cluster.request(via, Request::AcceptLoss { lost });
+        assert_eq!(outcome, Ok(()), "seed {seed}: {:?}", cluster.problems());
+        cluster.history.borrow_mut().epochs.clear();
+        for index in strays {
+            cluster.machine(index).drive().wipe();
+            cluster.start(index);
         }
-        self.cluster.history.borrow_mut().epochs.clear();
-        self.cluster.start_all();
     }
 
     fn revive(&mut self) {
@@ -193,7 +209,6 @@ fn weather_out(seed: u64, weather: Weather) {
     for _ in 0..3 {
         storm.cluster.record_repair();
         storm.copies = storm.cluster.hosts.iter().map(|host| host.machine.drive().copy()).collect();
-        let backups = storm.copies.clone();
         storm.victims = storm.cluster.voters()[..2].to_vec();
         storm.cluster.world.set_conditions(Conditions::faulty([0.0, 0.01, 0.05][storm.below(3)]));
         for _ in 0..40 {
@@ -208,7 +223,7 @@ fn weather_out(seed: u64, weather: Weather) {
         storm.revive();
         storm.try_to_settle(secs(45));
         if weather == Weather::BeyondBudget && is_split_between_eras(&storm.cluster) {
-            storm.restore_all(&backups);
+            storm.keep_one_era(seed);
             storm.try_to_settle(secs(45));
         }
         storm.cluster.settle(Duration::ZERO);

@@ -190,6 +190,12 @@ impl Cluster {
         self.membership(index).identity().node
     }
 
+    /// The id that each host had at its latest start, whether or not it runs.
+    pub fn folders(&self) -> Vec<NodeId> {
+        let id = |host: &Host| Some(host.start.borrow().membership.as_ref()?.identity().node);
+        self.hosts.iter().filter_map(id).collect()
+    }
+
     /// The highest epoch that any node has had.
     pub fn newest(&self) -> Rc<View> {
         let history = self.history.borrow();
@@ -259,7 +265,8 @@ impl Cluster {
     /// Gives the operator's word on the voters, if the node says that they wait for it.
     pub fn confirm_voters(&self, via: usize) -> Option<Result<(), RequestError>> {
         let incarnations = self.awaited_voters(via)?.unconfirmed?;
-        assert!(needs_confirming(&self.view(via), &incarnations), "seed {}: a needless wait", self.seed);
+        let is_needed = needs_confirming(&self.view(via), &incarnations, &self.folders());
+        assert!(is_needed, "seed {}: a needless wait", self.seed);
         Some(self.request(via, Request::ConfirmVoters { incarnations }))
     }
 
@@ -360,11 +367,12 @@ impl History {
 }
 
 /// Whether voters that answer in these incarnations have reason to ask for an operator.
-pub fn needs_confirming(view: &View, met: &[(NodeId, Incarnation)]) -> bool {
+pub fn needs_confirming(view: &View, met: &[(NodeId, Incarnation)], folders: &[NodeId]) -> bool {
     let is_seated =
         |&&(node, it): &&(_, _)| view.member(node).is_some_and(|seat| seat.voter_incarnation == it);
     let (voters, seated) = (view.voters.len(), met.iter().filter(is_seated).count());
-    let emptied = view.voters.iter().filter(|&&voter| met.iter().all(|it| it.0 != voter)).count();
+    let is_emptied = |voter: &&NodeId| !folders.contains(voter) && met.iter().all(|it| it.0 != **voter);
+    let emptied = view.voters.iter().filter(is_emptied).count();
     matches!((voters, seated, emptied), (1, 0, _) | (3 | 4, ..=2, _) | (5, ..=2, 2))
 }
 

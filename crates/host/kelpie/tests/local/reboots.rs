@@ -37,6 +37,12 @@ impl Cluster {
     }
 
     #[track_caller]
+    fn in_folder(&self, line: &str) {
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-c", line]).current_dir(self.folder("")).status().unwrap().success());
+    }
+
+    #[track_caller]
     fn expect_back(&self, up: &str) {
         assert!(self.run(0, up).contains("Confirmed the voters"));
         self.run(0, "disk export a out");
@@ -77,14 +83,10 @@ fn up_brings_back_three_of_which_two_were_emptied() {
 fn up_does_not_confirm_voters_that_lack_one_of_its_nodes() {
     let cluster = Cluster::with_a_disk(3);
     cluster.run(0, "down");
-    let shell = |line: &str| {
-        let mut shell = std::process::Command::new("sh");
-        assert!(shell.args(["-c", line]).current_dir(cluster.folder("")).status().unwrap().success());
-    };
-    shell("mkdir old && cp -a n0 n1 n2 old");
+    cluster.in_folder("mkdir old && cp -a n0 n1 n2 old");
     cluster.run(0, "up --detach --nodes 4");
     cluster.reboot(0..4);
-    shell("rm -r n0 n1 n2 n3/member-* && mv old/* .");
+    cluster.in_folder("rm -r n0 n1 n2 n3/member-* && mv old/* .");
 
     let mut up = cluster.command("up").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     let mut notes = BufReader::new(up.stderr.take().unwrap()).lines().map(Result::unwrap);
@@ -99,35 +101,20 @@ fn up_does_not_confirm_voters_that_lack_one_of_its_nodes() {
 fn up_brings_back_five_whose_folders_were_copied() {
     let cluster = Cluster::with_a_disk(5);
     cluster.reboot(0..5);
-    let line = "mkdir old && mv n0 n1 n2 n3 n4 old && cp -a old/* .";
-    let mut shell = std::process::Command::new("sh");
-    assert!(shell.args(["-c", line]).current_dir(cluster.folder("")).status().unwrap().success());
+    cluster.in_folder("mkdir old && mv n0 n1 n2 n3 n4 old && cp -a old/* .");
     cluster.expect_back("up --detach");
     cluster.reboot(0..5);
     assert!(!cluster.run(0, "up --detach").contains("Confirmed the voters"));
 }
 
-/// Starts three nodes, of which one is on a folder that has since been replaced. Gives what `up` makes of that.
-fn verdict_on_a_replaced_folder() -> String {
-    let cluster = Cluster::with_a_disk(3);
-    let (folder, backup) = (cluster.folder("n1"), cluster.folder("backup"));
-    cluster.run(0, "down");
-    fs::rename(&folder, &backup).unwrap();
-    cluster.run(0, "up --detach");
-    cluster.run(0, "down");
-    fs::remove_dir_all(&folder).unwrap();
-    fs::rename(&backup, &folder).unwrap();
-
-    let mut up = cluster.command("up").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut notes = BufReader::new(up.stderr.take().unwrap()).lines().map(Result::unwrap);
-    let verdict = notes.find(|line| line.contains("Confirmed") || line.contains("Waiting for you"));
-    up.kill().unwrap();
-    up.wait().unwrap();
-    verdict.expect("it gave up without any advice")
-}
-
+/// Bug 625. One node is on a folder that has since been replaced.
 #[test]
 fn up_brings_back_three_of_which_one_waits_to_be_admitted() {
-    let verdict = verdict_on_a_replaced_folder();
-    assert!(!verdict.contains("run `kelpie cluster confirm-voter`"), "it is left to the operator");
+    let cluster = Cluster::with_a_disk(3);
+    cluster.run(0, "down");
+    cluster.in_folder("mv n1 backup");
+    cluster.run(0, "up --detach");
+    cluster.run(0, "down");
+    cluster.in_folder("rm -r n1 && mv backup n1");
+    cluster.expect_back("up --detach");
 }

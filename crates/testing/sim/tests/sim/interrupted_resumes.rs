@@ -56,14 +56,18 @@ async fn resume_in_part(cluster: &Cluster, late: &[usize], stopped: Option<usize
     }
     if !late.is_empty() {
         // The copying all but stops, but epochs and invitations are prompt.
-        cluster.world.delay_calls_to(Some((kelpie_peers::Kind::Append as u8, secs(60))));
+        let delay_appends = |by| cluster.world.delay_calls_to(Some((kelpie_peers::Kind::Append as u8, by)));
+        delay_appends(secs(if stopped.is_some() { 3 } else { 60 }));
         drives.iter().for_each(|drive| drive.set_bandwidth(1 << 30));
         late.iter().for_each(|&node| cluster.machine(node).set_isolated(false));
         late.iter().for_each(|&node| cluster.start(node));
         if let Some(node) = stopped {
+            // By then the late hosts vote, so it is marked down before the takeover gives up.
+            cluster.sleep(secs(1)).await;
+            delay_appends(secs(60));
             cluster.machine(node).kill();
         }
-        cluster.sleep(secs(20)).await;
+        cluster.sleep(secs(25)).await;
     }
     cut_power(cluster);
     cluster.world.delay_calls_to(None);
@@ -138,7 +142,7 @@ fn a_rollback_after_a_resume_that_was_cut_short_needs_no_choice() {
 /// Bug 2402.
 #[test]
 fn hosts_that_boot_during_a_resume_keep_their_copies_until_it_has_ended() {
-    for stopped in [None, Some(3), Some(4)] {
+    for stopped in [None, Some(0), Some(3), Some(4)] {
         Cluster::simulate(0, Layout::of(5), async |cluster| {
             write_tail(&cluster).await;
             resume_in_part(&cluster, &[1, 2], stopped).await;

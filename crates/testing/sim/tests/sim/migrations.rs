@@ -103,12 +103,12 @@ fn a_host_in_maintenance_does_not_block_an_arrival_from_an_old_node() {
         let command = ClusterCommand::Maintenance { node: "n4".into(), on: true };
         cluster.server(1).call(async |node| node.administer(command, u64::MAX).await).await.unwrap().unwrap();
         cluster.sleep(secs(5)).await;
+        assert_eq!(refusal(Some("2")).await, suspicion);
         // On this, the hook goes by names.
         assert!(
             matches!(refusal(None).await, Error::Refused(Refusal::NotReady { .. })),
             "a host in maintenance is suspected"
         );
-        assert_eq!(refusal(Some("2")).await, suspicion);
     });
 }
 

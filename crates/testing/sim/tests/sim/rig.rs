@@ -150,6 +150,12 @@ pub async fn locate(cluster: &Cluster, disk: &'static str) -> (Vec<usize>, Vec<u
     (indices(&found.log_keepers), indices(&found.holders))
 }
 
+/// Where the epoch of `via` places a log that follows no gateway, such as a shard of the catalog.
+pub async fn homes_of_log(cluster: &Cluster, via: usize, log: kelpie_types::LogId) -> Vec<usize> {
+    let view = cluster.server(via).call(async |node| node.view()).await.unwrap();
+    view.keepers(log.partition()).into_iter().map(|node| cluster.index_of(&view.name_of(node))).collect()
+}
+
 /// Has the disk's log follow the guest's gateway, by zeroing a block. Gives the keepers that it then has.
 pub async fn draw_log(cluster: &Cluster, disk: &'static str, guest: &Guest, offset: u64) -> Vec<usize> {
     cluster.sleep(STAY).await;

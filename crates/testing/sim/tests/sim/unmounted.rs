@@ -332,19 +332,30 @@ fn a_salvage_of_three_dead_keepers_seats_the_real_folder_and_may_be_interrupted(
 }
 
 /// Nodes' ids are random, and in about one cluster in twenty no shard has the three that don't vote among its keepers.
-/// The script says whether it got past that set-up.
-fn where_the_three_keep_a_shard(script: impl AsyncFn(Rc<Cluster>) -> bool) {
-    let has_run = (0..8).any(|seed| Cluster::simulate(seed, Layout::of(8), &script));
-    assert!(has_run, "no disk has its log and its shard on those three");
+/// The script is given the voters, and those three.
+fn where_the_three_keep_a_shard(script: impl AsyncFn(Rc<Cluster>, Vec<usize>, Vec<usize>)) {
+    let has_run = |seed| {
+        Cluster::simulate(seed, Layout::of(8), async |cluster| {
+            let voters = cluster.server(0).status().await.unwrap().voters;
+            let (others, three): (Vec<_>, Vec<_>) =
+                cluster.nodes().partition(|&node| voters.contains(&cluster.member(node).name));
+            for shard in (0..kelpie_catalog::SHARDS).map(kelpie_types::LogId) {
+                let keepers = homes_of_log(&cluster, 0, shard).await;
+                if three.iter().all(|node| keepers.contains(node)) {
+                    script(cluster, others, three).await;
+                    return true;
+                }
+            }
+            false
+        })
+    };
+    assert!((0..8).any(has_run), "no seed has a shard on those three");
 }
 
 /// No other node has a roster of its log.
 #[test]
 fn a_disk_that_was_created_while_only_those_three_were_up_is_whole() {
-    where_the_three_keep_a_shard(async |cluster| {
-        let voters = cluster.server(0).status().await.unwrap().voters;
-        let (others, three): (Vec<_>, Vec<_>) =
-            cluster.nodes().partition(|&node| voters.contains(&cluster.member(node).name));
+    where_the_three_keep_a_shard(async |cluster, others, three| {
         others.iter().for_each(|&node| cluster.machine(node).power_cut());
         cluster.sleep(secs(10)).await;
         // Only a name whose shard and whose log have three keepers among them can be created.
@@ -356,7 +367,7 @@ fn a_disk_that_was_created_while_only_those_three_were_up_is_whole() {
                 break;
             }
         }
-        let Some(disk) = created else { return false };
+        let disk = created.expect("no disk can be created on three keepers");
         write_slots(&server.open(&disk).await.unwrap(), SLOTS, 2).await;
         three.iter().for_each(|&node| cluster.machine(node).power_cut());
         others.iter().for_each(|&node| cluster.start(node));
@@ -364,16 +375,12 @@ fn a_disk_that_was_created_while_only_those_three_were_up_is_whole() {
         mount_and_restart(&cluster, &folders).await;
         expect_slots(&open(&cluster, &disk).await, SLOTS, 2).await;
         cluster.until_healthy(RECOVERY).await;
-        true
     });
 }
 
 #[test]
 fn a_deletion_that_only_the_unmounted_folders_have_stays_in_force() {
-    where_the_three_keep_a_shard(async |cluster| {
-        let voters = cluster.server(0).status().await.unwrap().voters;
-        let (others, three): (Vec<_>, Vec<_>) =
-            cluster.nodes().partition(|&node| voters.contains(&cluster.member(node).name));
+    where_the_three_keep_a_shard(async |cluster, others, three| {
         let disks = Vec::from_iter((0..200).map(|index| format!("disk{index}")));
         for disk in &disks {
             execute(&cluster, disk, DiskCommand::Create { size: SIZE }).await;
@@ -386,9 +393,7 @@ fn a_deletion_that_only_the_unmounted_folders_have_stays_in_force() {
             (cluster.rt().timeout(secs(20), deletion).await == Ok(Ok(()))).then_some(disk)
         });
         let deleted = Vec::from_iter(futures::future::join_all(deletions).await.into_iter().flatten());
-        if deleted.is_empty() {
-            return false;
-        }
+        assert!(!deleted.is_empty(), "no disk can be deleted on three keepers");
         three.iter().for_each(|&node| cluster.machine(node).power_cut());
         others.iter().for_each(|&node| cluster.start(node));
         let folders = start_unmounted_beside_dead(&cluster, &three, 1).await;
@@ -397,7 +402,6 @@ fn a_deletion_that_only_the_unmounted_folders_have_stays_in_force() {
         for disk in deleted {
             assert!(cluster.server(others[0]).open(disk).await.is_err(), "{disk} is back");
         }
-        true
     });
 }
 

@@ -61,13 +61,15 @@ pub(super) async fn save_without_an_era(
             cluster.sleep(2 * QUIET).await;
             return Some(absent);
         }
+        let needed = homes_of_log(cluster, keepers[0], kelpie_catalog::shard_of_name("disk")).await;
+        assert!(needed.contains(&absent), "the disk doesn't open, though it has no need of n{absent}");
     }
     None
 }
 
 #[test]
 fn a_voters_later_folder_costs_nothing_though_it_turns_up_before_the_era_has_begun() {
-    for seed in SEEDS {
+    let has_the_case = |&seed: &u64| {
         Cluster::simulate(seed, Layout::of(12), async |cluster| {
             let monday = begin(&cluster).await;
             let ((voters, _), (keepers, _)) = (by_seat(&cluster).await, locate(&cluster, "disk").await);
@@ -75,7 +77,7 @@ fn a_voters_later_folder_costs_nothing_though_it_turns_up_before_the_era_has_beg
             let tuesday = back_up(&cluster);
             let Some(absent) = save_without_an_era(&cluster, &monday, &voters, &keepers, WEDNESDAY).await
             else {
-                return;
+                return false;
             };
             put_back(&cluster, absent, Drive::restore, &tuesday);
             cluster.start(absent);
@@ -83,8 +85,10 @@ fn a_voters_later_folder_costs_nothing_though_it_turns_up_before_the_era_has_beg
             let exits = Vec::from_iter(cluster.nodes().filter_map(|it| cluster.member(it).exit_reason()));
             let is_kept = first_block(&cluster, keepers[0]).await == Some(block(WEDNESDAY));
             assert!(is_kept, "a write that was saved since the restore is gone: {exits:?}");
-        });
-    }
+            true
+        })
+    };
+    assert!(SEEDS.filter(has_the_case).count() >= SEEDS.count() / 2, "too few seeds have the case");
 }
 
 /// What `status` advises for strays.

@@ -403,6 +403,9 @@ fn try_rejoins(
         cluster.sleep(secs(30)).await;
         let before = image(&cluster, 0, "disk", &offsets).await;
         if !has_stood_in {
+            let is_right =
+                matches!(before[..], [None | Some(1), None | Some(1), None | Some(2), None | Some(0)]);
+            assert!(is_right, "wrong answer: {before:?}");
             return None;
         }
         assert_eq!(before, [None, None, Some(2), Some(0)]);

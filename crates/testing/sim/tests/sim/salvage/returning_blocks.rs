@@ -192,7 +192,9 @@ fn expect_a_write_that_no_checkpoint_lists(namesakes: usize) -> bool {
         write_block(&guest, 21 * SLOT, 3).await;
         lose_records(&cluster, Some(earlier), cluster.sleep(4 * QUIET)).await;
         // The record after the pointer shows that the salvage has that.
-        if image(&cluster, 0, "disk", &[20 * SLOT, 21 * SLOT]).await != [None, Some(3)] {
+        let found = image(&cluster, 0, "disk", &[20 * SLOT, 21 * SLOT]).await;
+        assert!(matches!(found[..], [None | Some(0), None | Some(0 | 3)]), "wrong answer: {found:?}");
+        if found != [None, Some(3)] {
             return false;
         }
         for group in ORDERS[0] {
