@@ -232,13 +232,18 @@ fn a_raw_image_must_be_as_long_as_its_superblock_says() {
         rig.shell(0, &format!("rm -f whole; mke2fs -q -t {kind} whole 1M"));
         check();
     }
-    let others: [&[(usize, &[u8])]; 6] = [
+    let others: [&[(usize, &[u8])]; 11] = [
         &[(0, b"XFSB\0\0\x10\0"), (14, &[1])],
         &[(3, b"NTFS    \0\x02"), (41, &[8])],
         &[(12, &[2]), (20, &[8]), (54, b"FAT12")],
         &[(12, &[2]), (33, &[8]), (82, b"FAT32")],
         &[(512, b"LABELONE"), (532, b"\x20\0\0\0LVM2 001"), (578, &[0x10])],
         &[(32768, b"\x01CD001"), (32849, &[2]), (32897, &[8])],
+        &[(3, b"EXFAT   "), (73, &[8]), (108, &[9])],
+        &[(0, b"hsqs"), (28, &[4]), (42, &[0x10])],
+        &[(1024, b"\xe2\xe1\xf5\xe0"), (1036, &[12]), (1061, &[1])],
+        &[(1024, b"\x10\x20\xf5\xf2"), (1040, &[12]), (1061, &[1])],
+        &[(65600, b"_BHRfS_M"), (65747, &[0x10])],
     ];
     for fields in others {
         let mut whole = vec![0; 1 << 20];
@@ -246,6 +251,23 @@ fn a_raw_image_must_be_as_long_as_its_superblock_says() {
         fs::write(rig.path("whole"), whole).unwrap();
         check();
     }
+}
+
+/// Bug 2050.
+#[test]
+fn a_zfs_device_must_be_as_long_as_its_label_says_unless_that_counts_others_too() {
+    let rig = Rig::with_small_image();
+    let lay_out = |rest: &[u8]| {
+        let size = b"\x01\x01\0\x09pool_guid\0\x05asize\0\0\0\0\0\0\x08\0\0\0\x01\0\0\0\0\0\x08\0\0";
+        let mut whole = [&[0; 16 << 10][..], size, rest].concat();
+        whole.resize(5 << 20, 0);
+        fs::write(rig.path("whole"), whole).unwrap();
+    };
+    lay_out(b"");
+    rig.refuses("head -c -512 whole >image", "superblock says 5242880");
+    rig.shell(0, "kelpie disk import whole a");
+    lay_out(b"\x07nparity");
+    rig.shell(0, "head -c 2M whole | kelpie disk import - b");
 }
 
 // Known issue: bug 2050.

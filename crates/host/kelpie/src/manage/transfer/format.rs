@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-/// Enough for every signature, and for a VMDK's own descriptor.
-pub const HEAD_SIZE: usize = 64 << 10;
+/// Enough for every signature, for btrfs's superblock, and for a VMDK's own descriptor.
+pub const HEAD_SIZE: usize = 68 << 10;
 /// What a VHD begins or ends with.
 pub const VHD_SIGNATURE: &[u8] = b"conectix";
 

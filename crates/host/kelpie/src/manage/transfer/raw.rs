@@ -30,10 +30,16 @@ pub fn check_length(head: &[u8], length: u64) -> Result<(), ImageError> {
 fn formatted_length(head: &[u8]) -> Option<u64> {
     const EXT: usize = 1024;
     const EXT_64_BIT: u64 = 0x80;
+    const F2FS: usize = 1024;
+    const F2FS_DEVICES: usize = 2201;
+    const EROFS: usize = 1024;
+    const ZFS: usize = 16 << 10;
     const ISO_9660: usize = 32 << 10;
+    const BTRFS: usize = 64 << 10;
     let has = |at: usize, magic: &[u8]| head.get(at..).is_some_and(|rest| rest.starts_with(magic));
     let little = |at: usize, size| head.get(at..)?.try_get_uint_le(size).ok();
     let big = |at: usize, size| head.get(at..)?.try_get_uint(size).ok();
+    let power = |at: usize| little(at, 1).filter(|shift| (9..=16).contains(shift)).map(|shift| 1 << shift);
     let (count, unit) = if has(0, b"XFSB") {
         (big(8, 8)?, big(4, 4)?)
     } else if has(3, b"NTFS    ") {
@@ -47,10 +53,35 @@ fn formatted_length(head: &[u8]) -> Option<u64> {
         (high << 32 | little(EXT + 4, 4)?, 1024 << little(EXT + 24, 4).filter(|&shift| shift <= 6)?)
     } else if has(ISO_9660, b"\x01CD001") {
         (little(ISO_9660 + 80, 4)?, little(ISO_9660 + 128, 2)?)
+    } else if has(3, b"EXFAT   ") {
+        (little(72, 8)?, power(108)?)
+    } else if has(0, b"hsqs") && has(28, &[4, 0]) {
+        (little(40, 8)?, 1)
+    } else if has(EROFS, &[0xe2, 0xe1, 0xf5, 0xe0]) {
+        (little(EROFS + 36, 4)?, power(EROFS + 12)?)
+    } else if has(F2FS, &[0x10, 0x20, 0xf5, 0xf2]) {
+        // One that lists devices counts the blocks of them all.
+        (little(F2FS + 36, 8).filter(|_| has(F2FS + F2FS_DEVICES, &[0]))?, power(F2FS + 16)?)
+    } else if has(BTRFS + 64, b"_BHRfS_M") {
+        // The size of this device, where there may be several.
+        (little(BTRFS + 209, 8)?, 1)
     } else {
-        return None;
+        (zfs_length(head.get(ZFS..)?)?, 1)
     };
     count.checked_mul(unit)
+}
+
+/// A label is a list of names, types and values in XDR.
+fn zfs_length(label: &[u8]) -> Option<u64> {
+    /// Four labels and the room for a boot loader.
+    const OVERHEAD: u64 = 4608 << 10;
+    let label = label.strip_prefix(&[1])?;
+    let after = |name: &[u8]| Some(label.windows(name.len()).position(|it| it == name)? + name.len());
+    // With parity, the size is that of all the group's devices.
+    if after(b"\x09pool_guid").is_none() || after(b"\x07nparity").is_some() {
+        return None;
+    }
+    (&label[after(b"\x05asize\0\0\0\0\0\0\x08\0\0\0\x01")?..]).try_get_u64().ok()?.checked_add(OVERHEAD)
 }
 
 fn partitioned_length(head: &[u8]) -> Option<u64> {
