@@ -3,12 +3,14 @@
 //! QEMU sends every region that has a file, even one that it has mapped privately. The file then lacks what the guest
 //! has written, and a write from there would save zeros. A request whose buffer is in no region fails instead.
 //!
-//! A relay that may not see QEMU's mappings goes by the files themselves: one that holds only zeros is *unproven*.
+//! A relay that may not see QEMU's mappings goes by the files themselves. A private mapping leaves its file as it was,
+//! so a file that QEMU made blank is *proven* shared by any other byte. A file that QEMU only opened can't be proven.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
@@ -55,11 +57,26 @@ impl Mappings {
         let Self::Unseen { offered, proven } = self else { return Ok(None) };
         let count = proven.len();
         for (_, file) in offered.iter() {
-            if !proven.contains(&identity(file)?) && has_been_written(file)? {
+            if !proven.contains(&identity(file)?) && is_surely_shared(file)? {
                 proven.insert(identity(file)?);
             }
         }
         (proven.len() > count).then(|| select(offered, proven)).transpose()
+    }
+
+    /// The files that are left out only for want of proof.
+    fn unproven(&self) -> Vec<&File> {
+        let Self::Unseen { offered, proven } = self else { return Vec::new() };
+        let files = offered.iter().map(|(_, file)| file);
+        files.filter(|file| !identity(file).is_ok_and(|it| proven.contains(&it))).collect()
+    }
+
+    pub fn has_unproven(&self) -> bool {
+        !self.unproven().is_empty()
+    }
+
+    pub fn may_widen(&self) -> bool {
+        self.unproven().into_iter().any(began_blank)
     }
 }
 
@@ -77,12 +94,21 @@ fn select(table: &Table, wanted: &BTreeSet<(u64, u64)>) -> io::Result<Table> {
     Ok(selected)
 }
 
+fn is_surely_shared(file: &File) -> io::Result<bool> {
+    // A DAX device can't be read, and can't be mapped privately either.
+    Ok(file.metadata()?.file_type().is_char_device() || (began_blank(file) && has_been_written(file)?))
+}
+
+/// It is a memfd, or the temporary file that QEMU makes if `mem-path` is a folder, as for huge pages.
+fn began_blank(file: &File) -> bool {
+    std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).is_ok_and(|path| {
+        let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+        name.starts_with(b"memfd:") || name.starts_with(b"qemu_back_mem.")
+    })
+}
+
 /// Having pages proves nothing, since a private mapping's faults fill a file in memory with blank ones.
 fn has_been_written(file: &File) -> io::Result<bool> {
-    // A DAX device can't be read, and can't be mapped privately either.
-    if !file.metadata()?.is_file() {
-        return Ok(true);
-    }
     let (mut chunk, zeros, mut at) = (vec![0; CHUNK_SIZE], vec![0; CHUNK_SIZE], 0);
     loop {
         at = match seek(file, SeekFrom::Data(at)) {

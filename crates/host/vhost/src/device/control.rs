@@ -125,6 +125,7 @@ impl Device<'_> {
             SET_BACKEND_REQ_FD => self.notices = Some(message.file()?),
             SET_MEM_TABLE => {
                 let table = self.mappings.shared(message.memory_table()?).map_err(unless_left)?;
+                self.awaits_proof_since = None;
                 self.stamp_page = StampPage::find(&table, self.is_pc);
                 self.memory.set_table(table)?;
             }

@@ -262,6 +262,19 @@ impl Driver {
         self.control(talk).await;
     }
 
+    /// The file's bytes follow the rest of the guest's memory.
+    pub async fn plug_in_dimm(&self, dimm: &File) {
+        let regions =
+            [(0, &*self.file), (MEMORY_SIZE, dimm)].map(|(start, file)| VhostUserMemoryRegionInfo {
+                guest_phys_addr: start,
+                memory_size: file.metadata().unwrap().len(),
+                userspace_addr: HOST_BASE + start,
+                mmap_offset: 0,
+                mmap_handle: file.as_raw_fd(),
+            });
+        self.control(move |frontend| frontend.set_mem_table(&regions)).await;
+    }
+
     pub async fn start_ring(&self) {
         self.enable_ring(true).await;
         self.start_ring_as_it_is().await;

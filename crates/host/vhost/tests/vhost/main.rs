@@ -13,6 +13,7 @@ mod node;
 mod presence;
 mod requests;
 mod saves;
+mod sharing;
 mod vm;
 
 use std::pin::pin;

@@ -21,6 +21,8 @@ pub struct Node {
     pub folder: TempDir,
     /// What its next sockets call their disks, as after a rename.
     pub new_name: Option<&'static str>,
+    /// Its next sockets' relays can't see QEMU's mappings, as in a container.
+    pub is_blind: bool,
     sockets: RefCell<Vec<(Rc<Socket>, Task)>>,
 }
 
@@ -32,6 +34,7 @@ struct Socket {
     export: String,
     name: String,
     outage: OutagePolicy,
+    is_blind: bool,
     /// The id of the last that was started, until its QEMU has left.
     relay: Cell<Option<u64>>,
 }
@@ -42,6 +45,7 @@ impl Node {
             disks: disks.clone(),
             folder: tempfile::tempdir().unwrap(),
             new_name: None,
+            is_blind: false,
             sockets: RefCell::default(),
         }
     }
@@ -58,6 +62,7 @@ impl Node {
                 export: export.into(),
                 name: self.new_name.unwrap_or(export).into(),
                 outage,
+                is_blind: self.is_blind,
                 relay: None.into(),
             });
             self.sockets.borrow_mut().push((socket.clone(), Some(self.listen(socket))));
@@ -112,7 +117,8 @@ async fn serve(disks: Rc<RamDisks>, socket: Rc<Socket>, listener: GuardedListene
         socket.relay.set(Some(id));
         let qemu = match client {
             Some(client) => {
-                let launcher = Launcher::Program(env!("CARGO_BIN_EXE_test_relay").into());
+                let program = Launcher::Program(env!("CARGO_BIN_EXE_test_relay").into());
+                let launcher = if socket.is_blind { Launcher::Thread } else { program };
                 Some(launcher.start(&relay, client, is_snapshot(export)).await.unwrap())
             }
             None => None,

@@ -1,6 +1,10 @@
 //! A relay that is killed. Its VM hangs and is reported, and no copy of it runs without pages that the relay wrote.
 
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixListener;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -283,17 +287,52 @@ fn a_write_whose_status_is_out_of_reach_is_not_answered() {
     assert_writes_and_reads(&boot_with_dimm(&cluster, "memfd,share=on", "online_kernel"));
 }
 
-// Known issue: bug 2063.
+/// Bug 2063.
 #[test]
-#[should_panic(expected = "a write has succeeded and saved other bytes")]
 fn a_node_in_a_container_saves_no_zeros_for_a_private_dimm_whose_file_has_old_contents() {
-    need_root_to_show("a write has succeeded and saved other bytes");
     let (cluster, _sockets) = start_in_containers();
     cluster.shell("echo old >dimm; truncate -s 256M dimm");
     let vm = boot_with_private_memory(&cluster, &cluster.path("dimm"));
     let count_others = r"dd if=/dev/vda bs=1M count=16 iflag=direct status=none | tr -d 'y\n' | wc -c";
     let others = vm.run(&format!("if {WRITE} 2>/dev/null; then {count_others}; else echo 0; fi"));
     assert_eq!(others.trim().parse::<usize>().unwrap(), 0, "a write has succeeded and saved other bytes");
+    until("the advice", || cluster.log(0), |log| log.contains("the node --relay-service"));
+}
+
+/// Bug 2063. The service is outside the node's container.
+#[test]
+fn a_node_in_a_container_serves_a_shared_dimm_in_a_named_file_through_a_relay_service() {
+    let (mut cluster, _sockets) = plan(&[]);
+    let service = UnixListener::bind(cluster.path("relay.sock")).unwrap();
+    std::thread::spawn(move || {
+        for node in service.incoming() {
+            let mut relay = Command::new(env!("CARGO_BIN_EXE_kelpie"));
+            relay.arg0("kelpie-relay").stdin(OwnedFd::from(node.unwrap())).status().unwrap();
+        }
+    });
+    cluster.set_flag(0, "relay-service", cluster.path("relay.sock").display().to_string());
+    cluster.wrapper = IN_A_CONTAINER.map(String::from).into();
+    let cluster = cluster.launch();
+    files::create_disk(&cluster);
+    let backend = format!("file,mem-path={},share=on", cluster.path("dimm").display());
+    assert_writes_and_reads(&boot_with_dimm(&cluster, &backend, "online_kernel"));
+}
+
+// Known issue: bug 2646.
+#[test]
+#[should_panic(expected = "memory slots limit")]
+fn a_qemu_starts_with_the_seven_dimms_that_a_running_one_accepts() {
+    let (cluster, _sockets) = start();
+    let disk = Vhost.attach(&cluster, 0, "");
+    for count in [6, 7] {
+        let dimm = |n| format!("-object memory-backend-memfd,id=m{n},size=128M -device pc-dimm,memdev=m{n} ");
+        let outcome = cluster.try_shell(&format!(
+            "echo quit | qemu-system-x86_64 -nodefaults -display none -S -monitor stdio -m 128M,slots=8,maxmem=2G \
+             -object memory-backend-memfd,id=ram,size=128M -machine pc,memory-backend=ram {} {disk}",
+            String::from_iter((0..count).map(dimm))
+        ));
+        assert!(outcome.code == Some(0), "{}", if count == 7 { &outcome.stderr } else { "six are refused" });
+    }
 }
 
 // Known issue: bug 2026.
