@@ -24,6 +24,7 @@ pub struct Disk {
     /// While the domain runs, the number in the names of an NBD disk's nodes in QEMU.
     pub index: Option<String>,
     pub format: Format,
+    is_read_only: bool,
     /// Unless no copy of storage would write to it.
     alias: Option<Alias>,
 }
@@ -85,6 +86,7 @@ fn disk_of(source: Node) -> Option<Disk> {
         place: place.join("/"),
         index: source.attribute("index").map(String::from),
         format: format_of(device, source),
+        is_read_only: child(device, "readonly").is_some(),
         alias: can_be_copied.then(|| alias_of(device, source)),
     })
 }
@@ -118,10 +120,15 @@ fn find_metadata(xml: &str) -> Option<Range<usize>> {
     Some(start..last_tag + xml[last_tag..].find('>')? + 1)
 }
 
+pub fn run_attributes(id: &str, marks: Option<Vec<u64>>) -> String {
+    let marks = marks.map(|marks| Vec::from_iter(marks.iter().map(|mark| format!("{mark:x}"))).join(" "));
+    format!("id='{id}'{}", marks.map(|marks| format!(" disks='{marks}'")).unwrap_or_default())
+}
+
 impl Disk {
-    /// Whether the guest's writes go to it, and not to an overlay.
+    /// Whether the guest may write to it, with no overlay between.
     pub fn is_written_directly(&self) -> bool {
-        !is_snapshot(&self.name) && !self.place.contains('/')
+        !self.is_read_only && !is_snapshot(&self.name) && !self.place.contains('/')
     }
 
     /// Whether `virsh migrate --copy-storage-all` would find it at the destination, and copy it onto itself.
@@ -165,14 +172,28 @@ impl<'a> Domain<'a> {
         Some(self.xml[..within].rfind('<')?..end)
     }
 
+    fn of_run(&self, attribute: &str) -> Option<String> {
+        Document::parse(&self.xml[self.run_element()?])
+            .ok()?
+            .root_element()
+            .attribute(attribute)
+            .map(String::from)
+    }
+
     /// The id of the run that this XML was taken from.
     pub fn run(&self) -> Option<String> {
-        Document::parse(&self.xml[self.run_element()?]).ok()?.root_element().attribute("id").map(String::from)
+        self.of_run("id")
+    }
+
+    /// A mark of each disk that the guest had when its first run was named.
+    pub fn marks(&self) -> Option<Vec<u64>> {
+        Some(self.of_run("disks")?.split(' ').filter_map(|it| u64::from_str_radix(it, 16).ok()).collect())
     }
 
     /// The same XML with this run's id, and with `has_new_aliases` no disk under a name that it has had in QEMU.
     pub fn for_run(&self, id: &str, has_new_aliases: bool) -> String {
-        let run = format!("<kelpie:run xmlns:kelpie='{RUN_NAMESPACE}' id='{id}'/>");
+        let run =
+            format!("<kelpie:run xmlns:kelpie='{RUN_NAMESPACE}' {}/>", run_attributes(id, self.marks()));
         let closing = self.xml[self.metadata.clone()].rfind("</").map(|at| self.metadata.start + at);
         let mut edits = vec![match self.run_element().or(closing.map(|at| at..at)) {
             Some(bytes) => (bytes, run),

@@ -1,12 +1,13 @@
 //! Telling apart two images of one run's memory, which have the same XML.
 //!
 //! libvirt names no file to a hook. But a managed save has a fixed place, a snapshot's description names its file, and
-//! during a restore libvirt has the image open.
+//! during a restore libvirt has the image open. A file's time is only ever a reason to refuse it.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use roxmltree::Document;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ const HEADER_SIZE: u64 = 92;
 const XML_SIZE_OFFSET: u64 = 20;
 /// The XML is within so much of an image's start, and the state of its CPUs and timers within so much of its end.
 const END_SIZE: u64 = 8 << 20;
+/// Some file systems and archives keep only whole seconds, and FAT only even ones.
+const ROUNDING_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Fingerprint(u64);
@@ -37,6 +40,7 @@ pub struct Images {
     /// Snapshots' files that couldn't be read then. A restore tries them again.
     #[serde(default)]
     unread: Vec<PathBuf>,
+    save_began_at: Option<SystemTime>,
 }
 
 /// Why an image isn't taken for its run's last.
@@ -44,10 +48,12 @@ pub struct Images {
 pub enum Doubt {
     NotTheManagedSave,
     ListedForSnapshot,
+    OlderThanTheSave,
 }
 
 impl Images {
-    pub fn of(domain: &Domain, run: &str) -> Result<Self> {
+    /// `run` is any text that the run's images have in their XML.
+    pub fn of(domain: &Domain, run: &str, save_began_at: SystemTime) -> Result<Self> {
         let of_run = |path: &Path| fingerprint(path, run).on("read", path);
         let last = of_run(&Path::new(MANAGED_SAVES).join(format!("{}.save", domain.name)))?;
         let (mut earlier, mut unread) = (Vec::new(), Vec::new());
@@ -59,20 +65,37 @@ impl Images {
                 }
             }
         }
-        Ok(Self { last, earlier, unread })
+        Ok(Self { last, earlier, unread, save_began_at: Some(save_began_at) })
+    }
+
+    /// Whether libvirt is seen to be loading the very image that the run ended in. Only a managed save's is known.
+    pub fn is_last_open(&self, run: &str) -> bool {
+        let mut open = open_in_libvirt().filter_map(|path| fingerprint(&path, run).ok()?).peekable();
+        open.peek().is_some() && open.all(|it| Some(it) == self.last)
     }
 
     /// About the image of the run that libvirt is seen to be loading.
     pub fn doubt(&self, run: &str) -> Option<Doubt> {
         let of_run = |path: &PathBuf| fingerprint(path, run).ok()?;
-        let mut open = open_in_libvirt().filter_map(|path| of_run(&path));
+        let open = Vec::from_iter(open_in_libvirt().filter_map(|path| of_run(&path).zip(Some(path))));
         if let Some(last) = &self.last {
-            return open.any(|it| it != *last).then_some(Doubt::NotTheManagedSave);
+            return open.iter().any(|(it, _)| it != last).then_some(Doubt::NotTheManagedSave);
         }
         let listed: Vec<_> =
             self.unread.iter().filter_map(of_run).chain(self.earlier.iter().copied()).collect();
-        (!listed.is_empty() && open.any(|it| listed.contains(&it))).then_some(Doubt::ListedForSnapshot)
+        if open.iter().any(|(it, _)| listed.contains(it)) {
+            return Some(Doubt::ListedForSnapshot);
+        }
+        let began = self.save_began_at?;
+        let is_older = |path| written_by(path).is_ok_and(|time| time < began);
+        open.iter().any(|(_, path)| is_older(path)).then_some(Doubt::OlderThanTheSave)
     }
+}
+
+/// The latest time at which the file may have been last written, by its file system's clock.
+fn written_by(path: &Path) -> io::Result<SystemTime> {
+    let found = path.metadata()?;
+    Ok(found.modified()? + if found.mtime_nsec() == 0 { ROUNDING_MAX } else { Duration::ZERO })
 }
 
 /// Unset unless the file is an image of that run.

@@ -80,7 +80,7 @@ async fn hook(target: &Target, operation: &str, xml: &str) -> Result {
         // For a run that began under 0.2.0, or with no Kelpie disk. Without an id it only can't be restored.
         if let Some(domain) = Domain::parse(xml).ok().filter(|it| !it.disks.is_empty() && it.run().is_none())
         {
-            let _ = run::new_id().and_then(|id| virsh::name_run_soon(&domain, &id));
+            let _ = run::name_soon(&domain);
         }
         return Ok(());
     }
@@ -97,9 +97,10 @@ async fn hook(target: &Target, operation: &str, xml: &str) -> Result {
             start(&own_node::client(target).await?, &domain).await.inspect_err(|_| target.changes.forget())
         }
         "started" => started(&domain),
-        "stopped" if Status::of(&domain)?.is_some_and(|status| status.is_saving()) => {
-            save::record(&own_node::client(target).await?, &domain).await
-        }
+        "stopped" => match Status::of(&domain)?.filter(Status::is_saving) {
+            Some(status) => save::record(&own_node::client(target).await?, &domain, status.written_at).await,
+            None => Ok(()),
+        },
         _ => Ok(()),
     }
 }
@@ -128,7 +129,7 @@ fn started(domain: &Domain) -> Result {
         Some(Origin::Migration) => arrival::check_no_copy(domain, &status()?),
         Some(Origin::Boot) => {
             save::check_unannounced(domain, &status()?.pid)?;
-            virsh::name_run_soon(domain, &run::new_id()?)
+            run::name_soon(domain)
         }
         Some(Origin::Save) | None => Ok(()),
     }

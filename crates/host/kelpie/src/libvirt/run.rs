@@ -4,12 +4,15 @@
 //! may then give up and say nothing, so a mere note of that call could mislead a later start. Each run therefore has a
 //! random id in its XML, which those two calls put both there and in their note. The pair is good once.
 
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
 
-use super::domain::Domain;
+use super::domain::{Disk, Domain, run_attributes};
 use super::notes::Note;
 use super::virsh;
 use crate::error::{Context, Result};
+use crate::node::noted;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
@@ -44,11 +47,27 @@ impl Note for Running {
 }
 
 /// No other host can guess it.
-pub fn new_id() -> Result<String> {
+fn new_id() -> Result<String> {
     let mut bytes = [0; 16];
     rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
         .doing("draw a random number")?;
     Ok(format!("{:032x}", u128::from_ne_bytes(bytes)))
+}
+
+/// Stands for the disk or snapshot that is now served at that place, whatever it is called.
+pub fn mark_of(disk: &Disk) -> Result<Option<u64>> {
+    let path = Path::new(&disk.socket.path);
+    Ok(noted(path).on("look at", path)?.export.map(|export| {
+        let text =
+            format!("{} {} {}", disk.place, export.reserved.disk.0, export.snapshot.unwrap_or_default());
+        xxhash_rust::xxh3::xxh3_64(text.as_bytes())
+    }))
+}
+
+/// For a run whose XML the hook couldn't change. Later runs of the same guest keep its disks' marks.
+pub fn name_soon(domain: &Domain) -> Result {
+    let marks = domain.disks.iter().map(mark_of).collect::<Result<_>>()?;
+    virsh::name_run_soon(domain, &run_attributes(&new_id()?, marks))
 }
 
 /// Gives the XML that libvirt is to go on with.

@@ -5,15 +5,16 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::SystemTime;
 
 use kelpie_http_api::Client;
-use kelpie_node_api::{Protocol, is_snapshot};
+use kelpie_node_api::Protocol;
 use serde::{Deserialize, Serialize};
 
 use super::domain::{Disk, Domain};
 use super::image::{Doubt, Images};
 use super::notes::Note;
-use super::{insist, parts_owned_by, release};
+use super::{insist, parts_owned_by, release, run};
 use crate::error::{Context, Error, Result};
 use crate::node::noted;
 
@@ -57,26 +58,32 @@ pub async fn contents_of(client: &Client, domain: &Domain<'_>, disk: &Disk) -> R
     Ok(details.version.filter(|_| is_held).map(|version| Contents::Disk { id, version }))
 }
 
-pub async fn record(client: &Client, domain: &Domain<'_>) -> Result {
+pub async fn record(client: &Client, domain: &Domain<'_>, began_at: SystemTime) -> Result {
     let look = async || {
         let mut disks = BTreeMap::new();
         for disk in &domain.disks {
-            disks.extend(contents_of(client, domain, disk).await?.map(|it| (disk.place.clone(), it)));
+            let (contents, path) = (contents_of(client, domain, disk).await?, Path::new(&disk.socket.path));
+            // A disk that was taken from this QEMU may since have been given back to its socket.
+            if !noted(path).on("look at", path)?.has_outcast {
+                disks.extend(contents.map(|it| (disk.place.clone(), it)));
+            }
         }
         Ok(disks)
     };
-    let images = domain.run().map(|run| Images::of(domain, &run)).transpose()?.unwrap_or_default();
+    let images = Images::of(domain, domain.run().as_ref().unwrap_or(&domain.uuid), began_at)?;
     Saved { run: domain.run(), disks: insist(look).await?, images }.store(domain)
 }
 
 /// The disks must have been reserved, so that nobody can write them after this.
 pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<String>) -> Result {
-    let (doubt, saved) = match Saved::load(domain)?.filter(|saved| saved.run == run).zip(run) {
-        Some((saved, run)) => match saved.images.doubt(&run) {
+    let (doubt, saved) = match (Saved::load(domain)?.filter(|saved| saved.run == run), run) {
+        (Some(saved), Some(run)) => match saved.images.doubt(&run) {
             None => (None, saved.disks),
             doubt => (doubt, BTreeMap::new()),
         },
-        None => (None, BTreeMap::new()),
+        // A save may come before the run has its id, which other runs may have lacked too.
+        (Some(saved), None) if saved.images.is_last_open(&domain.uuid) => (None, saved.disks),
+        _ => (None, BTreeMap::new()),
     };
     for disk @ Disk { name, place, .. } in &domain.disks {
         match saved.get(place) {
@@ -86,6 +93,14 @@ pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<String>) ->
                 )));
             }
             None if !is_stamped(domain, disk) => return Err(unproven(domain, name, doubt)),
+            None if !was_its_own(domain, disk)? => {
+                return Err(Error::failed(format!(
+                    "{name} isn't the disk that this guest booted with at {place}. If it was plugged in later, copy {} \
+                     from the host that made the save, or remove `disks` from <kelpie:run> with `virsh \
+                     save-image-edit`. Otherwise {WAY_OUT}",
+                    Saved::path(domain).display()
+                )));
+            }
             _ => {}
         }
     }
@@ -103,6 +118,10 @@ fn unproven(domain: &Domain, name: &str, doubt: Option<Doubt>) -> Error {
             "libvirt listed this file as a snapshot's memory. If so, {ran_on}. But if the last `virsh save` \
              overwrote that snapshot's file, delete the field `images` from {record}, and try again"
         ),
+        Some(Doubt::OlderThanTheSave) => format!(
+            "by its time, this file is older than the domain's last save. If so, {ran_on}. But if it is that save, and its file \
+             system's clock is behind this host's, `touch` it, and try again"
+        ),
         None => format!(
             "nothing shows that {name} is as it was at this save. If another host made the save, copy {record} from \
              there. Otherwise {WAY_OUT}"
@@ -115,17 +134,21 @@ pub fn check_unannounced(domain: &Domain, pid: &str) -> Result {
     let path = Path::new("/proc").join(pid).join("cmdline");
     let line = std::fs::read(&path).on("read", &path)?;
     let has_flag = |flag: &str| line.split(|&byte| byte == 0).any(|word| word == flag.as_bytes());
-    // An internal snapshot takes every writable disk back with it.
-    let may_differ = |disk: &Disk| match is_snapshot(&disk.name) {
-        true => has_flag("-incoming") || has_flag("-loadvm"),
-        false => has_flag("-incoming") && disk.is_written_directly(),
-    };
+    // An internal snapshot takes back every disk that the guest writes, and no other.
+    let may_differ =
+        |disk: &Disk| has_flag("-incoming") || (has_flag("-loadvm") && !disk.is_written_directly());
     match domain.disks.iter().find(|disk| may_differ(disk) && !is_stamped(domain, disk)) {
         Some(Disk { name, .. }) => Err(Error::failed(format!(
             "nothing shows that {name} is as it was when this guest's memory was saved; boot the domain instead"
         ))),
         _ => Ok(()),
     }
+}
+
+/// A relay takes a suspended guest's other disk for one that has just been plugged in.
+fn was_its_own(domain: &Domain, disk: &Disk) -> Result<bool> {
+    let Some(marks) = domain.marks() else { return Ok(true) };
+    Ok(run::mark_of(disk)?.is_some_and(|mark| marks.contains(&mark)))
 }
 
 /// Whether its relay will check the guest against it anyway.

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::Stdio;
+use std::time::SystemTime;
 
 use roxmltree::Document;
 
@@ -43,9 +44,10 @@ impl Virsh {
     }
 }
 
-/// Has the id put in a running domain's XML, as soon as libvirt has finished starting it.
-pub fn name_run_soon(domain: &Domain, id: &str) -> Result {
-    let rest = ["--uri", RUN_NAMESPACE, "--live", "--key", "kelpie", "--set", &format!("<run id='{id}'/>")];
+/// Has a run's element put in a running domain's XML, as soon as libvirt has finished starting it.
+pub fn name_run_soon(domain: &Domain, attributes: &str) -> Result {
+    let rest =
+        ["--uri", RUN_NAMESPACE, "--live", "--key", "kelpie", "--set", &format!("<run {attributes}/>")];
     let mut virsh = Virsh::Change.command("metadata", &domain.uuid, &rest);
     virsh.stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(drop).doing("run virsh")
 }
@@ -73,6 +75,8 @@ pub fn definition_of(domain: &Domain) -> Result<Option<String>> {
 /// What libvirt is doing to a domain, which it tells no hook. It is there from `started` until `stopped`.
 pub struct Status {
     pub pid: String,
+    /// libvirt writes it as a save begins, and not again before the image is finished.
+    pub written_at: SystemTime,
     job: String,
     flags: String,
 }
@@ -89,6 +93,7 @@ impl Status {
         let of_job = |name| job.and_then(|job| job.attribute(name)).unwrap_or_default().into();
         Ok(Some(Self {
             pid: root.attribute("pid").unwrap_or_default().into(),
+            written_at: path.metadata().and_then(|it| it.modified()).on("look at", &path)?,
             job: of_job("async"),
             flags: of_job("flags"),
         }))

@@ -26,6 +26,8 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::process::Process;
 
 const SUFFIX: &str = ".reserved";
+/// A file of its own, so that the note stays as 0.2.0 wrote it.
+const OUTCAST_SUFFIX: &str = ".outcast";
 /// The kernel writes a file a page at a time, and a kill or a lack of room can end a write between two.
 const IN_PLACE_MAX: usize = 4096;
 
@@ -75,19 +77,36 @@ pub struct NotedRelay {
 pub struct Noted {
     pub export: Option<SocketExport>,
     pub is_in_use: bool,
+    /// The last process to use the path may have been given something else than `export`. It needn't be running.
+    pub has_outcast: bool,
 }
 
 /// For root, which isn't the note's owner.
 pub fn noted(socket: &Path) -> io::Result<Noted> {
     let note = Note::read(open_unfollowed(&note_path(socket), File::options().read(true)))?;
     Ok(Noted {
+        has_outcast: fs::exists(beside(socket, OUTCAST_SUFFIX))?,
         is_in_use: note.iter().flat_map(|note| &note.clients).any(|client| !client.has_finished),
         export: note.and_then(|note| SocketExport::parse(&note.service?.export)),
     })
 }
 
 pub fn note_path(socket: &Path) -> PathBuf {
-    socket.with_file_name(format!(".{}{SUFFIX}", socket.file_name().unwrap_or_default().display()))
+    beside(socket, SUFFIX)
+}
+
+fn beside(socket: &Path, suffix: &str) -> PathBuf {
+    socket.with_file_name(format!(".{}{suffix}", socket.file_name().unwrap_or_default().display()))
+}
+
+/// See [`Noted::has_outcast`].
+pub fn mark_outcast(socket: &Path) -> io::Result<()> {
+    open(&beside(socket, OUTCAST_SUFFIX), File::options().write(true).create(true)).map(drop)
+}
+
+/// A mark that can't be removed only has a save refused.
+pub fn unmark_outcast(socket: &Path) {
+    let _ = fs::remove_file(beside(socket, OUTCAST_SUFFIX));
 }
 
 /// The socket that `file` is the note of, if it is one.
@@ -141,6 +160,12 @@ impl Note {
         let is_connected = |client: &Client| client.connection.is_some() || client.relay.is_some();
         self.clients
             .retain(|client| is_connected(client) || !client.process.is_some_and(Process::has_exited));
+    }
+
+    /// Whether a process that still uses the path was given some other export than this.
+    pub fn has_outcast(&self, export: &str) -> bool {
+        let is_user = |it: &&Client| !it.has_finished && !it.process.is_some_and(Process::has_exited);
+        self.clients.iter().filter(is_user).any(|client| client.export != export)
     }
 
     /// Whether the process may be one that is bound to some other export than this.

@@ -25,7 +25,7 @@ use tokio::task::{AbortHandle, spawn_local};
 use tracing::warn;
 
 use super::SocketError;
-use super::note::{Client, Note, NotedRelay, Service, remove_if_present};
+use super::note::{Client, Note, NotedRelay, Service, mark_outcast, remove_if_present, unmark_outcast};
 use super::process::Process;
 use crate::node::joining::Joining;
 
@@ -125,9 +125,7 @@ impl Socket {
     /// What it serves, unless a process that still uses the path was given something else.
     pub fn service_in_use(&self) -> Option<Service> {
         let note = self.note.borrow();
-        let mut users =
-            note.clients.iter().filter(|it| !it.has_finished && !it.process.is_some_and(Process::has_exited));
-        note.service.clone().filter(|service| users.all(|client| client.export == service.export))
+        note.service.clone().filter(|service| !note.has_outcast(&service.export))
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -157,10 +155,17 @@ impl Socket {
         service: Service,
         servers: &Rc<Servers>,
     ) -> Result<(), SocketError> {
-        if self.accepting.borrow().is_some() {
+        let is_listening = self.accepting.borrow().is_some();
+        if !is_listening {
+            self.check_free()?;
+        }
+        // libvirt's hook hears of a save only when QEMU has ended, and the note has forgotten it.
+        if self.note.borrow().has_outcast(&service.export) {
+            mark_outcast(&self.path)?;
+        }
+        if is_listening {
             return Ok(self.change_note(|note| note.service = Some(service))?);
         }
-        self.check_free()?;
         let bound = self.change_note(|note| note.service = Some(service)).and_then(|()| bind(&self.path));
         self.accept_on(bound.inspect_err(|_| _ = self.close())?, servers);
         Ok(())
@@ -208,7 +213,7 @@ impl Socket {
             accepting.abort();
             remove_if_present(&self.path)?;
         }
-        self.change_note(Note::forget_exited)
+        self.change_note(Note::forget_exited).map(|()| unmark_outcast(&self.path))
     }
 
     /// See [`kelpie_node_api::Listeners::release`].
@@ -338,6 +343,9 @@ impl Socket {
         }
         if note.clients.len() >= CLIENTS_MAX {
             return Err(Rejection::Overused);
+        }
+        if !note.has_outcast(&service.export) {
+            unmark_outcast(&self.path);
         }
         drop(note);
 

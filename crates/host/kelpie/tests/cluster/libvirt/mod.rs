@@ -158,6 +158,18 @@ impl Hosts {
         self.virsh(host, &format!("define --validate {top}/domain.xml"));
     }
 
+    /// At the first host, over vhost-user.
+    fn plug_in(&self, disk: &str, device: &str, owner: &str) {
+        let socket = format!("{}/sockets/web1/{disk}.kelpie", self.folder.path().display());
+        let script = format!(
+            r#"kelpie disk attach {disk} --node n0 --owner {owner} --vhost {socket}
+            echo "<disk type='vhostuser'><driver type='raw'/><source type='unix' path='{socket}'/>
+                  <target dev='{device}' bus='virtio'/></disk>" >/run/disk.xml
+            virsh attach-device web1 /run/disk.xml"#
+        );
+        self.shell(0, &script);
+    }
+
     fn console(&self, host: usize) -> Console {
         let stream = UnixStream::connect(self.path(host, "var/lib/libvirt/qemu/web1.console")).unwrap();
         stream.set_read_timeout(Some(GIVE_UP)).unwrap();

@@ -108,6 +108,25 @@ fn a_stopped_domain_is_not_reverted_beside_a_snapshot_that_may_have_been_remade(
     hosts.virsh(0, "start web1 --paused");
 }
 
+/// Bug 2645.
+#[test]
+fn a_domain_is_not_reverted_beside_a_read_only_disk_that_may_have_been_written() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define_as(0, "web1", 1, |xml| xml.replace("<target dev='vdb'", "<readonly/><target dev='vdb'"));
+    hosts.shell(
+        0,
+        "virsh detach-disk web1 vda --config; virsh detach-disk web1 vdc --config
+         qemu-img create -f qcow2 /var/lib/root 1M; virsh attach-disk web1 /var/lib/root vda --subdriver qcow2 --config
+         virsh start web1 --paused; virsh snapshot-create-as web1 then; virsh destroy web1",
+    );
+    // It is stopped at first, and then running.
+    for _ in 0..2 {
+        hosts.try_virsh(0, "snapshot-revert web1 then").exits(1).says("nothing shows that data");
+        hosts.virsh(0, "start web1 --paused");
+        hosts.await_run_id();
+    }
+}
+
 /// Makes the image `older`, and then has the guest write.
 fn run_on_after_a_snapshot(hosts: &Hosts, flags: &str) {
     hosts.define(0, "web1", 1);
@@ -184,7 +203,7 @@ fn a_save_over_a_snapshots_image_is_restored_as_its_refusal_advises() {
     run_on_after_a_snapshot(&hosts, "");
     hosts.save("older");
     hosts.restore(0, "older").exits(1).says("delete the field `images` from /var/lib/libvirt/kelpie-saves/");
-    hosts.shell(0, r#"sed -i 's/,"images":{[^}]*}//' /var/lib/libvirt/kelpie-saves/*.json"#);
+    hosts.shell(0, r#"sed -i 's/,"images":.*}$/}/' /var/lib/libvirt/kelpie-saves/*.json"#);
     hosts.restore(0, "older").exits(0);
     assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
 }
@@ -200,15 +219,137 @@ fn a_save_over_a_snapshots_image_is_restored_at_once() {
     hosts.restore(0, "older").exits(0);
 }
 
+/// Bug 1995.
+#[test]
+fn an_earlier_image_of_the_same_run_is_refused() {
+    let Some(hosts) = Hosts::start() else { return };
+    run_on_after_a_snapshot(&hosts, "--no-metadata");
+    hosts.save("later");
+    hosts.restore(0, "older").exits(1).says("older than the domain's last save");
+    hosts.assert_reserved_at(&[]);
+
+    let later = hosts.image("later");
+    hosts.shell(0, &format!("touch -d '1 hour ago' {later}"));
+    hosts.restore(0, "later").exits(1).says("`touch` it");
+    hosts.shell(0, &format!("touch {later}"));
+    hosts.restore(0, "later").exits(0);
+    assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
+}
+
+#[test]
+fn a_save_is_restored_with_its_time_rounded_down() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    hosts.virsh(0, "start web1 --paused");
+    hosts.await_run_id();
+    hosts.save("last");
+    hosts.shell(0, &format!("f={}; touch -d @$(($(stat -c %Y $f) / 2 * 2)) $f", hosts.image("last")));
+    hosts.restore(0, "last").exits(0);
+}
+
 // Known issue: bug 1995.
 #[test]
 #[should_panic(expected = "an older image was restored")]
-fn an_earlier_image_of_the_same_run_is_refused() {
+fn a_fresh_copy_of_an_earlier_image_of_the_same_run_is_refused() {
     let hosts = Hosts::start().expect("it takes root to see that an older image was restored");
     run_on_after_a_snapshot(&hosts, "--no-metadata");
     hosts.save("later");
-    hosts.restore(0, "older");
+    hosts.shell(0, &format!("cp {} {}", hosts.image("older"), hosts.image("copy")));
+    hosts.restore(0, "copy");
     assert_eq!(hosts.virsh(0, "domstate web1"), "shut off", "an older image was restored");
+}
+
+/// Bug 1040. The other host has no record, so a running guest would be left to its relay.
+#[test]
+fn a_suspended_guest_is_not_restored_on_another_disk_of_the_same_name() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    hosts.shell(0, "virsh detach-disk web1 vdb --config; virsh detach-disk web1 vdc --config");
+    assert!(hosts.boot(0).try_write("vda", "first"));
+    hosts.virsh(0, &hosts.migration_to(1));
+    let guest = hosts.console(1);
+    writeln!(guest.0.get_ref(), "echo mem >/sys/power/state").unwrap();
+    until("the guest to suspend", || hosts.virsh(1, "domstate web1"), |state| state == "pmsuspended");
+    hosts.virsh(1, &format!("save web1 {}", hosts.image("asleep")));
+    let exchange = || {
+        for names in ["web1 spare", "data web1", "spare data"] {
+            hosts.cluster.run(&format!("disk rename {names}"));
+        }
+    };
+    exchange();
+    hosts.restore(0, "asleep").exits(1).says("web1 isn't the disk that this guest booted with");
+    hosts.assert_reserved_at(&[]);
+    exchange();
+    hosts.restore(0, "asleep").exits(0);
+}
+
+/// Bug 1040.
+#[test]
+fn a_disk_that_was_plugged_in_is_restored_on_another_host_as_its_refusal_advises() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    hosts.shell(0, "virsh detach-disk web1 vdb --config; virsh detach-disk web1 vdc --config");
+    let mut guest = hosts.boot(0);
+    hosts.plug_in("data", "vdb", "$(virsh domuuid web1)");
+    assert!(guest.try_write("vda", "before"));
+    hosts.save("plugged");
+    hosts.restore(1, "plugged").exits(1).says("If it was plugged in later").says("remove `disks`");
+    let edit = format!(
+        "virsh save-image-dumpxml {0} | sed 's/ disks=\"[^\"]*\"//' >/run/saved.xml
+         virsh save-image-define {0} /run/saved.xml",
+        hosts.image("plugged")
+    );
+    hosts.shell(1, &edit);
+    hosts.restore(1, "plugged").exits(0);
+    let read = "dd if=/dev/vda bs=4k count=1 iflag=direct status=none | strings";
+    assert_eq!(hosts.console(1).try_run(read).unwrap(), "before\n");
+}
+
+/// Bug 2640. The guest has made no request since it arrived, so the save's flush has nothing to fail on.
+#[test]
+fn a_replaced_vm_does_not_get_its_disk_back_by_a_save() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    hosts.define(1, "web1", 1);
+    hosts.boot(1);
+    hosts.virsh(1, &hosts.migration_to(0));
+    hosts.cluster.run("disk detach data --node n0 --force");
+    let url = hosts.cluster.run("disk url data")["url"].as_str().unwrap().to_owned();
+    hosts.cluster.shell(&format!("qemu-io -f raw '{url}' -c 'write 0 4k'"));
+    let (owner, socket) =
+        (hosts.virsh(0, "domuuid web1"), hosts.folder.path().join("sockets/web1/data.kelpie"));
+    hosts.cluster.run(&format!("disk attach data --node n0 --owner {owner} --socket {}", socket.display()));
+    hosts.virsh(0, "managedsave web1");
+    hosts.try_virsh(0, "start web1").exits(1).says("nothing shows that data is as it was");
+
+    hosts.virsh(0, "start web1 --force-boot --paused");
+    hosts.shell(0, "virsh managedsave web1; virsh start web1");
+}
+
+/// Bug 2642.
+#[test]
+fn a_run_with_no_id_is_restored_from_its_managed_save_but_from_no_other_image() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.skip_hook(0, "started");
+    run_on_after_a_snapshot(&hosts, "--no-metadata");
+    hosts.virsh(0, "managedsave web1");
+    hosts.restore(0, "older").exits(1).says("nothing shows that data is as it was");
+    hosts.virsh(0, "start web1");
+    assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
+}
+
+// Known issue: bug 2642.
+#[test]
+#[should_panic(expected = "nothing shows that data is as it was")]
+fn a_plain_save_that_comes_before_the_runs_id_is_restored() {
+    need_root_to_show("nothing shows that data is as it was");
+    let hosts = Hosts::start().unwrap();
+    // As if the save had won its race with the naming.
+    hosts.skip_hook(0, "started");
+    hosts.define(0, "web1", 1);
+    hosts.virsh(0, "start web1 --paused");
+    hosts.save("quick");
+    hosts.restore(0, "quick").exits(0);
 }
 
 // Known issue: bug 1999.
