@@ -394,8 +394,8 @@ pub trait Control: 'static {
         ticket: Ticket,
         asker: Option<Grantee>,
     ) -> Result<Option<Grant>, Error>;
-    /// Gives this node what a migrating domain has at its source, if that agrees. Every name must begin with `prefix`.
-    async fn receive(&self, arrival: crate::Arrival, prefix: Option<&str>) -> Result<(), Error>;
+    /// Gives this node what a migrating domain has at its source, if that agrees. It must all be within the asker's prefix.
+    async fn receive(&self, arrival: crate::Arrival, asker: Option<Grantee>) -> Result<(), Error>;
     /// `epoch_seen` is its ticket: it is superseded if a later epoch has carried out a command on the same thing.
     async fn administer(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error>;
     /// What it would cost to give these nodes up. It needs no majority of anything, changes nothing, and may

@@ -14,14 +14,15 @@ use futures::stream::FuturesUnordered;
 use kelpie_epoch::State;
 use kelpie_gateway::Settle;
 use kelpie_node_api::{
-    Arrival, ArrivingDisk, Error, LeavingDisk, Refusal, ReservationCommand, ReservedExport, SocketExport,
-    Ticket, is_snapshot,
+    Arrival, ArrivingDisk, Error, Grantee, LeavingDisk, Refusal, ReservationCommand, ReservedExport,
+    SocketExport, Ticket, is_snapshot,
 };
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
+use crate::socket_grants::GRANTS_FORMAT;
 
 /// A release that has this format answers [`IsLeaving`]. That stores nothing, so the cluster needn't be using it yet.
 const FORMAT_MIN: u32 = 11;
@@ -56,11 +57,13 @@ impl Node {
     }
 
     /// After a failure, the hook's release undoes whatever was done.
-    pub(crate) async fn receive_domain(&self, arrival: Arrival, prefix: Option<&str>) -> Result<(), Error> {
+    pub(crate) async fn receive_domain(&self, arrival: Arrival, asker: Option<Grantee>) -> Result<(), Error> {
         arrival.check()?;
-        let leaving = self.find_source(&arrival).await?;
+        let prefix = asker.as_ref().and_then(|it| it.prefix.as_deref());
+        let asker = || asker.clone().filter(|_| self.peers.view().format >= GRANTS_FORMAT);
+        let leaving = self.find_source(&arrival, prefix).await?;
         let receive = async |disk: &ArrivingDisk| {
-            let from = leaving.iter().find(|it| it.place == disk.place).ok_or_else(|| replaced(disk))?;
+            let from = leaving.iter().find(|it| it.place == disk.place).ok_or_else(|| missing(disk))?;
             let SocketExport { reserved, snapshot } =
                 SocketExport::parse(&from.export).ok_or_else(|| replaced(disk))?;
             if let Some(prefix) = prefix {
@@ -70,9 +73,9 @@ impl Node {
                 }
             }
             let Some(id) = snapshot else {
-                return self.continue_part(&arrival.domain, &from.name, reserved, disk).await;
+                return self.continue_part(&arrival.domain, &from.name, reserved, disk, asker()).await;
             };
-            self.open_snapshot_socket(&from.name, (reserved.disk, id), &disk.socket, from.outage)
+            self.open_snapshot_socket(&from.name, (reserved.disk, id), &disk.socket, from.outage, asker())
                 .await
                 .map(drop)
         };
@@ -85,18 +88,20 @@ impl Node {
         name: &str,
         ReservedExport { disk, token }: ReservedExport,
         arriving: &ArrivingDisk,
+        asker: Option<Grantee>,
     ) -> Result<(), Error> {
         let deadline = self.deadline();
         loop {
             // First, so that any later change to the reservation supersedes the command.
             let disk_seen = self.gateway.commands_seen(disk, deadline).await?;
-            if !self.gateway.describe(disk, Settle::No, deadline).await?.meta.is_held_by(owner, token) {
-                return Err(replaced(arriving));
+            let meta = self.gateway.describe(disk, Settle::No, deadline).await?.meta;
+            if !meta.is_held_by(owner, token) {
+                return Err(meta.part_for(token).map_or_else(|| replaced(arriving), |_| misowned(arriving)));
             }
             let ticket = Ticket { disk: Some(disk.0), disk_seen, ..self.blank_ticket(name) };
             let to = self.peers.view().name_of(self.peers.me());
             let command = ReservationCommand::Migrate { to, socket: Some(arriving.socket.clone()) };
-            match self.change_reservation(name, command, ticket, None).await {
+            match self.change_reservation(name, command, ticket, asker.clone()).await {
                 Err(Error::Refused(Refusal::Superseded)) => {}
                 outcome => return outcome.map(drop),
             }
@@ -104,8 +109,10 @@ impl Node {
     }
 
     /// No log says where a snapshot is served, and a name may be another disk's by now. So it may have to ask everybody.
-    async fn find_source(&self, arrival: &Arrival) -> Result<Vec<LeavingDisk>, Error> {
-        let disks = arrival.disks.iter().filter(|disk| !is_snapshot(&disk.name));
+    async fn find_source(&self, arrival: &Arrival, prefix: Option<&str>) -> Result<Vec<LeavingDisk>, Error> {
+        // A refusal tells where the disks are, so only the caller's own are looked up.
+        let is_own = |name: &str| prefix.is_none_or(|prefix| name.starts_with(prefix));
+        let disks = arrival.disks.iter().filter(|disk| !is_snapshot(&disk.name) && is_own(&disk.name));
         let found = join_all(disks.map(|disk| self.find(&disk.name, self.rt().now() + SILENCE))).await;
         let named = BTreeSet::from_iter(found.into_iter().flatten().flat_map(|disk| disk.reserved_at));
         let view = self.peers.view();
@@ -146,6 +153,22 @@ impl Node {
         }
         Err(unproven(format!("no host's node says that it is sending this domain away{denials}")))
     }
+}
+
+fn missing(disk: &ArrivingDisk) -> Error {
+    unproven(format!(
+        "the migrating VM never had a Kelpie disk at {:?}, or no longer has its disk there. A migration can't add one. \
+         But if that disk has been detached or given to another VM, destroy this one",
+        disk.place
+    ))
+}
+
+fn misowned(disk: &ArrivingDisk) -> Error {
+    unproven(format!(
+        "the disk at {:?} is reserved with another owner than the domain's UUID. Unplug it and detach it, and then \
+         attach it with that --owner",
+        disk.place
+    ))
 }
 
 fn replaced(disk: &ArrivingDisk) -> Error {

@@ -130,8 +130,8 @@ impl Control for Node {
         self.change_reservation(name, command, ticket, asker).await
     }
 
-    async fn receive(&self, arrival: kelpie_node_api::Arrival, prefix: Option<&str>) -> Result<(), Error> {
-        self.receive_domain(arrival, prefix).await
+    async fn receive(&self, arrival: kelpie_node_api::Arrival, asker: Option<Grantee>) -> Result<(), Error> {
+        self.receive_domain(arrival, asker).await
     }
 
     async fn administer(&self, command: ClusterCommand, epoch_seen: u64) -> Result<(), Error> {

@@ -118,13 +118,7 @@ impl Node {
         };
         let url = self.resolve(&name, self.deadline()).await?;
         let id = url.snapshot_id().expect("its name has an @");
-        if let Some(prefix) = asker.as_ref().and_then(|it| it.prefix.as_deref()) {
-            self.check_share_of_sockets(prefix, &socket, true).map_err(bad_socket)?;
-        }
-        let earlier = BTreeSet::from_iter(listeners.listening().into_iter().map(|it| it.export));
-        let export = self.open_snapshot_socket(&name, (url.disk, id), &socket, outage).await?;
-        self.note_owner(&export, !earlier.contains(&export), asker).await;
-        Ok(Some(export))
+        self.open_snapshot_socket(&name, (url.disk, id), &socket, outage, asker).await.map(Some)
     }
 
     pub(crate) async fn open_snapshot_socket(
@@ -133,6 +127,7 @@ impl Node {
         ids @ (disk, id): (DiskId, u64),
         socket: &GuestSocket,
         outage: OutagePolicy,
+        asker: Option<Grantee>,
     ) -> Result<String, Error> {
         let listeners = self.sockets.listeners().map_err(bad_socket)?;
         if let Some(open) =
@@ -144,7 +139,9 @@ impl Node {
                 if outage != OutagePolicy::default() {
                     listeners.open(&open.socket, &open.disk, &open.export, outage).map_err(bad_socket)?;
                 }
-                return listeners.renew(&open.socket).map(|()| open.export).map_err(bad_socket);
+                listeners.renew(&open.socket).map_err(bad_socket)?;
+                self.note_owner(&open.export, false, asker).await;
+                return Ok(open.export);
             }
             // Whoever may attach this name may also detach it, which would close such a socket.
             if (is_same || open.disk == name) && !open.has_client {
@@ -155,13 +152,19 @@ impl Node {
         let token = Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
         let export = format!("{}@{id}", ReservedExport { disk, token }.name());
         self.check_unlogged_socket(socket).await.map_err(bad_socket)?;
+        // After the last wait, so that requests which come together can't all pass.
+        if let Some(prefix) = asker.as_ref().and_then(|it| it.prefix.as_deref()) {
+            self.check_share_of_sockets(prefix, socket, true).map_err(bad_socket)?;
+        }
         if listeners.listening().iter().filter(|it| parse(&it.export).is_some()).count() >= SOCKETS_MAX {
             let advice = "`kelpie disk detach NAME@SNAP --node NODE` closes the unused ones";
             return Err(bad_socket(format!(
                 "that node serves snapshots at {SOCKETS_MAX} sockets already; {advice}"
             )));
         }
-        listeners.open(socket, name, &export, outage).map(|()| export).map_err(bad_socket)
+        listeners.open(socket, name, &export, outage).map_err(bad_socket)?;
+        self.note_owner(&export, true, asker).await;
+        Ok(export)
     }
 
     /// A socket keeps the name that it was given under, although its disk may be renamed, and another may take that name.

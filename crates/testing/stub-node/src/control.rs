@@ -70,7 +70,7 @@ impl Control for Pretend {
         Ok(None)
     }
 
-    async fn receive(&self, _: kelpie_node_api::Arrival, _: Option<&str>) -> Result<(), Error> {
+    async fn receive(&self, _: kelpie_node_api::Arrival, _: Option<Grantee>) -> Result<(), Error> {
         self.state().reservation_at_old_node.as_ref().ok_or(Refusal::NoSuchNode)?;
         Err(Refusal::NotReady { why: "the source can't say whether it is sending a domain away".into() }
             .into())

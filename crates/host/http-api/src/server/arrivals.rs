@@ -25,9 +25,8 @@ pub(super) async fn receive<N: Control>(
         // Only the host that the domain is being sent to has been told its run's id.
         arrival.run.get_or_insert_default();
     }
-    Ok(Json(
-        link.tell(move |node| async move { node.receive(arrival, caller.prefix.as_deref()).await }).await??,
-    ))
+    let asker = super::caller::Caller::current().and_then(|it| it.grantee());
+    Ok(Json(link.tell(move |node| async move { node.receive(arrival, asker).await }).await??))
 }
 
 /// A VM host may repeat a migration that has given it a part, and have the snapshots of a disk that no other host has.

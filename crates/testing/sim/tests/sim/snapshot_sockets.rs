@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use kelpie_node_api::{
-    Control, DiskCommand, Exports, Grantee, GuestSocket, Listeners, Listening, OutagePolicy, Protocol,
-    ReservationCommand, Volume,
+    Arrival, ArrivingDisk, Control, DiskCommand, Exports, Grantee, GuestSocket, Leaving, LeavingDisk,
+    Listeners, Listening, OutagePolicy, Protocol, ReservationCommand, Volume,
 };
 use kelpie_sim::{Cluster, Layout};
 
@@ -36,12 +36,12 @@ impl Listeners for Sockets {
     }
 
     fn listening(&self) -> Vec<Listening> {
-        let describe = |(path, (disk, export, outage))| Listening {
+        let describe = |(path, (disk, export, outage)): (String, _)| Listening {
+            has_client: !path.starts_with("/unused"),
             socket: GuestSocket { protocol: Protocol::Nbd, path },
             disk,
             export,
             outage,
-            has_client: true,
             is_closed: Default::default(),
         };
         self.0.borrow().clone().into_iter().map(describe).collect()
@@ -69,6 +69,12 @@ impl Listeners for Sockets {
 
     fn has_qemu(&self, _: &str) -> bool {
         false
+    }
+
+    /// Every socket is a migrating domain's, and its path is its place.
+    fn leaving(&self, _: String, _: Option<String>) -> Leaving<'_> {
+        let describe = |(place, (name, export, outage))| LeavingDisk { place, name, export, outage };
+        Box::pin(std::future::ready(Ok(self.0.borrow().clone().into_iter().map(describe).collect())))
     }
 
     fn close(&self, socket: &GuestSocket, _: &str) {
@@ -222,6 +228,31 @@ fn a_node_serves_snapshots_at_only_so_many_sockets_and_a_detach_makes_room() {
             sockets.after(&cluster, "a@s", attach(0, OutagePolicy::Fail, Some("/new"))).await,
             ["/new"]
         );
+    });
+}
+
+/// Bug 2643.
+#[test]
+fn sockets_that_an_arrival_opens_count_towards_a_customers_share_and_end_with_its_token() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        Sockets::start(&cluster).await;
+        let sockets = Rc::new(Sockets::default());
+        let listeners = sockets.clone();
+        cluster.server(1).call(async |node| node.serve_sockets(listeners).await).await.unwrap();
+        let disk = |number| {
+            let socket = GuestSocket { protocol: Protocol::Nbd, path: format!("/unused/{number}") };
+            ArrivingDisk { place: "/old".into(), name: "a@s".into(), socket }
+        };
+        let arrival = Arrival { domain: "1".into(), run: None, disks: (0..1024).map(disk).collect() };
+        // No epoch has this token, as if it had been revoked just after its call began.
+        let (name, prefix) = ("t".into(), Some("a".into()));
+        let asker = Grantee { name, digest: [0; 32], epoch: 0, prefix, expires: None, tenant: None };
+        let server = cluster.server(1);
+        let outcome = server.call(async |node| node.receive(arrival, Some(asker)).await).await.unwrap();
+        assert!(outcome.is_err_and(|it| it.to_string().contains("have their share")));
+        assert!((1..=512).contains(&sockets.listening().len()));
+        cluster.sleep(secs(5)).await;
+        assert_eq!(sockets.listening().len(), 0);
     });
 }
 

@@ -149,6 +149,48 @@ fn a_vm_leaves_a_host_whose_node_is_dead_on_a_managers_word() {
     assert!(guest.try_write("vda", "after"));
 }
 
+/// Bug 2641.
+#[test]
+fn an_arrival_tells_a_token_nothing_of_a_disk_outside_its_prefix() {
+    let cluster = Cluster::start(3);
+    cluster.run("disk create theirs --size 1M");
+    cluster.run("disk attach theirs --node n2");
+    let token = crate::access::issue(&cluster, "shop --role disk-manager --prefix shop-");
+    cluster.shell("$KELPIE certificate --secret-file secret >ca.pem");
+    let [reserved, missing] = ["theirs", "missing"].map(|name| {
+        let socket = serde_json::json!({"protocol": "nbd", "path": "/run/disk"});
+        let body =
+            serde_json::json!({"domain": "1", "disks": [{"place": "vda", "name": name, "socket": socket}]});
+        let url = format!("https://{}/v1/node/arrivals", cluster.flag(0, "api"));
+        cluster
+            .shell(&format!(
+                "curl -sS --noproxy '*' --cacert ca.pem --oauth2-bearer {token} -d '{body}' {url}"
+            ))
+            .stdout
+    });
+    assert!(missing.contains("no host's node says"), "{missing}");
+    assert_eq!(reserved, missing);
+}
+
+/// Bug 2644.
+#[test]
+fn a_vm_whose_disk_has_another_owner_is_told_so_and_migrates_once_that_is_mended() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.cluster.run("disk create extra --size 1M");
+    hosts.define(0, "web1", 1);
+    hosts.virsh(0, "start web1");
+    hosts.plug_in("extra", "vdd", "web1");
+    hosts.try_virsh(0, &hosts.migration_to(1)).exits(1).says("with another owner than the domain's UUID");
+    let is_unplugged = || {
+        hosts.try_virsh(0, "detach-disk web1 vdd");
+        !hosts.virsh(0, "domblklist web1").contains("vdd")
+    };
+    until("the guest to give the disk up", is_unplugged, |&it| it);
+    hosts.cluster.run("disk detach extra --node n0");
+    hosts.plug_in("extra", "vdd", "$(virsh domuuid web1)");
+    hosts.virsh(0, &hosts.migration_to(1));
+}
+
 // Known issue: bug 1998.
 #[test]
 #[should_panic(expected = "it failed for want of a spare worker")]
