@@ -13,7 +13,6 @@ use kelpie_node_api::{
 use kelpie_types::{BLOCK_SIZE, BLOCKS_PER_OBJECT, DiskId, ObjectId, Slot};
 
 use crate::cluster::ids_to_give_up;
-use crate::status::Scope;
 use crate::usage::QUICK_WAIT;
 use crate::{Handle, Node};
 
@@ -243,7 +242,7 @@ impl Control for Node {
     }
 
     async fn status(&self) -> Status {
-        self.assess(&self.peers.view(), Scope::Everything).await
+        self.settled_status().await
     }
 
     async fn check_disk(&self, name: &str, options: CheckOptions) -> Result<CheckReport, Error> {

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::inventory::{Inventory, Search};
-use crate::status::{Scope, list_some};
+use crate::status::list_some;
 
 const INTERVAL: Duration = Duration::from_secs(2);
 /// Disks that were found harmed are looked at again this often, for the operator may have seen to them.
@@ -105,7 +105,7 @@ impl Node {
     }
 
     async fn try_to_clear(&self, view: &View, findings: &mut Findings) {
-        let status = self.assess(view, Scope::WithoutLosses).await;
+        let status = self.status_without_losses(view).await;
         tracing::debug!(problems = ?status.problems, all_sound = findings.all_sound, "accounting for losses");
         if view.losses.is_grave() && !findings.all_sound {
             // Lost data can itself keep health from being ok, so this waits only for the copying.

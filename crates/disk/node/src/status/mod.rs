@@ -26,15 +26,25 @@ use crate::report::{NodeReport, SECOND_PATIENCE, STOPPED_MAX};
 /// A status is promised within two seconds.
 const PATIENCE: Duration = Duration::from_millis(1950);
 
+/// The pauses before each further look, while nothing is wrong but that keepers' seats wait.
+const PAUSES_FOR_SEATS: [Duration; 3] =
+    [Duration::from_millis(100), Duration::from_millis(200), Duration::from_millis(400)];
+
 /// An object's id will do, so the name of its disk isn't worth a longer wait.
 const NAMING_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// What counts against health.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Scope {
+enum Scope {
     Everything,
     /// Only what is wrong with the copies that exist, and not that some may be lost.
     WithoutLosses,
+}
+
+/// What one round of reports shows.
+struct Look {
+    status: Status,
+    do_only_seats_wait: bool,
 }
 
 /// The logs that no takeover can have, from all keepers' reports.
@@ -133,7 +143,30 @@ impl RollCall<'_> {
 }
 
 impl Node {
-    pub(crate) async fn assess(&self, view: &View, scope: Scope) -> Status {
+    /// Seats wait for a moment whenever a disk is created or changes gateways, and a keeper can't tell that from a fault.
+    /// So they are looked at again. Nothing is excused: the answer is always one whole look, the latest.
+    pub(crate) async fn settled_status(&self) -> Status {
+        let rt = self.rt();
+        let look = async || self.look(&self.peers.view(), Scope::Everything).await;
+        let began = rt.now();
+        let mut latest = look().await;
+        let (deadline, time_to_look) = (began + PATIENCE, rt.now() - began);
+        for pause in PAUSES_FOR_SEATS {
+            if !latest.do_only_seats_wait || rt.now() + pause + time_to_look > deadline {
+                break;
+            }
+            rt.sleep(pause).await;
+            let Ok(later) = rt.deadline(deadline, Box::pin(look())).await else { break };
+            latest = later;
+        }
+        latest.status
+    }
+
+    pub(crate) async fn status_without_losses(&self, view: &View) -> Status {
+        self.look(view, Scope::WithoutLosses).await.status
+    }
+
+    async fn look(&self, view: &View, scope: Scope) -> Look {
         let deadline = self.rt().now() + PATIENCE;
         let reports = self.current_reports(view);
         let ((reports, are_outdated), awaited) = futures::join!(reports, self.membership.awaited_voters());
@@ -175,7 +208,8 @@ impl Node {
         if scope == Scope::Everything && problems.is_empty() {
             problems.extend(roll.unrecorded_repair());
         }
-        Status {
+        let do_only_seats_wait = roll.waiting_seats().is_some_and(|it| problems == [it]);
+        let status = Status {
             health: match (is_unavailable, problems.is_empty()) {
                 (true, _) => Health::Unavailable,
                 (false, false) => Health::Degraded,
@@ -204,7 +238,8 @@ impl Node {
             hosts_short_of_copies: roll.hosts_short_of_copies(),
             traffic: roll.traffic(),
             busiest_disks: roll.busiest_disks(),
-        }
+        };
+        Look { status, do_only_seats_wait }
     }
 
     /// A node that lacks the epoch can give others work after they have reported, and get it before it reports itself.

@@ -26,14 +26,19 @@ type Example = fn(&Examples) -> Option<ObjectId>;
 impl RollCall<'_> {
     /// The problems that stop some disk or command from working at all.
     pub fn outages(&self, stranded: &Stranded) -> Vec<String> {
-        let serving = self.answered().filter(|(member, _)| member.state == State::Up && !member.draining);
-        let hosts = serving.map(|(member, _)| &member.host).collect::<BTreeSet<_>>().len();
+        let up = self.answered().map(|(member, _)| member).filter(|member| member.state == State::Up);
+        let (draining, serving): (Vec<_>, Vec<_>) = up.partition(|member| member.draining);
+        let hosts = serving.iter().map(|member| &member.host).collect::<BTreeSet<_>>().len();
         let kept: BTreeSet<_> = self.answers().flat_map(|report| &report.keeper.shards).collect();
         let unkept = SHARDS.saturating_sub(kept.len() as u64);
         let mut problems = Vec::new();
         if hosts < COPIES {
-            problems
-                .push(format!("only {hosts} of the {COPIES} hosts that a write needs are up and answering"));
+            let apart = name_some(draining.into_iter())
+                .map(|names| format!(", apart from what is draining: {names}"));
+            let apart = apart.unwrap_or_default();
+            problems.push(format!(
+                "only {hosts} of the {COPIES} hosts that a write needs are up and answering{apart}"
+            ));
         }
         problems.extend(self.unconfirmed());
         problems.extend(self.stranded_logs(stranded));
@@ -299,9 +304,7 @@ impl RollCall<'_> {
         those(&|r| r.holder.has_unread_copies)
             .map(|names| format!("stores that were not closed, or have been changed since, are being read for damage on: {names}")),
         those(&|r| r.has_unreported_damage).map(|names| format!("copies have been found ruined on: {names}")),
-        total(|r| r.keeper.unsettled).map(|(count, names)| {
-            format!("{count} keeper seats wait for their log to be moved, replayed or re-trusted, on: {names}")
-        }),
+        self.waiting_seats(),
         those(&|r| !r.holder.usage().has_room() && knows_its_room(r))
             .map(|names| format!("out of space: {names}; {}", Advice::MakeRoom)),
         those(&|r| r.writes_lack_space).map(|names| {
@@ -312,6 +315,15 @@ impl RollCall<'_> {
     ];
         let own: BTreeSet<_> = self.answers().flat_map(|report| &report.problems).collect();
         problems.into_iter().flatten().chain(own.into_iter().take(SENTENCES_MAX).cloned()).collect()
+    }
+
+    pub fn waiting_seats(&self) -> Option<String> {
+        let keepers = self.answered().filter(|(_, report)| report.keeper.unsettled > 0);
+        let names = name_some(keepers.map(|(member, _)| member))?;
+        let count = self.sum(|report| report.keeper.unsettled);
+        Some(format!(
+            "{count} keeper seats wait for their log to be moved, replayed or re-trusted, on: {names}"
+        ))
     }
 
     pub fn critical_racks(&self) -> Vec<String> {

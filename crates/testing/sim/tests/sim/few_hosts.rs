@@ -159,3 +159,40 @@ fn five_hosts_serve_with_two_down_while_another_is_draining() {
 fn five_hosts_serve_with_two_down_while_none_is_draining() {
     assert!(serves_with_two_of_five_down(false));
 }
+
+/// The ways out of bug 629: one of the two returns, or both are removed and the drain is called off.
+#[test]
+fn a_stop_beside_a_draining_host_is_explained_and_can_be_ended() {
+    for does_one_return in [true, false] {
+        Cluster::simulate(1, Layout::of(5), async |cluster| {
+            write_slots(&create(&cluster, "disk", 0).await, 8, 1).await;
+            administer(&cluster, ClusterCommand::Drain { node: "n4".into(), on: true }).await;
+            cluster.sleep(secs(60)).await;
+            [2, 3].into_iter().for_each(|node| cluster.machine(node).kill());
+            cluster.sleep(secs(30)).await;
+            let server = cluster.server(0);
+            let problems = server.status().await.unwrap().problems;
+            assert!(problems[0].ends_with("apart from what is draining: n4"), "{problems:?}");
+
+            if does_one_return {
+                cluster.start(2);
+            } else {
+                let nodes = vec!["n2".into(), "n3".into()];
+                let cancel = ClusterCommand::Drain { node: "n4".into(), on: false };
+                for command in [cancel, ClusterCommand::Remove { nodes, yes: false }] {
+                    assert_eq!(server.administer(command).await, Some(Ok(())));
+                }
+            }
+            cluster.sleep(secs(30)).await;
+            let guest = open(&cluster, "disk").await;
+            expect_slots(&guest, 8, 1).await;
+            write_slots(&guest, 8, 20).await;
+            if does_one_return {
+                cluster.start(3);
+            }
+            cluster.until_healthy(RECOVERY).await;
+            expect_slots(&guest, 8, 20).await;
+            expect_three_copies(&cluster, "disk").await;
+        });
+    }
+}

@@ -54,8 +54,11 @@ fn failed_tries_at_creating_disks_do_not_keep_health_from_being_ok() {
             let create = DiskCommand::Create { size: SIZE };
             execute(&cluster, &format!("disk{nth}"), create).await;
             cluster.sleep(secs(1) / 2).await;
-            let problems = cluster.server(0).status().await.unwrap().problems;
-            complaints += u32::from(problems.iter().any(|it| it.contains("keeper seats wait")));
+            // A status would give the seats more time.
+            let ask =
+                async |node| cluster.server(node).call(async |node| node.metrics().await).await.unwrap();
+            let metrics = futures::future::join_all(cluster.nodes().map(ask)).await;
+            complaints += u32::from(metrics.iter().any(|it| it.logs_unsettled > 0));
         }
         assert!(complaints < 150, "seats were waiting after {complaints} creations of 600");
     });

@@ -127,20 +127,33 @@ fn advice_is_steady_while_an_emptied_voter_is_behind_a_broken_link() {
     }
 }
 
-// Known issue: bug 2425.
-#[test]
-#[should_panic(expected = "keeper seats wait")]
-fn health_stays_ok_while_a_disk_is_created() {
+/// Polls the status while a disk is created, whose keepers are briefed that late.
+fn expect_health_to_stay_ok_in_a_creation(delay: Duration) {
     with_disk(0, Layout::of(5), async |cluster| {
-        cluster.world.delay_calls_to(Some((kelpie_peers::Kind::Brief as u8, secs(1) / 5)));
+        cluster.world.delay_calls_to(Some((kelpie_peers::Kind::Brief as u8, delay)));
         let watch = async {
             for _ in 0..20 {
                 cluster.sleep(secs(1) / 20).await;
-                assert_eq!(status(cluster, 0).await.problems, [""; 0]);
+                let asked = cluster.rt().now();
+                let problems = status(cluster, 0).await.problems;
+                assert!(cluster.rt().now() - asked < secs(2), "the status is late");
+                assert_eq!(problems, [""; 0]);
             }
         };
         futures::join!(execute(cluster, "new", DiskCommand::Create { size: SIZE }), watch);
     });
+}
+
+#[test]
+fn health_stays_ok_while_a_disk_is_created() {
+    expect_health_to_stay_ok_in_a_creation(secs(1) / 5);
+}
+
+// Known issue: bug 2425.
+#[test]
+#[should_panic(expected = "keeper seats wait")]
+fn health_stays_ok_while_a_disk_is_created_slowly() {
+    expect_health_to_stay_ok_in_a_creation(secs(9) / 10);
 }
 
 /// The way out of bug 2278.
