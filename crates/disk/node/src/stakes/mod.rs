@@ -7,6 +7,7 @@
 mod holdings;
 mod undone;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use holdings::{Examine, Holdings, Verdict};
 use kelpie_catalog::{Catalog, Fate, Recalled, SHARDS};
+use kelpie_env::Instant;
 use kelpie_epoch::{Member, State, View};
 use kelpie_holder::StagedWrite;
 use kelpie_log::{KnownRoster, Tenure};
@@ -28,9 +30,12 @@ use crate::Node;
 const SILENCE: Duration = Duration::from_millis(1500);
 /// How long the catalog's writers get, before its checkpoints are used instead.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
-/// Disks that haven't been examined by then are listed as such.
+/// Once a keeper has judged no disk for this long, the rest of its share are listed as unexamined.
 const EXAMINATION_TIMEOUT: Duration = Duration::from_secs(60);
 const DISKS_PER_NODE: usize = 8;
+/// A small store is read in a moment, which is worth waiting for.
+const READING_TIMEOUT: Duration = Duration::from_secs(5);
+const READING_POLL: Duration = Duration::from_millis(500);
 
 /// What the nodes that would be left have of one log.
 #[derive(Default)]
@@ -118,6 +123,13 @@ impl Answers<'_> {
         let (losses, suspects) = (&self.view.losses, self.view.members.iter().filter(is_suspect));
         let hosts: BTreeSet<_> = suspects.map(|member| &member.host).chain(losses.hosts()).collect();
         hosts.len() >= COPIES || losses.is_grave() || losses.dismissed
+    }
+
+    /// Whether two hosts' copies would be gone, so that some may be down to their last.
+    fn may_leave_one_copy(&self) -> bool {
+        let absent = self.view.members.iter().filter(|it| it.state != State::Out && self.is_absent(it));
+        let hosts = absent.map(|member| &member.host).chain(self.view.losses.folders.values());
+        hosts.collect::<BTreeSet<_>>().len() >= COPIES - 1
     }
 
     fn remainders(&self) -> BTreeMap<LogId, Remainder> {
@@ -253,12 +265,20 @@ impl Node {
             let absent: Vec<_> = absent().map(|member| member.id).collect();
             let are_all_heard = absent.iter().all(|node| leaving.contains(node));
             let running = are_all_heard.then(|| answers.holdings.values().map(|it| it.life).collect());
-            for (disk, verdict) in self.examine_all(&disks, &logs, &absent, &running).await {
+            let unread = self.unread_stores(&answers).await;
+            let mut safe = BTreeSet::new();
+            for (disk, verdict) in self.examine_all(view, &disks, &logs, &absent, &running).await {
                 match verdict {
-                    Verdict::Safe => {}
+                    Verdict::Safe => _ = safe.insert(disk),
                     Verdict::LosesData => stakes.last_copies.push(refer(disk)),
                     Verdict::Unknown => stakes.unexamined.push(refer(disk)),
                 }
+            }
+            if !unread.is_empty() {
+                let verdicts =
+                    self.examine_all(view, &safe, &logs, &[absent, unread].concat(), &running).await;
+                let in_doubt = verdicts.into_iter().filter(|(_, verdict)| !matches!(verdict, Verdict::Safe));
+                stakes.unexamined.extend(in_doubt.map(|(disk, _)| refer(disk)));
             }
             self.strike_off_deleted(&mut stakes).await;
             // What is left of the catalog then has every publication, so these were cut short as they were created.
@@ -275,6 +295,29 @@ impl Node {
             disks.dedup();
         }
         stakes
+    }
+
+    /// The nodes that would stay, perhaps with last copies, and whose stores are yet to be read for damage. Those list
+    /// copies that they may not have. Beside one lost host they are believed, since any power cut leaves them all so.
+    async fn unread_stores(&self, answers: &Answers<'_>) -> Vec<NodeId> {
+        if !answers.may_leave_one_copy() {
+            return Vec::new();
+        }
+        let (view, deadline) = (answers.view, self.rt().now() + READING_TIMEOUT);
+        let staying = view.members.iter().filter(|member| !answers.is_absent(member)).map(|member| member.id);
+        let mut unread = Vec::from_iter(staying.filter(|node| answers.holdings[node].may_have_lost_copies));
+        loop {
+            let reports = self.reports(view, |member| unread.contains(&member.id), &[]).await;
+            for (member, report) in view.members.iter().zip(reports) {
+                if report.is_some_and(|it| !it.holder.has_unread_copies) {
+                    unread.retain(|&node| node != member.id);
+                }
+            }
+            if unread.is_empty() || self.rt().now() >= deadline {
+                return unread;
+            }
+            self.rt().sleep(READING_POLL).await;
+        }
     }
 
     /// From the catalog if it answers, and otherwise from what is left of its shards' checkpoints and records.
@@ -330,6 +373,7 @@ impl Node {
 
     async fn examine_all(
         &self,
+        view: &View,
         disks: &BTreeSet<DiskId>,
         logs: &BTreeMap<LogId, Remainder>,
         absent: &[NodeId],
@@ -343,9 +387,8 @@ impl Node {
                 None => verdicts.push((disk, Verdict::LosesData)),
             }
         }
-        let deadline = self.rt().now() + EXAMINATION_TIMEOUT;
-        let examine = async |keeper, disk: DiskId| {
-            let left = deadline.max(self.rt().now()) - self.rt().now();
+        let examine = async |keeper, disk: DiskId, deadline: &Cell<Instant>| {
+            let left = deadline.get().max(self.rt().now()) - self.rt().now();
             if left.is_zero() {
                 return (disk, Verdict::Unknown);
             }
@@ -353,15 +396,21 @@ impl Node {
             let (keepers, staged) = (keepers.keys().copied().collect(), staged.iter().copied().collect());
             let (absent, roster, running) = (absent.to_vec(), roster.clone(), running.clone());
             let request = Examine { disk, keepers, staged, absent, roster, running };
-            (
-                disk,
-                self.peers.call_while_alive(keeper, request, left, SILENCE).await.unwrap_or(Verdict::Unknown),
-            )
+            let verdict =
+                self.peers.call_while_alive(keeper, request, left, SILENCE).await.unwrap_or(Verdict::Unknown);
+            // A new epoch may have outdated the earlier verdicts, so those mustn't get any older.
+            if !matches!(verdict, Verdict::Unknown) && self.peers.view().number == view.number {
+                deadline.set(self.rt().now() + EXAMINATION_TIMEOUT);
+            }
+            (disk, verdict)
         };
-        let examine = &examine;
-        let shares = by_keeper.into_iter().map(|(keeper, disks)| {
-            let calls = stream::iter(disks).map(move |disk| examine(keeper, disk));
-            calls.buffer_unordered(DISKS_PER_NODE.min(self.rt().bounds().long_calls)).collect::<Vec<_>>()
+        let shares = by_keeper.into_iter().map(async |(keeper, disks)| {
+            let deadline = Cell::new(self.rt().now() + EXAMINATION_TIMEOUT);
+            let calls = stream::iter(disks).map(|disk| examine(keeper, disk, &deadline));
+            calls
+                .buffer_unordered(DISKS_PER_NODE.min(self.rt().bounds().long_calls))
+                .collect::<Vec<_>>()
+                .await
         });
         verdicts.extend(join_all(shares).await.into_iter().flatten());
         verdicts

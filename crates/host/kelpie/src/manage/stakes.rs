@@ -38,6 +38,11 @@ pub fn describe(stakes: &Stakes) -> Vec<String> {
         list("These disks are attached or reserved there, and their VMs lose them:", &stakes.in_use),
     ]
     .concat();
+    if !stakes.unexamined.is_empty() {
+        lines.push(
+            "If `kelpie status` says that stores are being read for damage, ask again after that.".into(),
+        );
+    }
     if stakes.risks_data() && !stakes.silent.is_empty() {
         lines.push(format!("Less may be at stake once these nodes answer: {}.", stakes.silent.join(", ")));
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kelpie_node_api::{CheckOptions, ClusterCommand, Control};
+use kelpie_node_api::{CheckOptions, ClusterCommand, Control, Stakes};
 use kelpie_sim::{Cluster, Layout};
 use kelpie_sim_env::Drive;
 
@@ -276,4 +276,62 @@ fn a_check_that_passes_leaves_no_rot_in_a_stores_log() {
         cluster.nodes().for_each(|node| cluster.start(node));
         expect_slots(&open(&cluster, "disk").await, SLOTS, 2).await;
     });
+}
+
+/// Some of the disk's homes are off, and the others are slowly reading their stores, which may be torn backups.
+/// Gives what removing the first would cost during the reading, and after it.
+fn stakes_beside_unread_stores(off: usize, is_torn: bool) -> [Stakes; 2] {
+    Cluster::simulate(1, Layout { drives: 1, repair_after: secs(3600), ..Layout::of(5) }, async |cluster| {
+        administer(&cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        let guest = create(&cluster, "disk", 0).await;
+        fill_mebibytes(&cluster, &guest, 4 * SLOTS, 1).await;
+        drop(guest);
+        cluster.sleep(2 * QUIET).await;
+        let homes = locate(&cluster, "disk").await.1;
+        let (leaving, staying) = homes.split_at(off);
+        homes.iter().for_each(|&home| cluster.machine(home).kill());
+        let path = &cluster.layout.drive_paths()[0];
+        let stores = Vec::from_iter(staying.iter().map(|&home| cluster.machine(home).mounted(path).unwrap()));
+        for (&home, store) in staying.iter().zip(&stores) {
+            let data = store.read_file(DATA).unwrap().to_vec();
+            restore_torn_backup(store, if is_torn { Vec::new() } else { data });
+            store.set_bandwidth(256 << 10);
+            cluster.start(home);
+        }
+        let names = Vec::from_iter(leaving.iter().map(|node| format!("n{node}")));
+        let ask = async || {
+            let (server, names) = (cluster.server(staying[0]), names.clone());
+            server.call(async move |node| node.stakes(&names).await).await.unwrap().unwrap()
+        };
+        cluster.sleep(secs(15)).await;
+        let during = ask().await;
+        stores.iter().for_each(|store| store.set_bandwidth(1 << 30));
+        cluster.sleep(secs(60)).await;
+        [during, ask().await]
+    })
+}
+
+/// Bug 2663.
+#[test]
+fn a_removal_does_not_count_on_a_last_copy_that_is_yet_to_be_read() {
+    for is_torn in [true, false] {
+        let [during, after] = stakes_beside_unread_stores(2, is_torn);
+        assert_eq!(during.unexamined.len(), 1, "an unread last copy is counted on: {during:?}");
+        assert_eq!((after.last_copies.len(), after.unexamined.len()), (usize::from(is_torn), 0), "{after:?}");
+    }
+}
+
+#[test]
+fn one_host_is_removed_unforced_while_the_others_read_their_stores() {
+    assert!(stakes_beside_unread_stores(1, false).iter().all(Stakes::is_harmless));
+}
+
+// Known issue: bug 2663.
+#[test]
+#[should_panic(expected = "two torn stores are counted on")]
+fn a_removal_does_not_count_on_two_stores_that_are_yet_to_be_read() {
+    let [during, after] = stakes_beside_unread_stores(1, true);
+    assert_eq!(after.last_copies.len(), 1, "{after:?}");
+    assert!(!during.is_harmless(), "two torn stores are counted on");
 }
