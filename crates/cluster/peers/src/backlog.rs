@@ -29,6 +29,8 @@ pub(crate) struct Backlogs(RefCell<Map<Queue, Backlog>>);
 struct Backlog {
     latest: Answer,
     slowest: Answer,
+    /// A call that was made after both has been answered quickly.
+    has_emptied: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -55,7 +57,9 @@ impl Backlogs {
             let (latest, mut all) = (Answer { asked_at, at: now }, self.0.borrow_mut());
             let slower =
                 all.get(&queue).map(|old| old.slowest).filter(|old| old.wait(now) > latest.wait(now));
-            all.insert(queue, Backlog { latest, slowest: slower.unwrap_or(latest) });
+            all.insert(queue, Backlog { latest, slowest: slower.unwrap_or(latest), has_emptied: false });
+        } else if let Some(backlog) = self.0.borrow_mut().get_mut(&queue) {
+            backlog.has_emptied |= asked_at >= backlog.latest.at;
         }
     }
 
@@ -69,6 +73,12 @@ impl Backlogs {
     pub fn longest_wait(&self, queue: Queue, now: Instant) -> Duration {
         let backlog = self.0.borrow().get(&queue).copied();
         backlog.map_or(Duration::ZERO, |it| it.slowest.wait(now).max(it.latest.wait(now)))
+    }
+
+    /// The same, but zero if the queue has since been seen to be short.
+    pub fn standing_wait(&self, queue: Queue, now: Instant) -> Duration {
+        let has_emptied = self.0.borrow().get(&queue).is_none_or(|it| it.has_emptied);
+        if has_emptied { Duration::ZERO } else { self.longest_wait(queue, now) }
     }
 }
 

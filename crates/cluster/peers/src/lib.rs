@@ -249,6 +249,11 @@ impl Peers {
         self.0.backlogs.longest_wait((node, lane), self.rt().now())
     }
 
+    /// The [`backlog`](Self::backlog), unless a later call has found the queue short.
+    pub fn standing_backlog(&self, node: NodeId, lane: Lane) -> Duration {
+        self.0.backlogs.standing_wait((node, lane), self.rt().now())
+    }
+
     /// The node that has kept this one waiting longest for a call of this kind in the last `period`, if any was slow.
     pub fn slowest(&self, kind: Kind, period: Duration) -> Option<NodeId> {
         self.0.promptness.slow_calls().slowest(kind, self.rt().now(), period)

@@ -77,11 +77,12 @@ impl<'a> Ranking<'a> {
         expected
     }
 
-    /// How much longer a read is waited for, because all of `holders` have lately had long queues. Asking another
+    /// How much longer a read is waited for, because all of `holders` had long queues when last heard. Asking another
     /// would then only lengthen those, as when they share this node's full link.
     pub fn queueing(&self, holders: &[NodeId], blocks: usize) -> Duration {
-        let backlogs =
-            holders.iter().map(|&node| self.peers.backlog(node, Lane::for_holder(blocks * BLOCK_SIZE)));
+        let backlogs = holders
+            .iter()
+            .map(|&node| self.peers.standing_backlog(node, Lane::for_holder(blocks * BLOCK_SIZE)));
         (2 * backlogs.min().unwrap_or_default()).min(QUEUEING_MAX)
     }
 

@@ -180,3 +180,44 @@ fn reads_that_fill_the_gateways_link_are_not_sent_twice() {
         assert!(took < secs(4 * ROUNDS) * 3 / 2, "{} s of reads took {took:?}", 4 * ROUNDS);
     });
 }
+
+/// For a moment every holder is slow. After so many quick reads, one drive hangs.
+fn expect_reads_to_go_round_a_drive_after_a_stall(quick_reads: u64) {
+    Cluster::simulate(1, layout(), async |cluster| {
+        let guest = cold_disk(&cluster).await;
+        cluster.world.delay_calls_to(Some((kelpie_peers::Kind::Read as u8, secs(2))));
+        join_all((0..SLOTS).map(async |number| {
+            cluster.sleep(secs(number) / 100).await;
+            expect_block(&guest, number).await;
+        }))
+        .await;
+        cluster.world.delay_calls_to(None);
+        cluster.sleep(secs(1)).await;
+        for number in SLOTS..SLOTS + quick_reads {
+            expect_block(&guest, number).await;
+        }
+        for (round, node) in (2..).zip([3, 4, 5]) {
+            let drive = cluster.machine(node).drive();
+            drive.set_latency(secs(3)..=secs(3));
+            for number in 2 * round * SLOTS..2 * (round + 1) * SLOTS {
+                let began = cluster.rt().now();
+                expect_block(&guest, number).await;
+                let took = cluster.rt().now() - began;
+                assert!(took < secs(1), "a read waited {took:?} for a hung drive");
+            }
+            drive.mend();
+        }
+    });
+}
+
+#[test]
+fn reads_go_round_a_hung_drive_at_once_though_all_holders_have_lately_stalled() {
+    expect_reads_to_go_round_a_drive_after_a_stall(3 * SLOTS);
+}
+
+// Known issue: bug 2662.
+#[test]
+#[should_panic(expected = "for a hung drive")]
+fn the_first_reads_after_a_stall_go_round_a_hung_drive_at_once() {
+    expect_reads_to_go_round_a_drive_after_a_stall(0);
+}
