@@ -10,7 +10,10 @@ use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRE
 /// QEMU asks for a queue for each of the guest's CPUs.
 pub const QUEUES_MAX: u16 = 256;
 pub const QUEUE_SIZE_MAX: u16 = 1024;
-pub const ZERO_RANGES_MAX: u32 = 32;
+/// A request's ranges go to the node in turn, each with a time limit of its own. Separate requests go together.
+const ZERO_RANGES_MAX: u32 = 1;
+/// Release 0.2.0 announced this many, and a guest reads that only as it boots.
+pub const ZERO_RANGES_ACCEPTED: u32 = 32;
 /// With the header and the status, a request then fits QEMU's default ring of 128.
 const SEGMENTS_MAX: u32 = 126;
 const SECTORS_PER_BLOCK: u32 = (BLOCK_SIZE / SECTOR_SIZE) as u32;
@@ -71,4 +74,22 @@ pub fn part(disk_size: u64, offset: u32, size: u32) -> Vec<u8> {
         .skip(offset as usize)
         .take(size as usize)
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::mem::offset_of;
+
+    use super::*;
+
+    /// Bug 2664.
+    #[test]
+    fn a_guest_is_told_to_zero_one_range_in_each_request() {
+        for field in [
+            offset_of!(virtio_blk_config, max_discard_seg),
+            offset_of!(virtio_blk_config, max_write_zeroes_seg),
+        ] {
+            assert_eq!(part(1 << 30, field as u32, 4), 1u32.to_le_bytes());
+        }
+    }
 }

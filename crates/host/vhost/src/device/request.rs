@@ -10,7 +10,7 @@ use virtio_bindings::virtio_blk::*;
 
 use super::requests::Cookie;
 use crate::chain::{Buffers, Chain, Malformed};
-use crate::config::ZERO_RANGES_MAX;
+use crate::config::ZERO_RANGES_ACCEPTED;
 use crate::memory::Memory;
 use crate::wire::Disk;
 
@@ -103,7 +103,8 @@ impl Request {
     fn begin_zeroing(&mut self, memory: &Memory, disk: &Disk, kind: u32) -> Result<(), Failure> {
         let encoded = &mut self.chain.readable;
         let count = encoded.length() / ZERO_RANGE_SIZE;
-        if !encoded.length().is_multiple_of(ZERO_RANGE_SIZE) || !(1..=ZERO_RANGES_MAX.into()).contains(&count)
+        if !encoded.length().is_multiple_of(ZERO_RANGE_SIZE)
+            || !(1..=ZERO_RANGES_ACCEPTED.into()).contains(&count)
         {
             return Err(Malformed::BadLength.into());
         }
