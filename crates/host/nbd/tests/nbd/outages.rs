@@ -382,3 +382,34 @@ fn on_full_drives_a_write_that_is_timed_here_fails_for_lack_of_space() {
         assert_eq!(client.ask(WRITE, 0, 0, 4096).await.errno, ENOSPC);
     });
 }
+
+/// Whether a read is answered within 20 s, when it follows this many writes of other blocks that wait for room.
+fn is_read_answered_behind(writes: u64) -> bool {
+    let is_answered = std::cell::Cell::new(false);
+    run(Options::default(), async |rig| {
+        rig.disk.claim_to_wait();
+        rig.disk.claim_to_lack_space();
+        let mut client = rig.open("disk", false).await;
+        rig.disk.hold(0..writes * MIB);
+        let ask = async {
+            for nth in 0..writes {
+                client.send(&write(nth * MIB, MIB)).await;
+            }
+            client.ask(READ, 0, writes * MIB, 4096).await.errno
+        };
+        is_answered.set(tokio::time::timeout(Duration::from_secs(20), ask).await == Ok(0));
+    });
+    is_answered.get()
+}
+
+#[test]
+fn a_read_passes_a_few_writes_that_wait_for_room() {
+    assert!(is_read_answered_behind(3));
+}
+
+// Known issue: bug 2661.
+#[test]
+#[should_panic(expected = "a read waits behind writes to other blocks")]
+fn a_read_passes_many_writes_that_wait_for_room() {
+    assert!(is_read_answered_behind(12), "a read waits behind writes to other blocks");
+}
