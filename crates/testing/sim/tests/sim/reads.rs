@@ -183,31 +183,31 @@ fn reads_that_fill_the_gateways_link_are_not_sent_twice() {
 
 /// For a moment every holder is slow. After so many quick reads, one drive hangs.
 fn expect_reads_to_go_round_a_drive_after_a_stall(quick_reads: u64) {
-    Cluster::simulate(1, layout(), async |cluster| {
-        let guest = cold_disk(&cluster).await;
-        cluster.world.delay_calls_to(Some((kelpie_peers::Kind::Read as u8, secs(2))));
-        join_all((0..SLOTS).map(async |number| {
-            cluster.sleep(secs(number) / 100).await;
-            expect_block(&guest, number).await;
-        }))
-        .await;
-        cluster.world.delay_calls_to(None);
-        cluster.sleep(secs(1)).await;
-        for number in SLOTS..SLOTS + quick_reads {
-            expect_block(&guest, number).await;
-        }
-        for (round, node) in (2..).zip([3, 4, 5]) {
-            let drive = cluster.machine(node).drive();
-            drive.set_latency(secs(3)..=secs(3));
-            for number in 2 * round * SLOTS..2 * (round + 1) * SLOTS {
-                let began = cluster.rt().now();
+    for hung in [0, 2, 3, 4, 5] {
+        Cluster::simulate(1, layout(), async |cluster| {
+            let guest = cold_disk(&cluster).await;
+            // They begin apart, so that each has a message of its own.
+            let read_each_slot = |first: u64, gap: Duration| {
+                let (cluster, guest) = (&cluster, &guest);
+                join_all((0..SLOTS).map(move |slot| async move {
+                    cluster.sleep(gap * slot as u32).await;
+                    expect_block(guest, first + slot).await;
+                }))
+            };
+            cluster.world.delay_calls_to(Some((kelpie_peers::Kind::Read as u8, secs(2))));
+            read_each_slot(0, secs(1) / 100).await;
+            cluster.world.delay_calls_to(None);
+            cluster.sleep(secs(1)).await;
+            for number in SLOTS..SLOTS + quick_reads {
                 expect_block(&guest, number).await;
-                let took = cluster.rt().now() - began;
-                assert!(took < secs(1), "a read waited {took:?} for a hung drive");
             }
-            drive.mend();
-        }
-    });
+            cluster.machine(hung).drive().set_latency(secs(3)..=secs(3));
+            let began = cluster.rt().now();
+            read_each_slot(8 * SLOTS, Duration::from_micros(1)).await;
+            let took = cluster.rt().now() - began;
+            assert!(took < secs(1), "a read waited {took:?} for a hung drive");
+        });
+    }
 }
 
 #[test]
