@@ -15,7 +15,7 @@ the disks that it names are exactly those that turn out to have unreadable block
 - Counting only the nodes that are named. Then removing three dead hosts one at a time would say nothing until the last, and if the first was the one with an intact drive, that is too late.
 - Examining every disk at every removal. With fewer than three hosts in doubt the answer is known, and that is nearly every removal.
 
-It hasn't been timed on a large cluster. A disk that isn't examined within a minute counts as at stake.
+[Bug 1882](bugs/1882-removal-among-many-disks.md#at-full-size) has its times among the most disks. Once a keeper has judged no disk for a minute, the rest of its share count as at stake.
 
 ## A removed node that still runs
 

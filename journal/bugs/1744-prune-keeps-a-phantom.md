@@ -19,6 +19,7 @@ A backup wrote its manifest and only then looked whether it had been given up. `
 It now looks before too. Success and giving up both create one file, `outcome`, so only one can happen, and `--keep` counts only backups that succeeded. A manifest with neither record nor index stops nothing, and is deleted when enough backups follow it.
 
 What is left: the manifest's request can itself be delayed beyond the whole prune, and its command killed. We didn't hide such manifests, because a real backup that has lost its files looks the same.
+Only a mark that outlives the prune could tell them apart. A request can be delayed for any time, so no prune could ever delete such a mark, and the hidden manifest would still hold its name. That wasn't built, for a false line that `verify` names.
 
 ## Tests
 

@@ -16,9 +16,9 @@ One seed of `--restores` got there with no command. Two later folders of the res
 
 By reading: only the later folder has such a log, so it has no fork, and the salvage that every accepted loss brings takes it up. A disk with a writer and no name is then listed.
 
-## Fix
+## Why it stays
 
-None was tried. `--keep` could pass over logs that none of its nodes has, but it also salvages the cluster's other stranded logs, whose keepers it doesn't name.
+No fix was tried. `--keep` could pass over logs that none of its nodes has, but it also salvages the cluster's other stranded logs, whose keepers it doesn't name.
 And a salvage of the catalog puts every id in doubt, so nothing then tells such a disk from a real one that has lost its name. Listing it errs on the safe side.
 
 ## Tests

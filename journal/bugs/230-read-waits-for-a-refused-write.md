@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: While drives are full, a read waits for up to 25 s behind another connection's write to the same block, and then succeeds. A migration's destination waits for as long as the source's write does.
+Known issue: While drives are full, a read waits for up to 25 s behind another connection's write to the same block, and then succeeds. If it had queued behind its own connection's writes first, it can fail with `ENOSPC`. A migration's destination waits for as long as the source's write does.
 
 ## How it showed
 
@@ -29,6 +29,9 @@ A read that waits for another connection's write has 2 s more while the disk lac
 
 The gateway can't tell whether another connection's client is alive. To let the read by, it would have to fail the write even if room came a moment later, and an error does a guest more harm than a wait.
 NBD could instead ask for new evidence of the client before such a write lands, as `overtaking.rs` does before one starts. That wasn't built.
+
+An outside test of recorded requests found that the two waits add up. A read [queued for 24 s](2661-read-waits-behind-its-own-writes.md), and so took its place behind another connection's write that was sent 10 s after it. It failed after 25 s.
+It could wait for that write only by passing the 30 s. It could pass it only if the order of a disk's requests went by when each front end first saw them, and a mistake there gives wrong answers. That case has no test of its own.
 
 ## Cost
 

@@ -21,6 +21,7 @@ Only the answer. If the parent's write-back still lacks room near the deadline, 
 ## What is left, and why
 
 A clone would have to read through its parent's writer, and couldn't make a checkpoint of its own until the parent had. That wasn't built. Nor was a diff of two snapshots through the tail, which needs a new call.
+Both change what a clone or a diff reads, where a mistake gives wrong answers. The refusal is true, and changes nothing.
 
 ## Cost
 

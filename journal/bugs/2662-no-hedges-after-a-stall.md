@@ -1,0 +1,31 @@
+# Bug 2662: for 10 s after a stall, reads don't go round a hung holder
+
+Status: partly fixed.
+
+Harm: stop.
+
+Known issue: If a holder hangs just as a stall or overload of all three ends, reads that are sent to it before any of them has answered quickly wait for up to 10 s.
+
+## How it showed
+
+An outside test of recorded requests stopped six of seven hosts for 2.5 s, and hung one drive 2 s later. Reads waited 5 s, though two holders were idle. That breaks S17, and came with the fix of [bug 2496](2496-hedges-swamp-a-full-link.md).
+
+## Cause
+
+A hedge is put off while all of a read's holders have long queues. A queue counted as long for 10 s after its slowest answer, whatever quick ones followed.
+
+## Fix
+
+For hedges, a queue is short again once a call that was made after its last slow answer has had a quick one. Writes still go by the longer memory, since their queues fill and empty with each checkpoint.
+
+## What is left, and why
+
+Until that quick answer, the gateway knows nothing that tells a hung holder from a long queue, and hedging into a long queue is bug 2496. Ending the wait when the holder is marked down would help for a frozen host. That wasn't built.
+
+## Cost
+
+One look-up in a small map for each answer about guests' data. It wasn't timed. The first long reads of a burst on a slow link may be hedged, within their 2 MiB.
+
+## Tests
+
+`reads::reads_go_round_a_hung_drive_at_once_though_all_holders_have_lately_stalled` waited 3 s without the fix. `the_first_reads_after_a_stall_go_round_a_hung_drive_at_once` is expected to fail.
