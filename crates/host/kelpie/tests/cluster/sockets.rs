@@ -654,6 +654,40 @@ fn an_idle_qemu_keeps_its_disk_and_its_snapshot_after_its_nodes_restart() {
     cluster.run("disk detach vm --node n0");
 }
 
+/// Bug 2647.
+#[test]
+fn an_idle_qemu_that_is_hidden_keeps_its_disk_after_its_nodes_restart_but_not_after_its_hosts() {
+    let (mut cluster, top) = start();
+    if cluster.try_shell("test $(id -u) = 0 && unshare --pid --fork --mount-proc true").code != Some(0) {
+        return eprintln!("SKIPPED: hiding processes takes root");
+    }
+    restart_through(&mut cluster, &HIDING_PROCESSES);
+    let path = top.path().join("sockets/vm");
+    attach(&cluster, &path, "");
+    let options = format!("driver=nbd,server.type=unix,server.path={},reconnect-delay=600", path.display());
+    let mut guest = QemuIo::open(&["-r", "--image-opts", &options]);
+    assert!(guest.is_served("read 0 4k"));
+    let restart_with_start = |cluster: &mut Cluster, started: &str| {
+        cluster.kill(&[0]);
+        cluster.shell(&format!(
+            r#"sed -Ei 's/"started":(\w+)/"started":{started}/g' {}"#,
+            note_path(&path).display()
+        ));
+        cluster.revive(&[0]);
+        cluster.await_ok();
+    };
+    // As this release notes it, and as 0.2.0 did.
+    for started in [r"\1", "null"] {
+        restart_with_start(&mut cluster, started);
+        assert!(Client::connect_unix(&path, "").is_err(), "a tool got in first");
+        cluster.try_run("disk detach vm --node n0").exits(1).says("client on node n0");
+        assert!(guest.is_served("read 0 4k"));
+    }
+    // It is of another boot, and some other process has its id now.
+    restart_with_start(&mut cluster, &u64::MAX.to_string());
+    Client::connect_unix(&path, "").unwrap().read(0, BLOCK).unwrap();
+}
+
 /// Bug 1822.
 #[test]
 fn a_forced_detach_of_a_snapshot_ends_its_open_connections() {

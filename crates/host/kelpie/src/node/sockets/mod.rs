@@ -172,7 +172,7 @@ impl Sockets {
         let client = CLIENT.try_get().ok().flatten();
         let awaited =
             Vec::from_iter(self.by_path.borrow().values().flat_map(|socket| socket.awaited(export)));
-        let is_awaited = client.is_some_and(|client| awaited.contains(&client));
+        let is_awaited = client.is_some_and(|client| awaited.iter().any(|it| client.stands_for(*it)));
         ReservedExport::parse(export).is_some() && !awaited.is_empty() && !is_awaited
     }
 

@@ -146,6 +146,7 @@ impl Note {
             Some(Err(error)) if error.is_io() => return Err(error.into()),
             _ => return Ok(None),
         };
+        note.clients.iter_mut().for_each(|client| client.process = client.process.map(Process::with_boot));
         // Or each restart of the node would leave one more entry for a VM that stays.
         let mut seen = HashSet::new();
         note.clients.retain(|client| {
@@ -185,7 +186,9 @@ impl Note {
         let own = self.clients.iter().position(|client| client.connection == Some(connection));
         let Client { process, export, .. } = self.clients.remove(own.expect("it was noted"));
         if departure != Departure::Unopened {
-            let is_same = |other: &Client| other.process == process && other.export == export;
+            let stands_for =
+                |other| process.zip(other).map_or(process == other, |(own, other)| own.stands_for(other));
+            let is_same = |other: &Client| stands_for(other.process) && other.export == export;
             self.clients.retain(|other| other.connection.is_some() || !is_same(other));
             // Clients that can't be identified share an entry, so one's goodbye says nothing of the others.
             let has_finished = departure == Departure::Orderly && process.is_some();

@@ -9,11 +9,15 @@ use std::os::unix::fs::MetadataExt;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Set in a `started` that tells only in which boot a hidden process began.
+const BOOT_ONLY: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Process {
     pid: i32,
-    /// In clock ticks since the boot. It tells this process from a later one with the same id.
+    /// In clock ticks since the boot. It tells this process from a later one with the same id. Or see [`BOOT_ONLY`].
     started: Option<u64>,
     /// Those of the node that saw it. The other fields mean nothing in any others.
     namespaces: Namespaces,
@@ -37,7 +41,16 @@ impl Namespaces {
 impl Process {
     /// `pid` is from the socket's credentials, which give 0 for a process outside the node's namespace.
     pub fn identify(pid: i32) -> Option<Self> {
-        (pid > 0).then_some(Self { pid, started: start_time(pid), namespaces: Namespaces::own()? })
+        (pid > 0).then_some(Self {
+            pid,
+            started: start_time(pid).or_else(boot),
+            namespaces: Namespaces::own()?,
+        })
+    }
+
+    /// 0.2.0 noted no boot for a hidden process. Unless it is of this one, it only seems to run for longer than it did.
+    pub fn with_boot(self) -> Self {
+        Self { started: self.started.or_else(boot), ..self }
     }
 
     pub fn pid(self) -> i32 {
@@ -45,16 +58,27 @@ impl Process {
     }
 
     pub fn is_surely(self, other: Self) -> bool {
-        self.started.is_some() && self == other
+        self.started.is_some_and(|it| it & BOOT_ONLY == 0) && self == other
     }
 
     pub fn may_be(self, other: Self) -> bool {
-        let starts_differ = self.started.zip(other.started).is_some_and(|(one, other)| one != other);
+        let differ = |(one, other): (u64, u64)| one != other && (one ^ other) & BOOT_ONLY == 0;
+        let starts_differ = self.started.zip(other.started).is_some_and(differ);
         self.namespaces != other.namespaces || (self.pid == other.pid && !starts_differ)
+    }
+
+    /// It is the other, perhaps as seen with less or more of `/proc`, or else it has the id that the other had.
+    pub fn stands_for(self, other: Self) -> bool {
+        self.namespaces == other.namespaces && self.may_be(other)
     }
 
     pub fn is_running(self) -> bool {
         Self::identify(self.pid).is_some_and(|present| present.is_surely(self))
+    }
+
+    /// One that is hidden counts, but not one from another namespace, whose end could never be seen.
+    pub fn may_be_running(self) -> bool {
+        Namespaces::own() == Some(self.namespaces) && !self.has_exited()
     }
 
     pub fn has_exited(self) -> bool {
@@ -65,6 +89,10 @@ impl Process {
         let is_gone = Pid::from_raw(self.pid).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH));
         is_gone || !present.may_be(self)
     }
+}
+
+fn boot() -> Option<u64> {
+    Some(xxh3_64(&fs::read("/proc/sys/kernel/random/boot_id").ok()?) | BOOT_ONLY)
 }
 
 fn start_time(pid: i32) -> Option<u64> {
@@ -94,6 +122,11 @@ mod tests {
         assert!(own.may_be(hidden) && !own.may_be(earlier));
         assert!(own.is_surely(own) && !hidden.is_surely(hidden));
         assert!(!own.has_exited() && !hidden.has_exited() && earlier.has_exited());
+
+        let of_this_boot = hidden.with_boot();
+        let of_another_boot = Process { started: Some(boot().unwrap() ^ 1), ..own };
+        assert!(of_this_boot.may_be(own) && of_this_boot.may_be(hidden) && of_this_boot.may_be_running());
+        assert!(!of_this_boot.is_surely(of_this_boot) && !of_this_boot.may_be(of_another_boot));
 
         let mut child = Command::new("true").spawn().unwrap();
         let ended = Process::identify(child.id().cast_signed()).unwrap();

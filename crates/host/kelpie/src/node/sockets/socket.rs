@@ -201,7 +201,11 @@ impl Socket {
     /// The processes that have been cut off from the export, and may still believe that they have it.
     pub fn awaited(&self, export: &str) -> Vec<Process> {
         let cut_off = self.cut_off.borrow();
-        cut_off.iter().filter(|(process, had)| had == export && process.is_running()).map(|it| it.0).collect()
+        cut_off
+            .iter()
+            .filter(|(process, had)| had == export && process.may_be_running())
+            .map(|it| it.0)
+            .collect()
     }
 
     /// Connections that are open stay so.
@@ -412,7 +416,9 @@ impl Socket {
         cut_off.retain(|(process, _)| note.clients.iter().any(|it| it.process == Some(*process)));
         match departure {
             Departure::CutOff => drop(cut_off.insert(client)),
-            Departure::Orderly | Departure::Abrupt => drop(cut_off.remove(&client)),
+            Departure::Orderly | Departure::Abrupt => {
+                cut_off.retain(|(process, export)| !(client.0.stands_for(*process) && *export == client.1));
+            }
             Departure::Unopened => {}
         }
     }
