@@ -30,6 +30,7 @@ Nodes without root also migrated a domain, and one that has only a snapshot. Tha
 | Option | |
 |---|---|
 | Refuse every NBD restore | Only thought about. It ends `managedsave`. |
+| Rename the run at libvirt's events | Tried. It [loses the race](bugs/1995-older-image-passes.md) with the next save. |
 | Record versions at each release | Only thought about. An old image would pass after a later run. |
 | Keep the record in the disk's log | Only thought about. Any host could then restore, but it needs a new layout of checkpoints, and snapshots have no part to keep it in. |
 | **Record the run's id and the versions at a save, on that host** | Built. Another host needs a copy of one file. |

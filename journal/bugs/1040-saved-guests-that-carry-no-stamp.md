@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: Without libvirt's hook, a saved VM is served over newer or different data if it uses NBD, and so is a suspended vhost-user VM that isn't a PC or is restored with another disk. Use the hook, and restore where the VM was saved or copy its record, or discard a saved state before anything else uses its disk.
+Known issue: Without libvirt's hook at its save and its restore, a saved VM is served over newer or different data if it uses NBD, and so is a suspended vhost-user VM that isn't a PC or is restored with another disk. Use the hook, and restore where the VM was saved or copy its record, or discard a saved state before anything else uses its disk.
 
 ## How it showed
 
@@ -28,8 +28,11 @@ Now each run of a domain has a random id in its XML, which a saved image keeps. 
 
 libvirt 9.0 refuses an internal snapshot that leaves a writable disk out, and can't revert to an external one; both were tried. For later releases, a QEMU that is to load memory with no `restore` or `migrate` before it is refused if it writes an NBD disk. That was tested only by hiding the call.
 
-The cost is that an NBD domain which was saved under 0.2.0, or in a long outage, must be booted. Under libvirt, [bug 1995](1995-older-image-passes.md) is left, and by reasoning a suspended PC that is restored with no record, on another disk.
+The cost is that an NBD domain which was saved under 0.2.0, or in a long outage, must be booted. Under libvirt, [bug 1995](1995-older-image-passes.md) is left.
+
+The table's last row was then shown under libvirt too: a suspended PC was restored with no record, on another disk of the same name, and wrote it. So a run's element also has a hash of each disk's place and id, which follows the guest through migrations and restores.
+The cost is that a disk which was plugged in later needs the record, or an edit that the refusal names. A guest that was saved under 0.2.0 has no such hashes, and is like one with no hook.
 
 ## Tests
 
-The first three tests in `libvirt/saves.rs` fail without the fix. `a_suspended_guest_that_is_no_pc_is_refused_once_another_has_written` is expected to fail.
+The first three tests in `libvirt/saves.rs` fail without the fix, and so does `a_suspended_guest_is_not_restored_on_another_disk_of_the_same_name`. `a_suspended_guest_that_is_no_pc_is_refused_once_another_has_written` is expected to fail.

@@ -16,7 +16,10 @@ A node of 0.2.0 can neither ask a source nor answer as one.
 
 ## Fix
 
-None is possible in that node. Refusing would stop the upgrade, since NBD guests under libvirt 9.0 must be moved off a host before its node restarts. The hook does refuse a disk that isn't served under the same file name at its source.
+None is possible while the source's node can't be asked. Take two hosts of 0.2.0, with a VM on one and its replacement on the other. Whichever is migrated, the destination's hook gets the same XML, with no word of its source, and the cluster has the same reservation.
+So it is for a snapshot: 0.2.0 put no id in the XML, and no log says which one a socket serves. And a destination of 0.2.0 has no call by which to ask.
+
+Refusing both would stop the upgrade, since NBD guests under libvirt 9.0 must be moved off a host before its node restarts. The hook does refuse a disk that isn't served under the same file name at its source.
 
 ## Tests
 

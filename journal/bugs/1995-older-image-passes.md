@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: `virsh restore` of a memory image that libvirt doesn't list, as from a snapshot with `--no-metadata`, is let through over newer data if the same run of an NBD domain later had a `virsh save`. Restore only what that wrote.
+Known issue: `virsh restore` of a fresh copy of a memory image that libvirt doesn't list, as from a snapshot with `--no-metadata`, is let through over newer data if the same run of an NBD domain later had a `virsh save`. Restore only what that wrote.
 
 ## How it showed
 
@@ -16,14 +16,19 @@ An outside test of the fixes for VMs found it. An image was made, the disk was w
 
 ## Fix
 
-A run with no id now matches no record. One that began under 0.2.0, or had no Kelpie disk at first, is given an id when libvirtd next restarts.
+A run with no id now matches no record, [except by its managed save's hash](2642-save-before-the-runs-id.md). One that began under 0.2.0, or had no Kelpie disk at first, is given an id when libvirtd next restarts.
 
 libvirt names no file to a hook, but a managed save has a fixed place, and a snapshot's description names its memory's file. So a save now records a hash of the managed image's end, or else of each listed snapshot's. At a restore the hook looks at the files that libvirtd has open, and refuses another image of that run.
 Each image costs 16 MiB of reading. If the hook may not see those files, it goes by the run's id alone. AppArmor and SELinux weren't tried.
 
-**What is left** is an image that libvirt doesn't list at the time of a plain `virsh save`. The hook is then told of neither file, and both have the run's id. Two ways were only thought about. The files' times would be a clock's word, and a copy changes them. A process for each domain that renames its run at libvirt's events would race with the next save.
+For an image that libvirt doesn't list, the hook records when the save began, and refuses a file that was last written before then. A time is never a reason to accept one.
+The cost is that a good save is refused if its file server's clock is behind by more than the save took. The refusal says to `touch` it. No real file server was tried.
+
+**What is left** is such an image with a later time, as after `cp`. The hook is told of neither file, both have the run's id, and libvirt calls no hook at a snapshot. Only refusing every plain `virsh restore` would end it.
+
+A watcher that changed the domain's metadata at each of libvirt's `Resumed` events was tried. With a save right after the snapshot, it came too late in 3 runs of 3, and both images had the same id. With 2 s between them it worked.
 
 ## Tests
 
-`a_run_with_no_id_is_not_restored_unless_a_restart_of_libvirtd_has_given_it_one`, `a_snapshots_image_is_refused_after_a_later_save_even_if_it_has_been_moved` and `after_a_managed_save_any_other_image_is_refused` fail without their fixes.
-The script no longer shows the case of an upgrade. Its case of a plugged disk ends early, since a restore in its set-up is now refused too. `an_earlier_image_of_the_same_run_is_refused` is expected to fail.
+`a_run_with_no_id_is_not_restored_unless_a_restart_of_libvirtd_has_given_it_one`, `a_snapshots_image_is_refused_after_a_later_save_even_if_it_has_been_moved`, `after_a_managed_save_any_other_image_is_refused` and `an_earlier_image_of_the_same_run_is_refused` fail without their fixes.
+The script no longer shows the case of an upgrade. Its case of a plugged disk ends early, since a restore in its set-up is now refused too. `a_fresh_copy_of_an_earlier_image_of_the_same_run_is_refused` is expected to fail.

@@ -18,7 +18,7 @@ At a save, the hook takes the file at each snapshot's path for an earlier image.
 
 The refusal now says what is known, and names a way out that keeps the guest's memory.
 
-It stays because the hook sees the same in both cases: one image of the run, at a snapshot's path, and no word of where the save went. The files' times would usually tell, but a copy changes them, and a wrong guess corrupts the disk. Undoing the fix for bug 1995 would too.
+It stays because the hook sees the same in both cases: one image of the run, at a snapshot's path, and no word of where the save went. The files' times would usually tell, but a copy changes them, and a wrong guess corrupts the disk. So a time only ever refuses an image. Undoing the fix for bug 1995 would too.
 
 ## Tests
 
