@@ -55,7 +55,8 @@ These ran on 32 shared cores, at a load of 50 to 110.
 | Run | Result |
 |---|---|
 | The audit's `upgrade`, seeds 1 and 2: seven nodes go over, four go back and over again, the format is raised, and some are killed at once | Both passed: 2,077,575 requests, 1,208,246 of them through relays, and 36 faults. Those include 16 batches of restarts, and emptied and rolled-back folders. The longest stall was 9.0 s. |
+| The same from 0.2.0 itself to 05781b6d, seeds 1 to 3, at a load of up to 140 | All passed: 4,616,371 requests, 2,688,278 of them through relays, and 57 faults. The longest stall was 9.2 s. |
 | `cluster restart --to` on nine idle nodes in three racks, in two commands | Five batches in 11 s. `cluster upgrade` was refused in between, with the three names. |
 | An old newcomer after the upgrade; fa0616ac against this release, both ways | Each exited with its message. |
 
-The stand-in's relay is this release's, so those runs don't try a changed link. Nor has a restart been timed on a large cluster, where each node costs two epochs for its maintenance.
+The stand-in's relay is this release's, so its runs don't try a changed link. Nor has a restart been timed on a large cluster, where each node costs two epochs for its maintenance.

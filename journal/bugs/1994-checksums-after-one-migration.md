@@ -36,5 +36,7 @@ The comparison is in the tests whose migrations are allowed only a short pause, 
 | 10.0.2 | NBD | 50 | 10 | 5 |
 | 10.0.2 | plain files | 60 | | |
 
+The release binary of 05781b6d then made 100 migrations, 20 saves and restores and 10 reboots over each protocol, under 7.2.22 and as overloaded. All finished, with no wrong page or file.
+
 A guess was that the emulator loses a write when it reads its dirty bitmap. So a busy guest with no disk was migrated 322 times under 7.2.22 and 265 under 10.0.2, with 9,281 such readings. No page was wrong there either, so these runs neither blame the emulator nor clear it.
 The test that failed in CI passed ten more times.
