@@ -4,7 +4,7 @@ Status: open.
 
 Harm: stop.
 
-Known issue: After a resume, a folder of another history can make the absent hosts count as lost, and so can further faults in the seconds after an interrupted one. Disks then wait for `kelpie cluster accept-loss --keep`.
+Known issue: After a resume, a folder of another history can make the absent hosts count as lost, and so can further faults in the seconds after an interrupted one, or while those hosts return. Disks then wait for `kelpie cluster accept-loss`.
 
 [Bug 1560](1560-a-loss-after-an-interrupted-resume.md) met the same stop in the simulator.
 
@@ -22,6 +22,8 @@ A resume begins a branch that the absent keepers aren't on. They are usually tak
 | beside a rival branch | they and two strays complete an undone branch |
 
 A branch isn't retracted unasked if a keeper that took part has gone back to its parent. The two that are left on it then have the bits of a drill's folders, whose records would cut the real tail short. Nor is it once a later takeover has vacated the absentees' seats. `--keep` [loses nothing](2401-keeping-an-unfinished-branch.md) in either case.
+
+They also count if a second resume [cuts short the move](2407-returning-absentees-count-as-lost.md) that was seating them again. Only the model has shown that.
 
 ## Tests
 

@@ -25,7 +25,7 @@ A node that is added to a renamed machine still takes the new hostname. Nothing 
 
 ## Cost
 
-A machine that replaces another, under its node's name and address, has the old host until `host` is set. So do nodes that take their IP addresses with them to one machine, and `status` only warns of that.
+A machine that replaces another, under its node's name and address, has the old host until `host` is set. So do nodes that take their IP addresses with them to one machine, and [health isn't `ok`](2575-nodes-that-move-with-their-addresses.md) until then.
 
 ## Tests
 

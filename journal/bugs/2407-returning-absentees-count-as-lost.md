@@ -1,10 +1,6 @@
 # Bug 2407: one loss while absent hosts are being seated again takes `accept-loss`
 
-Status: open.
-
-Harm: stop.
-
-Known issue: If a host that had resumed loses its folder in the seconds in which two absent ones return, disks can wait for `kelpie cluster accept-loss --yes`. That loses no write.
+Status: fixed.
 
 ## How it showed
 
@@ -12,12 +8,16 @@ In an outside test of resumes. n0 to n2 resumed and served. n2's drive hung for 
 
 ## Cause
 
-An invitation gives an absent keeper a new tenure. Until the move has ended, its excused seat in the old set therefore counts as lost. Two of those and the emptied host make three.
+An invitation gives an absent keeper a new tenure. Until the move has ended, its excused seat in the old set therefore counted as lost. Two of those and the emptied host make three.
 
-## What was tried
+## Fix
 
-Nothing was built. An excused seat of a roster that isn't provisional has acknowledged nothing, so it need be no loss once its node has joined that branch. The model should show that first.
+An excused seat has acknowledged nothing. So once its node has joined the roster's branch it is unproven and not lost, on the same conditions as before the invitation (`Answers::is_being_reseated`).
+
+The model then found a stop that we hadn't thought of, in two forms: a second resume cuts the move short, and the absentees are left with a new tenure on the parent branch. That stays, as part of [bug 1600](1600-absent-hosts-count-as-losses.md).
+Ignoring their tenure altogether would end it. We only thought that through, and dropped it: a real keeper's new tenure is also one of the few signs that the chosen branch is a drill's.
 
 ## Tests
 
-`interrupted_resumes::one_loss_needs_no_operator_while_absent_hosts_are_seated_again` is expected to fail, and first reads the writes after `accept-loss`.
+`interrupted_resumes::one_loss_needs_no_operator_while_absent_hosts_are_seated_again` was the expected failure, and fails without the fix.
+The model's `histories_resume_reseat` stops without `InvitedAbsenteesAreNoLoss`. With it, `histories_resume_reseat_interrupted` is safe in 8.2 million states, and `histories_false_word_reseat` in 1.2 million.

@@ -285,6 +285,11 @@ impl Epoch {
         is_counted_on(member) && hosts.insert(&member.host) && hosts.len() >= COPIES
     }
 
+    /// The members that went out, and may still have the last copies of something. They aren't lost until they are removed.
+    pub fn out_before_repair(&self) -> impl Iterator<Item = &Member> {
+        self.losses.folders.keys().filter_map(|&node| self.member(node))
+    }
+
     /// Whether the node was removed or replaced. The cluster has gone on without its promises, so it never counts again.
     pub fn is_former(&self, id: NodeId) -> bool {
         self.is_removed(id) || self.is_replaced(id)

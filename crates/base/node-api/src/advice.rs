@@ -55,6 +55,9 @@ pub enum Advice<'a> {
     StopWrongSide,
 
     // Data.
+    BringBackLastCopies {
+        nodes: &'a str,
+    },
     SeeToLostData,
     CheckUnsurveyed,
     CheckDamage,
@@ -192,6 +195,10 @@ impl fmt::Display for Advice<'_> {
                 "Stop the side that isn't the real cluster, and erase nothing until `kelpie check` passes"
             }
 
+            Self::BringBackLastCopies { nodes } => &format!(
+                "overwrite nothing, and bring back the nodes that are out and may have it {}",
+                or_remove(nodes)
+            ),
             Self::SeeToLostData => {
                 "`kelpie check` shows where. Overwrite or delete it, or see `kelpie cluster dismiss-loss`"
             }

@@ -205,8 +205,17 @@ impl Answers {
     fn trust_but_for_end(&self, seat: Seat) -> Trust {
         match self.trust_on(self.branch, seat) {
             Trust::OffBranch if seat.is_excused() && self.are_absentees_only_late() => Trust::Unproven,
+            Trust::Lost if self.is_being_reseated(seat) && self.are_absentees_only_late() => Trust::Unproven,
             trust => trust,
         }
+    }
+
+    /// An invitation gives an absent keeper a new tenure, but its excused seat stays until the move has ended.
+    fn is_being_reseated(&self, seat: Seat) -> bool {
+        let has_joined = |it: &Standing| {
+            it.seat.is_some() && it.is_on(self.branch) && (it.holdings.is_some() || !self.is_fence)
+        };
+        seat.is_excused() && self.standing_of(seat).is_some_and(has_joined)
     }
 
     fn are_absentees_only_late(&self) -> bool {

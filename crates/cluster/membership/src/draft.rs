@@ -281,11 +281,12 @@ impl<'a> Draft<'a> {
                 }
                 (before, Some(now)) => {
                     let was_counted_on = before.is_some() || losses.folders.remove(&node).is_some();
-                    let has_restarted = self.base.member(node).is_none_or(|old| old.life != now.life);
-                    if was_counted_on && has_restarted {
-                        losses.suspect(&now.host);
+                    let old = self.base.member(node);
+                    if was_counted_on && old.is_none_or(|old| old.life != now.life) {
+                        // Its copies were placed by the host that it had. The new one may have others of the same blocks.
+                        losses.suspect(&old.unwrap_or(now).host);
                     }
-                    if !was_counted_on && self.base.member(node).is_some() {
+                    if !was_counted_on && old.is_some() {
                         losses.note_return(node, self.base.number + 1);
                     }
                 }

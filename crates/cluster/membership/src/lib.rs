@@ -54,6 +54,7 @@ use bytes::Bytes;
 pub use contents::{Contents, FileLabel};
 pub use health::describe_sickness;
 pub use heartbeats::Heartbeats;
+pub use host::changed_hostname;
 use kelpie_env::{Address, Env, FileError, Local};
 use kelpie_epoch::{Identity, RetiredSecrets, Views};
 pub use kelpie_epoch::{OldSecret, Release, SecretId};

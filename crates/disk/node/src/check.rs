@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::inventory::{Inventory, Named, OBJECTS_AT_ONCE, Search};
+use crate::status::list_some;
 
 pub(crate) const FINDINGS_MAX: usize = 20;
 /// How many stretches of lost bytes one finding lists.
@@ -140,7 +141,7 @@ impl Node {
         for &object in &outrun {
             faulty.remove(&object);
             report.lost += 1;
-            let lost = left.get(&object).filter(|_| !is_any_down).map(|it| describe_lost(object, it));
+            let lost = left.get(&object).filter(|_| !is_any_down).map(|it| describe_lost(&view, object, it));
             let lost = lost.unwrap_or_default();
             note(&mut report, || {
                 format!("{name}: object {object} has blocks that went with the end of its log{lost}")
@@ -162,7 +163,7 @@ impl Node {
             count_fault(&mut report, &inspection, loss_of(object, &inspection));
             // The operator is told to overwrite what is named.
             let lost = lost_blocks.get(&object).filter(|_| inspection.loss(&view) == Loss::Gone);
-            let lost = lost.map(|remains| describe_lost(object, remains)).unwrap_or_default();
+            let lost = lost.map(|remains| describe_lost(&view, object, remains)).unwrap_or_default();
             note(&mut report, || {
                 format!("{name}: object {object} has {}{lost}", describe(&view, &inspection))
             });
@@ -347,7 +348,7 @@ fn describe(view: &View, inspection: &Inspection) -> String {
 }
 
 /// Exact, since an operator who overwrote the whole slot would destroy the blocks that are left.
-fn describe_lost(object: ObjectId, remains: &Remains) -> String {
+fn describe_lost(view: &View, object: ObjectId, remains: &Remains) -> String {
     let blocks = &remains.lost;
     if blocks.is_empty() && !remains.harms_snapshots {
         return "; each block that is needed is left on some node".into();
@@ -360,6 +361,9 @@ fn describe_lost(object: ObjectId, remains: &Remains) -> String {
             return "; which bytes are lost can't be told yet: run `kelpie check --repair`".into();
         }
         Loss::None | Loss::Gone => {}
+    }
+    if let Some(names) = list_some(view.out_before_repair().map(|it| &it.name)) {
+        return format!("; which bytes are lost can't be told until these are back or removed: {names}");
     }
     let mut runs = blocks.runs().map(|run| {
         let offset = object.slot.block(run.start) * BLOCK_SIZE as u64;

@@ -1,5 +1,8 @@
 //! What a status warns of in how a node is set up on its host.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use kelpie_epoch::{Member, State};
 use kelpie_node_api::Advice;
 
 use super::RollCall;
@@ -28,9 +31,30 @@ impl Node {
 }
 
 impl RollCall<'_> {
+    /// Machines that boot under one hostname look just like nodes that were gathered on one, which may have every copy.
+    pub fn hosts_with_one_hostname(&self) -> Vec<String> {
+        let mut by_hostname = BTreeMap::<_, Vec<_>>::new();
+        for (member, report) in self.answered().filter(|(member, _)| member.state != State::Out) {
+            if let Some(hostname) = kelpie_membership::changed_hostname(member, &report.warnings) {
+                by_hostname.entry(hostname).or_default().push(member);
+            }
+        }
+        let describe = |(hostname, members): (&str, Vec<&Member>)| {
+            let first = members.first()?;
+            let other = members.iter().find(|it| it.host != first.host)?;
+            Some(format!(
+                "one machine may count as two hosts, since {} and {} both have the hostname {hostname}. {}",
+                first.name,
+                other.name,
+                Advice::ChooseHost { node: &other.name, shared: &first.host, own: &other.host }
+            ))
+        };
+        by_hostname.into_iter().filter_map(describe).take(SENTENCES_MAX).collect()
+    }
+
     pub fn host_warnings(&self) -> Vec<String> {
         // Many may have refused the same node.
-        let mut said = std::collections::BTreeSet::new();
+        let mut said = BTreeSet::new();
         self.answers()
             .flat_map(|report| &report.warnings)
             .filter(|&it| said.insert(it))

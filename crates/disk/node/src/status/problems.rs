@@ -113,7 +113,14 @@ impl RollCall<'_> {
         let losses = &self.view.losses;
         let only_restarts = losses.folders.is_empty() && !losses.found && !losses.accepted;
         match list_some(self.answers().flat_map(|report| &report.harmed_disks)) {
-            Some(names) => format!("data is lost or out of reach in: {names}; {}", Advice::SeeToLostData),
+            Some(names) => {
+                let out = as_arguments(self.view.out_before_repair());
+                let advice = match out.is_empty() {
+                    true => Advice::SeeToLostData,
+                    false => Advice::BringBackLastCopies { nodes: &out },
+                };
+                format!("data is lost or out of reach in: {names}; {advice}")
+            }
             None if only_restarts => {
                 "three or more hosts have restarted, so every disk is being looked over \
                                       in case their drives have gone back in time"

@@ -83,10 +83,23 @@ fn members_that_boot_under_one_hostname_keep_their_hosts() {
         cluster.stop(node);
         cluster.unset_flag(node, "host");
         cluster.revive(&[node]);
-        assert_eq!(cluster.await_ok()["nodes"].as_array().unwrap().len(), 3);
+        // Bug 2575: they may as well have moved to one machine, as they have here.
+        let status = match node {
+            0 => cluster.await_ok(),
+            _ => cluster.await_status("the only problem to be the hostname", |it| {
+                let problems = it["problems"].as_array().unwrap();
+                problems.len() == 1 && problems[0].to_string().contains("both have the hostname")
+            }),
+        };
+        assert_eq!(status["nodes"].as_array().unwrap().len(), 3);
         assert_eq!(cluster.status_of(node)["host"], format!("n{node}"), "it has moved to another host");
     }
     image.scribble(&mut cluster.connect(0, "vm"), 0, BLOCK);
+    for node in 1..3 {
+        cluster.stop(node);
+        cluster.set_flag(node, "host", format!("n{node}"));
+        cluster.revive(&[node]);
+    }
     cluster.assert_heals(&[("vm", &image)]);
 }
 

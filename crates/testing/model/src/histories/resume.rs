@@ -40,14 +40,32 @@ impl Histories {
         roster: &Roster,
         (node, seat): (usize, Seat),
     ) -> bool {
-        let is_only_late = || {
+        cluster.folders[node].is_on(roster.ancestry.branch())
+            || (self.keeps(Rule::AbsenteesAreNoLoss) && self.is_only_late(cluster, heard, roster, seat))
+    }
+
+    /// Whether the seat is an absentee's whose node has since been invited into the branch.
+    pub(super) fn is_being_reseated(
+        &self,
+        cluster: &Cluster,
+        heard: Nodes,
+        roster: &Roster,
+        (node, seat): (usize, Seat),
+    ) -> bool {
+        let folder = &cluster.folders[node];
+        self.keeps(Rule::InvitedAbsenteesAreNoLoss)
+            && folder.tenure.is_some()
+            && folder.is_on(roster.ancestry.branch())
+            && self.is_only_late(cluster, heard, roster, seat)
+    }
+
+    fn is_only_late(&self, cluster: &Cluster, heard: Nodes, roster: &Roster, seat: Seat) -> bool {
+        seat.incarnation == EXCUSED && {
             let rivals =
                 rosters(cluster, if self.keeps(Rule::RivalsMakeAbsenteesLosses) { heard } else { 0 });
             let is_provisional = roster.provisional && self.keeps(Rule::AbsenteesAreLossesUntilStart);
             are_absentees_only_late(&roster.ancestry, is_provisional, rivals.iter().map(|it| &it.ancestry))
-        };
-        cluster.folders[node].is_on(roster.ancestry.branch())
-            || (seat.incarnation == EXCUSED && self.keeps(Rule::AbsenteesAreNoLoss) && is_only_late())
+        }
     }
 
     /// How a takeover that hears everybody sees the cluster, if it retracts the roster's branch.
@@ -66,7 +84,8 @@ impl Histories {
         cluster.without_unserved_branches(roster).filter(|_| is_due)
     }
 
-    /// Absentees count among the losses if a resume was cut short beside another takeover, or beside a rival branch.
+    /// Absentees count among the losses if a resume was cut short beside another takeover, or beside a rival branch, or
+    /// if a second resume has cut short the move that was seating them.
     pub(super) fn may_stop_for_absentees(&self, state: &State) -> bool {
         if state.absent == 0 {
             return false;
@@ -78,8 +97,16 @@ impl Histories {
         let is_retracted = self.scenario.stages[2].takeovers <= 2
             && self.scenario.losses == [super::Loss::Emptied]
             && vacant & state.absent == 0;
+        let is_invited_to_a_parent = |roster: &Roster| {
+            roster.seats.iter().zip(&state.now.folders).any(|(seat, folder)| {
+                let has_new_tenure = |seat: Seat| folder.tenure.is_some() && folder.tenure != seat.tenure;
+                seat.is_some_and(|seat| seat.incarnation == EXCUSED && has_new_tenure(seat))
+                    && !folder.is_on(roster.ancestry.branch())
+            })
+        };
         let may_count = (!self.scenario.interruptions.is_empty() && !is_retracted)
-            || self.scenario.stages[1].takeovers > 0;
+            || self.scenario.stages[1].takeovers > 0
+            || roster.as_ref().is_some_and(is_invited_to_a_parent);
         may_count && is_anything_lost && (state.lost | state.absent | vacant).count_ones() > super::LOSSES_MAX
     }
 

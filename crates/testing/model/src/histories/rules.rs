@@ -36,6 +36,8 @@ pub enum Rule {
     UncoveredSeatsAreExcused,
     /// An excused keeper that returns counts as a loss.
     AbsenteesAreNoLoss,
+    /// It counts as one from the invitation that gives it a new tenure, until the move has ended.
+    InvitedAbsenteesAreNoLoss,
     /// It is no loss even if the takeover that excused it has yet to commit what it found.
     AbsenteesAreLossesUntilStart,
     /// It is no loss even if some node is on a rival branch.

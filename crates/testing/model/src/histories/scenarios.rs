@@ -177,6 +177,15 @@ const RESUME_MOVES: Scenario = Scenario {
     may_salvage: true,
     ..RESUME
 };
+/// Hosts are lost while the absent ones are being seated again.
+const RESUME_RESEAT: Scenario = Scenario {
+    name: "histories_resume_reseat",
+    stages: [NOTHING, NOTHING, budget(1, 1, 2, 2)],
+    destinations: &[HOMES],
+    may_be_lost: 0b01101,
+    resuming: &[0b00111, 0b11110],
+    ..RESUME
+};
 /// One host goes back with no sign, at any time, so the word is false of that one.
 const RESUME_WITH_MARGIN: Scenario = Scenario {
     name: "histories_resume_with_margin",
@@ -234,6 +243,7 @@ pub const QUICK: &[Scenario] = &[
     RESUME_CUT_SHORT,
     RESUME_CUT_SHORT_TWICE,
     RESUME_MOVES,
+    RESUME_RESEAT,
     RESUME_WITH_MARGIN,
     FALSE_WORD_TWICE,
     FALSE_WORD_INTERRUPTED,
@@ -252,6 +262,18 @@ pub const DEEP: &[Scenario] = &[
         stages: [NOTHING, NOTHING, budget(1, 0, 3, 2)],
         resuming: &[0b00111, 0b01101, 0b11100, 0b11110],
         ..RESUME_INTERRUPTED_LOSSES
+    },
+    Scenario {
+        name: "histories_resume_reseat_interrupted",
+        stages: [NOTHING, NOTHING, budget(1, 1, 3, 2)],
+        interruptions: &[Briefed(1), Briefed(3), Appended(1)],
+        ..RESUME_RESEAT
+    },
+    Scenario {
+        name: "histories_false_word_reseat",
+        stages: [NOTHING, budget(1, 0, 1, 0), budget(1, 1, 2, 2)],
+        destinations: &[HOMES],
+        ..FALSE_WORD
     },
     with_registry("registry_reseat", RESEAT),
     with_registry("registry_interrupted", INTERRUPTED),
@@ -291,6 +313,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::WordBranches, FALSE_WORD_INTERRUPTED),
     (Rule::SilentSeatsAreExcused, FALSE_WORD_INTERRUPTED),
     (Rule::AbsenteesAreNoLoss, RESUME),
+    (Rule::InvitedAbsenteesAreNoLoss, RESUME_RESEAT),
     (Rule::AbsenteesAreLossesUntilStart, RESUME_INTERRUPTED_LOSSES),
     (Rule::UncoveredSeatsAreExcused, RESUME_INTERRUPTED_LOSSES),
     (Rule::RetractInterruptedResume, RESUME_CUT_SHORT),

@@ -82,7 +82,8 @@ impl Histories {
                 return Some(Self::plan_by_registry(cluster, roster));
             }
             let is_lost = |node: usize, seat: Seat| {
-                seat.tenure.is_none() || seat.tenure != cluster.folders[node].tenure
+                (seat.tenure.is_none() || seat.tenure != cluster.folders[node].tenure)
+                    && !self.is_being_reseated(cluster, heard, &roster, (node, seat))
             };
             let is_loss = |node: usize, seat| {
                 is_lost(node, seat) || !self.is_of_history(cluster, heard, &roster, (node, seat))

@@ -152,9 +152,8 @@ fn hosts_that_boot_during_a_resume_keep_their_copies_until_it_has_ended() {
     }
 }
 
-// Known issue: bug 2407.
+/// Bug 2407.
 #[test]
-#[should_panic(expected = "one loss takes `accept-loss`")]
 fn one_loss_needs_no_operator_while_absent_hosts_are_seated_again() {
     Cluster::simulate(0, Layout::of(5), async |cluster| {
         drop(create(&cluster, "disk", 1).await);
@@ -171,11 +170,7 @@ fn one_loss_needs_no_operator_while_absent_hosts_are_seated_again() {
         cluster.destroy(0);
         cluster.world.delay_calls_to(None);
         start(&cluster, &[0]).await;
-        let waits = open_in_time(&cluster, "disk", 3).await.is_none();
-        if waits {
-            administer(&cluster, ClusterCommand::AcceptLoss { lost: Vec::new() }).await;
-        }
-        expect_slots(&open(&cluster, "disk").await, 4, 1).await;
-        assert!(!waits, "one loss takes `accept-loss`");
+        let guest = open_in_time(&cluster, "disk", 3).await.expect("one loss takes `accept-loss`");
+        expect_slots(&guest, 4, 1).await;
     });
 }

@@ -289,6 +289,31 @@ fn a_dismissal_forgets_no_loss_that_is_still_being_repaired() {
     }
 }
 
+/// Bug 2600.
+#[test]
+fn a_node_that_has_joined_another_host_counts_apart_until_its_copies_are_spread() {
+    Cluster::simulate(1, Layout::of(12), async |cluster| {
+        write_block(&create(&cluster, "disk", 0).await, 0, 1).await;
+        cluster.sleep(3 * QUIET).await;
+        cluster.until_healthy(RECOVERY).await;
+        let (_, holders) = locate(&cluster, "disk").await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        cluster.restart_on_host(holders[1], cluster.member(holders[0]).host);
+        cluster.sleep(secs(10)).await;
+        for &node in &holders {
+            cluster.machine(node).kill();
+            cluster.sleep(secs(30)).await;
+        }
+        assert!(is_refused_without_yes(&cluster, &holders).await, "the last copies went without a word");
+
+        administer(&cluster, ClusterCommand::Remove { nodes: names(&cluster, &holders), yes: true }).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.sleep(RECOVERY).await;
+        let problems = cluster.any_server().await.status().await.unwrap().problems;
+        assert!(problems.iter().any(|it| it.contains("out of reach in: disk;")), "{problems:?}");
+    });
+}
+
 /// Four hosts lose power `delay` into some commands that prompt the write-back of `blocks` blocks. One home stays
 /// away, and one is rolled back. Says whether the first was said to have last copies, having shown that it had none.
 fn is_alarmed_after_power_cut(seed: u64, blocks: usize, delay: Duration) -> bool {

@@ -39,6 +39,39 @@ pub fn seeing_to_a_lost_block() {
     }
 }
 
+/// Bug 2601.
+pub fn seeing_to_hosts_that_went_out_with_the_last_copies() {
+    for are_gone in [false, true] {
+        with_disk(0, quick_to_repair(10), async |cluster| {
+            let holders = locate(cluster, "disk").await.1;
+            let via = (0..10).find(|it| !holders.contains(it)).unwrap();
+            run(cluster, via, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+            for &node in &holders {
+                cluster.machine(node).kill();
+                cluster.sleep(secs(30)).await;
+            }
+            run(cluster, via, ClusterCommand::RecoveryRate { rate: None }).await;
+            let mut names = Vec::from_iter(holders.iter().map(|node| format!("n{node}")));
+            names.sort();
+            let nodes = &names.join(" ");
+            told(cluster, via, Advice::BringBackLastCopies { nodes }).await;
+            let names_bytes = async || {
+                check(cluster, CheckOptions::PLAIN).await.findings.concat().contains("the disk has lost")
+            };
+            assert!(!names_bytes().await);
+            if are_gone {
+                assert_ne!(stakes(cluster, via, nodes).await.last_copies, []);
+                run(cluster, via, ClusterCommand::Remove { nodes: names, yes: true }).await;
+                told(cluster, via, Advice::SeeToLostData).await;
+                assert!(names_bytes().await);
+            } else {
+                start(cluster, &holders).await;
+                expect_ok_with(cluster, &image(1)).await;
+            }
+        });
+    }
+}
+
 pub fn repairing_damage() {
     harmlessly(Layout::of(5), async |cluster| {
         rot_block(cluster, locate(cluster, "disk").await.1[0], 1);

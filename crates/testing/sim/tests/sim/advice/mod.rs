@@ -57,6 +57,7 @@ followed! {
     histories::keeping_one_of_two_histories: KeepHistory,
     histories::stopping_hosts_that_were_given_up: YieldOrConfirm StopWrongSide,
     data::seeing_to_a_lost_block: SeeToLostData CheckDamage,
+    data::seeing_to_hosts_that_went_out_with_the_last_copies: BringBackLastCopies,
     data::repairing_damage: RepairDamage,
     data::checking_an_unsurveyed_disk: CheckUnsurveyed,
     #[cfg(feature = "sabotage")]

@@ -115,6 +115,20 @@ pub fn setting_the_host() {
         told(cluster, 0, Advice::ChooseHost { node: "n1", shared: "h2", own: "h1" }).await;
         cluster.start(1);
         expect_no_warning(cluster).await;
+
+        // Bug 2575: two nodes have taken their addresses to one machine.
+        for node in [1, 2] {
+            cluster.start_with(node, |it| (it.host, it.host_is_default) = ("moved".into(), true));
+            cluster.sleep(QUIET).await;
+        }
+        let advice = [("n2", "h1", "h2"), ("n1", "h2", "h1")]
+            .map(|(node, shared, own)| Advice::ChooseHost { node, shared, own }.to_string());
+        let status = status(cluster, 0).await;
+        assert_eq!(status.health, Health::Degraded);
+        assert!(advice.iter().any(|it| status.problems.concat().contains(it)), "{:?}", status.problems);
+        cluster.restart_on_host(2, 1);
+        cluster.start(1);
+        expect_no_warning(cluster).await;
     });
 }
 

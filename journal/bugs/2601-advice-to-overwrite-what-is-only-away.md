@@ -1,0 +1,19 @@
+# Bug 2601: `status` says to overwrite data that is on hosts which are merely off
+
+Status: fixed.
+
+## How it showed
+
+In an outside test of advice. Three hosts of ten were stopped, and went `out` before they were repaired. `check` named bytes as lost, and `status` said to overwrite or delete them. After following that and starting the hosts, 395 of 400 blocks read back. That breaks D20.
+
+## Cause
+
+Nodes that are `out` are left out of the judgement of a loss, so that it can end. The reports then took that for a loss for good.
+
+## Fix
+
+While a member that went out is still among the epoch's losses, `status` says to bring it back or remove it, and `check` names no bytes. The cost is that an operator must remove dead hosts before learning which bytes are gone.
+
+## Tests
+
+`advice::seeing_to_hosts_that_went_out_with_the_last_copies` takes both ways out, and fails without the fix.
