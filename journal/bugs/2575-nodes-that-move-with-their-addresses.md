@@ -12,7 +12,7 @@ Since [bug 2081](2081-hostname-moves-a-member.md), a node without `host` keeps i
 
 ## Fix
 
-Health isn't `ok` while two members of different hosts have one hostname, and `status` says which `host` to set in either case. They serve meanwhile, which keeps bug 2081 fixed.
+Health isn't `ok` while two members of different hosts have one hostname, and `status` says which `host` to set in either case. They serve meanwhile, which keeps bug 2081 fixed. In the first draft the problem also held back the all-clear, so `status` said for ever that disks were being looked over.
 
 These were only thought through:
 

@@ -307,7 +307,9 @@ impl Node {
             Some(request) if self.phase.get() != Phase::Founding => self.answer(request).await,
             _ => Answer::Misdirected,
         };
-        codec::encode(&Envelope { from: self.sender(), body })
+        let is_stranger = matches!(body, Answer::OtherCluster { .. });
+        let from = if is_stranger { self.sender_for_strangers() } else { self.sender() };
+        codec::encode(&Envelope { from, body })
     }
 
     async fn answer(self: &Rc<Self>, Envelope { from, body }: Envelope<Ask>) -> Answer {

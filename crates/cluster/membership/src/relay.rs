@@ -84,7 +84,8 @@ impl Node {
     }
 
     fn encode(&self, body: Ask) -> Bytes {
-        codec::encode(&(SERVICE, Envelope { from: self.sender(), body }))
+        let from = if matches!(body, Ask::Hello) { self.sender_for_strangers() } else { self.sender() };
+        codec::encode(&(SERVICE, Envelope { from, body }))
     }
 
     async fn transmit(

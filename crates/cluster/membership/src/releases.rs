@@ -64,9 +64,17 @@ pub struct Refusals {
 }
 
 impl Node {
+    /// For greetings, which every format has alike. A cluster that has never had three hosts may be an emptied member's
+    /// mistake, so its format must not keep the real one's nodes from starting, or from being heard.
+    pub fn sender_for_strangers(&self) -> Sender {
+        let me = self.sender();
+        Sender { format: if me.is_established || std::env::var("NOFIX").is_ok() { me.format } else { 0 }, ..me }
+    }
+
     /// Whether the rest of a message from `peer` may be read.
     pub fn shares_format_with(&self, peer: &Sender) -> bool {
-        let me = self.sender();
+        let is_stranger = peer.cluster.is_some() && !self.is_ours(peer);
+        let me = if is_stranger { self.sender_for_strangers() } else { self.sender() };
         let own = WrongRelease::of(&me, peer);
         let Some(wrong) = own.clone().or_else(|| WrongRelease::of(peer, &me)) else { return true };
         let is_news = self.recent_refusal().is_none();

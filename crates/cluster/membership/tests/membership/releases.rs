@@ -6,7 +6,7 @@ use std::time::Duration;
 use kelpie_epoch::{Release, State};
 use kelpie_membership::{Margin, Request, RequestError, StartError};
 
-use crate::cluster::{Cluster, secs};
+use crate::cluster::{ABANDONED, Cluster, secs};
 
 const UPGRADE: Request = Request::Upgrade { format: 11 };
 const OLD: RangeInclusive<u32> = 10..=10;
@@ -62,6 +62,39 @@ fn a_release_can_be_taken_back_until_the_upgrade_and_not_after() {
     install(&mut cluster, 4, NEWER);
     cluster.settle(secs(20));
     assert_eq!(cluster.newest().format, 11);
+}
+
+/// Bug 2602.
+#[test]
+fn an_emptied_founder_on_the_new_release_keeps_no_old_member_from_starting() {
+    let mut cluster = Cluster::new(1, 5, 1);
+    (0..5).for_each(|index| install(&mut cluster, index, OLD));
+    cluster.settle(secs(20));
+    cluster.hosts.iter().for_each(|host| host.machine.power_cut());
+    cluster.machine(0).drive().wipe();
+    install(&mut cluster, 0, NEW);
+    cluster.run_for(secs(5));
+    assert_eq!(cluster.view(0).format, 11);
+    let mistaken = cluster.machine(0).process().expect("it runs");
+    for index in 1..5 {
+        cluster.start(index);
+        cluster.run_for(secs(1));
+        assert_eq!(cluster.outcome(index).and_then(Result::err), None, "n{index} was refused");
+    }
+    cluster.until(secs(20), |_| mistaken.halt_reason().as_deref() == Some(ABANDONED));
+    cluster.start(0);
+    cluster.settle(secs(20));
+    assert_eq!((cluster.view(0).format, cluster.view(0).members.len()), (10, 5));
+}
+
+#[test]
+fn a_new_cluster_tells_a_newcomer_that_is_too_old_so() {
+    let mut cluster = Cluster::new(1, 2, 1);
+    install(&mut cluster, 0, NEW);
+    cluster.run_for(secs(5));
+    let said = refused_start(&mut cluster, 1, OLD).to_string();
+    assert!(said.contains("n1 runs kelpie 0.10.0, which is too old"), "{said}");
+    assert_eq!(cluster.view(0).members.len(), 1);
 }
 
 #[test]

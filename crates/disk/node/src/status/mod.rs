@@ -200,7 +200,9 @@ impl Node {
         problems.extend(roll.waits(&stranded));
         problems.extend(roll.absences());
         problems.extend(roll.awaited_drives());
-        problems.extend(roll.hosts_with_one_hostname());
+        if scope == Scope::Everything {
+            problems.extend(roll.hosts_with_one_hostname());
+        }
         let soon = deadline.min(self.rt().now() + NAMING_TIMEOUT);
         problems.extend(roll.shortcomings(&self.catalog.recall_names(&roll.disks_of_examples(), soon).await));
         if are_outdated {

@@ -189,3 +189,34 @@ fn hosts_that_rejoin_keep_a_block_that_their_own_drives_misread_for_a_while() {
 fn hosts_that_rejoin_keep_a_block_that_has_rotted_unread_on_a_survivor_whose_drive_stalls() {
     expect_the_good_copy_to_be_kept(Case { stalls: true, ..Case::default() });
 }
+
+// Known issue: bug 2603.
+#[test]
+#[should_panic(expected = "a block that was read after `accept-loss` has become an error")]
+fn a_block_whose_last_copy_is_in_a_cache_outlasts_its_gateway() {
+    Cluster::simulate(1, Layout::of(12), async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        let keepers = draw_log(&cluster, "disk", &guest, 0).await;
+        let mut slot = 1;
+        while holders_of(&cluster, slot).await.iter().any(|it| *it == 0 || keepers.contains(it)) {
+            slot += 1;
+        }
+        write_block(&guest, slot * SLOT, 7).await;
+        cluster.sleep(4 * QUIET).await;
+        assert_eq!(guest.read(slot * SLOT, BLOCK as _).await, Ok(block(7)));
+        let lost = holders_of(&cluster, slot).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        for &node in &lost {
+            cluster.destroy(node);
+            cluster.sleep(secs(20)).await;
+        }
+        administer(&cluster, accept_loss(&cluster, &lost)).await;
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+        cluster.sleep(secs(20)).await;
+        let before = guest.read(slot * SLOT, BLOCK as _).await.ok();
+        cluster.start(0);
+        cluster.sleep(secs(20)).await;
+        let after = open(&cluster, "disk").await.read(slot * SLOT, BLOCK as _).await.ok();
+        assert!(after == before, "a block that was read after `accept-loss` has become an error");
+    });
+}
