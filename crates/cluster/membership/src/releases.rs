@@ -68,7 +68,7 @@ impl Node {
     /// mistake, so its format must not keep the real one's nodes from starting, or from being heard.
     pub fn sender_for_strangers(&self) -> Sender {
         let me = self.sender();
-        Sender { format: if me.is_established || std::env::var("NOFIX").is_ok() { me.format } else { 0 }, ..me }
+        Sender { format: if me.is_established { me.format } else { 0 }, ..me }
     }
 
     /// Whether the rest of a message from `peer` may be read.

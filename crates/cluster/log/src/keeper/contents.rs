@@ -60,6 +60,7 @@ pub struct KeptLog {
     pub tenure: Tenure,
     /// It evidently started on a copy of its folder, and hasn't been seated since. The copy may be of any age.
     /// A doubt of the log's [end](crate::ends) is told in the same way, since any loss beside it makes it one too.
+    /// So is damage in its files that it hasn't been able to mend.
     pub is_on_copy: bool,
     /// How far its checkpoint goes, if it has one.
     pub checkpoint: Option<Position>,
@@ -74,6 +75,7 @@ impl Keeper {
             log: kept.log,
             tenure: seat.into(),
             is_on_copy: kept.duty.is_end_in_doubt
+                || self.has_rot()
                 || (self.started_on_copy
                     && kept
                         .duty
@@ -84,6 +86,16 @@ impl Keeper {
             roster: kept.duty.roster.clone().map(KnownRoster),
         };
         seated.map(describe).collect()
+    }
+
+    /// Whether it has found damage that it is yet to make up for. A running node tells the epoch nothing of that.
+    pub fn may_have_lost_records(&self) -> bool {
+        let has_lost_its_seat = |kept: &super::Kept| {
+            let seats = kept.duty.roster.iter().flat_map(Roster::all_seats);
+            let mut mine = seats.filter(|seat| seat.node == self.peers.me());
+            kept.duty.tenure.is_some_and(|tenure| mine.any(|seat| seat.tenure != tenure))
+        };
+        self.has_rot() || self.logs.borrow().values().any(has_lost_its_seat)
     }
 
     /// Where the logs went that it only points to.

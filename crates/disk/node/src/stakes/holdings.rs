@@ -116,6 +116,7 @@ struct Kept {
     pointers: Vec<(LogId, KnownRoster)>,
     staged: Vec<StagedWrite>,
     catalog_records: Vec<(LogId, Vec<Bytes>)>,
+    may_have_lost_records: bool,
 }
 
 impl Kept {
@@ -130,6 +131,7 @@ impl Kept {
         Self {
             staged: disks.flat_map(|disk| staged_in_log(keeper, disk)).collect(),
             catalog_records: shards.map(|log| (log, heads(log))).collect(),
+            may_have_lost_records: keeper.may_have_lost_records(),
             pointers,
             logs,
         }
@@ -174,7 +176,7 @@ impl Node {
         let mut in_use = self.shards.each(Gateway::disks_in_use).await.concat();
         in_use.extend(self.snapshots_in_use());
         let HolderState { report: holder, ruined_copies, .. } = self.holder.read(HolderThread::state).await;
-        let Kept { mut logs, pointers, mut staged, catalog_records } =
+        let Kept { mut logs, pointers, mut staged, catalog_records, may_have_lost_records } =
             self.keeper.read(move |keeper| Kept::by(keeper, part)).await;
         let note = self.undone_logs().await;
         let undone = BTreeSet::from_iter(
@@ -192,6 +194,7 @@ impl Node {
             pointers,
             in_use,
             may_have_lost_copies: has_unreported_restart
+                || may_have_lost_records
                 || !holder.all_drives_serve
                 || holder.damaged + holder.seen_damaged + holder.beyond_repair > 0
                 || holder.has_unread_copies

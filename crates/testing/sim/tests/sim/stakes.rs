@@ -289,6 +289,29 @@ fn a_dismissal_forgets_no_loss_that_is_still_being_repaired() {
     }
 }
 
+/// Bug 2604.
+#[test]
+fn a_keeper_that_has_found_damage_counts_as_a_loss_though_it_never_restarted() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "disk", 0).await;
+        write_block(&guest, 0, 1).await;
+        cluster.sleep(2 * QUIET).await;
+        cluster.until_healthy(RECOVERY).await;
+        // Only the first three get this write.
+        [3, 4].iter().for_each(|&node| cluster.machine(node).set_isolated(true));
+        write_block(&guest, 0, 7).await;
+        [0, 1].iter().for_each(|&node| cluster.machine(node).kill());
+        damage_first_record_of(&cluster.machine(2).drive(), 7);
+        cluster.world.heal();
+        cluster.sleep(secs(30)).await;
+        assert!(is_refused_without_yes(&cluster, &[0, 1]).await, "the last copies went without a word");
+
+        [0, 1].iter().for_each(|&node| cluster.start(node));
+        cluster.until_healthy(RECOVERY).await;
+        assert_eq!(open(&cluster, "disk").await.read(0, BLOCK as _).await, Ok(block(7)));
+    });
+}
+
 /// Bug 2600.
 #[test]
 fn a_node_that_has_joined_another_host_counts_apart_until_its_copies_are_spread() {
