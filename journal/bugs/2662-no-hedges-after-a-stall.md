@@ -29,3 +29,4 @@ One look-up in a small map for each answer about guests' data. It wasn't timed. 
 ## Tests
 
 `reads::reads_go_round_a_hung_drive_at_once_though_all_holders_have_lately_stalled` waited 3 s without the fix. `the_first_reads_after_a_stall_go_round_a_hung_drive_at_once` is expected to fail.
+The script that first showed it was run once on a debug build. No read of 8,167 waited over 0.3 s.

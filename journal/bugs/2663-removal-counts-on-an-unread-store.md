@@ -31,3 +31,4 @@ After a power cut or crash, removing two hosts needs `--yes` until the others ha
 
 `unread_copies::a_removal_does_not_count_on_a_last_copy_that_is_yet_to_be_read` fails without the fix. It also asks again after the reading, with a torn store and a sound one.
 `one_host_is_removed_unforced_while_the_others_read_their_stores` guards the common case. `a_removal_does_not_count_on_two_stores_that_are_yet_to_be_read` is expected to fail.
+The script that first showed it was run once on a debug build. The reading ended within the 5 s, and the removal was refused for the disk's last copies.
