@@ -203,17 +203,16 @@ fn a_block_whose_last_copy_is_in_a_cache_outlasts_its_gateway() {
         }
         write_block(&guest, slot * SLOT, 7).await;
         cluster.sleep(4 * QUIET).await;
-        assert_eq!(guest.read(slot * SLOT, BLOCK as _).await, Ok(block(7)));
         let lost = holders_of(&cluster, slot).await;
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
         for &node in &lost {
             cluster.destroy(node);
             cluster.sleep(secs(20)).await;
+            assert_eq!(guest.read(slot * SLOT, BLOCK as _).await, Ok(block(7)));
         }
         administer(&cluster, accept_loss(&cluster, &lost)).await;
-        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
-        cluster.sleep(secs(20)).await;
         let before = guest.read(slot * SLOT, BLOCK as _).await.ok();
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
         cluster.start(0);
         cluster.sleep(secs(20)).await;
         let after = open(&cluster, "disk").await.read(slot * SLOT, BLOCK as _).await.ok();
