@@ -629,14 +629,14 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2404](2404-newcomers-wait-for-each-other.md) | three emptied hosts don't join after `accept-loss` | fixed |
 | [2405](2405-partly-cut-off-gateway-keeps-its-disk.md) | a gateway that is partly cut off keeps its disk for over 5 s | **open** |
 | [2406](2406-old-loss-forks-an-idle-disk.md) | an idle disk that had lost data waits for a choice after a restore | fixed |
-| [2407](2407-returning-absentees-count-as-lost.md) | one loss while absent hosts are being seated again takes `accept-loss` | **open** |
-| [2408](2408-url-connections-on-other-threads.md) | with several gateway threads, connections by URLs escape their limit | **open** |
+| [2407](2407-returning-absentees-count-as-lost.md) | one loss while absent hosts are being seated again takes `accept-loss` | fixed |
+| [2408](2408-url-connections-on-other-threads.md) | with several gateway threads, connections by URLs escaped their limit in the simulator | fixed |
 | [2420](2420-blocks-in-pieces-are-called-lost.md) | `check` names readable bytes as lost, if it takes two patches to read them | fixed |
 | [2421](2421-no-way-out-of-a-lost-snapshot-list.md) | the advice on a disk whose list of snapshots is lost leads nowhere | fixed |
 | [2422](2422-running-hosts-are-called-silent.md) | `status` calls running hosts silent, and advises removing them | fixed |
 | [2423](2423-driveless-node-is-called-full.md) | a node whose only drive has failed is called full | fixed |
 | [2424](2424-confirmation-that-changes-nothing.md) | while a third empty folder waits, `status` gives advice that changes nothing | fixed |
-| [2425](2425-health-flickers.md) | health is `degraded` for a moment with no fault | **open** |
+| [2425](2425-health-flickers.md) | health is `degraded` for a moment with no fault | **partly fixed** |
 | [2426](2426-freed-blocks-are-at-stake.md) | on full drives, a removal is said to take blocks that a trim has freed | **open** |
 | [2427](2427-accepting-no-loss.md) | a bare `accept-loss --yes` succeeds where nothing is lost | fixed |
 | [2450](2450-exit-1-after-a-change.md) | a command exits 1 after one of its steps has changed something | fixed |
@@ -654,7 +654,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2485](2485-nobody-goes-out-in-a-mass-failure.md) | in a mass failure no node goes out | **open** |
 | [2486](2486-unreadable-map-leaks-its-pages.md) | a copy whose block map is unreadable keeps its space | **open** |
 | [2487](2487-cut-off-node-takes-a-revoked-token.md) | a node that is cut off goes on taking a revoked token | **open** |
-| [2488](2488-socket-paths-are-not-confined.md) | a token's prefix doesn't confine the paths of its sockets | **open** |
+| [2488](2488-socket-paths-are-not-confined.md) | a token's prefix doesn't confine the paths of its sockets | **partly fixed** |
 | [2489](2489-one-url-takes-every-connection.md) | whoever had one URL could take all of a node's connections for URLs | fixed |
 | [2490](2490-resume-after-two-rollbacks.md) | a resume undoes saved writes if two running hosts were rolled back unseen | **open** |
 | [2491](2491-health-is-ok-over-unread-rot.md) | health is `ok` over rot that nothing has read | **open** |
@@ -676,6 +676,27 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2572](2572-hook-advises-a-repeat.md) | the hook's final refusals say that it is safe to repeat them | fixed |
 | [2573](2573-moved-nodes-keep-their-hosts.md) | nodes that advertise names keep their hosts when they move to one machine | fixed |
 | [2574](2574-token-into-a-closed-pipe.md) | `token create` and `disk attach` exit 0 into a closed pipe | fixed |
-| [2575](2575-nodes-that-move-with-their-addresses.md) | nodes that move to one machine with their IP addresses still count as separate hosts | **open** |
+| [2575](2575-nodes-that-move-with-their-addresses.md) | nodes that move to one machine with their IP addresses count as separate hosts behind `ok` | fixed |
+| [2600](2600-relabelled-host-hides-a-loss.md) | after a node joins another's host, a removal loses data without `--yes` | fixed |
+| [2601](2601-advice-to-overwrite-what-is-only-away.md) | `status` says to overwrite data that is on hosts which are merely off | fixed |
+| [2602](2602-emptied-founder-locks-old-members-out.md) | during the upgrade, an emptied founder keeps members of 0.2.0 from starting | fixed |
+| [2603](2603-last-copy-in-a-cache.md) | a block that is read from a cache after `accept-loss` later becomes an error | **open** |
+| [2604](2604-known-rot-in-a-log-is-no-loss.md) | a removal needs no `--yes` though a third keeper has found its record rotten | fixed |
+| [2620](2620-spooled-queue-on-a-hung-drive.md) | spooled requests had no answer for as long as the drive of `--data` hung | fixed |
+| [2640](2640-replaced-vm-is-saved.md) | a save and a restore give a replaced NBD VM its disk back | fixed |
+| [2641](2641-arrival-tells-of-other-disks.md) | an arrival tells a customer where another's disk is reserved | fixed |
+| [2642](2642-save-before-the-runs-id.md) | a save that follows a start at once can't be restored | **partly fixed** |
+| [2643](2643-arrivals-sockets-have-no-owner.md) | an arrival's sockets pass a customer's share, and outlast its token | fixed |
+| [2644](2644-told-to-destroy-a-healthy-vm.md) | a refused migration says to destroy a healthy VM | fixed |
+| [2645](2645-revert-beside-a-read-only-disk.md) | `snapshot-revert` loads a guest's memory beside a read-only disk that has been written | fixed |
+| [2646](2646-seventh-dimm.md) | a vhost-user VM with all the DIMMs that QEMU accepts can't be restored or migrated | **open** |
+| [2647](2647-hidden-qemu-loses-its-hold.md) | with `hidepid`, an idle NBD guest loses its hold on its disk when its node restarts | fixed |
+| [2660](2660-many-disks-are-unexamined.md) | among many disks, a removal lists most of them as not looked over | fixed |
+| [2661](2661-read-waits-behind-its-own-writes.md) | on full drives, a read waits behind its connection's writes to other blocks | **open** |
+| [2662](2662-no-hedges-after-a-stall.md) | for 10 s after a stall, reads don't go round a hung holder | **partly fixed** |
+| [2663](2663-removal-counts-on-an-unread-store.md) | a removal counts on last copies in a store that is still being read for damage | **partly fixed** |
+| [2664](2664-discard-of-many-ranges-is-late.md) | a vhost-user discard of many ranges has no answer for 50 s | fixed |
+| [2680](2680-s3-error-hides-its-cause.md) | an S3 server that can't be reached is reported without the cause | fixed |
+| [2700](2700-spool-threads-outgrow-memory.md) | spooled queues take a node with many cores past its bound on memory | fixed |
 
 <!-- End of the list. -->
