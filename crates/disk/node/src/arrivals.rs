@@ -4,7 +4,8 @@
 //! the node whose own libvirt is sending that domain away at this moment. That node's answer is its agreement, and says
 //! by ids and tokens what its QEMU has.
 
-use std::collections::BTreeSet;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use kelpie_node_api::{
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::NodeId;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 
 use crate::Node;
 use crate::socket_grants::GRANTS_FORMAT;
@@ -41,6 +43,18 @@ impl Call for IsLeaving {
     const KIND: Kind = Kind::IsLeaving;
     const HANDLING: Handling = Handling::Cancellable;
     type Reply = Result<Vec<LeavingDisk>, String>;
+}
+
+/// A search for a source can have every node run `virsh`, so each prefix has one at a time.
+#[derive(Default)]
+pub(crate) struct Searches(RefCell<BTreeMap<String, Rc<Mutex<()>>>>);
+
+impl Searches {
+    fn lock_of(&self, prefix: &str) -> Rc<Mutex<()>> {
+        let mut locks = self.0.borrow_mut();
+        locks.retain(|_, lock| Rc::strong_count(lock) > 1);
+        locks.entry(prefix.into()).or_default().clone()
+    }
 }
 
 fn unproven(why: String) -> Error {
@@ -110,6 +124,13 @@ impl Node {
 
     /// No log says where a snapshot is served, and a name may be another disk's by now. So it may have to ask everybody.
     async fn find_source(&self, arrival: &Arrival, prefix: Option<&str>) -> Result<Vec<LeavingDisk>, Error> {
+        let lock = prefix.map(|prefix| self.source_searches.lock_of(prefix));
+        let _turn = match &lock {
+            Some(lock) => {
+                Some(self.rt().deadline(self.deadline(), lock.lock()).await.map_err(|_| Error::Unavailable)?)
+            }
+            None => None,
+        };
         // A refusal tells where the disks are, so only the caller's own are looked up.
         let is_own = |name: &str| prefix.is_none_or(|prefix| name.starts_with(prefix));
         let disks = arrival.disks.iter().filter(|disk| !is_snapshot(&disk.name) && is_own(&disk.name));

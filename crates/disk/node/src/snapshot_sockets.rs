@@ -18,6 +18,7 @@ use kelpie_types::{DiskId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
+use crate::grants::Recipient;
 use crate::sockets::SOCKETS_MAX;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -105,7 +106,7 @@ impl Node {
         let (name, socket, outage) = match change {
             ChangeSnapshotSockets::Open { name, socket, outage } => (name, socket, outage),
             ChangeSnapshotSockets::Close { name, force } => {
-                let exports = self.exports_called(&name, listeners.listening()).await?;
+                let exports = self.exports_called(&name, listeners.listening(), asker).await?;
                 let is_due = |it: &Listening| exports.contains(&it.export) && (force || !it.has_client);
                 for Listening { socket, export, .. } in listeners.listening().into_iter().filter(is_due) {
                     listeners.close(&socket, &export);
@@ -168,14 +169,27 @@ impl Node {
     }
 
     /// A socket keeps the name that it was given under, although its disk may be renamed, and another may take that name.
-    /// So the old name counts only if it now stands for nothing, or the socket's snapshot is gone and has no other.
-    async fn exports_called(&self, name: &str, sockets: Vec<Listening>) -> Result<Vec<String>, Error> {
+    /// So the old name counts only if it now stands for nothing and the disk is still within the asker's prefix, or if the
+    /// socket's snapshot is gone and has no other.
+    async fn exports_called(
+        &self,
+        name: &str,
+        sockets: Vec<Listening>,
+        asker: Option<Grantee>,
+    ) -> Result<Vec<String>, Error> {
+        let asker = asker.filter(|it| it.prefix.is_some()).map(Recipient::Token);
+        let is_askers = async |disk| match self.check_grant(asker.as_ref(), disk, self.deadline()).await {
+            Err(Error::Refused(_)) => Ok(false),
+            outcome => outcome.map(|()| true),
+        };
         let sockets = Vec::from_iter(sockets.into_iter().filter_map(|it| Some((parse(&it.export)?, it))));
         let named = if sockets.is_empty() { None } else { self.snapshot_ids(name).await? };
         let mut exports = Vec::new();
         for (ids, socket) in sockets {
-            let had_name = socket.disk == name;
-            if named == Some(ids) || (had_name && (named.is_none() || !self.has_snapshot(ids).await?)) {
+            let is_meant = named == Some(ids)
+                || (socket.disk == name
+                    && ((named.is_none() && is_askers(ids.0).await?) || !self.has_snapshot(ids).await?));
+            if is_meant {
                 exports.push(socket.export);
             }
         }

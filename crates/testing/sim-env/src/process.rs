@@ -125,6 +125,25 @@ impl Threads for Process {
     }
 }
 
+type EditReply = dyn Fn(&[u8], &mut Vec<u8>);
+
+struct Editor(Rc<dyn Service>, Rc<EditReply>);
+
+impl Service for Editor {
+    fn handle(&self, request: Bytes) -> Local<'static, kelpie_env::Message> {
+        let (reply, edit) = (self.0.handle(request.clone()), self.1.clone());
+        Box::pin(async move {
+            let mut bytes = reply.await.joined().to_vec();
+            edit(&request, &mut bytes);
+            bytes.into()
+        })
+    }
+
+    fn is_cancellable(&self, request: &[u8]) -> bool {
+        self.0.is_cancellable(request)
+    }
+}
+
 /// Tells the joiner when a task is dropped unfinished.
 struct Joined<T: 'static>(Rc<Promise<Option<T>>>);
 
@@ -171,6 +190,14 @@ impl Process {
     pub fn serve(&self, service: Rc<dyn Service>) {
         if self.is_alive() {
             self.0.service.replace(Some(service));
+        }
+    }
+
+    /// Has `edit` change the replies of every thread that is answering calls. It is given each one's request too.
+    pub fn edit_replies(&self, edit: Rc<EditReply>) {
+        let (mut first, mut others) = (self.0.service.borrow_mut(), self.0.thread_services.borrow_mut());
+        for service in first.iter_mut().chain(others.values_mut()) {
+            *service = Rc::new(Editor(service.clone(), edit.clone()));
         }
     }
 

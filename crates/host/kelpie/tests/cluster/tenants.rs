@@ -258,6 +258,35 @@ fn a_tenant_cannot_take_the_path_of_anothers_stopped_vm() {
     shop.cluster.attach("bank", 0, &format!("--socket {sockets}/bank.kelpie"));
 }
 
+/// Bug 2621.
+#[test]
+fn a_snapshots_socket_gives_a_revoked_token_no_way_in() {
+    let (shop, sockets) = shop_with_sockets();
+    let path = format!("{sockets}/vm");
+    let attach = format!("disk attach shop-a@s --node n0 --socket {path}");
+    shop.cluster.run(&attach);
+    let grant = shop.run(&attach).exits(0).json();
+    shop.cluster.via(0, "token revoke shop");
+    assert!(shop.open(grant["export"].as_str().unwrap(), 0).is_err(), "it still reads the snapshot");
+    Client::connect_unix(path.as_ref(), "").unwrap().read(0, 512).unwrap();
+}
+
+/// Bug 2622.
+#[test]
+fn a_customer_cannot_close_a_snapshots_socket_by_its_name_from_before_a_hand_over() {
+    let (shop, sockets) = shop_with_sockets();
+    let path = format!("{sockets}/vm");
+    shop.cluster.run(&format!("disk attach shop-a@s --node n0 --socket {path}"));
+    let mut vm = Client::connect_unix(path.as_ref(), "").unwrap();
+    shop.cluster.run("disk rename shop-a bank-a");
+    shop.run("disk detach shop-a@s --node n0 --force").exits(0);
+    assert!(vm.read(0, 512).is_ok(), "it cut another customer's VM off");
+
+    shop.cluster.run("disk rename bank-a shop-b");
+    shop.run("disk detach shop-a@s --node n0 --force").exits(0);
+    assert!(vm.read(0, 512).is_err());
+}
+
 // Known issue: bug 2488.
 #[test]
 #[should_panic(expected = "a tenant took another's path")]

@@ -1,6 +1,6 @@
 //! Which of a node's sockets `disk detach NAME@SNAP` closes, once names have changed hands.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -298,5 +298,32 @@ fn a_customer_gets_half_of_a_nodes_sockets_of_each_kind() {
             assert!(gets_socket(other, &format!("/{other}")).await);
         }
         assert!(gets_socket("a@s", "/a@s").await, "a repeat was refused");
+    });
+}
+
+/// Bug 2623.
+#[test]
+fn a_customers_arrivals_ask_the_other_nodes_one_at_a_time_and_hold_up_nobody_elses() {
+    Cluster::simulate(0, Layout::of(5), async |cluster| {
+        Sockets::start(&cluster).await;
+        let (source, server, questions) = (cluster.server(0), cluster.server(1), Rc::new(Cell::new(0)));
+        let count = questions.clone();
+        cluster.server(2).process.edit_replies(Rc::new(move |request, _| {
+            count.update(|count| count + usize::from(request[0] == kelpie_peers::Kind::IsLeaving as u8));
+        }));
+        source.process.pause();
+        let arrive = async |prefix: &str| {
+            let (name, prefix) = ("t".into(), Some(prefix.into()));
+            let asker =
+                Grantee { name, digest: [0; 32], epoch: u64::MAX, prefix, expires: None, tenant: None };
+            let arrival = Arrival { domain: "1".into(), run: None, disks: Vec::new() };
+            server.call(async |node| node.receive(arrival, Some(asker)).await).await.unwrap().unwrap();
+        };
+        let look = async {
+            cluster.sleep(secs(1)).await;
+            assert_eq!(questions.get(), 2);
+            source.process.resume();
+        };
+        futures::join!(futures::future::join_all(["a", "a", "a", "a", "b"].map(arrive)), look);
     });
 }

@@ -126,6 +126,30 @@ fn a_hosts_token_gets_a_disk_only_if_its_source_or_a_manager_agrees() {
     as_host("disk migrate other --to n1").exits(0);
 }
 
+// Known issue: bug 2625.
+#[test]
+#[should_panic(expected = "the source agreed with a host that it isn't sending to")]
+fn a_host_that_knows_a_runs_id_gets_nothing_while_the_domain_is_sent_to_another() {
+    const FAILURE: &str = "the source agreed with a host that it isn't sending to";
+    let Some(hosts) = Hosts::start() else { panic!("SKIPPED, where otherwise {FAILURE}") };
+    let token = crate::access::issue(&hosts.cluster, "n2 --role vm-host");
+    hosts.define(0, "web1", 1);
+    hosts.boot(0);
+    // As it would have been told in a migration that was called off.
+    let xml = hosts.virsh(0, "dumpxml web1");
+    let run = &xml.split_once("<kelpie:run").unwrap().1.split_once(" id=").unwrap().1[1..33];
+    let arrival = serde_json::json!({"domain": hosts.virsh(0, "domuuid web1"), "run": run, "disks": []});
+    let secret = std::fs::read(hosts.cluster.path("secret")).unwrap();
+    let caller = kelpie_stub_node::Caller::new(hosts.cluster.flag(2, "api"), &secret).with_token(&token);
+    let is_agreed = || caller.call("POST", "/v1/node/arrivals", &arrival.to_string()).0 == 200;
+    assert!(!is_agreed());
+
+    hosts.virsh(0, "migrate-setspeed web1 1");
+    hosts.shell(0, &format!("virsh {} --live >/dev/null 2>&1 &", hosts.migration_to(1)));
+    until("the migration", || hosts.virsh(0, "domjobinfo web1 --rawstats"), |it| it.contains("operation: 5"));
+    assert!(!is_agreed(), "{FAILURE}");
+}
+
 /// Bug 1997.
 #[test]
 fn a_vm_leaves_a_host_whose_node_is_dead_on_a_managers_word() {
