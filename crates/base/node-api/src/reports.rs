@@ -266,7 +266,7 @@ pub struct CheckReport {
 impl CheckReport {
     pub fn add(&mut self, other: Self, findings_max: usize) {
         self.objects += other.objects;
-        self.bytes_read += other.bytes_read;
+        self.bytes_read = self.bytes_read.saturating_add(other.bytes_read);
         self.degraded += other.degraded;
         self.awaiting_holders += other.awaiting_holders;
         self.lost += other.lost;

@@ -203,7 +203,7 @@ impl Node {
             repair: options.repair,
         });
         let found = self.gateway.objects().inspect(objects, reading).await;
-        report.bytes_read += found.bytes_read;
+        report.bytes_read = report.bytes_read.saturating_add(found.bytes_read);
         let mut faulty = found.faulty;
         self.drop_freed(request, &mut faulty, report).await?;
         let lost_blocks = self.excuse_sufficient_patches(*disk, region, &mut faulty).await?;

@@ -22,6 +22,8 @@ pub(crate) const SECOND_PATIENCE: Duration = Duration::from_millis(400);
 pub(crate) const BUSIEST: usize = 10;
 /// How many stopped logs are named, by one node and by a status.
 pub(crate) const STOPPED_MAX: usize = 100;
+/// In bytes, 8 PiB. Those of 2,000 nodes can be added up.
+const FIGURE_MAX: u64 = 1 << 53;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -67,6 +69,15 @@ pub(crate) struct NodeReport {
     pub attached_disks: u64,
     pub traffic: Traffic,
     pub busiest: Vec<DiskLoad>,
+}
+
+impl NodeReport {
+    /// Whether the figures that are summed over all nodes, or multiplied, are such as a node could have.
+    fn is_plausible(&self) -> bool {
+        let times = [self.write_time, self.event_loop_delay].map(|time| time.as_secs());
+        let bytes = [self.holder.used_bytes, self.recovery_speed.unwrap_or(0)];
+        times.into_iter().chain(bytes).all(|figure| figure <= FIGURE_MAX)
+    }
 }
 
 pub(crate) fn scrub_progress(report: ScrubReport) -> ScrubProgress {
@@ -146,12 +157,20 @@ impl Node {
     pub(crate) async fn ask_for_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
         let is_expected = absent.is_empty() && self.peers.view().is_up(node);
         let patience = if is_expected { PATIENCE } else { SECOND_PATIENCE };
-        self.peers.call_repeatedly(node, Report { absent }, patience).await.ok()
+        self.peers
+            .call_repeatedly(node, Report { absent }, patience)
+            .await
+            .ok()
+            .filter(NodeReport::is_plausible)
     }
 
     /// For a question that has no need to end within a status's two seconds.
     pub(crate) async fn await_report(&self, node: NodeId, absent: Vec<NodeId>) -> Option<NodeReport> {
-        self.peers.call_repeatedly(node, Report { absent }, 2 * PATIENCE).await.ok()
+        self.peers
+            .call_repeatedly(node, Report { absent }, 2 * PATIENCE)
+            .await
+            .ok()
+            .filter(NodeReport::is_plausible)
     }
 
     /// One entry for each member, in order.

@@ -141,7 +141,7 @@ impl Objects {
         while !objects.is_empty() {
             let before = self.peers.view();
             let found = self.inspect_under(&before, &objects, reading).await;
-            all.bytes_read += found.bytes_read;
+            all.bytes_read = all.bytes_read.saturating_add(found.bytes_read);
             objects.clear();
             // That took a while, and a node that has ceased to be a home may rightly have dropped its copy.
             let after = self.peers.view();
@@ -180,7 +180,7 @@ impl Objects {
             let mut rest = &asked[..];
             while member.state == State::Up && !rest.is_empty() {
                 let Ok(reply) = self.ask_about(node, rest, reading).await else { break };
-                bytes_read.update(|total| total + reply.bytes_read);
+                bytes_read.update(|total| reply.bytes_read.saturating_add(total));
                 let answered = rest.split_off(..reply.copies.len().min(rest.len())).unwrap_or_default();
                 for (&object, copy) in answered.iter().zip(reply.copies) {
                     if matches!(copy, Presence::Unknown) {
@@ -204,7 +204,7 @@ impl Objects {
         for (object, nodes) in unheard.into_inner() {
             all.faulty.get_mut(&object).expect("it was sought").unheard = nodes;
         }
-        all.bytes_read += bytes_read.get();
+        all.bytes_read = all.bytes_read.saturating_add(bytes_read.get());
         for (object, (joint, nodes)) in pieces.into_inner() {
             let inspection = all.faulty.get_mut(&object).expect("it was sought");
             if joint.version() >= inspection.version {
@@ -238,7 +238,8 @@ impl Objects {
             let mut rest = &held[..];
             while !rest.is_empty() {
                 let Ok(reply) = self.ask_about(home, rest, reading).await else { break };
-                found.borrow_mut().bytes_read += reply.bytes_read;
+                let total = found.borrow().bytes_read.saturating_add(reply.bytes_read);
+                found.borrow_mut().bytes_read = total;
                 let answered = rest.split_off(..reply.copies.len().min(rest.len())).unwrap_or_default();
                 for (&object, copy) in answered.iter().zip(reply.copies) {
                     Fault::of(copy, objects[&object]).inspect(|&fault| note(object, home, fault));

@@ -33,6 +33,7 @@ mod last_frames;
 mod late_changes;
 mod late_holders;
 mod left_out;
+mod lies;
 mod limits;
 mod lineage;
 mod links;
