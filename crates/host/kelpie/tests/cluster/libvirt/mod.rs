@@ -23,7 +23,7 @@ const PATH: &str = "/usr/local/bin:/usr/sbin:/usr/bin";
 const DISKS: [&str; 2] = ["web1", "data"];
 
 /// Makes the folder `$HOST` into a host's own files, and runs libvirtd on them. It has no `/dev/kvm`, so that every
-/// machine emulates.
+/// machine emulates. Its QEMU takes 8 KiB off 256 MiB, as `guests/vm.rs` explains, since libvirt asks only for whole MiB.
 const BOOT_HOST: &str = r#"
     cd $HOST; mkdir -p run bin drivers var/lib var/log var/cache dev; mkdir -m 1777 incoming
     cp -a /etc etc; rm -rf etc/libvirt etc/kelpie
@@ -32,6 +32,8 @@ const BOOT_HOST: &str = r#"
         'remember_owner=0' >etc/libvirt/qemu.conf
     printf '%s\n' 'auth_unix_rw="none"' "host_uuid=\"$(cat /proc/sys/kernel/random/uuid)\"" >etc/libvirt/libvirtd.conf
     printf '#!/bin/sh\nexec %s --api %s --secret-file %s "$@"\n' $KELPIE $API $SECRET >bin/kelpie; chmod +x bin/kelpie
+    printf '%s\n' '#!/bin/bash' 'words=("${@//268435456/268427264}")' \
+        'exec /usr/bin/qemu-system-x86_64 "${words[@]}" -m 262136k' >bin/qemu-system-x86_64; chmod 755 bin bin/qemu-*
     for driver in qemu secret; do ln -s /usr/lib/*/libvirt/connection-driver/libvirt_driver_$driver.so drivers; done
     mount -t tmpfs -o mode=755 dev dev
     for device in null zero random urandom; do touch dev/$device; mount --bind /dev/$device dev/$device; done
@@ -147,8 +149,7 @@ impl Hosts {
         let xml = (GUIDE.split("```xml\n").nth(1).unwrap().split("```").next().unwrap())
             .replace("'kvm'", "'qemu'")
             .replace("web1</name>", &format!("{name}</name><uuid>{uuid:032x}</uuid>"))
-            // `guests/vm.rs` says why it isn't 256 MiB.
-            .replace("'GiB'>4", "'KiB'>262136")
+            .replace("'GiB'>4", "'MiB'>256")
             // scripts/guest-image says why there is room for a second CPU.
             .replace("<devices>", "<vcpu current='1'>2</vcpu><devices>")
             .replace("</os>", &kernel)
@@ -259,6 +260,7 @@ fn a_domain_starts_migrates_is_saved_and_stops_with_no_kelpie_command() {
     hosts.define(0, "web1", 1);
     hosts.boot(0).write("booted");
     hosts.assert_reserved_at(&[0]);
+    assert!(hosts.virsh(0, "qemu-monitor-command web1 query-memory-size-summary").contains("268427264"));
     let look = format!("{} stat -c '%a %G' {}", hosts.enter(0), hosts.path(0, "sockets/web1").display());
     assert_eq!(hosts.cluster.shell(&look).stdout, "2750 vm-web1\n");
 
