@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: `virsh restore` of a fresh copy of a memory image that libvirt doesn't list, as from a snapshot with `--no-metadata`, is let through over newer data if the same run of an NBD domain later had a `virsh save`. Restore only what that wrote.
+Known issue: `virsh restore` of a fresh copy of a memory image that libvirt doesn't list, as from a snapshot with `--no-metadata`, is let through over newer data if the same run of an NBD domain later had a `virsh save`, and so is an older image of that run which root can't read. Restore only the last save.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ An outside test of the fixes for VMs found it. An image was made, the disk was w
 A run with no id now matches no record, [except by its managed save's hash](2642-save-before-the-runs-id.md). One that began under 0.2.0, or had no Kelpie disk at first, is given an id when libvirtd next restarts.
 
 libvirt names no file to a hook, but a managed save has a fixed place, and a snapshot's description names its memory's file. So a save now records a hash of the managed image's end, or else of each listed snapshot's. At a restore the hook looks at the files that libvirtd has open, and refuses another image of that run.
-Each image costs 16 MiB of reading. If the hook may not see those files, it goes by the run's id alone. AppArmor and SELinux weren't tried.
+Each image costs 16 MiB of reading. If the hook may not read those files, as on NFS with `root_squash`, it goes by the run's id alone. That, AppArmor and SELinux weren't tried.
 
 For an image that libvirt doesn't list, the hook records when the save began, and refuses a file that was last written before then. A time is never a reason to accept one.
 The cost is that a good save is refused if its file server's clock is behind by more than the save took. The refusal says to `touch` it. No real file server was tried.

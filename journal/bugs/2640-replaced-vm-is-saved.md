@@ -18,4 +18,4 @@ Remembering the exports at the domain's start would miss disks that are plugged 
 
 ## Tests
 
-`a_replaced_vm_does_not_get_its_disk_back_by_a_save` fails without the fix.
+`a_replaced_vm_does_not_get_its_disk_back_by_a_save` fails without the fix. The script that first showed the bug no longer does.

@@ -16,4 +16,4 @@ A name outside the prefix is no hint.
 
 ## Tests
 
-`an_arrival_tells_a_token_nothing_of_a_disk_outside_its_prefix` fails without the fix.
+`an_arrival_tells_a_token_nothing_of_a_disk_outside_its_prefix` fails without the fix. The script that first showed the bug no longer does.

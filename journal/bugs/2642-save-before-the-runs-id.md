@@ -22,4 +22,4 @@ A plain save's file isn't known, and its image looks like that of any other run 
 
 ## Tests
 
-`a_run_with_no_id_is_restored_from_its_managed_save_but_from_no_other_image` fails without the fix. `a_plain_save_that_comes_before_the_runs_id_is_restored` is expected to fail.
+`a_run_with_no_id_is_restored_from_its_managed_save_but_from_no_other_image` fails without the fix. `a_plain_save_that_comes_before_the_runs_id_is_restored` is expected to fail. The script that first showed the bug no longer does.

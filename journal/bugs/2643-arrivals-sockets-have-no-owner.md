@@ -16,4 +16,4 @@ Both are done where the socket is opened, and the count comes after the last wai
 
 ## Tests
 
-`sockets_that_an_arrival_opens_count_towards_a_customers_share_and_end_with_its_token` fails without the fix.
+`sockets_that_an_arrival_opens_count_towards_a_customers_share_and_end_with_its_token` fails without the fix. The script that first showed the bug no longer does.

@@ -16,4 +16,4 @@ Each has its own. The last can't be told from a disk that was detached, so it gi
 
 ## Tests
 
-`a_vm_whose_disk_has_another_owner_is_told_so_and_migrates_once_that_is_mended` fails without the fix.
+`a_vm_whose_disk_has_another_owner_is_told_so_and_migrates_once_that_is_mended` fails without the fix. The script that first showed the bug no longer does.

@@ -18,4 +18,4 @@ The cost is that a domain with any other Kelpie disk over NBD can't be reverted 
 
 ## Tests
 
-`a_domain_is_not_reverted_beside_a_read_only_disk_that_may_have_been_written` fails without the fix. An overlay wasn't tried.
+`a_domain_is_not_reverted_beside_a_read_only_disk_that_may_have_been_written` fails without the fix. An overlay wasn't tried. The script that first showed the bug no longer does.

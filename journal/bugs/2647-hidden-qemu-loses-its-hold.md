@@ -18,4 +18,4 @@ The cost: if a hidden QEMU ends while its node is away, and its id is given to a
 
 ## Tests
 
-`an_idle_qemu_that_is_hidden_keeps_its_disk_after_its_nodes_restart_but_not_after_its_hosts` fails without the fix.
+`an_idle_qemu_that_is_hidden_keeps_its_disk_after_its_nodes_restart_but_not_after_its_hosts` fails without the fix. The script that first showed the bug no longer does.
