@@ -21,10 +21,12 @@ mod sharing;
 mod socket;
 mod stamp;
 mod stamp_page;
-mod wire;
+pub mod wire;
 
+pub use device::Device;
 pub use node::{Launcher, RelaySocket, Served, attend, serial_number};
 pub use process::{PROGRAM_NAME, run as run_relay};
+pub use sharing::Mappings;
 pub use wire::Serial;
 
 /// Why a relay gives up. QEMU or its guest is to blame, since a node's faults only make it wait.

@@ -14,26 +14,16 @@ pub struct Cluster {
     pub nodes: Vec<Rc<Node>>,
     /// The requests that each node has had.
     pub requests: Vec<Rc<RefCell<Vec<Bytes>>>>,
-    pub edit_reply: EditReply,
+    pub processes: Vec<Process>,
     pub world: World,
 }
 
-type EditReply = Rc<RefCell<Option<Box<dyn FnMut(&mut Vec<u8>)>>>>;
-
-struct Tap(Rc<dyn Service>, Rc<RefCell<Vec<Bytes>>>, EditReply);
+struct Tap(Rc<dyn Service>, Rc<RefCell<Vec<Bytes>>>);
 
 impl Service for Tap {
     fn handle(&self, request: Bytes) -> Local<'static, Message> {
         self.1.borrow_mut().push(request.clone());
-        let edit = self.2.clone();
-        let reply = self.0.handle(request);
-        Box::pin(async move {
-            let reply = reply.await;
-            let Some(edit) = &mut *edit.borrow_mut() else { return reply };
-            let mut bytes = reply.joined().to_vec();
-            edit(&mut bytes);
-            Bytes::from(bytes).into()
-        })
+        self.0.handle(request)
     }
 }
 
@@ -55,23 +45,24 @@ pub fn membership_config(index: usize) -> kelpie_membership::Config {
     }
 }
 
-async fn start(process: Process, index: usize, requests: Rc<RefCell<Vec<Bytes>>>, edit: EditReply) -> Rc<Node> {
+async fn start(process: Process, index: usize, requests: Rc<RefCell<Vec<Bytes>>>) -> Rc<Node> {
     let config = kelpie_node::Config { membership: membership_config(index), drives: kelpie_node::DrivesConfig { data_path: "/data".into(), paths: Vec::new(), repair_after: std::time::Duration::MAX }, cache_size: 32 << 20, gateway_threads: 2, staging: Default::default(), slow_request: std::time::Duration::from_millis(50), scrub_period: kelpie_node::SCRUB_PERIOD_DEFAULT, url_template: Some(kelpie_node_api::UrlTemplate { before: "nbd://node/".into(), after: String::new() }) };
     let (opening, heartbeats) = Node::open(process.env(), config).await.expect("the folder is empty");
-    process.serve(Rc::new(Tap(opening.service(), requests, edit)));
+    process.serve(Rc::new(Tap(opening.service(), requests)));
     process.spawn(heartbeats.run(process.rt(), process.datagrams()));
     opening.join().await.expect("the network is healthy")
 }
 
 impl Cluster {
     pub fn start() -> Self {
-        let mut cluster = Self { nodes: Vec::new(), requests: Vec::new(), edit_reply: Rc::default(), world: World::new(1) };
+        let mut cluster = Self { nodes: Vec::new(), requests: Vec::new(), processes: Vec::new(), world: World::new(1) };
         for index in 0..3 {
             let process = cluster.world.machine(membership_config(index).address).boot();
             let requests = Rc::default();
-            let started = process.spawn(start(process.clone(), index, Rc::clone(&requests), cluster.edit_reply.clone()));
+            let started = process.spawn(start(process.clone(), index, Rc::clone(&requests)));
             cluster.nodes.push(cluster.world.run(started).expect("nothing kills it"));
             cluster.requests.push(requests);
+            cluster.processes.push(process);
         }
         cluster
     }

@@ -34,7 +34,7 @@ const RECORDS_PER_KEY: u64 = 1 << 23;
 type Secrets = (u64, ConnectionTrafficSecrets);
 
 #[derive(Clone, Copy)]
-enum Direction {
+pub enum Direction {
     Sending,
     Receiving,
 }
@@ -93,10 +93,17 @@ pub fn ciphers<Data: Send + 'static>(
     secrets: ExtractedSecrets,
     mut connection: KernelConnection<Data>,
 ) -> Result<(Sealer, Opener), Error> {
-    let derive = move |direction| match direction {
+    ciphers_deriving(secrets, move |direction| match direction {
         Direction::Sending => connection.update_tx_secret(),
         Direction::Receiving => connection.update_rx_secret(),
-    };
+    })
+}
+
+/// `derive` gives a direction's next key. The fuzzer has no handshake to take that from.
+pub fn ciphers_deriving(
+    secrets: ExtractedSecrets,
+    derive: impl FnMut(Direction) -> NextSecrets + Send + 'static,
+) -> Result<(Sealer, Opener), Error> {
     let schedule =
         Arc::new(KeySchedule { derive: Mutex::new(Box::new(derive)), is_update_requested: false.into() });
     let opener = Opener { key: TrafficKey::new(secrets.rx)?, schedule: schedule.clone() };
