@@ -127,3 +127,16 @@ The fixes of bugs 621, 625, 2050, 2427, 2453, 2454, 2541, 2544 and 2546 were the
 
 The product's changes were read for regressions too, with the fixes of bugs 534, 2300, 2402, 2404, 2406, 2495 and 2496. One suspicion was that bug 2423's fix leaves health `ok` while one of three hosts has no drive.
 The simulator refuted that: with or without data, and with the drive dead or removed, health was `degraded`.
+
+## From 05781b6d to 3a096707
+
+The same model read the other developers' changes to tests and to the product. It ran only the scripts of interrupted resumes. Its own changes, which are those above and in [the list of excuses](loosened-tests.md#where-the-excuses-and-gaps-stand-for-030), had no second reader.
+
+| Test | Verdict | Why |
+|---|---|---|
+| Bugs 1995, 2063, 2407, 2408, 2425 and 2488 | stricter | Expected failures must now pass, with the same workloads. |
+| `members_that_boot_under_one_hostname_…` | justified | It required `ok` where bug 2575 forbids that. It now requires that one problem, a write, and `ok` after the advice. |
+| The model of histories | looser, as a known bug | It allows a stop when a second resume cuts a reseating short (bug 1600). That excuse goes by the state, so it holds in the older scenarios too, which passed without it. |
+| `failed_tries_at_creating_disks_…` | as strict | It reads the same count from the nodes' metrics, since a status now looks again. |
+| libvirt's guests, a `sed` in `saves`, and the fake sockets | as strict | No assertion changed. |
+| The fuzzer of peers' replies | wider and narrower | It reaches every thread's replies, but still edits only one of the first 256. |
