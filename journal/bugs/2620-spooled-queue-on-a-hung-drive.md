@@ -1,6 +1,10 @@
 # Bug 2620: spooled requests had no answer for as long as the drive of `--data` hung
 
-Status: fixed.
+Status: partly fixed.
+
+Harm: stop.
+
+Known issue: If `--data` hangs while a client's requests are spooled there, its connection is closed 25 s into the hang, however old they are. A vhost-user guest's 25 s then begin again.
 
 ## How it showed
 
@@ -12,9 +16,15 @@ Reading a page back from the spool had no time limit. Writing one had, and so ha
 
 ## Fix
 
-The read is awaited until the page's requests are 25 s old, and for at least 3 s. Then the connection is closed, as it is for a damaged page. A relay sends its requests again, with their ages, and so does a QEMU with `reconnect-delay`.
+The read is awaited for 25 s. Then the connection is closed, as it is for a damaged page. A relay sends its requests again, and so does a QEMU with `reconnect-delay`.
 
 Errors would be better, but a reply needs its request's cookie, and only the page has those. Keeping them in memory was only thought about: a spool may hold millions.
+
+The first fix went by the page's age, with at least 3 s. An outside test of it had a disk with a rate limit, whose requests rightly wait for longer, and a hang of 6 s closed its connection. The spool doesn't know how much of that age counts.
+
+## What is left
+
+Requests that were already old wait for over 30 s. And a relay takes the hang-up for a restart of its node: in the same test, with the network away too, its writes failed after 53.5 s.
 
 ## Cost
 
@@ -22,4 +32,4 @@ In that case a running gateway hangs up, so S5 gives way to the limit of 30 s. A
 
 ## Tests
 
-`spool::tests::a_page_on_a_hung_drive_is_awaited_only_until_its_requests_are_overdue` failed without the fix.
+`spool::tests::a_page_on_a_hung_drive_is_awaited_for_as_long_as_a_request_may_wait` failed without the first fix, in an earlier form, and has the old page and the short hang. `an_old_page_on_a_hung_drive_is_given_up_within_30_s_of_its_arrival` is expected to fail.

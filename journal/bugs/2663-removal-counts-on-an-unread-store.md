@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: Removing one host needs no `--yes` if both other copies of some data are damaged, and one of those stores is still "being read for damage". After a restore, remove no host until `status` stops saying that, and keep its folder.
+Known issue: Removing one host needs no `--yes` if one other copy of some data is lost or damaged, and the third is damaged in a store that is still "being read for damage". After a restore, remove no host until `status` stops saying that, and keep its folder.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ When two hosts' copies would be gone, the disks that seem safe are examined agai
 ## What is left, and why
 
 Beside one lost host, unread stores are still believed. A power cut leaves every busy store unread, and nothing in the files tells that from a torn backup. So doubting them would have every removal of a host that didn't survive a power cut need `--yes`, and list every disk.
-The loss takes two damaged copies as well as the removed one.
+The loss takes two more copies besides the removed one. An outside test of the fix lost the second by a drive that was given up, and by a node that had just joined the removed host. The epoch lists both as it lists a restart, which every host has had after a power cut.
 
 ## Cost
 

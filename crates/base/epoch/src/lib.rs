@@ -287,7 +287,9 @@ impl Epoch {
 
     /// The members that went out, and may still have the last copies of something. They aren't lost until they are removed.
     pub fn out_before_repair(&self) -> impl Iterator<Item = &Member> {
-        self.losses.folders.keys().filter_map(|&node| self.member(node))
+        // The all-clear after a dismissal forgets their folders, though nothing was found again.
+        let is_unrepaired = |it: &&Member| self.losses.dismissed || self.losses.folders.contains_key(&it.id);
+        self.members.iter().filter(|it| it.state == State::Out).filter(is_unrepaired)
     }
 
     /// Whether the node was removed or replaced. The cluster has gone on without its promises, so it never counts again.

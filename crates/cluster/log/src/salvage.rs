@@ -112,7 +112,7 @@ fn may_hide_a_stranded_log(log: LogId, answers: &Answers) -> bool {
     let (view, homes) = (&answers.view, answers.view.keepers(log.partition()));
     let is_silent_home = |node| homes.contains(&node) && !answers.by_node.contains_key(&node);
     let down = view.members.iter().filter(|it| it.state == State::Down || is_silent_home(it.id)).count();
-    let is_one_out = view.out_before_repair().next().is_some();
+    let is_one_out = view.losses.folders.keys().any(|&node| view.member(node).is_some());
     (down > 0 || is_one_out) && down + view.losses.folders.len() >= COPIES
 }
 

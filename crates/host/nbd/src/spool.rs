@@ -20,7 +20,7 @@ use kelpie_node_api::PATIENCE;
 use kelpie_types::crc32c;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep};
 use tracing::warn;
 
 use crate::read_ahead::{CHUNK_SIZE_MAX, STUCK_AFTER};
@@ -31,8 +31,6 @@ const CHUNKS_PER_PAGE: usize = 4;
 const PAGE_SIZE_MAX: usize = CHUNKS_PER_PAGE * CHUNK_SIZE_MAX;
 /// A page has one time, that of its last byte, so it is closed when it is this old.
 const PAGE_AGE_MAX: Duration = Duration::from_millis(250);
-/// The least that the reading of a page is given, however overdue its requests are.
-const READ_TIME_MIN: Duration = Duration::from_secs(3);
 
 /// A job keeps its thread for as long as the drive hangs. Each event loop has only 32, and needs some to let VMs in
 /// and to look names up.
@@ -188,18 +186,18 @@ impl Spool {
 
     /// Takes out the oldest page, with the time by which it had arrived.
     ///
-    /// It fails if the drive hangs until the page's requests are overdue. Only the page says what they are, so ending
-    /// the connection is the one answer that they can be given.
+    /// It fails if the drive hangs for as long as a request may wait. Only the page says what its requests are, so ending
+    /// the connection is the one answer that they can be given. Their age is no guide, since they may have been behind
+    /// a rate limit.
     pub fn poll_pop(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Option<(Instant, Bytes)>>> {
         let page = match self.written.front() {
             Some(&page) => {
                 let reading = self.reading.get_or_insert_with(|| {
                     let file = self.file.clone().expect("a page has been written");
                     let space = vec![0; page.length];
-                    let deadline = (page.arrived + PATIENCE).max(Instant::now() + READ_TIME_MIN);
                     Reading {
                         job: spawn_job(move || read_page(&file, page, space)),
-                        overdue: Box::pin(sleep_until(deadline)),
+                        overdue: Box::pin(sleep(PATIENCE)),
                     }
                 });
                 let Poll::Ready(bytes) = poll_job(&mut reading.job, cx) else {
@@ -262,7 +260,6 @@ mod tests {
 
     use kelpie_event_loop::Budget;
     use kelpie_sim_env::CountingHeap;
-    use tokio::time::sleep;
 
     use super::*;
     use crate::long_read::ReadSpools;
@@ -310,29 +307,41 @@ mod tests {
         }
     }
 
+    /// The seconds after which the reading of a page is given up, unless it is read.
+    async fn given_up_after(age: u64, hang: u64) -> Option<u64> {
+        let directory = SpoolDirectory { free_space_min: 0, ..SpoolDirectory::new(&std::env::temp_dir()) };
+        let mut spool = Spool::new(Some(directory), Account::new(Budget::new(1 << 30)));
+        spool.push(b"requests", CHUNK_SIZE_MAX, Instant::now());
+        sleep(Duration::from_secs(age)).await;
+        assert!(poll_fn(|cx| spool.poll_room(cx, CHUNK_SIZE_MAX)).await);
+
+        // A job that gets no thread is like one that hangs, and lets the clock move.
+        let threads = THREADS.acquire_many(16).await.unwrap();
+        let drive = tokio::spawn(async move {
+            sleep(Duration::from_secs(hang)).await;
+            drop(threads);
+        });
+        let began = Instant::now();
+        let page = poll_fn(|cx| spool.poll_pop(cx)).await;
+        let waited = page.is_err().then(|| began.elapsed().as_secs());
+        assert!(page.is_err() || page.unwrap().unwrap().1 == "requests");
+        drive.await.unwrap();
+        waited
+    }
+
     /// Bug 2620.
     #[tokio::test(start_paused = true)]
-    async fn a_page_on_a_hung_drive_is_awaited_only_until_its_requests_are_overdue() {
-        for (age, hang, wait) in [(4, 20, None), (4, 60, Some(21)), (40, 2, None), (40, 60, Some(3))] {
-            let directory =
-                SpoolDirectory { free_space_min: 0, ..SpoolDirectory::new(&std::env::temp_dir()) };
-            let mut spool = Spool::new(Some(directory), Account::new(Budget::new(1 << 30)));
-            spool.push(b"requests", CHUNK_SIZE_MAX, Instant::now());
-            sleep(Duration::from_secs(age)).await;
-            assert!(poll_fn(|cx| spool.poll_room(cx, CHUNK_SIZE_MAX)).await);
-
-            // A job that gets no thread is like one that hangs, and lets the clock move.
-            let threads = THREADS.acquire_many(16).await.unwrap();
-            let drive = tokio::spawn(async move {
-                sleep(Duration::from_secs(hang)).await;
-                drop(threads);
-            });
-            let began = Instant::now();
-            let page = poll_fn(|cx| spool.poll_pop(cx)).await;
-            assert_eq!(page.is_err().then(|| began.elapsed().as_secs()), wait);
-            assert!(page.is_err() || page.unwrap().unwrap().1 == "requests");
-            drive.await.unwrap();
+    async fn a_page_on_a_hung_drive_is_awaited_for_as_long_as_a_request_may_wait() {
+        for (age, hang, wait) in [(4, 20, None), (4, 60, Some(25)), (40, 20, None), (40, 60, Some(25))] {
+            assert_eq!(given_up_after(age, hang).await, wait);
         }
+    }
+
+    // Known issue: bug 2620.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "its requests had no answer in time")]
+    async fn an_old_page_on_a_hung_drive_is_given_up_within_30_s_of_its_arrival() {
+        assert!(20 + given_up_after(20, 60).await.unwrap() <= 30, "its requests had no answer in time");
     }
 
     /// Bug 2493.

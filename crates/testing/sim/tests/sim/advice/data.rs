@@ -41,7 +41,7 @@ pub fn seeing_to_a_lost_block() {
 
 /// Bug 2601.
 pub fn seeing_to_hosts_that_went_out_with_the_last_copies() {
-    for are_gone in [false, true] {
+    for (are_gone, dismisses) in [(false, false), (true, false), (false, true), (true, true)] {
         with_disk(0, quick_to_repair(10), async |cluster| {
             let holders = locate(cluster, "disk").await.1;
             let via = (0..10).find(|it| !holders.contains(it)).unwrap();
@@ -58,7 +58,12 @@ pub fn seeing_to_hosts_that_went_out_with_the_last_copies() {
             let names_bytes = async || {
                 check(cluster, CheckOptions::PLAIN).await.findings.concat().contains("the disk has lost")
             };
+            if dismisses {
+                run(cluster, via, ClusterCommand::DismissLoss).await;
+                cluster.until_healthy(RECOVERY).await;
+            }
             assert!(!names_bytes().await);
+            told(cluster, via, Advice::BringBackLastCopies { nodes }).await;
             if are_gone {
                 assert_ne!(stakes(cluster, via, nodes).await.last_copies, []);
                 run(cluster, via, ClusterCommand::Remove { nodes: names, yes: true }).await;
