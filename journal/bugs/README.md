@@ -682,7 +682,12 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2602](2602-emptied-founder-locks-old-members-out.md) | during the upgrade, an emptied founder keeps members of 0.2.0 from starting | fixed |
 | [2603](2603-last-copy-in-a-cache.md) | a block that is read from a cache after `accept-loss` later becomes an error | **open** |
 | [2604](2604-known-rot-in-a-log-is-no-loss.md) | a removal needs no `--yes` though a third keeper has found its record rotten | fixed |
-| [2620](2620-spooled-queue-on-a-hung-drive.md) | spooled requests had no answer for as long as the drive of `--data` hung | fixed |
+| [2620](2620-spooled-queue-on-a-hung-drive.md) | spooled requests had no answer for as long as the drive of `--data` hung | **partly fixed** |
+| [2621](2621-snapshot-export-at-the-nbd-port.md) | a revoked token went on reading a snapshot at the NBD port | fixed |
+| [2622](2622-old-name-reaches-a-handed-over-snapshot.md) | after a hand-over, the first customer could close a VM's snapshot by its old name | fixed |
+| [2623](2623-arrivals-flood-libvirt.md) | one customer's calls made others' migrations fail | fixed |
+| [2624](2624-reported-figures-overflow.md) | a huge figure in a peer's report, or in its answer to a check, aborted the node that summed it | fixed |
+| [2625](2625-earlier-destination-takes-the-disk.md) | a host that a migration didn't reach can take the disk during a later one | **open** |
 | [2640](2640-replaced-vm-is-saved.md) | a save and a restore give a replaced NBD VM its disk back | fixed |
 | [2641](2641-arrival-tells-of-other-disks.md) | an arrival tells a customer where another's disk is reserved | fixed |
 | [2642](2642-save-before-the-runs-id.md) | a save that follows a start at once can't be restored | **partly fixed** |
