@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: A relay that can't see QEMU's mappings, as in a container with no `--relay-service`, saves wrong bytes from unshared memory whose file another back end has written, and fails requests in a shared DIMM that is a named file or stays blank for 25 s. Use `--relay-service`, as the package does.
+Known issue: A relay that can't see QEMU's mappings, as in a container with no `--relay-service`, saves wrong bytes from unshared memory whose file another back end has written, and can't use a shared DIMM or second NUMA node that is a named file, or stays blank for 25 s. Use `--relay-service`, as the package does.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ The relay opens QEMU's list of mappings while it is still root, and leaves out e
 A relay that may not see that list uses only the boot memory at first. It adds another file on proof: QEMU made it blank, as a memfd or a temporary file, and it has a byte that isn't zero. A private mapping leaves its file as it was.
 A request in a file that is still blank waits for up to 25 s for that proof, with its queue behind it, and the file is read again five times a second. After a failure the node's log names `--relay-service`.
 
-The cost is that such a relay never uses a second file that has a name, since its contents may be old. A guest with one that is shared worked under 0.2.0.
+The cost is that such a relay never uses a second file that has a name, since its contents may be old. A guest with one that is shared worked under 0.2.0. An outside test found that one with two NUMA nodes in such files no longer boots, since SeaBIOS puts its rings in the last, and that the log blamed QEMU. The log now names `--relay-service`. We kept the rule, since the old fault saved wrong bytes.
 
 ## What is left
 

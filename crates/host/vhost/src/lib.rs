@@ -36,6 +36,8 @@ enum Fault {
     Protocol(&'static str),
     #[error("its memory can't be mapped: {0}")]
     Unmappable(vm_memory::mmap::MmapRegionError),
+    #[error("a ring {}", device::MEMORY_UNPROVEN)]
+    RingUnproven,
     #[error("some of its memory has gone")]
     MemoryLost,
     #[error("its disk can't be opened")]

@@ -55,7 +55,15 @@ impl Images {
     /// `run` is any text that the run's images have in their XML.
     pub fn of(domain: &Domain, run: &str, save_began_at: SystemTime) -> Result<Self> {
         let of_run = |path: &Path| fingerprint(path, run).on("read", path);
-        let last = of_run(&Path::new(MANAGED_SAVES).join(format!("{}.save", domain.name)))?;
+        let managed = Path::new(MANAGED_SAVES).join(format!("{}.save", domain.name));
+        let mut last = of_run(&managed)?;
+        // Runs with no id look alike, and `virsh create` leaves an earlier one's managed save in place.
+        if last.is_some()
+            && domain.run().is_none()
+            && written_by(&managed).on("look at", &managed)? < save_began_at
+        {
+            last = None;
+        }
         let (mut earlier, mut unread) = (Vec::new(), Vec::new());
         if last.is_none() {
             for path in memory_files_of_snapshots(domain)? {

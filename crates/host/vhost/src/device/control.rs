@@ -210,6 +210,7 @@ impl Device<'_> {
             self.memory
                 .translate(address)
                 .or_else(|_| self.widen_memory().and(self.memory.translate(address)))
+                .map_err(|fault| if self.mappings.has_unproven() { Fault::RingUnproven } else { fault })
         };
         let (descriptors, used, available) = (address()?, address()?, address()?);
         let is_logged = flags & VhostUserVringAddrFlags::VHOST_VRING_F_LOG.bits() != 0;

@@ -1,6 +1,7 @@
 //! The relay's work: one thread that serves the guest's rings through a `link`, and between turns obeys QEMU (`control`).
 //!
-//! Its only timer is for memory that is yet to be proven shared. While the node is away requests wait, and only a node that runs can say that they have waited enough.
+//! Its only timer is for memory that is yet to be proven shared. While the node is away requests wait, and only a node
+//! that runs can say that they have waited enough.
 
 mod claims;
 mod control;
@@ -37,7 +38,7 @@ const SEND_BUFFER_SIZE: usize = 2 << 20;
 const EVENTS_MAX: usize = 32;
 const RING_HALTED: &str = "a queue has stopped at a request in memory that QEMU doesn't share. Give every memory \
     backend share=on, and boot the VM again";
-const MEMORY_UNPROVEN: &str = "a request is in memory that isn't known to be shared, since the relay may not look at \
+pub const MEMORY_UNPROVEN: &str = "is in memory that isn't known to be shared, since the relay may not look at \
     QEMU's process. Give every memory backend share=on and the node --relay-service, and boot the VM again";
 const PROOF_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -328,7 +329,7 @@ impl<'a> Device<'a> {
             };
             let (state, writer) = (self.state, self.lineage.writer());
             let cause = if self.has_met_unproven_memory && self.mappings.has_unproven() {
-                MEMORY_UNPROVEN.into()
+                format!("a request {MEMORY_UNPROVEN}")
             } else if self.has_halted_ring && self.rings.iter().any(Ring::is_halted) {
                 RING_HALTED.into()
             } else {

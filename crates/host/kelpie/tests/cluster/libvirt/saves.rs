@@ -338,6 +338,20 @@ fn a_run_with_no_id_is_restored_from_its_managed_save_but_from_no_other_image() 
     assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
 }
 
+#[test]
+fn an_earlier_runs_managed_save_is_refused_after_a_run_with_no_id_was_saved_elsewhere() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.skip_hook(0, "started");
+    hosts.define(0, "web1", 1);
+    std::fs::write(hosts.image("xml"), hosts.virsh(0, "dumpxml web1")).unwrap();
+    hosts.virsh(0, "start web1 --paused");
+    hosts.virsh(0, "managedsave web1");
+    hosts.virsh(0, &format!("create {}", hosts.image("xml")));
+    hosts.save("later");
+    hosts.try_virsh(0, "start web1").exits(1).says("nothing shows that data is as it was");
+    hosts.virsh(0, "start web1 --force-boot");
+}
+
 // Known issue: bug 2642.
 #[test]
 #[should_panic(expected = "nothing shows that data is as it was")]
