@@ -57,3 +57,19 @@ All findings were panics, and all needed the secret or a forged checksum. `peer_
 5. An epoch had a voter that isn't a member.
 6. A ballot's proposal didn't decode.
 7. An inode root listed a page under a data slot's number.
+
+## Records, set-up and replies
+
+These ran at `opt-level = 1`, on a machine that was short of CPU.
+
+| Fuzzer | Minutes | Executions | Found |
+|---|--:|--:|---|
+| `peer_records` | 10 | 716,771 | nothing |
+| `vhost_setup` | 17 | 386,316 | nothing |
+| `peer_replies`, after its finding was fixed | 10 | 12,747 | nothing more than [bug 2624](bugs/2624-reported-figures-overflow.md) |
+
+`peer_replies` at first edited only the replies of the node's own thread, and so none of a keeper's or a holder's. A sweep in the simulator showed that, by listing the kinds of reply that it had edited. Both now reach every thread.
+
+That sweep put three numbers, one the largest, at each place of each kind of reply during a takeover, writes, a snapshot and a check. It found a crash that the fuzzer hadn't. It took minutes, so only its parts for reports and checks were kept, in `lies`. Its last run was cut off before it had finished holders' replies to reads.
+
+`vhost_setup` has no real QEMU, so it doesn't reach the page in which a PC's stamp is kept.

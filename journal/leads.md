@@ -43,6 +43,10 @@ None of these was run to a result.
 - A hung drive at the limit on threads once cost a guest 1.2 s.
 - The index may take much memory on huge thin disks, and repair on starved cores made only some 4 MB/s.
 
+## From fuzzing
+
+- A member's lie may still trip an assertion, or overflow a log's position ([bug 2483](bugs/2483-a-lying-member-can-crash-a-node.md)). Lies in replies were tried one at a time, and none during a repair, a resume or a salvage.
+
 ## The checks
 
 - A vhost-user guest's stamp has no model.

@@ -1,19 +1,17 @@
-# Bug 2483: a member's well-formed lie may crash a node
+# Bug 2483: a member's well-formed lie could crash a node
 
-Status: open.
-
-Harm: stop.
-
-Known issue: A node whose peer sends well-formed but false messages may crash. That takes the cluster's secret, or a bug. No test repeats it.
+Status: fixed.
 
 ## How it showed
 
-[A comparison of the documents](../documents-and-promises.md). S11 says that nothing which peers send crashes a node, and the page on security excepts lies. [Bug 2024](2024-reported-traffic-overflows.md) was one.
+[A comparison of the documents](../documents-and-promises.md). S11 says that nothing which peers send crashes a node, and the page on security excepted lies.
 
-## Why it stays
+## Fix
 
-Nodes assert their invariants, such as that a log has no gaps, and some rest on what members say. Going on with one broken could give wrong data, and right data comes first. Whoever can send such a message has the secret, and could delete every disk.
+Each lie that has been found to crash a node is fixed: [bug 2024](2024-reported-traffic-overflows.md), and the two of [bug 2624](2624-reported-figures-overflow.md). [A search](../fuzzing.md#records-set-up-and-replies) then found no more.
+
+That is no proof. Nodes assert their invariants, such as that a log has no gaps, and some rest on what members say. Those stay, since going on could give wrong data. So the suspicion is kept as a [lead](../leads.md).
 
 ## Tests
 
-No message is known that does it now. The `peer_replies` fuzzer looks for one.
+Those of the two bugs, and the `peer_replies` fuzzer.
