@@ -40,6 +40,12 @@ None of these was run to a result.
 - After a rejoin, objects of undone disks got three copies that `check --repair` didn't free, in two runs of two.
 - `confirm-history` may exit 1, for one member's refusal, after this node or others have taken the word.
 - `disk locate` may name a clone's own holders for an inherited block, if a page of its inode can't be read.
+- After a node joins another's host, `is_third_replacement` counts the two as one, so three folders that start empty before a repair may all be admitted. And a relabel that a chair of 0.2.0 records still has bug 2600.
+- `check` took 129 s on a few small disks after `accept-loss`, in three runs, perhaps for a lost page of a map. Its 20 findings can all be of degraded objects while others are lost.
+- One run of three losses with random commands went silent until its time limit. It wasn't traced.
+- `drive remove --force` of a sound drive is reported as ruined copies, and `drive add` of a link to a drive in use as a failed drive.
+- On full drives, a block status request once failed with `EIO` after 25 s. With syncs of 150 ms, a trim once waited 22 s.
+- A domain whose disk has been renamed can be saved, but isn't restored until the name is put back.
 - A hung drive at the limit on threads once cost a guest 1.2 s.
 - The index may take much memory on huge thin disks, and repair on starved cores made only some 4 MB/s.
 
