@@ -19,3 +19,4 @@ The cost is that an operator must remove dead hosts before learning which bytes 
 ## Tests
 
 `advice::seeing_to_hosts_that_went_out_with_the_last_copies` takes both ways out, and fails without the fix.
+`patches::a_stand_in_serves_what_it_was_sent_and_that_gets_three_copies_again` required the bytes to be named while their hosts were out. It now requires that once they are removed, and runs the rest both ways.

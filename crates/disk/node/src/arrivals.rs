@@ -45,15 +45,18 @@ impl Call for IsLeaving {
     type Reply = Result<Vec<LeavingDisk>, String>;
 }
 
-/// A search for a source can have every node run `virsh`, so each prefix has one at a time.
+/// A search for a source can have every node run `virsh`, so a prefix has one question at a time for each. A node that
+/// hangs then holds up only its own.
 #[derive(Default)]
-pub(crate) struct Searches(RefCell<BTreeMap<String, Rc<Mutex<()>>>>);
+pub(crate) struct Searches(RefCell<BTreeMap<(String, NodeId), Turn>>);
+
+type Turn = Rc<Mutex<()>>;
 
 impl Searches {
-    fn lock_of(&self, prefix: &str) -> Rc<Mutex<()>> {
+    fn turn_of(&self, prefix: &str, node: NodeId) -> Turn {
         let mut locks = self.0.borrow_mut();
         locks.retain(|_, lock| Rc::strong_count(lock) > 1);
-        locks.entry(prefix.into()).or_default().clone()
+        locks.entry((prefix.into(), node)).or_default().clone()
     }
 }
 
@@ -124,13 +127,7 @@ impl Node {
 
     /// No log says where a snapshot is served, and a name may be another disk's by now. So it may have to ask everybody.
     async fn find_source(&self, arrival: &Arrival, prefix: Option<&str>) -> Result<Vec<LeavingDisk>, Error> {
-        let lock = prefix.map(|prefix| self.source_searches.lock_of(prefix));
-        let _turn = match &lock {
-            Some(lock) => {
-                Some(self.rt().deadline(self.deadline(), lock.lock()).await.map_err(|_| Error::Unavailable)?)
-            }
-            None => None,
-        };
+        let deadline = self.deadline();
         // A refusal tells where the disks are, so only the caller's own are looked up.
         let is_own = |name: &str| prefix.is_none_or(|prefix| name.starts_with(prefix));
         let disks = arrival.disks.iter().filter(|disk| !is_snapshot(&disk.name) && is_own(&disk.name));
@@ -146,19 +143,25 @@ impl Node {
         let (mut denials, mut silent) = (String::new(), None);
         let spread = ANSWER_TIMEOUT_MIN * (self.rt().random() % 2000) as u32 / 1000;
         for (members, patience) in [(&likely, ANSWER_TIMEOUT_MIN + spread), (&rest, ANSWER_TIMEOUT_MIN)] {
-            let calls = members.iter().filter(|it| !is_old(it.id)).map(async |member| {
-                (*member, self.peers.call_by_any_way(member.id, question.clone(), patience, SILENCE).await)
-            });
+            let ask = async |node| {
+                let turn = prefix.map(|prefix| self.source_searches.turn_of(prefix, node));
+                let _held = match &turn {
+                    Some(turn) => Some(self.rt().deadline(deadline, turn.lock()).await.ok()?),
+                    None => None,
+                };
+                self.peers.call_by_any_way(node, question.clone(), patience, SILENCE).await.ok()
+            };
+            let calls = members.iter().filter(|it| !is_old(it.id)).map(async |it| (*it, ask(it.id).await));
             let mut answers = FuturesUnordered::from_iter(calls);
             while let Some((member, answer)) = answers.next().await {
                 let name = &member.name;
                 match answer {
-                    Ok(Ok(leaving)) => return Ok(leaving),
-                    Ok(Err(why)) if named.contains(name) => {
+                    Some(Ok(leaving)) => return Ok(leaving),
+                    Some(Err(why)) if named.contains(name) => {
                         denials += &format!("; it is reserved at {name}, and {why}")
                     }
-                    Ok(Err(_)) => {}
-                    Err(_) => silent = silent.or(Some(name)),
+                    Some(Err(_)) => {}
+                    None => silent = silent.or(Some(name)),
                 }
             }
         }

@@ -69,6 +69,10 @@ async fn expect(cluster: &Cluster, export: &str, blocks: &[(u64, Option<u64>)]) 
 
 #[test]
 fn a_stand_in_serves_what_it_was_sent_and_that_gets_three_copies_again() {
+    [false, true].into_iter().for_each(lose_every_home_beside_a_stand_in);
+}
+
+fn lose_every_home_beside_a_stand_in(are_removed: bool) {
     Cluster::simulate(1, layout(), async |cluster| {
         let homes = prepare(&cluster).await;
         kill(&cluster, homes[0]).await;
@@ -96,13 +100,22 @@ fn a_stand_in_serves_what_it_was_sent_and_that_gets_three_copies_again() {
         assert!(status.problems[0].contains("lost or out of reach in: clone, disk;"), "{status:?}");
         execute(&cluster, "clone", DiskCommand::Delete { with_snapshots: false }).await;
         execute(&cluster, "disk", DiskCommand::DeleteSnapshot { snapshot: "then".into() }).await;
+        if are_removed {
+            let nodes = homes.iter().map(|&node| cluster.member(node).name.clone()).collect();
+            administer(&cluster, ClusterCommand::Remove { nodes, yes: true }).await;
+            cluster.sleep(QUIET).await;
+        }
         let report = cluster
             .any_server()
             .await
             .call(async |node| node.check_disk("disk", CheckOptions::PLAIN).await)
             .await;
         let findings = report.unwrap().unwrap().findings;
-        assert!(findings[0].ends_with("lost 8192 bytes at 0, 12288 bytes at 20480"), "{findings:?}");
+        let expected = match are_removed {
+            true => "lost 8192 bytes at 0, 12288 bytes at 20480",
+            false => "until these are back or removed: n2, n6, n9",
+        };
+        assert!(findings[0].ends_with(expected), "{findings:?}");
 
         // The object is never whole again, but nothing that it lacks is needed any more.
         write(&cluster, &[0, 1, 5, 6, 7], 6).await;

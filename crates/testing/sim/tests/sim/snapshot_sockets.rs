@@ -312,6 +312,7 @@ fn a_customers_arrivals_ask_the_other_nodes_one_at_a_time_and_hold_up_nobody_els
             count.update(|count| count + usize::from(request[0] == kelpie_peers::Kind::IsLeaving as u8));
         }));
         source.process.pause();
+        cluster.world.delay_calls_to(Some((kelpie_peers::Kind::IsLeaving as u8, secs(4) / 10)));
         let arrive = async |prefix: &str| {
             let (name, prefix) = ("t".into(), Some(prefix.into()));
             let asker =
@@ -320,8 +321,10 @@ fn a_customers_arrivals_ask_the_other_nodes_one_at_a_time_and_hold_up_nobody_els
             server.call(async |node| node.receive(arrival, Some(asker)).await).await.unwrap().unwrap();
         };
         let look = async {
-            cluster.sleep(secs(1)).await;
+            cluster.sleep(secs(6) / 10).await;
             assert_eq!(questions.get(), 2);
+            cluster.sleep(secs(2)).await;
+            assert_eq!(questions.get(), 5, "a node that hangs holds up the questions to another");
             source.process.resume();
         };
         futures::join!(futures::future::join_all(["a", "a", "a", "a", "b"].map(arrive)), look);
