@@ -649,7 +649,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2480](2480-closed-write-through-a-proxy.md) | through a proxy, a dead tool's write can land on a later one | **open** |
 | [2481](2481-vhost-waits-without-its-node.md) | a vhost-user request waits without end while its node has no process | **open** |
 | [2482](2482-data-drive-ends-its-node.md) | the drive of `--data` takes its node with it | **open** |
-| [2483](2483-a-lying-member-can-crash-a-node.md) | a member's well-formed lie may crash a node | **open** |
+| [2483](2483-a-lying-member-can-crash-a-node.md) | a member's well-formed lie could crash a node | fixed |
 | [2484](2484-departures-from-the-specifications.md) | four replies depart from NBD or vhost-user | **open** |
 | [2485](2485-nobody-goes-out-in-a-mass-failure.md) | in a mass failure no node goes out | **open** |
 | [2486](2486-unreadable-map-leaks-its-pages.md) | a copy whose block map is unreadable keeps its space | **open** |
