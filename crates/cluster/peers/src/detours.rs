@@ -165,7 +165,8 @@ impl Peers {
     /// Probes the node again and again, for as long as it needs a detour or calls to it fail.
     async fn watch(self, node: NodeId) {
         let detours = self.detours();
-        let mut pause = PAUSE;
+        // A link that has needed a detour is taken to be broken until it answers, even while no detour works.
+        let (mut pause, mut is_broken) = (PAUSE, false);
         loop {
             let before = self.way_to(node);
             let share = if self.is_congested() { SEARCHES_AT_ONCE / SEARCHES_WHEN_CONGESTED } else { 1 };
@@ -177,16 +178,17 @@ impl Peers {
             if !self.may_be_alive(node) {
                 break;
             }
-            let found = self.probe(node, &before).await;
+            let found = self.probe(node, &before, is_broken).await;
             drop(turn);
             let way = found.clone().unwrap_or(Way::Listed);
             if way != before {
                 tracing::info!(node = self.view().name_of(node), ?way, "the way to a node has changed");
             }
-            let in_vain = found.is_none();
+            is_broken = found.as_ref().map_or(is_broken, |way| matches!(way, Way::Relay(_)));
+            let may_be_dead = found.is_none() && !is_broken;
             detours.record(node, &before, found);
-            self.back_off(if in_vain { pause } else { PAUSE }).await;
-            pause = if in_vain { (pause * 2).min(PAUSE_MAX) } else { PAUSE };
+            self.back_off(if may_be_dead { pause } else { PAUSE }).await;
+            pause = if may_be_dead { (pause * 2).min(PAUSE_MAX) } else { PAUSE };
             if way == Way::Listed && !locked(&detours.watched)[&node].missed {
                 break;
             }
@@ -195,7 +197,7 @@ impl Peers {
     }
 
     /// The best way by which the node answers.
-    async fn probe(&self, node: NodeId, present: &Way) -> Option<Way> {
+    async fn probe(&self, node: NodeId, present: &Way, is_broken: bool) -> Option<Way> {
         let listed = async {
             let (began, limit) = (self.rt().now(), DIRECT_PATIENCE + 3 * DETOUR_PATIENCE);
             let answers = self.ping_by(Way::Listed, node, limit).await;
@@ -207,7 +209,7 @@ impl Peers {
             }
         };
         let detour = async {
-            if *present == Way::Listed {
+            if *present == Way::Listed && !is_broken {
                 self.outwait(node, DIRECT_PATIENCE).await;
             }
             let way = self.find_detour(node, present).await?;

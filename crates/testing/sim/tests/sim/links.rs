@@ -101,6 +101,27 @@ fn three_nodes_keep_writing_with_one_link_cut() {
     });
 }
 
+/// Bug 2605.
+#[test]
+fn writes_go_on_soon_after_the_only_way_round_a_cut_is_back() {
+    for absence in 6..20 {
+        Cluster::simulate(1, Layout::of(3), async |cluster| {
+            let guest = create(&cluster, "disk", 0).await;
+            cluster.world.cut(&cluster.machine(0), &cluster.machine(1));
+            write_block(&guest, 0, 1).await;
+            cluster.machine(2).set_isolated(true);
+            let outage = async {
+                cluster.sleep(secs(absence)).await;
+                cluster.machine(2).set_isolated(false);
+                cluster.rt().now()
+            };
+            let ((), back) = join(write_block(&guest, 0, 2), outage).await;
+            let wait = cluster.rt().now() - back;
+            assert!(wait < secs(4), "after {absence} s, the write waited {wait:?} more");
+        });
+    }
+}
+
 #[test]
 fn a_gateway_that_is_cut_off_from_most_keepers_cannot_keep_its_disk_by_relays() {
     for (seed, cut_earlier) in (0..12).zip([0, 2].into_iter().cycle()) {
