@@ -7,16 +7,16 @@ Six hosts on one otherwise idle 32-core AMD EPYC VM, over NBD at 10 Gbit/s, with
     scripts/compare --kelpie OLD_OR_NEW --bench NEW --systems kelpie --rows six-hosts:tmpfs \
         --scale 0.4 --small-span-mib 4 --seed 1 --repeats 2
 
-| Three runs of seeds 1 and 2 | bc661c56 | d4c73244 |
+| Three runs of seeds 1 and 2 | bc661c56 | ab71b5c0 |
 |---|---|---|
-| Durable write's p99 before the freeze, ms | 28.8, 16.1, 20.0, 14.0, 13.1, 14.2 | 25.1, 19.5, 15.2, 20.4, 15.0, 15.2 |
-| p99 after it | 29.5, 20.8, 14.6, 11.4, 10.8, 16.9 | 16.0, 27.4, 14.7, 13.2, 14.2, 14.2 |
-| p99.9 after it | 23 to 44 | 26 to 44 |
-| Back to three copies, s | 14.1 to 16.6 | 14.2 to 17.2 |
-| CPU for an I/O, µs | 447 to 515 | 454 to 514 |
-| A node's memory beyond its cache, MiB | 124 to 140 | 187 to 203 |
+| Durable write's p99 before the freeze, ms | 20.6, 12.8, 15.3, 14.0, 14.5, 11.8 | 13.7, 18.2, 14.3, 14.7, 17.3, 12.9 |
+| p99 after it | 21.1, 15.6, 10.7, 14.2, 10.7, 12.1 | 12.2, 16.9, 12.9, 13.4, 19.3, 18.0 |
+| p99.9 after it | 23 to 29 | 23 to 29 |
+| Back to three copies, s | 13.8 to 15.6 | 13.5 to 16.5 |
+| CPU for an I/O, µs | 435 to 458 | 449 to 490 |
+| A node's memory beyond its cache, MiB | 125 to 158 | 173 to 196 |
 
-The VM was short of CPU in each commit's first run. Without those, the median p99 after the freeze is 13.0 ms against 14.2, and with them 15.8 against 14.5. The same race at 63010a43 gave 12.5 against 15.4, and 3% more CPU. So a cost of 1 to 3 ms is likely, but isn't shown.
+The median p99 after the freeze is 13.1 ms against 15.2, and the median repair 14.4 s against 15.8. The same race gave 12.5 against 15.4 ms at 63010a43. At d4c73244 it gave 15.8 against 14.5, or 13.0 against 14.2 without each commit's first run, in which the VM was short of CPU. So a cost of 1 to 3 ms is likely, though the ranges overlap.
 The memory is a real cost, whose cause wasn't found. 9bbde4dd had it too.
 
 ## Keepers' drives
@@ -31,6 +31,7 @@ The memory is a real cost, whose cause wasn't found. 9bbde4dd had it too.
 - [Each backup reads its ancestors](bugs/1960-backup-built-on-a-rotten-pack.md), which takes about a restore's traffic.
 - The first takeover from a silent host that is already down takes about a second longer. A node that is both busy and blocked is marked down after about 90 s, where it was 15.
 - [Reading before a drop](dropping-copies.md): drains and rebalancing read each byte on three hosts first, and drop nothing while recovery is paused.
+- [Removing two hosts](bugs/2663-removal-counts-on-an-unread-store.md) after a power cut needs `--yes` until the others have read their stores.
 - A host that goes back to 0.2.0 reads its stores once.
 
 ## Tests that became looser

@@ -2,6 +2,28 @@
 
 [The promises](../docs/promise-list.md) are checked from outside. Every node is its own process, on one machine, and has its own network namespace unless a check says otherwise.
 
+## Release 0.3.0
+
+By models that wrote none of the product, with their own recorder and checker, which aren't in the repository. **No recorded read was wrong.** Each run had four cores of a busy machine.
+
+| Commit | What ran | Result |
+|---|---|---|
+| `d4c73244` | About 870,000 recorded requests, and 3,077 snapshots, 4,594 rollbacks and 508 clones against an exact model, through kills, power cuts, emptied hosts and full drives | Five stalls or errors: bugs 230, 2620, 2661, 2662 and 2664 |
+| `b6dd700d` | 249,184 recorded requests, with 91 faults and 11 spells of full drives | The verdicts below |
+| `d4c73244` | The 137 scripts that showed the bugs of 0.2.0 | Bugs 1727 and 1884 still show, and 2700 was found |
+| `b6dd700d` | 114 of those: all but the ones on stops and crashes | Bug 1727 |
+
+Two changes came later, and no outside test has run them: the fix of bug 2605, and the undoing of 2642's.
+
+| Verdict at `b6dd700d` | Promises |
+|---|---|
+| Held | P2, P3, D1, D3, D4, D5, D6, D7, D8, D9, D10, D12, D13, D14, D16, D17, D18, S4, S7, S8, S10, S12, R6, R7, R10, X8 |
+| Broken | P1, P4, D15, D20, S5, S6, S17, S18 |
+| Checked in part | P5, D2, D11, D19, D21, D22, D23, S1, S2, S3, S9, S11, S13, S14, S15, S16, S19, R2, R3, R4, R5, R8, R9, R11, R12, C1, C2, C5, C6, C8, C9, C11, L1, O1, O3, O6, O7 |
+| Not checked | D24, D25, D26, D27, D28, R1, R13, R14, C3, C4, C7, C10, C12, C13, X1, X2, X3, X4, X5, X6, X7, X9, X10, X11, L2, L3, L4, L5, O2, O4, O5, O8, O9, O10, O11, O12 |
+
+P4, S5, S6 and S17 were broken by bugs 2620 and 2664, S18 by 230 and 2661, and D15 by 534. P1 was broken by the fix of 2642, and D20 by the cost of 2601's. Other open bugs break promises in cases that these runs didn't have.
+
 ## Commit 50118369
 
 By a model that wrote none of the product. **No run lost a saved write, or gave a wrong read, snapshot, diff, backup or mirror.** Three trials at a time shared five cores, beside CI, so no time here says anything about speed.

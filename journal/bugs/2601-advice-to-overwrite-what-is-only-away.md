@@ -14,7 +14,7 @@ Nodes that are `out` are left out of the judgement of a loss, so that it can end
 
 While a member that went out is still among the epoch's losses, `status` says to bring it back or remove it, and `check` names no bytes. An outside test of that fix got the old advice after `dismiss-loss`, whose all-clear empties the list. So from a dismissal on, every member that is `out` counts.
 
-The cost is that an operator must remove dead hosts before learning which bytes are gone.
+The cost is that an operator must remove dead hosts before learning which bytes are gone. After a dismissal that goes for any host that is `out`, even one that never had those bytes.
 
 ## Tests
 

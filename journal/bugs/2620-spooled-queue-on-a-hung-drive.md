@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: If `--data` hangs while a client's requests are spooled there, its connection is closed 25 s into the hang, however old they are. A vhost-user guest's 25 s then begin again.
+Known issue: If `--data` hangs while a client's requests are spooled there, they can have no answer for 50 s, and its connection is then closed. A vhost-user guest's 25 s then begin again.
 
 ## How it showed
 
@@ -24,7 +24,7 @@ The first fix went by the page's age, with at least 3 s. An outside test of it h
 
 ## What is left
 
-Requests that were already old wait for over 30 s. And a relay takes the hang-up for a restart of its node: in the same test, with the network away too, its writes failed after 53.5 s.
+Requests that were already old wait for over 30 s. And a relay takes the hang-up for a restart of its node: with the network away too, an outside test saw NBD closed after 49.5 s, and vhost-user's writes fail after 75.5 s. Under the first fix those were 27.4 and 53.5 s. We kept the second, since the first ended sound connections.
 
 ## Cost
 

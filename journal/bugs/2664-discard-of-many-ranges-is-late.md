@@ -1,6 +1,10 @@
 # Bug 2664: a vhost-user discard of many ranges has no answer for 50 s
 
-Status: fixed.
+Status: partly fixed.
+
+Harm: stop.
+
+Known issue: A vhost-user guest that booted under 0.2.0 can wait over 30 s for a discard of many ranges, if each write takes a second. Reboot it. No test repeats it.
 
 ## How it showed
 

@@ -691,7 +691,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2625](2625-earlier-destination-takes-the-disk.md) | a host that a migration didn't reach can take the disk during a later one | **open** |
 | [2640](2640-replaced-vm-is-saved.md) | a save and a restore give a replaced NBD VM its disk back | fixed |
 | [2641](2641-arrival-tells-of-other-disks.md) | an arrival tells a customer where another's disk is reserved | fixed |
-| [2642](2642-save-before-the-runs-id.md) | a save that follows a start at once can't be restored | **partly fixed** |
+| [2642](2642-save-before-the-runs-id.md) | a save that follows a start at once can't be restored | **open** |
 | [2643](2643-arrivals-sockets-have-no-owner.md) | an arrival's sockets pass a customer's share, and outlast its token | fixed |
 | [2644](2644-told-to-destroy-a-healthy-vm.md) | a refused migration says to destroy a healthy VM | fixed |
 | [2645](2645-revert-beside-a-read-only-disk.md) | `snapshot-revert` loads a guest's memory beside a read-only disk that has been written | fixed |
@@ -701,7 +701,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2661](2661-read-waits-behind-its-own-writes.md) | on full drives, a read waits behind its connection's writes to other blocks | **open** |
 | [2662](2662-no-hedges-after-a-stall.md) | for 10 s after a stall, reads don't go round a hung holder | **partly fixed** |
 | [2663](2663-removal-counts-on-an-unread-store.md) | a removal counts on last copies in a store that is still being read for damage | **partly fixed** |
-| [2664](2664-discard-of-many-ranges-is-late.md) | a vhost-user discard of many ranges has no answer for 50 s | fixed |
+| [2664](2664-discard-of-many-ranges-is-late.md) | a vhost-user discard of many ranges has no answer for 50 s | **partly fixed** |
 | [2680](2680-s3-error-hides-its-cause.md) | an S3 server that can't be reached is reported without the cause | fixed |
 | [2700](2700-spool-threads-outgrow-memory.md) | spooled queues take a node with many cores past its bound on memory | fixed |
 

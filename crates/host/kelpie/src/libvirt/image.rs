@@ -52,18 +52,9 @@ pub enum Doubt {
 }
 
 impl Images {
-    /// `run` is any text that the run's images have in their XML.
     pub fn of(domain: &Domain, run: &str, save_began_at: SystemTime) -> Result<Self> {
         let of_run = |path: &Path| fingerprint(path, run).on("read", path);
-        let managed = Path::new(MANAGED_SAVES).join(format!("{}.save", domain.name));
-        let mut last = of_run(&managed)?;
-        // Runs with no id look alike, and `virsh create` leaves an earlier one's managed save in place.
-        if last.is_some()
-            && domain.run().is_none()
-            && written_by(&managed).on("look at", &managed)? < save_began_at
-        {
-            last = None;
-        }
+        let last = of_run(&Path::new(MANAGED_SAVES).join(format!("{}.save", domain.name)))?;
         let (mut earlier, mut unread) = (Vec::new(), Vec::new());
         if last.is_none() {
             for path in memory_files_of_snapshots(domain)? {
@@ -74,12 +65,6 @@ impl Images {
             }
         }
         Ok(Self { last, earlier, unread, save_began_at: Some(save_began_at) })
-    }
-
-    /// Whether libvirt is seen to be loading the very image that the run ended in. Only a managed save's is known.
-    pub fn is_last_open(&self, run: &str) -> bool {
-        let mut open = open_in_libvirt().filter_map(|path| fingerprint(&path, run).ok()?).peekable();
-        open.peek().is_some() && open.all(|it| Some(it) == self.last)
     }
 
     /// About the image of the run that libvirt is seen to be loading.

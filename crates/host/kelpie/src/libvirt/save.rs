@@ -70,7 +70,7 @@ pub async fn record(client: &Client, domain: &Domain<'_>, began_at: SystemTime) 
         }
         Ok(disks)
     };
-    let images = Images::of(domain, domain.run().as_ref().unwrap_or(&domain.uuid), began_at)?;
+    let images = domain.run().map(|run| Images::of(domain, &run, began_at)).transpose()?.unwrap_or_default();
     Saved { run: domain.run(), disks: insist(look).await?, images }.store(domain)
 }
 
@@ -81,8 +81,6 @@ pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<String>) ->
             None => (None, saved.disks),
             doubt => (doubt, BTreeMap::new()),
         },
-        // A save may come before the run has its id, which other runs may have lacked too.
-        (Some(saved), None) if saved.images.is_last_open(&domain.uuid) => (None, saved.disks),
         _ => (None, BTreeMap::new()),
     };
     for disk @ Disk { name, place, .. } in &domain.disks {

@@ -327,14 +327,18 @@ fn a_replaced_vm_does_not_get_its_disk_back_by_a_save() {
 }
 
 /// Bug 2642.
+// Known issue: bug 2642.
 #[test]
+#[should_panic(expected = "a good managed save is refused")]
 fn a_run_with_no_id_is_restored_from_its_managed_save_but_from_no_other_image() {
-    let Some(hosts) = Hosts::start() else { return };
+    need_root_to_show("a good managed save is refused");
+    let hosts = Hosts::start().unwrap();
     hosts.skip_hook(0, "started");
     run_on_after_a_snapshot(&hosts, "--no-metadata");
     hosts.virsh(0, "managedsave web1");
     hosts.restore(0, "older").exits(1).says("nothing shows that data is as it was");
-    hosts.virsh(0, "start web1");
+    let refusal = hosts.try_virsh(0, "start web1").stderr;
+    assert!(!refusal.contains("nothing shows that data is as it was"), "a good managed save is refused");
     assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
 }
 
