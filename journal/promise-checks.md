@@ -22,7 +22,7 @@ Two changes came later, and no outside test has run them: the fix of bug 2605, a
 | Checked in part | P5, D2, D11, D19, D21, D22, D23, S1, S2, S3, S9, S11, S13, S14, S15, S16, S19, R2, R3, R4, R5, R8, R9, R11, R12, C1, C2, C5, C6, C8, C9, C11, L1, O1, O3, O6, O7 |
 | Not checked | D24, D25, D26, D27, D28, R1, R13, R14, C3, C4, C7, C10, C12, C13, X1, X2, X3, X4, X5, X6, X7, X9, X10, X11, L2, L3, L4, L5, O2, O4, O5, O8, O9, O10, O11, O12 |
 
-P4, S5, S6 and S17 were broken by bugs 2620 and 2664, S18 by 230 and 2661, and D15 by 534. P1 was broken by the fix of 2642, and D20 by the cost of 2601's. Other open bugs break promises in cases that these runs didn't have.
+P4, S5, S6 and S17 were broken by bugs 2620 and 2664, S18 by 230 and 2661, and D15 by 534. P1 and D20 were broken by the fix of 2642, with a file that was dated ahead. Other open bugs break promises in cases that these runs didn't have.
 
 ## Commit 50118369
 
