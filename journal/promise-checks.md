@@ -12,8 +12,10 @@ By models that wrote none of the product, with their own recorder and checker, w
 | `b6dd700d` | 249,184 recorded requests, with 91 faults and 11 spells of full drives | The verdicts below |
 | `d4c73244` | The 137 scripts that showed the bugs of 0.2.0 | Bugs 1727 and 1884 still show, and 2700 was found |
 | `b6dd700d` | 114 of those: all but the ones on stops and crashes | Bug 1727 |
+| `fcc7c894` | 22 of the other 23 | Bug 1884 |
+| `fcc7c894` | The audit's `upgrade` from 0.2.0: 1,008,597 requests and 18 faults | Passed, with a longest stall of 8.7 s |
 
-Two changes came later, and no outside test has run them: the fix of bug 2605, and the undoing of 2642's.
+Two changes came after `b6dd700d`, and no outside test has aimed at them: the fix of bug 2605, and the undoing of 2642's.
 
 | Verdict at `b6dd700d` | Promises |
 |---|---|

@@ -79,3 +79,5 @@ About 420 different seeds were run, and the first 256 of them on several commits
 None gave a wrong block, or lost one that had been saved or read since. They found bugs [2276](bugs/2276-undone-disks-are-at-stake.md) and [2280](bugs/2280-unborn-disk-is-at-stake.md), and a second way to [2278](bugs/2278-keep-brings-back-an-undone-disk.md).
 
 The first draft required a new snapshot to open if its disk had. But a snapshot waits for write-back, and that for any inode page which the backups lack, so a damaged disk's snapshots are excused too.
+
+At `fcc7c894`, two of the 1,280 seeds from 200,000 on fail: bugs [2606](bugs/2606-snapshot-block-lost-after-strays.md) and [2607](bugs/2607-check-passes-an-unreadable-clone.md). On 16 cores, 256 seeds take about 110 s.

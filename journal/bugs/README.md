@@ -683,6 +683,8 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2603](2603-last-copy-in-a-cache.md) | a block that is read from a cache after `accept-loss` later becomes an error | **open** |
 | [2604](2604-known-rot-in-a-log-is-no-loss.md) | a removal needs no `--yes` though a third keeper has found its record rotten | fixed |
 | [2605](2605-relay-is-sought-late.md) | the only way round a broken link is found up to 8 s after it is back | fixed |
+| [2606](2606-snapshot-block-lost-after-strays.md) | a snapshot's block is lost after a restore host by host and two strays | **open** |
+| [2607](2607-check-passes-an-unreadable-clone.md) | `check` finds nothing wrong with a clone whose read has just failed | **open** |
 | [2620](2620-spooled-queue-on-a-hung-drive.md) | spooled requests had no answer for as long as the drive of `--data` hung | **partly fixed** |
 | [2621](2621-snapshot-export-at-the-nbd-port.md) | a revoked token went on reading a snapshot at the NBD port | fixed |
 | [2622](2622-old-name-reaches-a-handed-over-snapshot.md) | after a hand-over, the first customer could close a VM's snapshot by its old name | fixed |
