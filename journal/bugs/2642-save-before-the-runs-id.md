@@ -28,3 +28,4 @@ Both were built, and both lost data in outside tests, so they were undone. This 
 
 `a_run_with_no_id_is_restored_from_its_managed_save_but_from_no_other_image` and `a_plain_save_that_comes_before_the_runs_id_is_restored` are expected to fail.
 `an_earlier_runs_managed_save_is_refused_after_a_run_with_no_id_was_saved_elsewhere` failed under the first rule.
+The script that defeated the second rule no longer does.

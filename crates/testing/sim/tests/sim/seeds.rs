@@ -137,7 +137,7 @@ fn a_snapshot_outlasts_a_staggered_restore_and_two_strays() {
 
 // Known issue: bug 2607.
 #[test]
-#[should_panic(expected = "`check` doesn't name what can't be read: d1")]
+#[should_panic(expected = "`check` doesn't name what can't be read: d1:")]
 fn a_check_names_what_a_restore_has_left_unreadable() {
     run_seed_with_restores(200_951);
 }
