@@ -5,7 +5,6 @@ Suspicions that nobody has yet shown or ruled out. Each needs a test that shows 
 ## Stops and needless errors
 
 - `virsh migrate` hung 3 times in about 75 when it was cancelled at its switch-over while its source's node was dead. The guest ran on, and the reservations were right. It may be libvirt 9.0's race, but no control was run.
-- By reading, the hook never closes snapshots' sockets, so a host that has had 1,024 VMs with snapshots at different paths refuses more until a `detach`.
 - At a load of about 100 on 32 cores, the audit's `moving` with seed 1 missed its 120 s for recovery at f06f7552. Repair never stood still, but made about 10 objects a second for most of its last 40 s. Whether pacing or the CPU held it back wasn't found.
 - If a keeper that has resumed is full, hosts that return may be kept out of its log until room is made (bug 2402).
 - Each refused command on the cluster takes an epoch, and one of 16 receipts. So a script that polls one may make a slow command's outcome unknown (bug 621).
@@ -45,7 +44,6 @@ None of these was run to a result.
 - One run of three losses with random commands went silent until its time limit. It wasn't traced.
 - `drive remove --force` of a sound drive is reported as ruined copies, and `drive add` of a link to a drive in use as a failed drive.
 - On full drives, a block status request once failed with `EIO` after 25 s. With syncs of 150 ms, a trim once waited 22 s.
-- A domain whose disk has been renamed can be saved, but isn't restored until the name is put back.
 - A hung drive at the limit on threads once cost a guest 1.2 s.
 - The index may take much memory on huge thin disks, and repair on starved cores made only some 4 MB/s.
 

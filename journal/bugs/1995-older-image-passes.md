@@ -16,7 +16,7 @@ An outside test of the fixes for VMs found it. An image was made, the disk was w
 
 ## Fix
 
-A run with no id now matches no record, [except by its managed save's hash](2642-save-before-the-runs-id.md). One that began under 0.2.0, or had no Kelpie disk at first, is given an id when libvirtd next restarts.
+A run with no id now matches no record, [at a cost](2642-save-before-the-runs-id.md). One that began under 0.2.0, or had no Kelpie disk at first, is given an id when libvirtd next restarts.
 
 libvirt names no file to a hook, but a managed save has a fixed place, and a snapshot's description names its memory's file. So a save now records a hash of the managed image's end, or else of each listed snapshot's. At a restore the hook looks at the files that libvirtd has open, and refuses another image of that run.
 Each image costs 16 MiB of reading. If the hook may not read those files, as on NFS with `root_squash`, it goes by the run's id alone. That, AppArmor and SELinux weren't tried.

@@ -1,10 +1,10 @@
 # Bug 2642: a save that follows a start at once can't be restored
 
-Status: open.
+Status: partly fixed.
 
 Harm: error.
 
-Known issue: An NBD domain that is saved while its XML has no `kelpie:run` can't be restored. That is so in the moment after its start, and if its only Kelpie disks were plugged in later. Boot it with `virsh start --force-boot`.
+Known issue: An NBD domain that is saved while its XML has no `kelpie:run` can't be restored. That is so in the moment after its start, and if its only Kelpie disks were plugged in later and no `disk attach` for them was run as root on its host. Boot it with `virsh start --force-boot`.
 
 ## How it showed
 
@@ -14,6 +14,17 @@ An outside test of VMs ran `virsh 'start web1; managedsave web1'`. The next star
 
 The fix of [bug 1040](1040-saved-guests-that-carry-no-stamp.md) names a run by a `virsh` in the background, and the save came first. A run with no id matches no record.
 The naming can't come sooner: libvirt lets no hook change a boot's XML, and takes no call for the domain until the start is over.
+
+A run that began with no Kelpie disk had no id at all, since libvirt calls no hook when a disk is plugged in.
+
+## Fix, for disks that are plugged in
+
+The documented step before a plug is `disk attach --owner UUID` at a socket `NAME.kelpie`. That command now names the run, if libvirt's files show that domain running on this host with no id [of its own](2840-copied-id-passes-for-another-run.md). It asks libvirt nothing otherwise, so other domains are untouched.
+If the naming fails, or takes 15 s, the command says so and still exits 0. An attach through the API, from another machine or without root names nothing. Repeating it as root on the host before the save does.
+
+Such a run is then checked as any other, so [what is left of bug 1995](1995-older-image-passes.md) applies to it too.
+
+Naming every domain as it starts was only thought about. It would change domains that never use Kelpie, and at an arrival its `virsh` would hold one of libvirtd's workers.
 
 ## What was tried
 
@@ -26,6 +37,7 @@ Both were built, and both lost data in outside tests, so they were undone. This 
 
 ## Tests
 
+`a_domain_whose_only_disk_was_plugged_in_is_restored_from_its_last_save_and_on_its_data` fails without the fix.
 `a_run_with_no_id_is_restored_from_its_managed_save_but_from_no_other_image` and `a_plain_save_that_comes_before_the_runs_id_is_restored` are expected to fail.
 `an_earlier_runs_managed_save_is_refused_after_a_run_with_no_id_was_saved_elsewhere` failed under the first rule.
 The script that defeated the second rule no longer does.

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: A vhost-user guest that booted under 0.2.0 can wait over 30 s for a discard of many ranges, if each write takes a second. Reboot it. No test repeats it.
+Known issue: A vhost-user guest that booted under 0.2.0 can wait over 30 s for a discard of many ranges, if each write takes a second. Reboot it.
 
 ## How it showed
 
@@ -25,3 +25,5 @@ A discard of scattered ranges takes more of the guest's ring. Requests of 32 are
 ## Tests
 
 `config::tests::a_guest_is_told_to_zero_one_range_in_each_request` reads the announcement. It wasn't seen to fail, and no real guest's discards were timed.
+
+`a_discard_of_as_many_ranges_as_0_2_0_allowed_is_answered_in_time_by_a_slow_disk` is expected to fail. A relay has one piece of a request under way at a time, and its claims and resending rest on that, so sending the ranges together wasn't tried.

@@ -693,7 +693,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2625](2625-earlier-destination-takes-the-disk.md) | a host that a migration didn't reach can take the disk during a later one | **open** |
 | [2640](2640-replaced-vm-is-saved.md) | a save and a restore give a replaced NBD VM its disk back | fixed |
 | [2641](2641-arrival-tells-of-other-disks.md) | an arrival tells a customer where another's disk is reserved | fixed |
-| [2642](2642-save-before-the-runs-id.md) | a save that follows a start at once can't be restored | **open** |
+| [2642](2642-save-before-the-runs-id.md) | a save that follows a start at once can't be restored | **partly fixed** |
 | [2643](2643-arrivals-sockets-have-no-owner.md) | an arrival's sockets pass a customer's share, and outlast its token | fixed |
 | [2644](2644-told-to-destroy-a-healthy-vm.md) | a refused migration says to destroy a healthy VM | fixed |
 | [2645](2645-revert-beside-a-read-only-disk.md) | `snapshot-revert` loads a guest's memory beside a read-only disk that has been written | fixed |
@@ -706,5 +706,8 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2664](2664-discard-of-many-ranges-is-late.md) | a vhost-user discard of many ranges has no answer for 50 s | **partly fixed** |
 | [2680](2680-s3-error-hides-its-cause.md) | an S3 server that can't be reached is reported without the cause | fixed |
 | [2700](2700-spool-threads-outgrow-memory.md) | spooled queues take a node with many cores past its bound on memory | fixed |
+| [2840](2840-copied-id-passes-for-another-run.md) | a run's id that was copied with its XML lets an earlier run's save through | fixed |
+| [2841](2841-stopped-domains-keep-snapshot-sockets.md) | stopped domains' snapshot sockets fill a node's limit | **open** |
+| [2842](2842-restore-after-a-rename-names-no-way-out.md) | a restore that is refused after a rename names no way out | fixed |
 
 <!-- End of the list. -->

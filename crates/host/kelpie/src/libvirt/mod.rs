@@ -17,10 +17,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use kelpie_http_api::{Client, ClientError, Fault};
-use kelpie_node_api::{DiskDetails, Refusal, ReservationCommand, ReservedNode};
+use kelpie_node_api::{DiskDetails, GuestSocket, Refusal, ReservationCommand, ReservedNode};
 use tokio::time::{Instant, sleep};
 
-use self::domain::{Disk, Domain, SUFFIX};
+use self::domain::{Disk, Domain, SUFFIX, name_at};
 use self::notes::Note;
 use self::run::{Origin, Running};
 use self::virsh::Status;
@@ -60,6 +60,18 @@ impl Command {
     }
 }
 
+/// For `disk attach`, which has succeeded whatever becomes of this.
+pub async fn prepare_to_plug(owner: &str, socket: &GuestSocket) {
+    if name_at(&socket.path).is_some()
+        && rustix::process::geteuid().is_root()
+        && let Err(error) = run::name_if_running_here(owner).await
+    {
+        output::note(format!(
+            "If domain {owner} is running here, a save of it may not be restored until you repeat this command: {error}"
+        ));
+    }
+}
+
 fn read_xml() -> Result<String> {
     let mut bytes = Vec::new();
     std::io::stdin().read_to_end(&mut bytes).doing("read the domain's XML")?;
@@ -71,15 +83,16 @@ async fn hook(target: &Target, operation: &str, xml: &str) -> Result {
     if operation == "release" {
         let domain = Domain::parse(xml)?;
         let sockets = Running::take(&domain)?.map(|running| running.sockets).unwrap_or_default();
-        if sockets.is_empty() && domain.disks.is_empty() {
-            return Ok(());
+        let forgotten = run::forget_ids(&domain);
+        if !sockets.is_empty() || !domain.disks.is_empty() {
+            release::release(&own_node::client(target).await?, &domain, sockets).await?;
         }
-        return release::release(&own_node::client(target).await?, &domain, sockets).await;
+        return forgotten;
     }
     if operation == "reconnect" && xml.contains(SUFFIX) {
         // For a run that began under 0.2.0, or with no Kelpie disk. Without an id it only can't be restored.
-        if let Some(domain) = Domain::parse(xml).ok().filter(|it| !it.disks.is_empty() && it.run().is_none())
-        {
+        let is_named = |it: &Domain| it.marks().is_some() && matches!(run::own_id(it), Ok(Some(_)));
+        if let Some(domain) = Domain::parse(xml).ok().filter(|it| !it.disks.is_empty() && !is_named(it)) {
             let _ = run::name_soon(&domain);
         }
         return Ok(());
@@ -107,6 +120,7 @@ async fn hook(target: &Target, operation: &str, xml: &str) -> Result {
 
 /// libvirt follows a failure with a `release`, which undoes whatever this had done.
 async fn start(client: &Client, domain: &Domain<'_>) -> Result {
+    run::forget_ids(domain)?;
     let (origin, earlier_run) =
         run::take_announcement(domain)?.map_or((Origin::Boot, None), |it| (it.origin, it.earlier_run));
     Running { origin, sockets: domain.disks.iter().map(|disk| disk.socket.path.clone()).collect() }
@@ -117,7 +131,10 @@ async fn start(client: &Client, domain: &Domain<'_>) -> Result {
         return arrival::receive(client, domain, earlier_run, &node).await;
     }
     for disk in &domain.disks {
-        reserve(client, domain, disk, &node).await.doing(format_args!("reserve {} at {node}", disk.name))?;
+        let outcome = reserve(client, domain, disk, &node).await;
+        let outcome =
+            if origin == Origin::Save { outcome.map_err(|it| save::advise(disk, it)) } else { outcome };
+        outcome.doing(format_args!("reserve {} at {node}", disk.name))?;
     }
     if origin == Origin::Save { save::check(client, domain, earlier_run).await } else { Ok(()) }
 }

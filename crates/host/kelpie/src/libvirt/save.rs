@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use kelpie_http_api::Client;
-use kelpie_node_api::Protocol;
+use kelpie_node_api::{Protocol, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::domain::{Disk, Domain};
@@ -70,8 +70,9 @@ pub async fn record(client: &Client, domain: &Domain<'_>, began_at: SystemTime) 
         }
         Ok(disks)
     };
-    let images = domain.run().map(|run| Images::of(domain, &run, began_at)).transpose()?.unwrap_or_default();
-    Saved { run: domain.run(), disks: insist(look).await?, images }.store(domain)
+    let run = run::own_id(domain)?;
+    let images = run.as_ref().map(|run| Images::of(domain, run, began_at)).transpose()?.unwrap_or_default();
+    Saved { run, disks: insist(look).await?, images }.store(domain)
 }
 
 /// The disks must have been reserved, so that nobody can write them after this.
@@ -103,6 +104,20 @@ pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<String>) ->
         }
     }
     Ok(())
+}
+
+/// For a disk that a restore couldn't reserve. The image has its own XML, which `virsh edit` doesn't change.
+pub fn advise(disk: &Disk, error: Error) -> Error {
+    match &error {
+        Error::Client(cause) if matches!(cause.refusal(), Some(Refusal::NoSuchDisk)) => {
+            Error::failed(format!(
+                "{error}. If {} has been renamed, give its socket the new name with `virsh managedsave-edit` or `virsh \
+             save-image-edit`",
+                disk.name
+            ))
+        }
+        _ => error,
+    }
 }
 
 fn unproven(domain: &Domain, name: &str, doubt: Option<Doubt>) -> Error {

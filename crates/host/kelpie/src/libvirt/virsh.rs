@@ -1,5 +1,6 @@
 //! Asking this host's libvirt, and reading what it keeps.
 
+use std::io::ErrorKind;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::SystemTime;
@@ -44,11 +45,17 @@ impl Virsh {
     }
 }
 
+fn naming(element: &str) -> [&str; 7] {
+    ["--uri", RUN_NAMESPACE, "--live", "--key", "kelpie", "--set", element]
+}
+
+pub async fn name_run(domain: &Domain<'_>, attributes: &str) -> Result {
+    Virsh::Change.run("metadata", &domain.uuid, &naming(&format!("<run {attributes}/>"))).await.map(drop)
+}
+
 /// Has a run's element put in a running domain's XML, as soon as libvirt has finished starting it.
 pub fn name_run_soon(domain: &Domain, attributes: &str) -> Result {
-    let rest =
-        ["--uri", RUN_NAMESPACE, "--live", "--key", "kelpie", "--set", &format!("<run {attributes}/>")];
-    let mut virsh = Virsh::Change.command("metadata", &domain.uuid, &rest);
+    let mut virsh = Virsh::Change.command("metadata", &domain.uuid, &naming(&format!("<run {attributes}/>")));
     virsh.stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(drop).doing("run virsh")
 }
 
@@ -66,6 +73,29 @@ pub async fn leaving(uuid: &str, run: Option<&str>) -> Result<Vec<Disk>> {
         ));
     }
     Ok(domain.disks)
+}
+
+/// From libvirt's files, so that it is asked nothing about a domain that isn't running here. Only root can read those.
+pub fn live_xml(uuid: &str) -> Result<Option<String>> {
+    let (folder, element) = (Path::new(STATUSES), format!("<uuid>{uuid}</uuid>"));
+    let entries = match std::fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        entries => entries.on("list", folder)?,
+    };
+    for entry in entries {
+        let path = entry.on("list", folder)?.path();
+        if path.extension().is_none_or(|it| it != "xml") {
+            continue;
+        }
+        let text = read_if_there(&path)?.unwrap_or_default();
+        let xml = text.find("<domain ").and_then(|start| text.get(start..text.rfind("</domstatus>")?));
+        if let Some(xml) = xml.filter(|xml| xml.contains(&element))
+            && Domain::parse(xml)?.uuid == uuid
+        {
+            return Ok(Some(xml.into()));
+        }
+    }
+    Ok(None)
 }
 
 pub fn definition_of(domain: &Domain) -> Result<Option<String>> {

@@ -85,8 +85,14 @@ impl Attach {
             Outage::Fail => OutagePolicy::Fail,
             Outage::Wait => OutagePolicy::Wait,
         });
-        let command = ReservationCommand::Attach { node, owner, socket: socket.chosen(), outage, force };
-        show_grant(&name, client.reserve(&name, command).await?, output)
+        let socket = socket.chosen();
+        let command =
+            ReservationCommand::Attach { node, owner: owner.clone(), socket: socket.clone(), outage, force };
+        show_grant(&name, client.reserve(&name, command).await?, output)?;
+        if let Some((owner, socket)) = owner.zip(socket) {
+            crate::libvirt::prepare_to_plug(&owner, &socket).await;
+        }
+        Ok(())
     }
 }
 

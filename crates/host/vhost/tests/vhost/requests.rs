@@ -1,5 +1,7 @@
 //! Good requests, and malformed ones.
 
+use std::time::Duration;
+
 use kelpie_node_api::{IoError, PATIENCE};
 use kelpie_ramdisk::Call;
 use proptest::prelude::*;
@@ -171,7 +173,7 @@ fn a_ring_that_crawls_is_answered_on_time() {
         (0..20).for_each(|index| driver.submit(3 * index, IN, u64::from(index), MIB));
         let crawl = async {
             for served in 1..=20 {
-                tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+                tokio::time::sleep(Duration::from_secs(2)).await;
                 disk.hold(served * 512..u64::MAX);
             }
         };
@@ -194,7 +196,7 @@ fn in_an_outage_one_rings_new_requests_do_not_hold_up_anothers_old_ones() {
         disk.begin_outage();
         let began = tokio::time::Instant::now();
         (0..20).for_each(|index| first.submit(3 * index, IN, 0, MIB));
-        tokio::time::sleep(std::time::Duration::from_secs(20)).await;
+        tokio::time::sleep(Duration::from_secs(20)).await;
         (0..20).for_each(|index| second.submit(3 * index, IN, 0, MIB));
         for (driver, due) in [(&mut first, 25..=26), (&mut second, 45..=46)] {
             for _ in 0..20 {
@@ -215,7 +217,7 @@ fn a_request_does_not_wait_for_ever_for_its_disk_to_be_attached() {
         assert!((25..=27).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
 
         driver.submit(0, IN, 0, 512);
-        tokio::time::sleep(std::time::Duration::from_secs(24)).await;
+        tokio::time::sleep(Duration::from_secs(24)).await;
         disk.refuse_clients(None);
         assert_eq!(driver.answer().await.1, OK);
     });
@@ -230,7 +232,7 @@ fn a_long_request_is_timed_from_its_start_and_not_from_each_piece() {
         let began = tokio::time::Instant::now();
         // Longer than the node takes in at once.
         offer_long(&mut driver, IN, 16 * MIB);
-        tokio::time::sleep(std::time::Duration::from_secs(20)).await;
+        tokio::time::sleep(Duration::from_secs(20)).await;
         disk.begin_outage();
         disk.hold(0..0);
         assert_eq!(driver.answer().await.1, IOERR);
@@ -383,7 +385,7 @@ fn long_requests_are_whole_however_often_they_are_sent_again() {
                     driver.offer(head, &[header, front, back, status]);
                 }
                 for _ in 0..3 {
-                    tokio::time::sleep(std::time::Duration::from_micros(200 * round)).await;
+                    tokio::time::sleep(Duration::from_micros(200 * round)).await;
                     node.kill().await;
                     node.restart();
                 }
@@ -407,6 +409,21 @@ fn ranges_to_zero_that_touch_are_joined_and_one_that_is_too_long_for_nbd_is_cut(
         assert_eq!(driver.ask(DISCARD, 0, ranges.len() as u64).await, OK);
         let zeroed = [(0, 4608), (12288, 4 * GIB - 4096), (4 * GIB + 8192, GIB + 4096)];
         assert_eq!(disk.calls(), zeroed.map(|(offset, length)| Call::Zero { offset, length }));
+    });
+}
+
+// Known issue: bug 2664.
+#[test]
+#[should_panic(expected = "the discard had no answer for 30 s")]
+fn a_discard_of_as_many_ranges_as_0_2_0_allowed_is_answered_in_time_by_a_slow_disk() {
+    run(async |node, disk| {
+        let mut driver = Driver::start(&node.socket("disk")).await;
+        disk.behave_like_a_gateway(Duration::from_secs(1));
+        let ranges = Vec::from_iter((0..32).flat_map(|index| range(16 * index, 8, 0)));
+        driver.put(DATA, &ranges);
+        let answer =
+            tokio::time::timeout(Duration::from_secs(30), driver.ask(DISCARD, 0, ranges.len() as u64));
+        assert_eq!(answer.await.expect("the discard had no answer for 30 s"), OK);
     });
 }
 
@@ -465,7 +482,7 @@ fn a_write_that_is_held_behind_a_late_success_fails_in_time() {
         let (began, first_outage) = (std::time::Instant::now(), PATIENCE / 5);
         tokio::time::sleep(first_outage).await;
         // Only now, so that no delay can make the first write time out.
-        disk.behave_like_a_gateway(std::time::Duration::ZERO);
+        disk.behave_like_a_gateway(Duration::ZERO);
         disk.hold(4096..8192);
         assert_eq!(driver.answer().await, (0, OK, 1));
         assert_eq!(driver.answer().await, (3, IOERR, 1));
@@ -485,7 +502,7 @@ fn growth_does_not_begin_a_waiting_request_again() {
         // The node shares this thread, so it looks at the size meanwhile however slow the machine is.
         let let_it_look = async || {
             for _ in 0..3 {
-                tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+                tokio::time::sleep(Duration::from_millis(1100)).await;
             }
         };
         let_it_look().await;
@@ -508,7 +525,7 @@ fn a_read_passes_writes_that_wait_for_room() {
         assert_eq!(driver.ask(IN, 48 * MIB / 512, 512).await, OK);
         (0..16).for_each(|index| driver.submit(3 * index, OUT, u64::from(index) * MIB / 512, MIB));
         driver.submit(48, IN, 48 * MIB / 512, 512);
-        let answer = tokio::time::timeout(std::time::Duration::from_secs(20), driver.answer()).await;
+        let answer = tokio::time::timeout(Duration::from_secs(20), driver.answer()).await;
         assert!(answer.is_ok(), "a read waits behind writes to other blocks");
     });
 }

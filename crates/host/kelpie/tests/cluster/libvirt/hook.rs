@@ -1,5 +1,8 @@
 //! What the hook finds in a domain and on its host.
 
+use kelpie_http_api::{Client, Credential};
+use kelpie_node_api::{GuestSocket, Protocol, ReservationCommand};
+
 use super::*;
 
 /// Bug 1806.
@@ -74,4 +77,38 @@ fn a_disk_is_released_although_it_has_left_the_domain_or_is_under_an_overlay() {
         run_with(change);
     }
     run_with("domblkinfo web1 /var/lib/top");
+}
+
+// Known issue: bug 2841.
+#[test]
+#[should_panic(expected = "a stopped domain's socket kept another out")]
+fn a_stopped_domains_snapshot_takes_none_of_its_nodes_sockets() {
+    const FAILURE: &str = "a stopped domain's socket kept another out";
+    need_root_to_show(FAILURE);
+    let hosts = Hosts::start().unwrap();
+    hosts.define(0, "web1", 1);
+    hosts.virsh(0, "start web1 --paused");
+
+    // These stand for the host's other VMs.
+    let token = crate::access::issue(&hosts.cluster, "others --role disk-manager");
+    let client = Client::new(hosts.cluster.flag(0, "api"), Credential::from_token(&token).unwrap());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let refusal_of = |number| {
+        let path = format!("{}/sockets/{number}", hosts.folder.path().display());
+        let (node, socket) = ("n0".into(), Some(GuestSocket { protocol: Protocol::Nbd, path }));
+        let attach = ReservationCommand::Attach { node, owner: None, socket, outage: None, force: false };
+        runtime.block_on(client.reserve("image@v1", attach)).err().filter(|it| it.refusal().is_some())
+    };
+    let refusal = (0..2048).find_map(refusal_of).unwrap().to_string();
+    assert!(refusal.contains(" sockets "), "{refusal}");
+
+    hosts.virsh(0, "destroy web1");
+    hosts.define_as(0, "web1", 1, |xml| xml.replace("sockets/web1/", "sockets/web2/"));
+    let outcome = hosts.try_virsh(0, "start web1 --paused");
+    if outcome.code != Some(0) {
+        outcome.says(" sockets ");
+        hosts.cluster.run("disk detach image@v1 --node n0");
+        hosts.virsh(0, "start web1 --paused");
+        panic!("{FAILURE}");
+    }
 }

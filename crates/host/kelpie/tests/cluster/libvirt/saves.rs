@@ -323,7 +323,113 @@ fn a_replaced_vm_does_not_get_its_disk_back_by_a_save() {
     hosts.try_virsh(0, "start web1").exits(1).says("nothing shows that data is as it was");
 
     hosts.virsh(0, "start web1 --force-boot --paused");
+    hosts.await_run_id();
     hosts.shell(0, "virsh managedsave web1; virsh start web1");
+}
+
+/// It has no disk, and its socket's folder is as the guide's steps for a running VM leave it.
+fn define_without_disks(hosts: &Hosts) {
+    hosts.define(0, "web1", 1);
+    hosts.shell(
+        0,
+        &format!(
+            "for device in vda vdb vdc; do virsh detach-disk web1 $device --config; done
+             install -d -g vm-web1 -m 2750 {}/sockets/web1",
+            hosts.folder.path().display()
+        ),
+    );
+}
+
+fn attach_data(hosts: &Hosts) -> String {
+    let (owner, top) = (hosts.virsh(0, "domuuid web1"), hosts.folder.path().display());
+    format!("disk attach data --node n0 --owner {owner} --socket {top}/sockets/web1/data.kelpie")
+}
+
+fn plug_in_data_over_nbd(hosts: &Hosts) {
+    let script = format!(
+        r#"echo "<disk type='network'><driver type='raw'/><source protocol='nbd'>
+              <host transport='unix' socket='{}/sockets/web1/data.kelpie'/></source>
+              <target dev='vdb' bus='virtio'/></disk>" >/run/disk.xml
+        virsh attach-device web1 /run/disk.xml"#,
+        hosts.folder.path().display()
+    );
+    hosts.shell(0, &script);
+}
+
+/// Bug 2642.
+#[test]
+fn a_domain_whose_only_disk_was_plugged_in_is_restored_from_its_last_save_and_on_its_data() {
+    let Some(hosts) = Hosts::start() else { return };
+    define_without_disks(&hosts);
+    for name in ["first", "second"] {
+        hosts.virsh(0, "start web1 --paused");
+        assert!(!hosts.virsh(0, "dumpxml web1").contains("kelpie:run"), "it has no Kelpie disk");
+        hosts.try_kelpie(0, &attach_data(&hosts)).exits(0);
+        plug_in_data_over_nbd(&hosts);
+        hosts.save(name);
+    }
+    hosts.restore(0, "first").exits(1).says("nothing shows that data is as it was");
+    hosts.restore(0, "second").exits(0);
+    hosts.virsh(0, "destroy web1");
+    let url = hosts.cluster.run("disk url data")["url"].as_str().unwrap().to_owned();
+    hosts.cluster.shell(&format!("qemu-io -f raw '{url}' -c 'write 0 4k'"));
+    hosts.restore(0, "second").exits(1).says("data has been changed");
+}
+
+/// Bug 2840. Each run begins with no Kelpie disk, and with the XML of the first, which has that one's id.
+#[test]
+fn an_id_that_was_copied_from_an_earlier_run_lets_no_save_of_that_run_through() {
+    let Some(hosts) = Hosts::start() else { return };
+    define_without_disks(&hosts);
+    let (attach, xml) = (attach_data(&hosts), hosts.image("xml"));
+    hosts.virsh(0, "start web1 --paused");
+    hosts.try_kelpie(0, &attach).exits(0);
+    hosts.await_run_id();
+    std::fs::write(&xml, hosts.virsh(0, "dumpxml web1 --migratable")).unwrap();
+    plug_in_data_over_nbd(&hosts);
+    hosts.virsh(0, "managedsave web1");
+    let url = hosts.cluster.run("disk url data")["url"].as_str().unwrap().to_owned();
+    hosts.cluster.shell(&format!("qemu-io -f raw '{url}' -c 'write 0 4k'"));
+
+    hosts.virsh(0, &format!("create {xml} --paused"));
+    // As from another machine, where it can't name the run.
+    hosts.cluster.run(&attach);
+    plug_in_data_over_nbd(&hosts);
+    hosts.save("later");
+    hosts.try_virsh(0, "start web1").exits(1).says("nothing shows that data is as it was");
+
+    hosts.virsh(0, &format!("create {xml} --paused"));
+    hosts.cluster.run(&attach);
+    plug_in_data_over_nbd(&hosts);
+    hosts.try_kelpie(0, &attach).exits(0);
+    hosts.save("named");
+    hosts.restore(0, "named").exits(0);
+}
+
+/// Bug 2842.
+#[test]
+fn a_domain_whose_disks_were_renamed_is_restored_as_its_refusal_advises() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    hosts.boot(0).write("before");
+    hosts.await_run_id();
+    for name in ["web1", "data", "image"] {
+        hosts.cluster.run(&format!("disk rename {name} new-{name}"));
+    }
+    hosts.virsh(0, "managedsave web1");
+    for name in ["web1", "data", "image@v1"] {
+        hosts
+            .try_virsh(0, "start web1")
+            .exits(1)
+            .says(&format!("{name} has been renamed"))
+            .says("managedsave-edit");
+        hosts.shell(
+            0,
+            &format!("EDITOR='sed -i s,/{name}.kelpie,/new-{name}.kelpie,' virsh managedsave-edit web1"),
+        );
+    }
+    hosts.virsh(0, "start web1");
+    hosts.console(0).expect("before").write("after");
 }
 
 /// Bug 2642.
