@@ -709,5 +709,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2840](2840-copied-id-passes-for-another-run.md) | a run's id that was copied with its XML lets an earlier run's save through | fixed |
 | [2841](2841-stopped-domains-keep-snapshot-sockets.md) | stopped domains' snapshot sockets fill a node's limit | **open** |
 | [2842](2842-restore-after-a-rename-names-no-way-out.md) | a restore that is refused after a rename names no way out | fixed |
+| [2860](2860-failed-requests-count-as-traffic.md) | a failed request's length counted as traffic, and could overflow the count | fixed |
 
 <!-- End of the list. -->

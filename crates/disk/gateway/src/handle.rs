@@ -149,7 +149,8 @@ impl Handle {
         self.activity.track(self.gateway.rt().timed(request)).map(move |(outcome, mut breakdown)| {
             breakdown.charge(Wait::Queued, queued);
             self.gateway.slow_requests.note(&self.name, kind, bytes, &breakdown);
-            self.activity.count(kind, bytes, &breakdown);
+            // A request that failed moved nothing, and its length may be any number.
+            self.activity.count(kind, if outcome.is_ok() { bytes } else { 0 }, &breakdown);
             self.report(kind, outcome)
         })
     }

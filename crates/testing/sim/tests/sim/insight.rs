@@ -49,6 +49,25 @@ fn the_slow_disk_is_named_with_what_it_waits_for_even_if_no_request_ends() {
 }
 
 #[test]
+fn a_failed_request_adds_no_bytes_to_its_disks_traffic() {
+    Cluster::simulate(1, Layout::of(3), async |cluster| {
+        let guest = create(&cluster, "vm", 0).await;
+        write_block(&guest, 0, 1).await;
+        guest.read(0, BLOCK).await.unwrap();
+        assert!(guest.write(1 << 60, block(2)).await.is_err());
+        assert!(guest.read(1 << 60, BLOCK).await.is_err());
+        let traffic = async || {
+            let total = loads(&cluster, LoadOrder::Iops).await.disks.remove(0).total;
+            (total.bytes_read, total.bytes_written, total.errors)
+        };
+        assert_eq!(traffic().await, (BLOCK as u64, BLOCK as u64, 2));
+
+        assert!(guest.read(0, usize::MAX).await.is_err());
+        assert_eq!(traffic().await, (BLOCK as u64, BLOCK as u64, 3));
+    });
+}
+
+#[test]
 fn each_event_is_listed_once_at_every_node_and_after_a_power_cut() {
     Cluster::simulate(1, Layout::of(6), async |cluster| {
         let first = cluster.until_healthy(RECOVERY).await.epoch;
