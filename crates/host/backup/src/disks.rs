@@ -140,13 +140,24 @@ impl<'a> Disk<'a> {
         snapshot: Option<&str>,
         work: impl AsyncFnOnce(&Transfer) -> Result<T>,
     ) -> Result<T> {
+        self.work_on(in_turn(async || self.try_open(snapshot).await).await?, work).await
+    }
+
+    /// `None` if the node has all the transfers that it can serve.
+    pub async fn try_open(&self, snapshot: Option<&str>) -> Result<Option<Transfer>> {
         let export = snapshot.map_or(self.name.clone(), |it| format!("{}@{it}", self.name));
-        let transfer = loop {
-            match self.client.open(&export).await {
-                Err(ClientError::Fault(Fault::Busy)) => tokio::time::sleep(BUSY_PAUSE).await,
-                session => break Transfer(Mutex::new(session?)),
-            }
-        };
+        match self.client.open(&export).await {
+            Err(ClientError::Fault(Fault::Busy)) => Ok(None),
+            session => Ok(Some(Transfer(Mutex::new(session?)))),
+        }
+    }
+
+    /// Closes `transfer` afterwards.
+    pub async fn work_on<T>(
+        &self,
+        transfer: Transfer,
+        work: impl AsyncFnOnce(&Transfer) -> Result<T>,
+    ) -> Result<T> {
         let checked_work = Box::pin(async {
             self.ticket().await?;
             work(&transfer).await
@@ -158,6 +169,16 @@ impl<'a> Disk<'a> {
         };
         transfer.0.into_inner().close().await;
         outcome
+    }
+}
+
+/// Repeats `attempt` until it gets its turn. No transfer may be open meanwhile, or commands could wait for each other's.
+pub async fn in_turn<T>(attempt: impl AsyncFn() -> Result<Option<T>>) -> Result<T> {
+    loop {
+        if let Some(done) = attempt().await? {
+            return Ok(done);
+        }
+        tokio::time::sleep(BUSY_PAUSE).await;
     }
 }
 

@@ -17,7 +17,7 @@ use kelpie_node_api::{
 };
 use serde::Serialize;
 
-use crate::disks::{Disk, PackReader, Snapshots, Transfer, writes};
+use crate::disks::{Disk, PackReader, Snapshots, Transfer, in_turn, writes};
 use crate::error::{Error, Result};
 use crate::format::{BLOCK, Id, Index, Pack, count_blocks};
 use crate::{Progress, digest};
@@ -123,11 +123,13 @@ impl<'a> Mirroring<'a> {
                 set_limits(&mirror, details.limits).await?;
             }
             let fill = async |source: &Transfer| {
+                let Some(target) = mirror.try_open(Some(&snapshot)).await? else { return Ok(None) };
                 mirror
-                    .with_open(Some(&snapshot), async |target| send(source, target, &diff, progress).await)
+                    .work_on(target, async |target| send(source, target, &diff, progress).await)
                     .await
+                    .map(Some)
             };
-            let bytes_read = original.read(&new, fill).await?;
+            let bytes_read = in_turn(async || original.read(&new, &fill).await).await?;
             set_limits(&mirror, details.limits).await?;
             let publish = DiskCommand::CreateSnapshot { snapshot: snapshot.clone() };
             mirror.execute(publish, ticket).await.map(|()| bytes_read)

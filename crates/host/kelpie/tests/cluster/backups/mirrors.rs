@@ -4,6 +4,7 @@ use std::io::{Read, copy};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc::{Receiver, channel};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use kelpie_http_api::{Client as Api, Key};
 use kelpie_node_api::{DiskCommand, MirrorCommand};
@@ -199,8 +200,12 @@ fn assert_has_copy(site: &Cluster, image: &Image) {
     assert!(site.names("snapshot list vm").iter().any(is_it), "the only copy is gone");
 }
 
+fn api_of(cluster: &Cluster) -> Api {
+    Api::new(cluster.flag(0, "api"), Key::new(&std::fs::read(cluster.path("secret")).unwrap()))
+}
+
 fn with_api<T>(cluster: &Cluster, work: impl AsyncFnOnce(Api) -> T) -> T {
-    let api = Api::new(cluster.flag(0, "api"), Key::new(&std::fs::read(cluster.path("secret")).unwrap()));
+    let api = api_of(cluster);
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work(api))
 }
 
@@ -337,6 +342,45 @@ fn a_transfer_waits_its_turn_at_the_second_site() {
             waiting
         });
         waiting.join().unwrap().exits(0);
+    });
+    second.assert_holds(0, "vm", &image);
+}
+
+/// Two sites that mirror to each other would otherwise wait for each other's turns for ever.
+#[test]
+fn a_transfer_that_waits_for_the_second_site_keeps_no_turn_at_the_first() {
+    let (first, second) = (Cluster::start(3), Cluster::start(3));
+    let image = first.fill("vm", BLOCK);
+    for site in [&first, &second] {
+        site.run("disk create other --size 1M");
+        site.run("snapshot create other@held");
+    }
+    let take_turns = async |api: &Api, sessions: &mut Vec<_>| {
+        while let Ok(session) = api.open("other@held").await {
+            sessions.push(session);
+        }
+    };
+    let (asked, asks) = channel();
+    let transfer = || {
+        let tell = move |piece| asked.send(piece).is_ok();
+        with_link(second.flag(0, "api"), tell, |address| first.try_run(&mirror_via(address, &second)))
+    };
+    thread::scope(|scope| {
+        let (waiting, turns) = with_api(&second, async |far| {
+            let (near, mut far_turns, mut near_turns) = (api_of(&first), Vec::new(), Vec::new());
+            take_turns(&far, &mut far_turns).await;
+            let waiting = scope.spawn(transfer);
+            // A transfer that is let in at once has opened the mirror well before this.
+            asks.iter().find(|&piece| piece == 30);
+            let began = Instant::now();
+            while near_turns.len() < far_turns.len() && began.elapsed() < Duration::from_secs(60) {
+                take_turns(&near, &mut near_turns).await;
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            (waiting, [near_turns.len(), far_turns.len()])
+        });
+        waiting.join().unwrap().exits(0);
+        assert_eq!(turns, [32, 32]);
     });
     second.assert_holds(0, "vm", &image);
 }
