@@ -61,7 +61,10 @@ pub struct Config {
 pub enum StartError {
     #[error("can't open the object store: {0}")]
     Store(#[from] kelpie_store::OpenError),
-    #[error("can't read or save the list of drives, in the files drives-a and drives-b: {0}")]
+    #[error(
+        "can't read the list of drives, in the files drives-a and drives-b: {0}. If that lasts, mount every drive, delete both \
+         files and start again. Then repeat each `kelpie drive add`, `drain` or `remove` that the settings don't show"
+    )]
     Registry(#[from] FileError),
 }
 

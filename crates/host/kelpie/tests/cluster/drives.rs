@@ -65,6 +65,31 @@ fn drives_are_added_drained_and_removed_under_load_and_stay_so() {
 }
 
 #[test]
+fn a_node_whose_list_of_drives_is_damaged_names_a_way_out() {
+    let mut cluster = Cluster::plan(3, &[]);
+    let first = cluster.plan_drive(VICTIM, "first");
+    let mut cluster = cluster.launch();
+    let second = cluster.path("second").display().to_string();
+    cluster.shell("mkdir second");
+    cluster.run(&format!("drive add n1 {second}"));
+    let image = cluster.fill("vm", SIZE);
+    cluster.await_checkpoints();
+    await_objects(&cluster, &second);
+    cluster.stop(VICTIM);
+    let files = ["drives-a", "drives-b"].map(|name| cluster.data(VICTIM).join(name));
+    files.iter().for_each(|file| fs::write(file, [7; 4096]).unwrap());
+    let said = cluster.refused_start(VICTIM);
+    assert!(said.contains("delete both files") && said.contains("kelpie drive add"), "{said}");
+
+    files.iter().for_each(|file| fs::remove_file(file).unwrap());
+    cluster.revive(&[VICTIM]);
+    await_objects(&cluster, &first);
+    cluster.run(&format!("drive add n1 {second}"));
+    await_objects(&cluster, &second);
+    cluster.assert_heals(&[("vm", &image)]);
+}
+
+#[test]
 fn drives_may_be_emptied_rolled_back_or_swapped_between_nodes() {
     let mut cluster = Cluster::plan(4, &[]);
     for node in cluster.all() {
