@@ -15,7 +15,8 @@ Each disk's counts took the length that was asked for, whatever the outcome. The
 ## Fix
 
 Only a request that succeeded adds its bytes, and its length has been checked by then. A saturating sum would have ended the panic, and kept the false figure.
+The first fix missed the node's own counts, which took each length as its request began. An outside test of the fix found that.
 
 ## Tests
 
-`insight::a_failed_request_adds_no_bytes_to_its_disks_traffic` fails without the fix. So does the `commands` fuzzer, which now has that input as a seed.
+`insight::a_failed_request_adds_no_bytes_to_its_disks_traffic` fails without the fix. So does the `commands` fuzzer, which now has that input as a seed. `a_failed_request_adds_no_bytes_to_its_nodes_traffic` is for the node's counts, and fails without their fix.

@@ -138,7 +138,6 @@ impl Direct {
         let length_max = if matches!(data, Data::Zeros) { u64::MAX } else { REQUEST_SIZE_MAX as u64 };
         let bytes = self.range(offset, length, length_max)?;
         let size = data.size();
-        self.gateway.traffic.borrow_mut().bytes_written += size;
         let client = self.client()?;
         let demand = Demand { bytes: size, blocks: blocks_of(&bytes), is_write: true };
         let turn = client.take_turn(blocks_of(&bytes));
@@ -146,17 +145,19 @@ impl Direct {
             clearance.await;
             client.write(turn, bytes, data, serials).await
         });
-        self.serve(Some(demand), None, |traffic| &mut traffic.writes, write).await
+        self.serve(Some(demand), None, |traffic| &mut traffic.writes, write).await?;
+        self.gateway.traffic.borrow_mut().bytes_written += size;
+        Ok(())
     }
 
     pub async fn read_for(&self, asker: Asker, offset: u64, length: usize) -> Result<Vec<Bytes>, IoError> {
         let bytes = self.range(offset, length as u64, REQUEST_SIZE_MAX as u64)?;
-        self.gateway.traffic.borrow_mut().bytes_read += length as u64;
         let blocks = blocks_of(&bytes);
         let demand = Demand { bytes: length as u64, blocks: blocks.clone(), is_write: false };
         let demand = asker.is_limited().then_some(demand);
         let read = pin!(self.read_blocks(blocks.clone(), asker));
         let mut parts = self.serve(demand, Some(READ_GRACE), |traffic| &mut traffic.reads, read).await?;
+        self.gateway.traffic.borrow_mut().bytes_read += length as u64;
         if let Some(last) = parts.last_mut() {
             last.truncate(BLOCK_SIZE - (blocks.end * BLOCK - bytes.end) as usize);
             drop(parts[0].split_to((offset % BLOCK) as usize));

@@ -68,6 +68,19 @@ fn a_failed_request_adds_no_bytes_to_its_disks_traffic() {
 }
 
 #[test]
+fn a_failed_request_adds_no_bytes_to_its_nodes_traffic() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let guest = create(&cluster, "vm", 0).await;
+        write_block(&guest, 0, 1).await;
+        (1..5).for_each(|node| cluster.machine(node).kill());
+        assert!(guest.write(0, block(2)).await.is_err());
+        assert!(guest.read(0, BLOCK).await.is_err());
+        let traffic = cluster.server(0).call(async |node| node.metrics().await.traffic).await.unwrap();
+        assert_eq!((traffic.bytes_read, traffic.bytes_written), (0, BLOCK as u64));
+    });
+}
+
+#[test]
 fn each_event_is_listed_once_at_every_node_and_after_a_power_cut() {
     Cluster::simulate(1, Layout::of(6), async |cluster| {
         let first = cluster.until_healthy(RECOVERY).await.epoch;
