@@ -1,11 +1,11 @@
 //! Calls the API as `docs/api.md` says to, with another TLS library than the node's.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
 use kelpie_http_api::Key;
-use openssl::ssl::{SslConnector, SslMethod, SslStream};
+use openssl::ssl::{HandshakeError, SslConnector, SslMethod, SslStream};
 use openssl::x509::X509;
 use openssl::x509::verify::X509VerifyFlags;
 
@@ -30,10 +30,17 @@ impl Caller {
     }
 
     pub fn connect(&self) -> SslStream<TcpStream> {
-        let stream = TcpStream::connect(&self.address).unwrap();
-        stream.set_nodelay(true).unwrap();
-        stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-        self.tls.connect(&stream.peer_addr().unwrap().ip().to_string(), stream).unwrap()
+        loop {
+            let stream = TcpStream::connect(&self.address).unwrap();
+            stream.set_nodelay(true).unwrap();
+            stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            match self.tls.connect(&stream.peer_addr().unwrap().ip().to_string(), stream) {
+                // libFuzzer sends itself a signal every minute, and OpenSSL doesn't read again.
+                Err(HandshakeError::Failure(it))
+                    if it.error().io_error().is_some_and(|error| error.kind() == ErrorKind::Interrupted) => {}
+                outcome => return outcome.unwrap(),
+            }
+        }
     }
 
     /// Gives the reply's status and body.
