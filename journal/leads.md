@@ -44,6 +44,7 @@ None of these was run to a result.
 - One run of three losses with random commands went silent until its time limit. It wasn't traced.
 - `drive remove --force` of a sound drive is reported as ruined copies, and `drive add` of a link to a drive in use as a failed drive.
 - On full drives, a block status request once failed with `EIO` after 25 s. With syncs of 150 ms, a trim once waited 22 s.
+- A run that `disk attach` has named has no marks of its disks. So a suspended vhost-user guest with no record of its save may take another disk, as in bug 1040.
 - A hung drive at the limit on threads once cost a guest 1.2 s.
 - The index may take much memory on huge thin disks, and repair on starved cores made only some 4 MB/s.
 

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: data.
 
-Known issue: `virsh restore` of a fresh copy of a memory image that libvirt doesn't list, as from a snapshot with `--no-metadata`, is let through over newer data if the same run of an NBD domain later had a `virsh save`, and so is an older image of that run which root can't read. Restore only the last save.
+Known issue: `virsh restore` of a fresh copy of a memory image that libvirt doesn't list, as from a snapshot with `--no-metadata`, is let through over newer data if the same run of an NBD domain later had a `virsh save`, and so is an older image of that run which root can't read, and any older image that `save-image-define` has given the last save's XML. Editing an image counts as copying it. Restore only the last save.
 
 ## How it showed
 

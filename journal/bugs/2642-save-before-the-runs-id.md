@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: error.
 
-Known issue: An NBD domain that is saved while its XML has no `kelpie:run` can't be restored. That is so in the moment after its start, and if its only Kelpie disks were plugged in later and no `disk attach` for them was run as root on its host. Boot it with `virsh start --force-boot`.
+Known issue: An NBD domain can't be restored if it was saved in the moment after its start, or if it was started or restored with no Kelpie disk, and root has run no `disk attach` for it on its host since. Boot it with `virsh start --force-boot`.
 
 ## How it showed
 
@@ -21,6 +21,8 @@ A run that began with no Kelpie disk had no id at all, since libvirt calls no ho
 
 The documented step before a plug is `disk attach --owner UUID` at a socket `NAME.kelpie`. That command now names the run, if libvirt's files show that domain running on this host with no id [of its own](2840-copied-id-passes-for-another-run.md). It asks libvirt nothing otherwise, so other domains are untouched.
 If the naming fails, or takes 15 s, the command says so and still exits 0. An attach through the API, from another machine or without root names nothing. Repeating it as root on the host before the save does.
+
+An outside test of the fix measured two costs. While libvirt is busy with a domain that has no id, as in its migration or in a site's `started` hook, the attach takes those 15 s, where it took under one. And a domain that is restored with no Kelpie disk now needs that attach after the restore, although its XML has an id.
 
 Such a run is then checked as any other, so [what is left of bug 1995](1995-older-image-passes.md) applies to it too.
 

@@ -710,5 +710,8 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2841](2841-stopped-domains-keep-snapshot-sockets.md) | stopped domains' snapshot sockets fill a node's limit | **open** |
 | [2842](2842-restore-after-a-rename-names-no-way-out.md) | a restore that is refused after a rename names no way out | fixed |
 | [2860](2860-failed-requests-count-as-traffic.md) | a failed request's length counted as traffic, and could overflow the count | fixed |
+| [2861](2861-mirrors-wait-for-each-other.md) | two sites that mirror to each other could deadlock | fixed |
+| [2862](2862-damaged-list-of-drives.md) | a node with a damaged list of drives didn't start, and named no way out | fixed |
+| [2863](2863-older-image-with-later-xml.md) | an older image was restored with the last save's XML, or after an edit that Kelpie advised | fixed |
 
 <!-- End of the list. -->

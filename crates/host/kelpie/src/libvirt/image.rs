@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -46,6 +47,7 @@ pub struct Images {
 /// Why an image isn't taken for its run's last.
 #[derive(Clone, Copy)]
 pub enum Doubt {
+    OfAnotherRun,
     NotTheManagedSave,
     ListedForSnapshot,
     OlderThanTheSave,
@@ -68,7 +70,15 @@ impl Images {
     }
 
     /// About the image of the run that libvirt is seen to be loading.
-    pub fn doubt(&self, run: &str) -> Option<Doubt> {
+    pub fn doubt(&self, domain: &Domain, run: &str) -> Option<Doubt> {
+        // With `restore --xml`, the hook is given other XML than the image's own.
+        let is_of_another_run = |path: PathBuf| {
+            let Ok(Some(Image { xml, .. })) = Image::open(&path) else { return false };
+            !xml.contains(run) && Domain::parse(&xml).is_ok_and(|it| it.uuid == domain.uuid)
+        };
+        if open_in_libvirt().any(is_of_another_run) {
+            return Some(Doubt::OfAnotherRun);
+        }
         let of_run = |path: &PathBuf| fingerprint(path, run).ok()?;
         let open = Vec::from_iter(open_in_libvirt().filter_map(|path| of_run(&path).zip(Some(path))));
         if let Some(last) = &self.last {
@@ -91,30 +101,44 @@ fn written_by(path: &Path) -> io::Result<SystemTime> {
     Ok(found.modified()? + if found.mtime_nsec() == 0 { ROUNDING_MAX } else { Duration::ZERO })
 }
 
+struct Image {
+    file: File,
+    xml: String,
+    /// Where QEMU's part is. `virsh save-image-define` rewrites the rest.
+    state: Range<u64>,
+}
+
+impl Image {
+    /// Unset if the file is no image.
+    fn open(path: &Path) -> io::Result<Option<Self>> {
+        let length = match path.metadata() {
+            Ok(found) if found.is_file() && found.len() > HEADER_SIZE => found.len(),
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => return Ok(None),
+        };
+        let (mut file, mut magic) = (File::open(path)?, [0; MAGIC.len()]);
+        file.read_exact(&mut magic)?;
+        if magic != *MAGIC {
+            return Ok(None);
+        }
+        let mut xml_size = [0; 4];
+        file.read_exact_at(&mut xml_size, XML_SIZE_OFFSET)?;
+        let state = length.min(HEADER_SIZE + u64::from(u32::from_ne_bytes(xml_size)))..length;
+        let mut padded = vec![0; (state.start - HEADER_SIZE).min(END_SIZE) as usize];
+        file.read_exact_at(&mut padded, HEADER_SIZE)?;
+        let xml = String::from_utf8_lossy(padded.split(|&byte| byte == 0).next().unwrap_or_default()).into();
+        Ok(Some(Self { file, xml, state }))
+    }
+}
+
 /// Unset unless the file is an image of that run.
 fn fingerprint(path: &Path, run: &str) -> io::Result<Option<Fingerprint>> {
-    let length = match path.metadata() {
-        Ok(found) if found.is_file() && found.len() > HEADER_SIZE => found.len(),
-        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-        _ => return Ok(None),
+    let Some(Image { file, state, .. }) = Image::open(path)?.filter(|it| it.xml.contains(run)) else {
+        return Ok(None);
     };
-    let (mut file, mut magic) = (File::open(path)?, [0; MAGIC.len()]);
-    file.read_exact(&mut magic)?;
-    if magic != *MAGIC {
-        return Ok(None);
-    }
-    let mut end = vec![0; length.min(END_SIZE) as usize];
-    file.read_exact_at(&mut end, 0)?;
-    if !String::from_utf8_lossy(&end).contains(run) {
-        return Ok(None);
-    }
-    // The header and the XML are left out, since `virsh save-image-define` rewrites them.
-    let mut xml_size = [0; 4];
-    file.read_exact_at(&mut xml_size, XML_SIZE_OFFSET)?;
-    let after_xml = length.saturating_sub(HEADER_SIZE + u64::from(u32::from_ne_bytes(xml_size)));
-    let size = after_xml.min(END_SIZE);
-    end.truncate(size as usize);
-    file.read_exact_at(&mut end, length - size)?;
+    let size = (state.end - state.start).min(END_SIZE);
+    let mut end = vec![0; size as usize];
+    file.read_exact_at(&mut end, state.end - size)?;
     Ok(Some(Fingerprint(xxhash_rust::xxh3::xxh3_64(&end))))
 }
 

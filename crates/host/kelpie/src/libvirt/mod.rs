@@ -132,11 +132,14 @@ async fn start(client: &Client, domain: &Domain<'_>) -> Result {
     }
     for disk in &domain.disks {
         let outcome = reserve(client, domain, disk, &node).await;
-        let outcome =
-            if origin == Origin::Save { outcome.map_err(|it| save::advise(disk, it)) } else { outcome };
+        let outcome = if origin == Origin::Save {
+            outcome.map_err(|it| save::advise(domain, earlier_run.as_deref(), disk, it))
+        } else {
+            outcome
+        };
         outcome.doing(format_args!("reserve {} at {node}", disk.name))?;
     }
-    if origin == Origin::Save { save::check(client, domain, earlier_run).await } else { Ok(()) }
+    if origin == Origin::Save { save::check(client, domain, earlier_run.as_deref()).await } else { Ok(()) }
 }
 
 /// QEMU is there by now. If it is to be given a guest's memory, that guest has yet to run.

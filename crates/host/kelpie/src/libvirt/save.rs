@@ -75,15 +75,20 @@ pub async fn record(client: &Client, domain: &Domain<'_>, began_at: SystemTime) 
     Saved { run, disks: insist(look).await?, images }.store(domain)
 }
 
-/// The disks must have been reserved, so that nobody can write them after this.
-pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<String>) -> Result {
-    let (doubt, saved) = match (Saved::load(domain)?.filter(|saved| saved.run == run), run) {
-        (Some(saved), Some(run)) => match saved.images.doubt(&run) {
+/// What the disks had at the save that is being restored. It is empty unless that was the last.
+fn record_of(domain: &Domain, run: Option<&str>) -> Result<(Option<Doubt>, BTreeMap<String, Contents>)> {
+    Ok(match (Saved::load(domain)?.filter(|saved| saved.run.as_deref() == run), run) {
+        (Some(saved), Some(run)) => match saved.images.doubt(domain, run) {
             None => (None, saved.disks),
             doubt => (doubt, BTreeMap::new()),
         },
         _ => (None, BTreeMap::new()),
-    };
+    })
+}
+
+/// The disks must have been reserved, so that nobody can write them after this.
+pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<&str>) -> Result {
+    let (doubt, saved) = record_of(domain, run)?;
     for disk @ Disk { name, place, .. } in &domain.disks {
         match saved.get(place) {
             Some(then) if contents_of(client, domain, disk).await?.as_ref() != Some(then) => {
@@ -107,16 +112,19 @@ pub async fn check(client: &Client, domain: &Domain<'_>, run: Option<String>) ->
 }
 
 /// For a disk that a restore couldn't reserve. The image has its own XML, which `virsh edit` doesn't change.
-pub fn advise(disk: &Disk, error: Error) -> Error {
-    match &error {
-        Error::Client(cause) if matches!(cause.refusal(), Some(Refusal::NoSuchDisk)) => {
-            Error::failed(format!(
-                "{error}. If {} has been renamed, give its socket the new name with `virsh managedsave-edit` or `virsh \
+pub fn advise(domain: &Domain, run: Option<&str>, disk: &Disk, error: Error) -> Error {
+    if !matches!(&error, Error::Client(cause) if matches!(cause.refusal(), Some(Refusal::NoSuchDisk))) {
+        return error;
+    }
+    match (record_of(domain, run), domain.disks.iter().find(|disk| !is_stamped(domain, disk))) {
+        (Err(error), _) => error,
+        // An edit would give the file a new time, which may be all that shows it to be an older one.
+        (Ok((doubt @ Some(_), _)), Some(unstamped)) => unproven(domain, &unstamped.name, doubt),
+        _ => Error::failed(format!(
+            "{error}. If {} has been renamed, give its socket the new name with `virsh managedsave-edit` or `virsh \
              save-image-edit`",
-                disk.name
-            ))
-        }
-        _ => error,
+            disk.name
+        )),
     }
 }
 
@@ -127,6 +135,10 @@ fn unproven(domain: &Domain, name: &str, doubt: Option<Doubt>) -> Error {
     );
     Error::Failed(match doubt {
         Some(Doubt::NotTheManagedSave) => ran_on,
+        Some(Doubt::OfAnotherRun) => format!(
+            "this image was given the XML of another save, so nothing shows that {name} is as it was. Restore the last \
+             save, or {WAY_OUT}"
+        ),
         Some(Doubt::ListedForSnapshot) => format!(
             "libvirt listed this file as a snapshot's memory. If so, {ran_on}. But if the last `virsh save` \
              overwrote that snapshot's file, delete the field `images` from {record}, and try again"

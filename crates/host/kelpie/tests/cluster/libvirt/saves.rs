@@ -236,6 +236,38 @@ fn an_earlier_image_of_the_same_run_is_refused() {
     assert!(hosts.console(0).expect("newer").try_write("vdb", "newest"));
 }
 
+/// Bug 2863.
+#[test]
+fn an_earlier_runs_image_is_refused_with_the_xml_of_the_last_save() {
+    let Some(hosts) = Hosts::start() else { return };
+    hosts.define(0, "web1", 1);
+    hosts.boot(0).write("older");
+    hosts.await_run_id();
+    hosts.save("older");
+    hosts.restore(0, "older").exits(0);
+    hosts.console(0).expect("older").write("newer");
+    hosts.save("later");
+    let xml = hosts.image("xml");
+    std::fs::write(&xml, hosts.virsh(0, &format!("save-image-dumpxml {}", hosts.image("later")))).unwrap();
+    let restore = |image| hosts.try_virsh(0, &format!("restore {} --xml {xml}", hosts.image(image)));
+    restore("older").exits(1).says("the XML of another save");
+    hosts.assert_reserved_at(&[]);
+
+    restore("later").exits(0);
+    hosts.console(0).expect("newer").write("newest");
+}
+
+/// Bug 2863. The edit would hide its age.
+#[test]
+fn nobody_is_advised_to_edit_an_earlier_image_after_a_rename() {
+    let Some(hosts) = Hosts::start() else { return };
+    run_on_after_a_snapshot(&hosts, "--no-metadata");
+    hosts.save("later");
+    hosts.cluster.run("disk rename data new-data");
+    hosts.restore(0, "older").exits(1).says("older than the domain's last save");
+    hosts.restore(0, "later").exits(1).says("save-image-edit");
+}
+
 #[test]
 fn a_save_is_restored_with_its_time_rounded_down() {
     let Some(hosts) = Hosts::start() else { return };
