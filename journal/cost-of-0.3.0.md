@@ -31,7 +31,7 @@ The memory is a real cost, whose cause wasn't found. 9bbde4dd had it too.
 - [Each backup reads its ancestors](bugs/1960-backup-built-on-a-rotten-pack.md), which takes about a restore's traffic.
 - The first takeover from a silent host that is already down takes about a second longer. A node that is both busy and blocked is marked down after about 90 s, where it was 15.
 - [Reading before a drop](dropping-copies.md): drains and rebalancing read each byte on three hosts first, and drop nothing while recovery is paused.
-- [Removing two hosts](bugs/2663-removal-counts-on-an-unread-store.md) after a power cut needs `--yes` until the others have read their stores.
+- [Removing a host](bugs/2663-removal-counts-on-an-unread-store.md) after a power cut first reads a copy of its objects. If that takes over a minute, it needs `--yes` until they are repaired or the others have read their stores.
 - A host that goes back to 0.2.0 reads its stores once.
 
 ## Tests that became looser

@@ -702,10 +702,12 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2660](2660-many-disks-are-unexamined.md) | among many disks, a removal lists most of them as not looked over | fixed |
 | [2661](2661-read-waits-behind-its-own-writes.md) | on full drives, a read waits behind its connection's writes to other blocks | **open** |
 | [2662](2662-no-hedges-after-a-stall.md) | for 10 s after a stall, reads don't go round a hung holder | **partly fixed** |
-| [2663](2663-removal-counts-on-an-unread-store.md) | a removal counts on last copies in a store that is still being read for damage | **partly fixed** |
+| [2663](2663-removal-counts-on-an-unread-store.md) | a removal counts on last copies in a store that is still being read for damage | fixed |
 | [2664](2664-discard-of-many-ranges-is-late.md) | a vhost-user discard of many ranges has no answer for 50 s | **partly fixed** |
 | [2680](2680-s3-error-hides-its-cause.md) | an S3 server that can't be reached is reported without the cause | fixed |
 | [2700](2700-spool-threads-outgrow-memory.md) | spooled queues take a node with many cores past its bound on memory | fixed |
+| [2820](2820-three-empty-folders-after-a-change-of-hosts.md) | after a node joins another's host, three empty folders are all admitted | fixed |
+| [2821](2821-locate-guesses-over-an-unreadable-page.md) | `disk locate` names the wrong holders if a page of a clone's inode can't be read | fixed |
 | [2840](2840-copied-id-passes-for-another-run.md) | a run's id that was copied with its XML lets an earlier run's save through | fixed |
 | [2841](2841-stopped-domains-keep-snapshot-sockets.md) | stopped domains' snapshot sockets fill a node's limit | **open** |
 | [2842](2842-restore-after-a-rename-names-no-way-out.md) | a restore that is refused after a rename names no way out | fixed |

@@ -125,7 +125,7 @@ pub struct Losses {
     /// The folders that went out, or were replaced or removed, each with its host.
     pub folders: BTreeMap<NodeId, String>,
     /// Up to three hosts that kept their folders but may have lost copies: a node there restarted, perhaps on
-    /// older files, or found some of its files ruined.
+    /// older files, or found some of its files ruined. Also one entry for each host that a node has left for another.
     pub suspects: BTreeSet<String>,
     /// The nodes that are back after health had been ok without them, each with the epoch of its return. No
     /// all-clear has covered their folders, which may have been rolled back meanwhile.
@@ -169,6 +169,13 @@ impl Losses {
         if self.suspects.len() < COPIES {
             self.suspects.insert(host.into());
         }
+        self.note_change();
+    }
+
+    /// The node's copies were placed by the host that it had, so they may share a host with others of the same blocks.
+    /// The entry has a name that no host has, by which [`Epoch::is_third_replacement`] knows of the move.
+    pub fn note_move_from(&mut self, host: &str) {
+        self.suspects.insert(format!("the former {host}"));
         self.note_change();
     }
 
@@ -276,13 +283,23 @@ impl Epoch {
     /// Whether replacing `member`, beside `others`, would make three hosts whose folders were replaced before a repair.
     ///
     /// A replaced folder's logs are lost until it is back, and any three hosts may be the only ones with a saved write. An
-    /// empty folder doesn't show that the old one is gone: its file system may just not be mounted.
+    /// empty folder doesn't show that the old one is gone: its file system may just not be mounted. After a node has
+    /// changed hosts, one host may have two copies of something, so each folder counts as a host.
     pub fn is_third_replacement(&self, member: &Member, others: &[&Member]) -> bool {
         let is_counted_on = |it: &Member| it.state != State::Out || self.losses.folders.contains_key(&it.id);
         let earlier = self.losses.folders.iter().filter(|&(&node, _)| self.is_replaced(node));
-        let mut hosts: BTreeSet<_> = earlier.map(|(_, host)| host).collect();
-        hosts.extend(others.iter().filter(|it| is_counted_on(it)).map(|it| &it.host));
-        is_counted_on(member) && hosts.insert(&member.host) && hosts.len() >= COPIES
+        let mut folders: Vec<_> = earlier.map(|(_, host)| host).collect();
+        folders.extend(others.iter().filter(|it| is_counted_on(it)).map(|it| &it.host));
+        let mut hosts = BTreeSet::from_iter(folders.iter().copied());
+        let is_third_host = hosts.insert(&member.host) && hosts.len() >= COPIES;
+        is_counted_on(member)
+            && (is_third_host || (folders.len() + 1 >= COPIES && self.has_unrepaired_move()))
+    }
+
+    /// Whether a node has changed hosts since the last all-clear.
+    fn has_unrepaired_move(&self) -> bool {
+        let hosts = || self.members.iter().map(|it| &it.host).chain(self.losses.folders.values());
+        self.losses.suspects.iter().any(|suspect| hosts().all(|host| host != suspect))
     }
 
     /// The members that went out, and may still have the last copies of something. They aren't lost until they are removed.

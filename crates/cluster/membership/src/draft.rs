@@ -283,8 +283,10 @@ impl<'a> Draft<'a> {
                     let was_counted_on = before.is_some() || losses.folders.remove(&node).is_some();
                     let old = self.base.member(node);
                     if was_counted_on && old.is_none_or(|old| old.life != now.life) {
-                        // Its copies were placed by the host that it had. The new one may have others of the same blocks.
-                        losses.suspect(&old.unwrap_or(now).host);
+                        match old.filter(|old| old.host != now.host) {
+                            Some(old) => losses.note_move_from(&old.host),
+                            None => losses.suspect(&now.host),
+                        }
                     }
                     if !was_counted_on && old.is_some() {
                         losses.note_return(node, self.base.number + 1);
@@ -322,6 +324,8 @@ impl<'a> Draft<'a> {
 
 #[cfg(test)]
 mod tests {
+    use kelpie_types::Life;
+
     use super::*;
 
     #[test]
@@ -369,6 +373,36 @@ mod tests {
         assert!(!Draft::new(&two).must_keep_waiting(two.named("n2").unwrap()), "it has only restarted");
         let all_clear = Request::ClearLosses { serial: two.losses.serial };
         assert!(!waits(&edit(&two, &|it| it.order(2, &all_clear).unwrap()), "n2"));
+    }
+
+    #[test]
+    fn folders_count_apart_from_a_change_of_hosts_until_the_all_clear() {
+        let admit = |ledger: &Ledger, name: &str, change: &dyn Fn(&mut Member)| {
+            let (mut draft, mut entry) = (Draft::new(ledger), ledger.named(name).unwrap().clone());
+            change(&mut entry);
+            (!draft.must_keep_waiting(&entry)).then(|| {
+                draft.admit(entry);
+                ledger.apply(&draft.finish(|_| false))
+            })
+        };
+        let restart = |ledger: Ledger, (name, host): (&str, &str)| {
+            let life = Life(100 + ledger.number);
+            admit(&ledger, name, &|it| (it.life, it.host) = (life, host.into())).unwrap()
+        };
+        let admits_three = |ledger: &Ledger| {
+            let empty =
+                |ledger: Ledger, name| admit(&ledger, name, &|it| it.id = NodeId(100 + ledger.number));
+            ["n0", "n1", "n2"].into_iter().try_fold(ledger.clone(), empty).is_some()
+        };
+        let restart_three =
+            |ledger| [("n4", "h4"), ("n5", "h5"), ("n6", "h6")].into_iter().fold(ledger, restart);
+        // The list of suspects is full, and the host that is left keeps a node.
+        let moved =
+            [("n3", "h1"), ("n1", "h0")].into_iter().fold(restart_three(Ledger::sample(9, 1)), restart);
+        assert!(!admits_three(&moved));
+        let mut draft = Draft::new(&moved);
+        draft.order(1, &Request::ClearLosses { serial: moved.losses.serial }).unwrap();
+        assert!(admits_three(&restart_three(moved.apply(&draft.finish(|_| false)))));
     }
 
     #[test]

@@ -27,11 +27,11 @@ impl Node {
         Ok(self.catalog.look_up(name, deadline).await?.ok_or(Refusal::NoSuchDisk)?)
     }
 
-    /// The object that an inode has a block in, unless that is a hole or a page can't be read.
-    async fn object_with(&self, inode: &Inode, block: u64) -> Option<ObjectId> {
+    /// The object that an inode has a block in, unless that is a hole.
+    async fn object_with(&self, inode: &Inode, block: u64) -> Result<Option<ObjectId>, Error> {
         let (slot, index) = (Slot::of_block(block), (block % BLOCKS_PER_OBJECT as u64) as u16);
-        let layers = inode.layers_of(&*self.gateway, slot).await.ok()?;
-        layers.iter().find(|layer| layer.blocks.contains(index)).map(|layer| layer.object)
+        let layers = inode.layers_of(&*self.gateway, slot).await.map_err(|_| Error::Unavailable)?;
+        Ok(layers.iter().find(|layer| layer.blocks.contains(index)).map(|layer| layer.object))
     }
 }
 
@@ -233,7 +233,7 @@ impl Control for Node {
         // A block that a clone hasn't written is with its ancestor's holders.
         if summary.parent.is_some() {
             let inode = self.gateway.describe(disk, Settle::IfPossible, deadline).await?.meta.inode;
-            object = self.object_with(&inode, block).await.unwrap_or(object);
+            object = self.object_with(&inode, block).await?.unwrap_or(object);
         }
         let keepers = self.logs.keepers(disk.into()).await.map_err(|_| Error::Unavailable)?;
         let view = self.peers.view();

@@ -17,7 +17,7 @@ use crate::messages::{
     INSPECTIONS_PER_MESSAGE, Inspect, ProbeStore, Reading, VERIFICATIONS_PER_MESSAGE, Verified, Verify,
 };
 
-const HOMES_AT_ONCE: usize = 64;
+pub(super) const HOMES_AT_ONCE: usize = 64;
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A store that keeps a probe waiting for longer is busy.
@@ -259,7 +259,7 @@ impl Objects {
     }
 
     /// The reply is about the first few of `objects`.
-    async fn ask_about(
+    pub(super) async fn ask_about(
         &self,
         home: NodeId,
         objects: &[ObjectId],

@@ -8,18 +8,20 @@
 //! | A block from after the checkpoint is damaged | It reached an object, so it is committed, and the log still has it. |
 //! | A staged object is missing, and its write is intact in the slot's object | It was promoted. |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use kelpie_epoch::View;
 use kelpie_store::CopyDamage;
-use kelpie_types::{Coverage, DiskId, NodeId, ObjectId, Position};
+use kelpie_types::{COPIES, Coverage, DiskId, NodeId, ObjectId, Position};
 use serde::{Deserialize, Serialize};
 
+use super::check::HOMES_AT_ONCE;
 use super::inspect::{CALLS_AT_ONCE, Versions};
 use super::{Objects, PATIENCE, SILENCE};
 use crate::damage::{joint_coverage, joint_damage};
-use crate::messages::{INSPECTIONS_PER_MESSAGE, Inspect, ListSlot};
+use crate::messages::{INSPECTIONS_PER_MESSAGE, Inspect, ListSlot, Reading};
 
 const SLOTS_AT_ONCE: usize = 8;
 
@@ -90,6 +92,64 @@ impl Objects {
             }
         }
         Vec::new()
+    }
+
+    /// Takes out of `needs` what the `unread` nodes are shown to have, though their stores may list copies that are torn.
+    ///
+    /// Three listed copies bear two losses, as in a healthy cluster. Of any other object that no read store has, the
+    /// homes read their copies until one is sound.
+    pub async fn strike_off_proven(&self, needs: &mut Needs, absent: &[NodeId], unread: &[NodeId], run: u64) {
+        let (view, mut objects) = (self.peers.view(), needs.named.clone());
+        objects.extend(needs.staged.iter().map(|write| (write.object, write.object.birth)));
+        let mut unproven = self.missing(objects, &[absent, unread].concat()).await;
+        let mut on_all_homes = unproven.clone();
+        for rank in 0..COPIES {
+            let listed = self.sound_at(&view, rank, &on_all_homes, absent, None).await;
+            on_all_homes.retain(|object, _| listed.contains(object));
+        }
+        unproven.retain(|object, _| !on_all_homes.contains_key(object));
+        let reading = Reading { run, repair: false, unshared: None };
+        for rank in 0..COPIES {
+            let sound = self.sound_at(&view, rank, &unproven, absent, Some(reading)).await;
+            unproven.retain(|object, _| !sound.contains(object));
+        }
+        needs.named.retain(|object, _| unproven.contains_key(object));
+        needs.staged.retain(|write| unproven.contains_key(&write.object));
+    }
+
+    /// Those of `objects` whose home of that rank has an undamaged copy of the version, after any `reading` of it.
+    async fn sound_at(
+        &self,
+        view: &View,
+        rank: usize,
+        objects: &Versions,
+        absent: &[NodeId],
+        reading: Option<Reading>,
+    ) -> BTreeSet<ObjectId> {
+        let mut by_home = BTreeMap::<NodeId, Vec<ObjectId>>::new();
+        for (count, &object) in objects.keys().enumerate() {
+            if let Some(&home) = view.homes(object.partition()).get(rank).filter(|it| !absent.contains(it)) {
+                by_home.entry(home).or_default().push(object);
+            }
+            if count % INSPECTIONS_PER_MESSAGE == 0 {
+                kelpie_env::yield_now().await;
+            }
+        }
+        let ask = async |(home, held): (NodeId, Vec<ObjectId>)| {
+            let (mut rest, mut sound) = (&held[..], Vec::new());
+            while !rest.is_empty() {
+                let Ok(reply) = self.ask_about(home, rest, reading).await else { break };
+                let answered = rest.split_off(..reply.copies.len().min(rest.len())).unwrap_or_default();
+                for (&object, copy) in answered.iter().zip(reply.copies) {
+                    if copy.held().is_some_and(|it| !it.damaged && it.coverage.version() >= objects[&object])
+                    {
+                        sound.push(object);
+                    }
+                }
+            }
+            sound
+        };
+        stream::iter(by_home).map(ask).buffer_unordered(HOMES_AT_ONCE).concat().await.into_iter().collect()
     }
 
     /// Those of `objects` that undamaged copies don't add up to. Stand-ins and former homes can be anywhere.

@@ -103,6 +103,13 @@ impl Call for Examine {
     type Reply = Verdict;
 }
 
+/// Nodes whose stores are yet to be read for damage, so that a copy doesn't count just because it is listed there.
+pub(super) struct Unread {
+    pub nodes: Vec<NodeId>,
+    /// The holders read each copy once in a run, however many disks share it.
+    pub run: u64,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum Verdict {
     Safe,
@@ -206,9 +213,18 @@ impl Node {
     }
 
     pub(super) async fn examine(self: Rc<Self>, _: NodeId, request: Examine) -> Verdict {
+        self.judge_by_mark_of(self.peers.me(), &request, None).await
+    }
+
+    pub(super) async fn judge_by_mark_of(
+        &self,
+        keeper: NodeId,
+        request: &Examine,
+        unread: Option<&Unread>,
+    ) -> Verdict {
         let mut lost_before = Vec::new();
         for _ in 0..LOOKS_MAX {
-            if let Some(lost) = self.look_for_copies(&request).await {
+            if let Some(lost) = self.look_for_copies(keeper, request, unread).await {
                 if lost.is_empty() {
                     return Verdict::Safe;
                 }
@@ -224,9 +240,14 @@ impl Node {
     }
 
     /// Some of the objects that would have no copy. `None` if that can't be told just now.
-    async fn look_for_copies(&self, request: &Examine) -> Option<Vec<ObjectId>> {
+    async fn look_for_copies(
+        &self,
+        keeper: NodeId,
+        request: &Examine,
+        unread: Option<&Unread>,
+    ) -> Option<Vec<ObjectId>> {
         let disk = request.disk;
-        let mark = self.logs.read_mark_from(self.peers.me(), disk.into()).await?;
+        let mark = self.logs.read_mark_from(keeper, disk.into()).await?;
         let (through, state) =
             self.logs.newest_checkpoint(disk.into(), mark.clone(), &request.keepers).await?;
         let meta = match codec::decode::<Checkpoint>(&state).ok()?.load(&*self.gateway).await {
@@ -242,6 +263,7 @@ impl Node {
         let is_unspent =
             |write: &StagedWrite| write.position > through && write.object.birth >= meta.staging_horizon;
         let staged: Vec<_> = request.staged.iter().copied().filter(is_unspent).collect();
+        let uncounted = [&request.absent[..], unread.map_or(&[], |it| &it.nodes)].concat();
         let has_no_answer = Cell::new(false);
         // Coverage from zero is lacking, but a patch may have every block that is needed.
         let is_lost = async |object: ObjectId| {
@@ -249,15 +271,18 @@ impl Node {
                 return true;
             }
             let loss = match needed_of(&census, object, false).await {
-                Ok(needed) => self.gateway.objects().judge_loss(&needed, &request.absent, true).await.loss,
+                Ok(needed) => self.gateway.objects().judge_loss(&needed, &uncounted, true).await.loss,
                 Err(_) => Loss::Unknown(Unsure::NoAnswer),
             };
             has_no_answer.update(|before| before || loss == Loss::Unknown(Unsure::NoAnswer));
             loss != Loss::None
         };
         let lost_among = async |named| {
-            let needs = Needs { disk, through, named, staged: staged.clone() };
-            let lost = self.gateway.objects().lost_without(needs, &request.absent, &is_lost).await;
+            let mut needs = Needs { disk, through, named, staged: staged.clone() };
+            if let Some(Unread { nodes, run }) = unread {
+                self.gateway.objects().strike_off_proven(&mut needs, &request.absent, nodes, *run).await;
+            }
+            let lost = self.gateway.objects().lost_without(needs, &uncounted, &is_lost).await;
             (!has_no_answer.take()).then_some(lost)
         };
         let lost = lost_among(named.clone()).await?;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use holdings::{Examine, Holdings, Verdict};
+use holdings::{Examine, Holdings, Unread, Verdict};
 use kelpie_catalog::{Catalog, Fate, Recalled, SHARDS};
 use kelpie_env::Instant;
 use kelpie_epoch::{Member, State, View};
@@ -36,6 +36,8 @@ const DISKS_PER_NODE: usize = 8;
 /// A small store is read in a moment, which is worth waiting for.
 const READING_TIMEOUT: Duration = Duration::from_secs(5);
 const READING_POLL: Duration = Duration::from_millis(500);
+/// How long stores that are still unread get to read the copies that would be counted on.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What the nodes that would be left have of one log.
 #[derive(Default)]
@@ -62,6 +64,17 @@ impl Remainder {
     /// So is one on a copy of its folder, which may also have forgotten that the log has left this set.
     fn may_lack_records(&self, view: &View) -> bool {
         self.roster.as_ref().is_none_or(|roster| !roster.survives_on(&self.tenures, view))
+    }
+
+    fn examination(&self, disk: DiskId, absent: &[NodeId], running: &Option<Vec<Life>>) -> Examine {
+        Examine {
+            disk,
+            keepers: self.keepers.keys().copied().collect(),
+            staged: self.staged.iter().copied().collect(),
+            absent: absent.to_vec(),
+            roster: self.roster.clone(),
+            running: running.clone(),
+        }
     }
 
     /// A keeper with the newest checkpoint. It differs from log to log, so that the work is shared.
@@ -125,11 +138,10 @@ impl Answers<'_> {
         hosts.len() >= COPIES || losses.is_grave() || losses.dismissed
     }
 
-    /// Whether two hosts' copies would be gone, so that some may be down to their last.
-    fn may_leave_one_copy(&self) -> bool {
-        let absent = self.view.members.iter().filter(|it| it.state != State::Out && self.is_absent(it));
-        let hosts = absent.map(|member| &member.host).chain(self.view.losses.folders.values());
-        hosts.collect::<BTreeSet<_>>().len() >= COPIES - 1
+    /// Whether some folder's copies would be gone that no all-clear has done without.
+    fn may_leave_too_few_copies(&self) -> bool {
+        self.view.members.iter().any(|it| it.state != State::Out && self.is_absent(it))
+            || !self.view.losses.folders.is_empty()
     }
 
     fn remainders(&self) -> BTreeMap<LogId, Remainder> {
@@ -275,10 +287,8 @@ impl Node {
                 }
             }
             if !unread.is_empty() {
-                let verdicts =
-                    self.examine_all(view, &safe, &logs, &[absent, unread].concat(), &running).await;
-                let in_doubt = verdicts.into_iter().filter(|(_, verdict)| !matches!(verdict, Verdict::Safe));
-                stakes.unexamined.extend(in_doubt.map(|(disk, _)| refer(disk)));
+                let in_doubt = self.unproven_among(view, &safe, &logs, &absent, &running, unread).await;
+                stakes.unexamined.extend(in_doubt.into_iter().map(refer));
             }
             self.strike_off_deleted(&mut stakes).await;
             // What is left of the catalog then has every publication, so these were cut short as they were created.
@@ -298,9 +308,9 @@ impl Node {
     }
 
     /// The nodes that would stay, perhaps with last copies, and whose stores are yet to be read for damage. Those list
-    /// copies that they may not have. Beside one lost host they are believed, since any power cut leaves them all so.
+    /// copies that they may not have.
     async fn unread_stores(&self, answers: &Answers<'_>) -> Vec<NodeId> {
-        if !answers.may_leave_one_copy() {
+        if !answers.may_leave_too_few_copies() {
             return Vec::new();
         }
         let (view, deadline) = (answers.view, self.rt().now() + READING_TIMEOUT);
@@ -318,6 +328,42 @@ impl Node {
             }
             self.rt().sleep(READING_POLL).await;
         }
+    }
+
+    /// Those of the disks that need copies on the `unread` nodes, which those haven't found sound in time.
+    async fn unproven_among(
+        &self,
+        view: &View,
+        disks: &BTreeSet<DiskId>,
+        logs: &BTreeMap<LogId, Remainder>,
+        absent: &[NodeId],
+        running: &Option<Vec<Life>>,
+        unread: Vec<NodeId>,
+    ) -> Vec<DiskId> {
+        let (mut in_doubt, uncounted) = (disks.clone(), [absent, &unread].concat());
+        if view.members.iter().any(|member| !uncounted.contains(&member.id)) {
+            for (disk, verdict) in self.examine_all(view, disks, logs, &uncounted, running).await {
+                if matches!(verdict, Verdict::Safe) {
+                    in_doubt.remove(&disk);
+                }
+            }
+        }
+        // This node leads the reading, since a keeper of an older release can't be asked to.
+        let unread = Unread { nodes: unread, run: self.rt().random() };
+        let deadline = self.rt().now() + PROOF_TIMEOUT;
+        let unless_proven = async |disk: DiskId| {
+            let left = &logs[&disk.into()];
+            let Some(keeper) = left.best_keeper(disk.into()).filter(|_| self.rt().now() < deadline) else {
+                return Some(disk);
+            };
+            let request = left.examination(disk, absent, running);
+            let verdict =
+                self.rt().deadline(deadline, self.judge_by_mark_of(keeper, &request, Some(&unread))).await;
+            (!matches!(verdict, Ok(Verdict::Safe))).then_some(disk)
+        };
+        let looks = stream::iter(in_doubt).map(unless_proven);
+        let at_once = DISKS_PER_NODE.min(self.rt().bounds().long_calls);
+        looks.buffer_unordered(at_once).filter_map(std::future::ready).collect().await
     }
 
     /// From the catalog if it answers, and otherwise from what is left of its shards' checkpoints and records.
@@ -392,10 +438,7 @@ impl Node {
             if left.is_zero() {
                 return (disk, Verdict::Unknown);
             }
-            let Remainder { keepers, staged, roster, .. } = &logs[&disk.into()];
-            let (keepers, staged) = (keepers.keys().copied().collect(), staged.iter().copied().collect());
-            let (absent, roster, running) = (absent.to_vec(), roster.clone(), running.clone());
-            let request = Examine { disk, keepers, staged, absent, roster, running };
+            let request = logs[&disk.into()].examination(disk, absent, running);
             let verdict =
                 self.peers.call_while_alive(keeper, request, left, SILENCE).await.unwrap_or(Verdict::Unknown);
             // A new epoch may have outdated the earlier verdicts, so those mustn't get any older.

@@ -40,7 +40,9 @@ pub fn describe(stakes: &Stakes) -> Vec<String> {
     .concat();
     if !stakes.unexamined.is_empty() {
         lines.push(
-            "If `kelpie status` says that stores are being read for damage, ask again after that.".into(),
+            "A store that is being read for damage may lack copies that it lists. If `kelpie status` names any, \
+             ask again after that."
+                .into(),
         );
     }
     if stakes.risks_data() && !stakes.silent.is_empty() {

@@ -152,6 +152,28 @@ fn a_disk_with_ten_thousand_snapshots_is_taken_over_within_five_seconds() {
     });
 }
 
+/// Bug 2821.
+#[test]
+fn a_clones_block_is_not_located_while_its_page_is_unreadable() {
+    Cluster::simulate(1, Layout::of(8), async |cluster| {
+        write_block(&create(&cluster, "image", 0).await, 0, 1).await;
+        snapshot(&cluster, "image", "gold").await;
+        execute(&cluster, "vm", DiskCommand::Clone { parent: "image".into(), snapshot: "gold".into() }).await;
+        cluster.sleep(2 * QUIET).await;
+        assert_eq!(locate(&cluster, "vm").await.1, locate(&cluster, "image").await.1);
+        // It forgets the pages that it has read.
+        cluster.server(1).shut_down().await;
+        cluster.start(1);
+        cluster.sleep(QUIET).await;
+        for drive in cluster.nodes().map(|node| cluster.machine(node).drive()) {
+            let length = drive.read_file("store-data-0").unwrap_or_default().len() as u64;
+            (0..length).step_by(BLOCK).for_each(|page| drive.flip_bit_at("store-data-0", page));
+        }
+        let found = cluster.server(1).call(async |node| node.locate("vm", 0).await).await.unwrap();
+        assert!(found.is_err(), "holders were guessed: {found:?}");
+    });
+}
+
 #[test]
 fn a_write_that_is_saved_over_a_lost_page_can_be_read_through_another_gateway() {
     Cluster::simulate(1, Layout::of(5), async |cluster| {

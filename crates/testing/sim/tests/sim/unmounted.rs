@@ -152,6 +152,46 @@ fn three_hosts_that_start_unmounted_lose_no_saved_write() {
     }
 }
 
+/// Gives the nodes that have the only block, of which the second has joined the host of the first.
+async fn join_two_holders(cluster: &Cluster) -> Vec<usize> {
+    write_slots(&create(cluster, "disk", 0).await, 1, 1).await;
+    cluster.sleep(3 * QUIET).await;
+    cluster.until_healthy(RECOVERY).await;
+    let holders = locate(cluster, "disk").await.1;
+    administer(cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+    cluster.restart_on_host(holders[1], cluster.member(holders[0]).host);
+    cluster.sleep(secs(10)).await;
+    holders
+}
+
+/// Bug 2820.
+#[test]
+fn a_third_empty_folder_waits_although_two_of_the_three_have_just_come_to_share_a_host() {
+    for is_given_up in [false, true] {
+        Cluster::simulate(1, Layout::of(12), async |cluster| {
+            let (holders, mut folders) = (join_two_holders(&cluster).await, Vec::new());
+            for &node in &holders {
+                folders.extend(start_unmounted(&cluster, &[node]).await);
+            }
+            assert!(cluster.try_server(holders[2]).is_none(), "a third folder was replaced");
+            let name = cluster.member(holders[2]).name.clone();
+            let problems = cluster.any_server().await.status().await.unwrap().problems;
+            assert!(problems.iter().any(|it| it.contains(ADVICE) && it.contains(&name)), "{problems:?}");
+            if is_given_up {
+                administer(&cluster, ClusterCommand::Remove { nodes: vec![name], yes: true }).await;
+                cluster.sleep(secs(30)).await;
+                assert!(cluster.try_server(holders[2]).is_some(), "it still waits");
+            } else {
+                mount_and_restart(&cluster, &folders[2..]).await;
+                administer(&cluster, ClusterCommand::RecoveryRate { rate: None }).await;
+                cluster.until_healthy(RECOVERY).await;
+                expect_slots(&open(&cluster, "disk").await, 1, 1).await;
+                expect_three_copies(&cluster, "disk").await;
+            }
+        });
+    }
+}
+
 #[test]
 fn a_third_empty_folder_joins_once_the_old_one_is_given_up() {
     Cluster::simulate(0, Layout::of(8), async |cluster| {

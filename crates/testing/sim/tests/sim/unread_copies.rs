@@ -280,12 +280,12 @@ fn a_check_that_passes_leaves_no_rot_in_a_stores_log() {
 
 /// Some of the disk's homes are off, and the others are slowly reading their stores, which may be torn backups.
 /// Gives what removing the first would cost during the reading, and after it.
-fn stakes_beside_unread_stores(off: usize, is_torn: bool) -> [Stakes; 2] {
+fn stakes_beside_unread_stores(off: usize, is_torn: bool, slots: u64) -> [Stakes; 2] {
     Cluster::simulate(1, Layout { drives: 1, repair_after: secs(3600), ..Layout::of(5) }, async |cluster| {
         administer(&cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
         administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
         let guest = create(&cluster, "disk", 0).await;
-        fill_mebibytes(&cluster, &guest, 4 * SLOTS, 1).await;
+        fill_mebibytes(&cluster, &guest, 4 * slots, 1).await;
         drop(guest);
         cluster.sleep(2 * QUIET).await;
         let homes = locate(&cluster, "disk").await.1;
@@ -316,22 +316,62 @@ fn stakes_beside_unread_stores(off: usize, is_torn: bool) -> [Stakes; 2] {
 #[test]
 fn a_removal_does_not_count_on_a_last_copy_that_is_yet_to_be_read() {
     for is_torn in [true, false] {
-        let [during, after] = stakes_beside_unread_stores(2, is_torn);
-        assert_eq!(during.unexamined.len(), 1, "an unread last copy is counted on: {during:?}");
+        let [during, after] = stakes_beside_unread_stores(2, is_torn, SLOTS);
+        assert_eq!(during.unexamined.len(), usize::from(is_torn), "{during:?}");
         assert_eq!((after.last_copies.len(), after.unexamined.len()), (usize::from(is_torn), 0), "{after:?}");
     }
 }
 
 #[test]
 fn one_host_is_removed_unforced_while_the_others_read_their_stores() {
-    assert!(stakes_beside_unread_stores(1, false).iter().all(Stakes::is_harmless));
+    assert!(stakes_beside_unread_stores(1, false, SLOTS).iter().all(Stakes::is_harmless));
 }
 
-// Known issue: bug 2663.
+/// Bug 2663.
 #[test]
-#[should_panic(expected = "two torn stores are counted on")]
 fn a_removal_does_not_count_on_two_stores_that_are_yet_to_be_read() {
-    let [during, after] = stakes_beside_unread_stores(1, true);
+    let [during, after] = stakes_beside_unread_stores(1, true, SLOTS);
     assert_eq!(after.last_copies.len(), 1, "{after:?}");
     assert!(!during.is_harmless(), "two torn stores are counted on");
+}
+
+#[test]
+fn a_removal_that_needs_more_copies_than_can_be_read_in_time_is_harmless_once_the_stores_are_read() {
+    for off in [1, 2] {
+        let [during, after] = stakes_beside_unread_stores(off, false, 8 * SLOTS);
+        assert_eq!(during.unexamined.len(), 1, "an unread copy is counted on: {during:?}");
+        assert!(after.is_harmless(), "{after:?}");
+    }
+}
+
+/// The power fails under a guest, and all hosts but one start again on slow drives. Gives how long its removal took.
+fn remove_after_a_power_cut(is_a_home: bool) -> Duration {
+    Cluster::simulate(0, Layout { drives: 1, repair_after: secs(3600), ..Layout::of(6) }, async |cluster| {
+        administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+        let guest = create(&cluster, "disk", 0).await;
+        fill_mebibytes(&cluster, &guest, 4, 1).await;
+        let homes = locate(&cluster, "disk").await.1;
+        let dead = cluster.nodes().find(|node| homes.contains(node) == is_a_home).unwrap();
+        guest.write(1 << 20, block(2)).await.unwrap();
+        cluster.sleep(secs(2)).await;
+        cluster.nodes().for_each(|node| cluster.machine(node).power_cut());
+        for node in cluster.nodes().filter(|&node| node != dead) {
+            let store = cluster.machine(node).mounted(&cluster.layout.drive_paths()[0]).unwrap();
+            store.set_bandwidth(256 << 10);
+            cluster.start(node);
+        }
+        cluster.sleep(secs(3)).await;
+        let problems = cluster.any_server().await.status().await.unwrap().problems;
+        assert!(problems.iter().any(|it| it.contains("being read for damage")), "{problems:?}");
+        let (began, nodes) = (cluster.rt().now(), vec![format!("n{dead}")]);
+        administer(&cluster, ClusterCommand::Remove { nodes, yes: false }).await;
+        cluster.rt().now() - began
+    })
+}
+
+#[test]
+fn a_host_that_did_not_survive_a_power_cut_is_removed_unforced_and_only_its_objects_are_read() {
+    let [of_a_home, of_another] = [true, false].map(remove_after_a_power_cut);
+    let reading = secs(SLOT / (256 << 10));
+    assert!(of_another < reading && reading < of_a_home, "{of_a_home:?} and {of_another:?}");
 }
