@@ -56,7 +56,7 @@ impl Logs {
         deadline: Instant,
     ) -> Result<T, Unanswered> {
         let mut unanswered = Unanswered { maybe_done: false };
-        let mut failed = None;
+        let (mut failed, mut was_turned_away) = (None, false);
         let (mut pause, mut busy_pause) = (PAUSE_MIN, PAUSE_MAX);
         while self.rt().now() < deadline {
             let hint = self.0.owner_hints.get(log);
@@ -81,6 +81,15 @@ impl Logs {
                 let _ = self.rt().deadline(deadline, self.peers().back_off(busy_pause)).await;
                 busy_pause = (2 * busy_pause).min(PAUSE_MAX.max(4 * self.peers().fleet_pause(owner)));
                 continue;
+            }
+            // A keeper has just left the log to this writer, so the epoch may be wrong about it.
+            let may_be_alive = was_turned_away && outcome.is_err() && !self.peers().view().is_up(owner);
+            was_turned_away = outcome.is_ok();
+            if may_be_alive {
+                let call = Box::pin(self.call_by_way_of_keepers(log, owner, request, deadline));
+                if let Ok(Some(reply)) = self.rt().deadline(deadline, call).await {
+                    return Ok(reply);
+                }
             }
             // The caller's time has run out, and the owner most likely only has a long queue.
             if self.rt().now() >= deadline
@@ -107,6 +116,19 @@ impl Logs {
             }
         }
         Err(unanswered)
+    }
+
+    /// The keeper that left the log to the writer has heard from it, so one of them is likely to reach it.
+    async fn call_by_way_of_keepers<T, C: Call<Reply = Option<T>>>(
+        &self,
+        log: LogId,
+        writer: NodeId,
+        request: &C,
+        deadline: Instant,
+    ) -> Option<T> {
+        let keepers = self.keepers(log).await.ok()?;
+        let patience = deadline - self.rt().now();
+        self.peers().call_by_way_of(&keepers, writer, request, patience, OWNER_SILENCE).await.ok()?
     }
 
     /// The nodes that keep the log at present.

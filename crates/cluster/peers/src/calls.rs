@@ -9,6 +9,7 @@
 //! | `call_while_alive`        | the way in use            | if it is lost | when pings go unanswered            |
 //! | `call_by_any_way`         | that, then a new detour   | if it is lost | the same                            |
 //! | `call_around_while_alive` | a few relays at once      | if it is late | when relayed pings go unanswered    |
+//! | `call_by_way_of`          | one of the given relays   | if it is late | when relayed pings go unanswered    |
 //! | `call_unless_dead`        | the way in use, then both | if it is lost | after 2 s of silence by every way   |
 //!
 //! Only the first three count towards the node's promptness. A time limit on guests' data doesn't run while the
@@ -277,6 +278,34 @@ impl Peers {
             }
         };
         race(Box::pin(self.call_around(to, request, patience)), Box::pin(silent)).await
+    }
+
+    /// For a node that is marked down, and so gets no detour, from a caller that knows who may still reach it.
+    /// The request may be carried out several times.
+    pub async fn call_by_way_of<C: Call>(
+        &self,
+        relays: &[NodeId],
+        to: NodeId,
+        request: &C,
+        patience: Duration,
+        silence: Duration,
+    ) -> Outcome<C> {
+        let ping = async |via| {
+            self.ping_by(Way::Relay(via), to, silence).await.then_some(via).ok_or(CallError::TimedOut)
+        };
+        let others = relays.iter().copied().filter(|via| ![to, self.me()].contains(via));
+        let pings: Vec<_> = others.map(|via| Box::pin(ping(via))).collect();
+        if pings.is_empty() {
+            return Err(NetError::Unreachable.into());
+        }
+        let via = select_ok(pings).await?.0;
+        let silent = async {
+            loop {
+                self.outwait(to, silence).await;
+                ping(via).await?;
+            }
+        };
+        race(Box::pin(self.send_repeatedly(Way::Relay(via), to, request, patience)), Box::pin(silent)).await
     }
 
     /// For a caller that will take something from the node unless it answers, and so gives it every chance.

@@ -104,7 +104,12 @@ pub(crate) struct Fabric {
     pub cuts: RefCell<FxHashSet<(u64, u64)>>,
     /// The same, of links that lose only large messages.
     pub large_cuts: RefCell<FxHashSet<(u64, u64)>>,
+    /// The same, of links on which a large message holds up all that follows it on its connection.
+    pub jams: RefCell<FxHashMap<(u64, u64), Jammed>>,
 }
+
+/// The lanes that are stuck, and whether for requests or for replies.
+pub(crate) type Jammed = FxHashSet<(Lane, bool)>;
 
 impl Fabric {
     pub fn new(executor: Rc<Executor>) -> Self {
@@ -120,6 +125,7 @@ impl Fabric {
             addresses,
             cuts,
             large_cuts,
+            jams: RefCell::default(),
         }
     }
 
@@ -176,6 +182,17 @@ impl Route {
         self.lane.is_some() && (is_too_large || drops(&self.from, false) || drops(&self.to, true))
     }
 
+    fn jams(&self, bytes: usize) -> bool {
+        let mut jams = self.from.fabric.jams.borrow_mut();
+        let (Some(jammed), Some(lane)) = (jams.get_mut(&(self.from.id, self.to.id)), self.lane) else {
+            return false;
+        };
+        if is_large(bytes) {
+            jammed.insert((lane, self.is_request));
+        }
+        jammed.contains(&(lane, self.is_request))
+    }
+
     /// The queue that it waits in, on a link that is limited.
     fn connection(&self, peer: &Host) -> Option<Connection> {
         if broken(Rule::SharedHeartbeatPath) {
@@ -196,7 +213,7 @@ impl Route {
         }
         self.from.sent.borrow_mut().count(self.lane, bytes);
         self.from.outbound.clone().carry(self.connection(&self.to), bytes, move || {
-            if self.is_cut() || self.is_filtered(bytes) {
+            if self.is_cut() || self.is_filtered(bytes) || self.jams(bytes) {
                 return;
             }
             let extra = self.from.extra_latency.get() + self.to.extra_latency.get();

@@ -114,6 +114,11 @@ impl World {
         self.fabric.large_cuts.borrow_mut().insert((from.0.id, to.0.id));
     }
 
+    /// The same, as TCP has it: nothing that follows a large message in its lane arrives either, until [`heal`](Self::heal).
+    pub fn jam_on_large_messages(&self, from: &Machine, to: &Machine) {
+        self.fabric.jams.borrow_mut().entry((from.0.id, to.0.id)).or_default();
+    }
+
     /// Ends the cuts between the two.
     pub fn mend(&self, one: &Machine, other: &Machine) {
         for cuts in [&self.fabric.cuts, &self.fabric.large_cuts] {
@@ -126,6 +131,7 @@ impl World {
     pub fn heal(&self) {
         self.fabric.cuts.take();
         self.fabric.large_cuts.take();
+        self.fabric.jams.take();
         for machine in self.machines.borrow().iter() {
             machine.set_isolated(false);
             machine.set_filter(None);

@@ -48,6 +48,7 @@ mod mistaken_histories;
 mod newcomers;
 mod old_sets;
 mod overload;
+mod partial_cuts;
 mod patches;
 mod planned_stops;
 mod power_cuts;
