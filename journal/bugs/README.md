@@ -718,6 +718,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2870](2870-a-jammed-lane-gets-no-detour.md) | a migration's destination gets errors if its one link to the source loses large packets | fixed |
 | [2871](2871-a-relayed-gateway-loses-its-disks-when-marked-sick.md) | a gateway that is served by way of others loses its disks when it is marked sick | **open** |
 | [2872](2872-commands-miss-a-gateway-that-is-marked-down.md) | commands don't reach a gateway that is marked down and serves by way of one host | fixed |
+| [2873](2873-a-gateway-misses-its-only-relays-return.md) | a gateway doesn't hear that its only relay is back | **open** |
 | [2874](2874-a-last-holder-is-marked-down-for-two-links.md) | a last holder with two broken links is marked down, and isn't read from | **open** |
 
 <!-- End of the list. -->
