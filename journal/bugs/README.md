@@ -720,5 +720,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2872](2872-commands-miss-a-gateway-that-is-marked-down.md) | commands don't reach a gateway that is marked down and serves by way of one host | fixed |
 | [2873](2873-a-gateway-misses-its-only-relays-return.md) | a gateway doesn't hear that its only relay is back | **open** |
 | [2874](2874-a-last-holder-is-marked-down-for-two-links.md) | a last holder with two broken links is marked down, and isn't read from | **open** |
+| [2880](2880-mirror-over-a-lost-map.md) | `mirror` reports a copy that can't be read, after the second site lost a page of its map | fixed |
+| [2881](2881-restore-ends-tokens.md) | a restore to before a change of the secret ends every older token | **open** |
 
 <!-- End of the list. -->

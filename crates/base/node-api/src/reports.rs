@@ -264,6 +264,14 @@ pub struct CheckReport {
 }
 
 impl CheckReport {
+    /// Ends the finding of a lost page of an inode. It isn't a field, since nodes of two releases send each other reports.
+    pub const LOST_MAP: &str = "; it is part of the disk's map";
+
+    /// Writing over the disk doesn't mend that, as it does lost data: later maps are built on the lost page.
+    pub fn has_lost_map(&self) -> bool {
+        self.findings.iter().any(|it| it.ends_with(Self::LOST_MAP))
+    }
+
     pub fn add(&mut self, other: Self, findings_max: usize) {
         self.objects += other.objects;
         self.bytes_read = self.bytes_read.saturating_add(other.bytes_read);
@@ -274,6 +282,9 @@ impl CheckReport {
         self.leaked += other.leaked;
         self.repaired += other.repaired;
         self.findings.extend(other.findings);
+        if self.findings.len() > findings_max {
+            self.findings.sort_by_key(|it| !it.ends_with(Self::LOST_MAP));
+        }
         self.findings.truncate(findings_max);
     }
 }
@@ -358,5 +369,14 @@ mod tests {
         let mut sum = huge.clone();
         sum.add(&huge);
         assert_eq!(sum, huge);
+    }
+
+    #[test]
+    fn a_lost_map_is_reported_however_many_findings_came_first() {
+        let of = |findings| CheckReport { findings, ..CheckReport::default() };
+        let mut report = of(vec!["degraded".into(); 2]);
+        assert!(!report.has_lost_map());
+        report.add(of(vec![format!("lost{}", CheckReport::LOST_MAP)]), 2);
+        assert!(report.has_lost_map() && report.findings.len() == 2);
     }
 }

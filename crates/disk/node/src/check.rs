@@ -160,7 +160,16 @@ impl Node {
             let _ = self.membership.request(Request::ReportLoss).await;
         }
         for (object, inspection) in faulty {
-            count_fault(&mut report, &inspection, loss_of(object, &inspection));
+            let loss = loss_of(object, &inspection);
+            count_fault(&mut report, &inspection, loss);
+            // A mirror's sender goes by this finding, so there is room for one however many others there are.
+            if object.slot.is_inode() && loss != Loss::None && !report.has_lost_map() {
+                let copies = describe(&view, &inspection);
+                report
+                    .findings
+                    .push(format!("{name}: object {object} has {copies}{}", CheckReport::LOST_MAP));
+                continue;
+            }
             // The operator is told to overwrite what is named.
             let lost = lost_blocks.get(&object).filter(|_| inspection.loss(&view) == Loss::Gone);
             let lost = lost.map(|remains| describe_lost(&view, object, remains)).unwrap_or_default();

@@ -39,6 +39,12 @@ pub enum Error {
     StoreLooksNew { url: String, snapshot: String },
     #[error("the store has not kept what was sent to it: {flaw}")]
     NotKept { flaw: String },
+    #[error(
+        "the other cluster has no good copy of part of the map of its {0}, and a new copy would need that too, so \
+         nothing was sent. Bring back any node that is missing there. Failing that, run `kelpie disk rename {0} NEW` \
+         there, and the next transfer sends everything to a new mirror"
+    )]
+    MirrorLostMap(String),
     #[error("a prune or another backup of this disk came in between")]
     Superseded,
     #[error("the node's reply does not fit the request; are both the same version?")]

@@ -10,7 +10,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use kelpie_http_api::{Client, Request};
+use kelpie_http_api::{Client, ClientError, Fault, Request};
 use kelpie_node_api::{
     CheckOptions, CheckReport, DiffPage, DiskCommand, DiskDetails, Limits, MirrorCommand, Refusal,
     SnapshotInfo, Ticket,
@@ -65,24 +65,43 @@ impl<'a> Mirroring<'a> {
         self.has_begun.get()
     }
 
+    async fn check_mirror(&self) -> Result<CheckReport> {
+        Ok(self.to.check_disk(self.disk, CheckOptions { quick: true, ..CheckOptions::PLAIN }).await?)
+    }
+
+    async fn find_mirror(&self) -> Result<Option<(Disk<'_>, DiskDetails)>> {
+        let found = Disk::try_find(self.to, self.disk, &self.has_begun).await;
+        // A disk can't be described without the top of its map, and the node then blames absent nodes.
+        if matches!(found, Err(Error::Cluster(ClientError::Fault(Fault::Unavailable))))
+            && self.check_mirror().await.is_ok_and(|report| report.has_lost_map())
+        {
+            return Err(Error::MirrorLostMap(self.disk.into()));
+        }
+        found
+    }
+
     pub async fn run(&self, progress: Progress<'_>) -> Result<Mirrored> {
         let (original, details) = Disk::find(self.from, self.disk, &self.has_begun).await?;
         if details.mirror.is_some() {
             return Err(Refusal::IsMirror.into());
         }
-        let (mirror, found) = Disk::try_find(self.to, self.disk, &self.has_begun).await?.unzip();
+        let (mirror, found) = self.find_mirror().await?.unzip();
+        let is_mirror = found.as_ref().is_some_and(|it| it.mirror.is_some());
         let mut loss_serial = found.and_then(|it| it.mirror?.loss_serial);
         let copies = if let Some(mirror) = &mirror { mirror.snapshots().await? } else { Vec::new() };
         let earlier = original.snapshots().await?;
         // It has another prefix if the destination's secret has been changed since.
         let newest_copy = copies.last().and_then(|it| CopyName::parse(&it.name));
         let previous = earlier.iter().find(|it| newest_copy.as_ref().is_some_and(|copy| copy.is_of(it)));
+        let last_whole = newest_copy.as_ref().and_then(|copy| copy.loss_serial);
         let mut base = previous.zip(newest_copy);
-        if let Some((_, copy)) = base.as_ref().filter(|(_, copy)| copy.loss_serial != loss_serial) {
-            // Changes alone would never bring back blocks that the other cluster has lost.
-            match self.to.check_disk(self.disk, CheckOptions { quick: true, ..CheckOptions::PLAIN }).await? {
+        // With no base too, since even a transfer of everything builds on the mirror's map.
+        if is_mirror && last_whole != loss_serial {
+            match self.check_mirror().await? {
+                report if report.has_lost_map() => return Err(Error::MirrorLostMap(self.disk.into())),
+                // Changes alone would never bring back blocks that the other cluster has lost.
                 CheckReport { lost: 1.., .. } => base = None,
-                CheckReport { unchecked: 1.., .. } => loss_serial = copy.loss_serial,
+                CheckReport { unchecked: 1.., .. } => loss_serial = last_whole,
                 _ => {}
             }
         }

@@ -42,7 +42,9 @@ pub enum ClientError {
     #[error("no answer from {address}: {why}; is a node running with that --api address?")]
     Unreachable { address: String, why: String },
     #[error(
-        "{address} is no node of the cluster that this secret or token is for, or its secret has changed over 90 times since; check --secret-file or KELPIE_TOKEN"
+        "{address} is no node of the cluster that this secret or token is for; check --secret-file or KELPIE_TOKEN. \
+         A token also ends if the cluster is restored to before a change of its secret, or after 90 changes: \
+         `kelpie token revoke` it then, and create it again"
     )]
     Stranger { address: String },
     /// A change was sent, and no trustworthy reply came.

@@ -48,7 +48,7 @@ impl Mirror {
             let mirroring = Mirroring::new(from, &to, &destination, &self.name);
             return match unless_stopped(stop, self.transfer(&mirroring, output)).await {
                 Err(error) if mirroring.has_begun() => Err(Error::Unfinished(format!(
-                    "{error}\nAny copy that the mirror had is whole. It is safe to repeat the command."
+                    "{error}\nThe transfer has harmed no copy that the mirror had. It is safe to repeat the command."
                 ))),
                 outcome => outcome.inspect_err(|_| from.changes().forget()),
             };

@@ -1,5 +1,6 @@
 //! Changing the cluster's secret while it runs.
 
+use crate::access::{issue, with_token};
 use crate::harness::*;
 
 /// Each node has a file of its own, as each host would.
@@ -156,4 +157,45 @@ fn an_unused_url_ends_with_the_secret_that_asked_for_it() {
     give_new_secret(&cluster, &[0, 1, 2]);
     change_secret(&cluster);
     assert!(cluster.try_connect(0, &export).is_err(), "a URL outlived the secret that asked for it");
+}
+
+/// Gives a cluster whose folders have gone back to before a change of its secret, and a token from before both.
+fn restore_to_before_a_change() -> (Cluster, String) {
+    let mut cluster = start(3);
+    let (token, all) = (issue(&cluster, "panel --role viewer"), cluster.all());
+    all.iter().for_each(|&node| cluster.stop(node));
+    let folders = Vec::from_iter(all.iter().map(|&node| cluster.data(node).display().to_string())).join(" ");
+    cluster.shell(&format!("for folder in {folders}; do cp -a $folder $folder.backup; done"));
+    cluster.revive(&all);
+    cluster.await_ok();
+    cluster.shell("cp secret old; $KELPIE secret >secret.new");
+    give_new_secret(&cluster, &all);
+    change_secret(&cluster);
+    cluster.shell("for file in secret secret-0 secret-1 secret-2; do mv $file.new $file; done");
+    with_token(&cluster, 0, &token, "disk list").exits(0);
+    cluster.cut_power(&all);
+    cluster.shell(&format!("for folder in {folders}; do rm -r $folder; mv $folder.backup $folder; done"));
+    cluster.revive(&all);
+    let node = cluster.await_unconfirmed();
+    until("the confirmation", || cluster.try_via(node, "cluster confirm-voter"), |it| it.code == Some(0));
+    cluster.await_ok();
+    (cluster, token)
+}
+
+// Known issue: bug 2881.
+#[test]
+#[should_panic(expected = "the restore ended a token")]
+fn a_token_outlives_a_restore_to_before_a_change_of_the_secret() {
+    let (cluster, token) = restore_to_before_a_change();
+    let outcome = with_token(&cluster, 0, &token, "disk list");
+    assert!(!outcome.stderr.contains("is no node of the cluster"), "the restore ended a token");
+    outcome.exits(0);
+}
+
+#[test]
+fn a_token_that_a_restore_has_ended_is_made_again_as_its_error_says() {
+    let (cluster, token) = restore_to_before_a_change();
+    with_token(&cluster, 0, &token, "disk list").exits(1).says("is restored").says("kelpie token revoke");
+    cluster.via(0, "token revoke panel");
+    with_token(&cluster, 0, &issue(&cluster, "panel --role viewer"), "disk list").exits(0);
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use kelpie_http_api::{Client as Api, Key};
 use kelpie_node_api::{DiskCommand, MirrorCommand};
+use kelpie_types::{DiskId, ObjectId, Slot};
 
 use super::link::{Fate, with_fates, with_link};
 use super::run_when_unused;
@@ -404,6 +405,78 @@ fn a_mirror_whose_site_has_lost_blocks_is_sent_again() {
     let sent = until("a transfer", || first.try_run(&mirror(&second)), |it| it.code == Some(0));
     assert_eq!(sent.json()["bytes_read"], image.len());
     second.assert_holds(second.other_than(&[]), "vm", &image);
+}
+
+/// `disk locate` takes only offsets. So this asks about one of a huge disk that is in the same partition.
+fn holders_of_page(site: &Cluster, page: Slot) -> Vec<usize> {
+    let id = |name: &str| DiskId(number(&site.run(&format!("disk show {name}"))["id"]) as u64);
+    let partition = ObjectId::first_in(id("vm"), page).partition();
+    let ask = |nth| {
+        let name = format!("probe-{nth}");
+        site.run(&format!("disk create {name} --size 4T"));
+        let disk = id(&name);
+        let slot = (0..1 << 20).find(|&slot| ObjectId::first_in(disk, Slot(slot)).partition() == partition);
+        let holders = slot.map(|slot| site.holders(&name, slot as usize * OBJECT));
+        site.run(&format!("disk delete {name}"));
+        holders
+    };
+    (0..).find_map(ask).unwrap()
+}
+
+/// Gives two sites and the disk's contents, once the second has lost that page of the mirror's map.
+fn lose_page_of_mirror(page: Slot) -> (Cluster, Cluster, Image) {
+    let (first, mut second) = (Cluster::start(3), Cluster::start(7));
+    let image = first.fill("vm", 4 * BLOCK);
+    first.run(&mirror(&second));
+    second.await_five_keepers("vm");
+    second.await_checkpoints();
+    second.await_three_copies_and_no_more();
+    let lost = holders_of_page(&second, page);
+    second.destroy(&lost);
+    let names = Vec::from_iter(lost.iter().map(|node| format!("n{node}"))).join(" ");
+    let accept = || second.try_run(&format!("cluster accept-loss --yes {names}")).code;
+    until("the loss to be accepted", accept, |it| *it == Some(0));
+    await_loss(&second);
+    (first, second, image)
+}
+
+fn await_loss(site: &Cluster) {
+    until("the loss to be found", || site.try_run("check --quick").stdout, |it| it.contains("0 good copies"));
+}
+
+#[track_caller]
+fn assert_is_refused_for_its_map(first: &Cluster, second: &Cluster) {
+    let snapshots = || [first, second].map(|site| site.names("snapshot list vm"));
+    let before = snapshots();
+    first.try_run(&mirror(second)).exits(1).says("part of the map").says("kelpie disk rename vm");
+    assert_eq!(snapshots(), before);
+}
+
+#[test]
+fn a_mirror_that_has_lost_a_page_of_its_map_takes_no_copy_until_it_is_renamed() {
+    let (first, second, image) = lose_page_of_mirror(Slot::FIRST_PAGE);
+    assert_is_refused_for_its_map(&first, &second);
+    // With no base, everything would be sent anyway.
+    first.run(&format!("snapshot delete vm@{}", first.names("snapshot list vm")[0]));
+    assert_is_refused_for_its_map(&first, &second);
+    second.run("disk rename vm harmed");
+    first.run(&mirror(&second));
+    second.assert_holds(second.other_than(&[]), "vm", &image);
+}
+
+#[test]
+fn a_mirror_that_has_lost_the_top_of_its_map_takes_no_copy_until_it_is_renamed() {
+    let (first, mut second, image) = lose_page_of_mirror(Slot::ROOT);
+    // With it in no cache, the mirror can't even be described.
+    let left = second.awake();
+    left.iter().for_each(|&node| second.stop(node));
+    second.revive(&left);
+    await_loss(&second);
+    assert_is_refused_for_its_map(&first, &second);
+    second.run("disk rename vm harmed");
+    first.run(&mirror(&second));
+    second.assert_holds(second.other_than(&[]), "vm", &image);
+    second.run("disk delete harmed --with-snapshots");
 }
 
 #[test]
