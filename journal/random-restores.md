@@ -80,4 +80,12 @@ None gave a wrong block, or lost one that had been saved or read since. They fou
 
 The first draft required a new snapshot to open if its disk had. But a snapshot waits for write-back, and that for any inode page which the backups lack, so a damaged disk's snapshots are excused too.
 
-At `fcc7c894`, two of the 1,280 seeds from 200,000 on fail: bugs [2606](bugs/2606-snapshot-block-lost-after-strays.md) and [2607](bugs/2607-check-passes-an-unreadable-clone.md). On 16 cores, 256 seeds take about 110 s.
+At `fcc7c894`, two of the 1,280 seeds from 200,000 on fail: bugs [2606](bugs/2606-a-stranded-log-stops-the-survey.md) and [2607](bugs/2607-check-passes-an-unreadable-clone.md). On 16 cores, 256 seeds take about 110 s.
+
+| Commit | Seeds, first and last | Failures |
+|---|---|---|
+| `762f5619` | 201,280 to 201,684 | 201,610: bug 2607 |
+| The same, with the fixes of bugs 2606, 2607 and 2800 | 0 to 255 | none |
+| The same | 201,685 to 202,326 | 201,872: bug [2801](bugs/2801-three-later-folders-complete-a-stranded-log.md) |
+
+So 2,327 of the 20,000 seeds from 200,000 on have been run, on three versions of the code.

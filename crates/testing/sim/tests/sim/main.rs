@@ -61,6 +61,7 @@ mod regressions;
 mod relays;
 mod removals;
 mod renames;
+mod replaced_blocks;
 mod reservations;
 mod resting;
 mod restores;

@@ -127,17 +127,3 @@ fn random_restores_keep_the_promises_and_are_of_every_kind() {
     }
     panic!("some kind of restore, drill or stray never came: {seen:?}");
 }
-
-// Known issue: bug 2606.
-#[test]
-#[should_panic(expected = "a saved block is lost: block 2 of d4@s0")]
-fn a_snapshot_outlasts_a_staggered_restore_and_two_strays() {
-    run_seed_with_restores(200_085);
-}
-
-// Known issue: bug 2607.
-#[test]
-#[should_panic(expected = "`check` doesn't name what can't be read: d1:")]
-fn a_check_names_what_a_restore_has_left_unreadable() {
-    run_seed_with_restores(200_951);
-}
