@@ -1,10 +1,6 @@
 # Bug 2606: after a restore, one stranded log leaves other disks' blocks short of copies
 
-Status: open.
-
-Harm: data.
-
-Known issue: After a restore from backups made host by host, a block that only some copies still have isn't repaired while any log is stranded, so one more lost host can cost it. Run `kelpie check --repair` and see to the stranded logs at once.
+Status: fixed.
 
 ## How it showed
 
@@ -23,14 +19,25 @@ No good copy was dropped. But nothing gave n7 the block in the 196 s before the 
 
 ## Cause
 
-Recovery compares coverage, so it can't see that a copy has replaced or freed a block. Only the survey mends that, and it doesn't begin while health is `unavailable`. Another disk's log was stranded, as is common after such a restore, and that lasts until an operator accepts the loss.
+Recovery compares coverage, so it can't see that a copy has replaced or freed a block. Only the survey mends that, and it didn't begin while health was `unavailable`. Another disk's log was stranded, as is common after such a restore, and that lasts until an operator accepts the loss.
 
-## Why it stays
+## Fix
 
-A fix has the survey leave out the logs that are stranded, stopped or kept by nobody, and go through the other disks. It passed these tests, the simulator's other scripts and the 256 restore seeds of CI, but came too late to be merged.
+If every node that is up answers and agreement goes on, the survey leaves out the logs that are stranded, stopped or kept by nobody, and goes through the other disks. It can't end until those logs serve. `status` now also names the other disks' losses meanwhile.
 
-The restore and two wiped hosts are more than two losses, and the block wasn't saved since, so no promise covers that seed. The judge stays as it is, since a block shouldn't be left with one good copy for days.
+| Option | |
+|---|---|
+| Excuse the block in the judge | The restore and two wiped hosts are more than two losses, and the block wasn't saved since, so no promise covers it. But a block with one good copy would stay so for days. The judge is unchanged. |
+| Rely on `check --repair`, which the runbook has after a restore | It can't list the disks while a shard is stranded. |
+| Have each audit look for named blocks that its copy lacks | Not built. It needs no catalog, but an audit has no proof for a disk whose search for clones waits, and would take what clones have given up for a loss. |
+| **Survey what serves** | Built. |
+
+The disks that a stranded shard names still wait for it, and so does all mending while a node is silent or `down`.
+
+## Cost
+
+During such an outage the surveyor lists the disks every 2 s, as it does while any disk is unfinished. After `accept-loss` all disks are surveyed again. Neither was measured.
 
 ## Tests
 
-In `replaced_blocks`, `a_stranded_disk_keeps_no_other_from_getting_its_blocks_back_to_three_copies` and `a_stranded_shard_keeps_no_disk_of_another_from_getting_its_blocks_back_to_three_copies` are expected to fail.
+In `replaced_blocks`, `a_stranded_disk_keeps_no_other_from_getting_its_blocks_back_to_three_copies` and `a_stranded_shard_keeps_no_disk_of_another_from_getting_its_blocks_back_to_three_copies` lose a block with one more host without the fix.

@@ -1,10 +1,6 @@
 # Bug 2607: `check` passes a clone that has inherited a block which a restore has cost
 
-Status: open.
-
-Harm: report.
-
-Known issue: `kelpie check` passes a clone that was made after a restore, though it has inherited a block that the restore cost its parent. It names the parent, as long as that has the block. Reading it is an error.
+Status: fixed.
 
 ## How it showed
 
@@ -14,12 +10,20 @@ In the first, the clone was made after the restore, and named version 28 of its 
 
 ## Cause
 
-`check` and the survey look for replaced blocks only in a disk whose own log has begun a branch. A clone that is made after the restore has none.
+`check` and the survey looked for replaced blocks only in a disk whose own log had begun a branch. A clone that is made after the restore has none.
 
-## Why it stays
+## Fix
 
-A fix has both look into any disk that may name an ancestor's objects, for three more calls for each of those. It passed these tests, the simulator's other scripts and the 256 restore seeds of CI, but came too late to be merged.
+Both also look into any disk that may name an ancestor's objects (`may_be_outrun` in `node/inventory.rs`).
+
+That search fails if all of an object's homes are silent, which would have turned a clone's report into an error. So a check that has findings now keeps them, and counts the disk as not wholly checked.
+
+Asking whether some ancestor's log has branched would spare clusters that have never lost power. It wasn't built: a keeper's checkpoint may be from before the branch, and so proves nothing.
+
+## Cost
+
+A check of a clone makes three more calls for each inherited object, also with `--quick`. It did that already for a clone that had been through a power cut. The time wasn't measured.
 
 ## Tests
 
-`replaced_blocks::a_check_names_a_new_clone_of_a_disk_that_a_restore_has_cost_a_block` is expected to fail.
+`replaced_blocks::a_check_names_a_new_clone_of_a_disk_that_a_restore_has_cost_a_block` fails without the fix. `a_check_of_a_clone_names_an_object_whose_homes_are_all_silent` shows that the findings outlast a search that fails.

@@ -1,10 +1,6 @@
 # Bug 2800: health is `ok` with a clone's block lost, once its harmed parent is deleted
 
-Status: open.
-
-Harm: report.
-
-Known issue: If a restore has cost a snapshot a block, `status` may leave out its clones, and health becomes `ok` once the parent is deleted. Take the clones of a disk that `status` names to be harmed too.
+Status: fixed.
 
 ## How it showed
 
@@ -15,10 +11,16 @@ The operator deletes that, as advised, and health becomes `ok` while the clone's
 
 The quick survey [passes what a clone has of a snapshot that is still there](1420-health-misses-a-freed-inherited-block.md), since the parent's own survey covers that. But it remembers the clone as sound, and doesn't look again when the parent goes.
 
-## Why it stays
+## Fix
 
-A fix has a survey that finds replaced blocks in a disk with clones report a loss, as `check` does. That starts it again as a thorough one. It needs the fix of bug 2607. It passed these tests, the simulator's other scripts and the 256 restore seeds of CI, but came too late to be merged.
+A survey that finds replaced blocks in a disk with clones reports a loss, as `check` does. That starts it again as a thorough one, which names the clones too.
+
+Forgetting the clones' verdicts once the parent goes was the other option. It wasn't built, since `status` would still have left them out until then.
+
+## Cost
+
+One more survey of all disks, which asks about every block, after such a loss. The runbook's `check` causes the same.
 
 ## Tests
 
-`replaced_blocks::health_waits_for_a_clone_that_has_inherited_a_lost_block_though_its_parent_is_deleted` is expected to fail.
+`replaced_blocks::health_waits_for_a_clone_that_has_inherited_a_lost_block_though_its_parent_is_deleted` fails without the fix.

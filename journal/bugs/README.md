@@ -683,8 +683,8 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2603](2603-last-copy-in-a-cache.md) | a block that is read from a cache after `accept-loss` later becomes an error | **open** |
 | [2604](2604-known-rot-in-a-log-is-no-loss.md) | a removal needs no `--yes` though a third keeper has found its record rotten | fixed |
 | [2605](2605-relay-is-sought-late.md) | the only way round a broken link is found up to 8 s after it is back | fixed |
-| [2606](2606-a-stranded-log-stops-the-survey.md) | after a restore, one stranded log leaves other disks' blocks short of copies | **open** |
-| [2607](2607-check-passes-an-unreadable-clone.md) | `check` passes a clone that has inherited a block which a restore has cost | **open** |
+| [2606](2606-a-stranded-log-stops-the-survey.md) | after a restore, one stranded log leaves other disks' blocks short of copies | fixed |
+| [2607](2607-check-passes-an-unreadable-clone.md) | `check` passes a clone that has inherited a block which a restore has cost | fixed |
 | [2620](2620-spooled-queue-on-a-hung-drive.md) | spooled requests had no answer for as long as the drive of `--data` hung | **partly fixed** |
 | [2621](2621-snapshot-export-at-the-nbd-port.md) | a revoked token went on reading a snapshot at the NBD port | fixed |
 | [2622](2622-old-name-reaches-a-handed-over-snapshot.md) | after a hand-over, the first customer could close a VM's snapshot by its old name | fixed |
@@ -706,7 +706,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2664](2664-discard-of-many-ranges-is-late.md) | a vhost-user discard of many ranges has no answer for 50 s | **partly fixed** |
 | [2680](2680-s3-error-hides-its-cause.md) | an S3 server that can't be reached is reported without the cause | fixed |
 | [2700](2700-spool-threads-outgrow-memory.md) | spooled queues take a node with many cores past its bound on memory | fixed |
-| [2800](2800-health-misses-a-clone-of-a-harmed-snapshot.md) | health is `ok` with a clone's block lost, once its harmed parent is deleted | **open** |
+| [2800](2800-health-misses-a-clone-of-a-harmed-snapshot.md) | health is `ok` with a clone's block lost, once its harmed parent is deleted | fixed |
 | [2801](2801-three-later-folders-complete-a-stranded-log.md) | three later folders bring an undone write back to a disk that a restore left stranded | **open** |
 | [2820](2820-three-empty-folders-after-a-change-of-hosts.md) | after a node joins another's host, three empty folders are all admitted | fixed |
 | [2821](2821-locate-guesses-over-an-unreadable-page.md) | `disk locate` names the wrong holders if a page of a clone's inode can't be read | fixed |

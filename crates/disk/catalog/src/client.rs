@@ -99,6 +99,16 @@ impl Catalog {
         self.list_by(Query::List, deadline).await
     }
 
+    /// The same without asking the shards among `skipped`.
+    pub async fn list_without(
+        &self,
+        skipped: &BTreeSet<LogId>,
+        deadline: Instant,
+    ) -> Result<Vec<DiskSummary>, Unanswered> {
+        self.list_in((0..SHARDS).filter(|&shard| !skipped.contains(&LogId(shard))), Query::List, deadline)
+            .await
+    }
+
     /// The disks that are reserved for VMs at the node with this name, whether or not it is running.
     pub async fn reserved_at(&self, node: &str, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
         self.list_by(Query::ReservedAt(node.into()), deadline).await
@@ -153,8 +163,17 @@ impl Catalog {
     }
 
     async fn list_by(&self, query: Query, deadline: Instant) -> Result<Vec<DiskSummary>, Unanswered> {
+        self.list_in(0..SHARDS, query, deadline).await
+    }
+
+    async fn list_in(
+        &self,
+        shards: impl Iterator<Item = u64>,
+        query: Query,
+        deadline: Instant,
+    ) -> Result<Vec<DiskSummary>, Unanswered> {
         let shards =
-            (0..SHARDS).map(async |shard| match self.ask(LogId(shard), query.clone(), deadline).await? {
+            shards.map(async |shard| match self.ask(LogId(shard), query.clone(), deadline).await? {
                 Answer::List(disks) => Ok(disks),
                 _ => Err(MISMATCH),
             });

@@ -15,7 +15,7 @@ use kelpie_types::{BLOCK_SIZE, COPIES, DiskId, NodeId, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::inventory::{Inventory, Named, OBJECTS_AT_ONCE, Search};
+use crate::inventory::{Inventory, Named, OBJECTS_AT_ONCE, Search, may_be_outrun};
 use crate::status::list_some;
 
 pub(crate) const FINDINGS_MAX: usize = 20;
@@ -131,10 +131,19 @@ impl Node {
         if !is_whole && faulty.is_empty() {
             return Err(Error::Unavailable);
         }
-        let outrun = match (meta.branches.may_have_gone_back(), options.repair) {
-            (false, _) => Vec::new(),
-            (true, false) => self.outrun(disk, region, Search::Check).await?,
-            (true, true) => self.outrun_for_good(disk, region, Search::Check).await?,
+        let outrun = match (may_be_outrun(&meta), options.repair) {
+            (false, _) => Ok(Vec::new()),
+            (true, false) => self.outrun(disk, region, Search::Check).await,
+            (true, true) => self.outrun_for_good(disk, region, Search::Check).await,
+        };
+        let outrun = match outrun {
+            // As when all of an object's homes are silent. An error would hide that finding.
+            Err(Error::Unavailable) if !faulty.is_empty() => {
+                report.unchecked = 1;
+                note(&mut report, || format!("{name}: too few nodes answer to check all of its blocks"));
+                Vec::new()
+            }
+            outcome => outcome?,
         };
         let (left, view) = (self.remains_of_outrun(disk, region, &outrun).await?, self.peers.view());
         let is_any_down = view.members.iter().any(|member| member.state == State::Down);

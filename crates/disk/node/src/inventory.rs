@@ -95,6 +95,12 @@ async fn pins_on_all(
     Ok(pins)
 }
 
+/// Whether the disk may name [outrun](Node::outrun) objects. A clone whose own log has never gone back may have
+/// inherited some.
+pub(crate) fn may_be_outrun(meta: &Meta) -> bool {
+    meta.branches.may_have_gone_back() || meta.needs_parent()
+}
+
 /// How far a search for [outrun](Node::outrun) objects goes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Search {

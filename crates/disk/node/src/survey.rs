@@ -15,12 +15,12 @@ use kelpie_inode::{Action, Checkpoint, Region, Unreadable};
 use kelpie_membership::Request;
 use kelpie_node_api::{Advice, Error, Health, Refusal};
 use kelpie_peers::{Call, Handling, Kind};
-use kelpie_types::{DiskId, NodeId, codec};
+use kelpie_types::{DiskId, LogId, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::inventory::{Inventory, Search};
-use crate::status::list_some;
+use crate::inventory::{Inventory, Search, may_be_outrun};
+use crate::status::{Look, list_some};
 
 const INTERVAL: Duration = Duration::from_secs(2);
 /// Disks that were found harmed are looked at again this often, for the operator may have seen to them.
@@ -105,14 +105,16 @@ impl Node {
     }
 
     async fn try_to_clear(&self, view: &View, findings: &mut Findings) {
-        let status = self.status_without_losses(view).await;
+        let Look { status, logs_out_of_service, .. } = self.look_without_losses(view).await;
         tracing::debug!(problems = ?status.problems, all_sound = findings.all_sound, "accounting for losses");
         if view.losses.is_grave() && !findings.all_sound {
-            // Lost data can itself keep health from being ok, so this waits only for the copying.
-            if status.health == Health::Unavailable || status.recovery.objects_left > 0 {
+            // Lost data can itself keep health from being ok, so this waits only for the copying. Nor does it wait for
+            // single logs, which may wait for an operator: only a survey mends what a restore has cost the other disks.
+            let is_outage_general = status.health == Health::Unavailable && logs_out_of_service.is_empty();
+            if is_outage_general || status.recovery.objects_left > 0 {
                 return;
             }
-            self.survey_all(view, findings).await;
+            self.survey_all(view, &logs_out_of_service, findings).await;
         }
         // Having a copy isn't enough, or the next loss would count as the first and take that copy.
         if status.health == Health::Ok && (findings.all_sound || !view.losses.is_grave()) {
@@ -120,11 +122,12 @@ impl Node {
         }
     }
 
-    /// Deals out to all nodes the disks that aren't yet known to be sound.
-    async fn survey_all(&self, view: &View, findings: &mut Findings) {
-        let all_listed = self.list_nameless_disks(view).await & self.catalog.mend_links().await.is_ok();
-        let Ok(mut disks) = self.catalog.list(self.deadline()).await else { return };
-        disks.retain(|disk| !findings.sound.contains(&disk.id));
+    /// Deals out to all nodes the disks that aren't yet known to be sound, but for those whose log or shard is `skipped`.
+    async fn survey_all(&self, view: &View, skipped: &BTreeSet<LogId>, findings: &mut Findings) {
+        let all_listed = skipped.is_empty()
+            && self.list_nameless_disks(view).await & self.catalog.mend_links().await.is_ok();
+        let Ok(mut disks) = self.catalog.list_without(skipped, self.deadline()).await else { return };
+        disks.retain(|disk| !findings.sound.contains(&disk.id) && !skipped.contains(&DiskId(disk.id).into()));
         let nodes: Vec<_> = view.members.iter().filter(|member| member.state == State::Up).collect();
         let (patience, began) = (PATIENCE * (1 << findings.timeouts.min(DOUBLINGS_MAX)), self.rt().now());
         let calls = disks.into_iter().zip(nodes.iter().cycle()).map(async |(disk, node)| {
@@ -211,7 +214,7 @@ impl Node {
         region: &Region,
         inventory: Inventory,
     ) -> Result<Verdict, Error> {
-        let Inventory { meta, named, is_whole, is_behind, .. } = inventory;
+        let Inventory { meta, has_clones, named, is_whole, is_behind, .. } = inventory;
         let mut missing = self.gateway.objects().missing(named, &[]).await;
         self.drop_unnamed(disk, region, &mut missing).await?;
         let remains = self.remains(disk, region, missing.keys().copied().collect(), false).await?;
@@ -234,8 +237,12 @@ impl Node {
         // Every power cut makes a branch, and is followed by a survey.
         let is_thorough = meta.branches.was_salvaged || view.losses.found;
         let search = if is_thorough { Search::Thorough } else { Search::Likely };
-        if meta.branches.may_have_gone_back() && !self.outrun_for_good(disk, region, search).await?.is_empty()
-        {
+        if may_be_outrun(&meta) && !self.outrun_for_good(disk, region, search).await?.is_empty() {
+            // Its clones may share the loss, and only a thorough survey looks into what they have of a live snapshot.
+            let losses = &self.peers.view().losses;
+            if has_clones && losses.is_grave() && !losses.found {
+                let _ = self.membership.request(Request::ReportLoss).await;
+            }
             return Ok(Verdict::Harmed);
         }
         Ok(if is_whole && !is_behind && missing.is_empty() { Verdict::Sound } else { Verdict::Unfinished })

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
+use kelpie_catalog::SHARDS;
 use kelpie_env::Instant;
 use kelpie_epoch::{Member, State, View};
 use kelpie_log::KeeperReport;
@@ -42,8 +43,10 @@ enum Scope {
 }
 
 /// What one round of reports shows.
-struct Look {
-    status: Status,
+pub(crate) struct Look {
+    pub status: Status,
+    /// See [`RollCall::logs_out_of_service`].
+    pub logs_out_of_service: BTreeSet<LogId>,
     do_only_seats_wait: bool,
 }
 
@@ -137,6 +140,18 @@ impl RollCall<'_> {
         self.unheard().filter(|it| heard.contains(&it.id) || may_be_late(it)).map(|it| it.id).collect()
     }
 
+    /// The logs that are stranded, stopped or kept by nobody, though every node that is up answers and agreement goes
+    /// on. If that isn't so, nothing shows that any other log serves, and it gives none.
+    fn logs_out_of_service(&self, stranded: &Stranded) -> BTreeSet<LogId> {
+        if self.awaited.is_some() || self.silent().next().is_some() {
+            return BTreeSet::new();
+        }
+        let kept: BTreeSet<_> = self.answers().flat_map(|report| &report.keeper.shards).collect();
+        let unkept = (0..SHARDS).map(LogId).filter(|shard| !kept.contains(shard));
+        let stopped = self.answers().flat_map(|report| &report.stopped).map(|&(log, _)| log);
+        stranded.logs.iter().copied().chain(stopped).chain(unkept).collect()
+    }
+
     fn sum(&self, figure: impl Fn(&NodeReport) -> u64) -> u64 {
         self.answers().map(figure).fold(0, u64::saturating_add)
     }
@@ -162,8 +177,8 @@ impl Node {
         latest.status
     }
 
-    pub(crate) async fn status_without_losses(&self, view: &View) -> Status {
-        self.look(view, Scope::WithoutLosses).await.status
+    pub(crate) async fn look_without_losses(&self, view: &View) -> Look {
+        self.look(view, Scope::WithoutLosses).await
     }
 
     async fn look(&self, view: &View, scope: Scope) -> Look {
@@ -212,6 +227,7 @@ impl Node {
             problems.extend(roll.unrecorded_repair());
         }
         let do_only_seats_wait = roll.waiting_seats().is_some_and(|it| problems == [it]);
+        let logs_out_of_service = roll.logs_out_of_service(&stranded);
         let status = Status {
             health: match (is_unavailable, problems.is_empty()) {
                 (true, _) => Health::Unavailable,
@@ -242,7 +258,7 @@ impl Node {
             traffic: roll.traffic(),
             busiest_disks: roll.busiest_disks(),
         };
-        Look { status, do_only_seats_wait }
+        Look { status, logs_out_of_service, do_only_seats_wait }
     }
 
     /// A node that lacks the epoch can give others work after they have reported, and get it before it reports itself.

@@ -94,16 +94,12 @@ fn lose_a_host_while_a_log_is_stranded(seed: u64, by_files: bool, is_stranded: f
     })
 }
 
-// Known issue: bug 2606.
 #[test]
-#[should_panic(expected = "one more loss has cost a block")]
 fn a_stranded_disk_keeps_no_other_from_getting_its_blocks_back_to_three_copies() {
     assert!((0..20).any(|seed| lose_a_host_while_a_log_is_stranded(seed, false, |it| it.contains("disk"))));
 }
 
-// Known issue: bug 2606.
 #[test]
-#[should_panic(expected = "one more loss has cost a block")]
 fn a_stranded_shard_keeps_no_disk_of_another_from_getting_its_blocks_back_to_three_copies() {
     assert!((0..20).any(|seed| lose_a_host_while_a_log_is_stranded(seed, true, |it| it.contains("shard"))));
 }
@@ -129,9 +125,7 @@ async fn restore_with_a_lost_block(cluster: &Cluster) -> u64 {
 }
 
 /// The clone's own log has never gone back.
-// Known issue: bug 2607.
 #[test]
-#[should_panic(expected = "the clone passes")]
 fn a_check_names_a_new_clone_of_a_disk_that_a_restore_has_cost_a_block() {
     Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
         let slot = restore_with_a_lost_block(&cluster).await;
@@ -148,9 +142,7 @@ fn a_check_names_a_new_clone_of_a_disk_that_a_restore_has_cost_a_block() {
 }
 
 /// Nobody runs `check`, which would make the survey a thorough one.
-// Known issue: bug 2800.
 #[test]
-#[should_panic(expected = "the clone's lost block doesn't show")]
 fn health_waits_for_a_clone_that_has_inherited_a_lost_block_though_its_parent_is_deleted() {
     Cluster::simulate(1, Layout::of(HOSTS), async |cluster| {
         let slot = restore_with_a_lost_block(&cluster).await;
@@ -167,4 +159,28 @@ fn health_waits_for_a_clone_that_has_inherited_a_lost_block_though_its_parent_is
         write_block(&open(&cluster, "clone").await, slot * SLOT, NEW).await;
         cluster.until_healthy(RECOVERY).await;
     });
+}
+
+/// Asking whether blocks have been replaced fails too, and that mustn't hide the finding.
+#[test]
+fn a_check_of_a_clone_names_an_object_whose_homes_are_all_silent() {
+    let is_shown = |seed| {
+        Cluster::simulate(seed, Layout::of(12), async |cluster| {
+            write_block(&create(&cluster, "disk", 0).await, 0, OLD).await;
+            snapshot(&cluster, "disk", "s").await;
+            make_clone(&cluster).await;
+            cluster.sleep(4 * QUIET).await;
+            let (_, holders) = locate(&cluster, "disk").await;
+            let server = cluster.server(cluster.nodes().find(|it| !holders.contains(it)).unwrap());
+            holders.iter().for_each(|&node| cluster.machine(node).set_isolated(true));
+            // They may also have been most of the keepers of its log or its shard.
+            if server.open("clone").await.is_err() {
+                return false;
+            }
+            let report = server.call(async |node| node.check_disk("clone", CheckOptions::PLAIN).await).await;
+            assert!(matches!(report, Some(Ok(CheckReport { lost: 1.., unchecked: 1, .. }))), "{report:?}");
+            true
+        })
+    };
+    assert!((0..20).any(is_shown));
 }
