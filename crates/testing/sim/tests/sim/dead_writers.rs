@@ -89,3 +89,24 @@ fn a_dead_gateways_disk_is_taken_over_in_time_on_a_congested_network() {
     let took = takeover_time(5, 1, Duration::from_millis(400));
     assert!(took <= secs(5), "the takeover took {took:?}");
 }
+
+// Known issue: bug 2864.
+#[test]
+#[should_panic(expected = "the forced attach took")]
+fn a_forced_attach_takes_a_disk_in_time_from_a_paused_gateway_that_owns_the_catalog() {
+    for seed in 0..25 {
+        Cluster::simulate(seed, Layout::of(8), async |cluster| {
+            for nth in 0..16 {
+                create(&cluster, &format!("other{nth}"), nth % 8).await;
+            }
+            let old = create_reserved(&cluster, "disk", 0).await;
+            write_block(&old, 0, 1).await;
+            cluster.sleep(cluster.rt().jitter(secs(2))).await;
+            cluster.server(0).process.pause();
+            let began = cluster.rt().now();
+            assert_eq!(read_number(&open_reserved(&cluster, "disk", 1).await, 0).await, 1);
+            let took = cluster.rt().now() - began;
+            assert!(took <= secs(5), "the forced attach took {took:?}");
+        });
+    }
+}
