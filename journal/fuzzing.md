@@ -58,6 +58,27 @@ All findings were panics, and all needed the secret or a forged checksum. `peer_
 6. A ballot's proposal didn't decode.
 7. An inode root listed a page under a data slot's number.
 
+## The long runs of 0.3.0
+
+A smoke run in CI found [bug 2860](bugs/2860-failed-requests-count-as-traffic.md), in code that was newer than the runs above. So these ran again, on a machine that was short of CPU. `commands` had that bug's first fix, and the rest were at 762f5619.
+
+| Fuzzer | Minutes | Executions |
+|---|--:|--:|
+| `commands` | 3 × 40 | 74,919 |
+| `peer_messages` | 25 | 15,843 |
+| `heartbeats` | 25 | 126,984 |
+| `api` | 20 | 197,361 |
+| `nbd` | 25 | 2,133,360 |
+| `vhost_setup` | 25 | 396,812 |
+| `peer_records` | 25 | 2,710,226 |
+| `wal_files` | 25 | 135,540 |
+| `store_files` | 25 | 440,713 |
+| `member_files` | 25 | 1,469,598 |
+
+None found a fault in the product. `api` ended early in its own client, whose TLS handshake a signal had interrupted. libFuzzer sends itself one every minute, so no smoke run has any. The client now connects again.
+
+Fixing the smoke run's random seed would have made CI repeatable, and would have hidden that bug. It stays random.
+
 ## Records, set-up and replies
 
 These ran at `opt-level = 1`, on a machine that was short of CPU.

@@ -14,8 +14,18 @@ By models that wrote none of the product, with their own recorder and checker, w
 | `b6dd700d` | 114 of those: all but the ones on stops and crashes | Bug 1727 |
 | `fcc7c894` | 22 of the other 23 | Bug 1884 |
 | `fcc7c894` | The audit's `upgrade` from 0.2.0: 1,008,597 requests and 18 faults | Passed, with a longest stall of 8.7 s |
+| `762f5619` | 8.0 million recorded requests in 14 runs, with about 580 faults, 3,384 snapshots and 1,108 migrations. No fault was planted to test its checker. | Bugs 2862 and 2864 |
+| `762f5619` | About 1.05 million checked requests under partial cuts, and 79 migrations of real guests | Errors and stops: bugs 2870 to 2874 |
+| `762f5619` | 1,759 backups, 1,110 restores and 1,724 rounds of mirrors under faults, and 111 clusters that followed the runbook | Bugs 2861, 2880 and 2881 |
 
-Two changes came after `b6dd700d`, and no outside test has aimed at them: the fix of bug 2605, and the undoing of 2642's.
+| Verdict of the record at `762f5619` | Promises |
+|---|---|
+| Held | D1 to D14, D16 to D18, D23, D26, S4, S11, S12, S19, R2 to R9, C2, L3, O1, O3, O5 |
+| Broken | S3, S13, and probably D25 (bug 2603) |
+| Checked in part | D15, D19 to D21, S5 to S8, S10, S14, S16, R10, C3, C6, C11, C12, O10, and 16 of the N promises |
+| Not checked | The rest |
+
+The other two tests of that commit broke P4, S7, S16, R2, R9, D28, C1 and X11 as well.
 
 | Verdict at `b6dd700d` | Promises |
 |---|---|
