@@ -38,7 +38,7 @@ None of these was run to a result.
 - `status` once advised `accept-loss` while the voters only waited for `confirm-voter`, after a rejoin and a power cut.
 - After a rejoin, objects of undone disks got three copies that `check --repair` didn't free, in two runs of two.
 - `confirm-history` may exit 1, for one member's refusal, after this node or others have taken the word.
-- A removal asks which stores are unread before it examines the disks. A drive that opens in between, with a torn store, may be believed (bug 2663).
+- `check` listed 3 to 52 leaked objects just after deletes and partial cuts. Nobody looked whether they were freed later.
 - A change of hosts that a chair of 0.2.0 records still has bugs 2600 and 2820.
 - `check` took 129 s on a few small disks after `accept-loss`, in three runs, perhaps for a lost page of a map. Its 20 findings can all be of degraded objects while others are lost.
 - One run of three losses with random commands went silent until its time limit. It wasn't traced.

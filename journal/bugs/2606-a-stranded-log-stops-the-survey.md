@@ -41,3 +41,5 @@ During such an outage the surveyor lists the disks every 2 s, as it does while a
 ## Tests
 
 In `replaced_blocks`, `a_stranded_disk_keeps_no_other_from_getting_its_blocks_back_to_three_copies` and `a_stranded_shard_keeps_no_disk_of_another_from_getting_its_blocks_back_to_three_copies` lose a block with one more host without the fix.
+
+An outside reading found them more exact than the seed, but narrower: they read one block after one loss, and pass over a seed whose snapshot doesn't open. On real processes, in a cluster of eight, a killed host cost a snapshot and its clone five blocks without the fix, and none with it.

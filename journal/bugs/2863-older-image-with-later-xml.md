@@ -19,6 +19,10 @@ An image that libvirt has open, with this domain's UUID and without that id, is 
 
 If the older file itself is rewritten, by `save-image-define` or an edit that Kelpie didn't advise, nothing is left to tell it by. That is [bug 1995](1995-older-image-passes.md).
 
+## Cost
+
+An outside test of the fix found a good save that is now refused: one made by `virsh save --xml` with XML that lacks `kelpie:run`, and restored with `--xml` that has it. Nothing tells that image from an older one. `save-image-define` with the live XML lets it through.
+
 ## Tests
 
 `libvirt::saves::an_earlier_runs_image_is_refused_with_the_xml_of_the_last_save` and `nobody_is_advised_to_edit_an_earlier_image_after_a_rename` fail without the fix.

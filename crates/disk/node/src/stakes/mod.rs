@@ -308,7 +308,7 @@ impl Node {
     }
 
     /// The nodes that would stay, perhaps with last copies, and whose stores are yet to be read for damage. Those list
-    /// copies that they may not have.
+    /// copies that they may not have. A drive that doesn't serve counts too, since it may open during the examination.
     async fn unread_stores(&self, answers: &Answers<'_>) -> Vec<NodeId> {
         if !answers.may_leave_too_few_copies() {
             return Vec::new();
@@ -316,15 +316,17 @@ impl Node {
         let (view, deadline) = (answers.view, self.rt().now() + READING_TIMEOUT);
         let staying = view.members.iter().filter(|member| !answers.is_absent(member)).map(|member| member.id);
         let mut unread = Vec::from_iter(staying.filter(|node| answers.holdings[node].may_have_lost_copies));
+        let mut with_closed_drives = Vec::new();
         loop {
             let reports = self.reports(view, |member| unread.contains(&member.id), &[]).await;
             for (member, report) in view.members.iter().zip(reports) {
-                if report.is_some_and(|it| !it.holder.has_unread_copies) {
+                if let Some(report) = report.filter(|it| !it.holder.has_unread_copies) {
                     unread.retain(|&node| node != member.id);
+                    with_closed_drives.extend((!report.holder.all_drives_serve).then_some(member.id));
                 }
             }
             if unread.is_empty() || self.rt().now() >= deadline {
-                return unread;
+                return [unread, with_closed_drives].concat();
             }
             self.rt().sleep(READING_POLL).await;
         }

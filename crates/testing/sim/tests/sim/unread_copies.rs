@@ -322,6 +322,53 @@ fn a_removal_does_not_count_on_a_last_copy_that_is_yet_to_be_read() {
     }
 }
 
+/// Bug 2865. The node tries its drive again every few seconds, so each delay opens it at another step.
+#[test]
+fn a_removal_does_not_count_on_a_drive_that_opens_while_it_is_examined() {
+    for (is_torn, delay) in (0..5).map(|delay| (true, delay)).chain([(false, 0)]) {
+        let layout = Layout { drives: 1, repair_after: secs(3600), ..Layout::of(5) };
+        Cluster::simulate(1, layout, async |cluster| {
+            administer(&cluster, ClusterCommand::ScrubRate { rate: Some(0) }).await;
+            administer(&cluster, ClusterCommand::RecoveryRate { rate: Some(0) }).await;
+            let guest = create(&cluster, "disk", 0).await;
+            fill_mebibytes(&cluster, &guest, 4 * SLOTS, 1).await;
+            drop(guest);
+            cluster.sleep(2 * QUIET).await;
+            let (homes, path) = (locate(&cluster, "disk").await.1, &cluster.layout.drive_paths()[0]);
+            let (last, bystander) = (homes[2], cluster.nodes().find(|node| !homes.contains(node)).unwrap());
+            homes.iter().chain([&bystander]).for_each(|&node| cluster.machine(node).kill());
+            // The examination waits for a while for the bystander's store to be read.
+            let stores = [last, bystander].map(|node| cluster.machine(node).mounted(path).unwrap());
+            for (store, is_torn) in stores.iter().zip([is_torn, false]) {
+                let data = store.read_file(DATA).unwrap().to_vec();
+                restore_torn_backup(store, if is_torn { Vec::new() } else { data });
+                store.set_bandwidth(256 << 10);
+            }
+            stores[0].set_bandwidth(1 << 20);
+            let drive = cluster.machine(last).unmount(path).unwrap();
+            [last, bystander].into_iter().for_each(|node| cluster.start(node));
+            cluster.sleep(secs(15 + delay)).await;
+
+            cluster.machine(last).mount(path, drive);
+            let names = Vec::from_iter(homes[..2].iter().map(|node| format!("n{node}")));
+            let ask = async || {
+                let (server, names) = (cluster.server(bystander), names.clone());
+                server.call(async move |node| node.stakes(&names).await).await.unwrap().unwrap()
+            };
+            let finish_reading = async {
+                cluster.sleep(secs(5)).await;
+                stores[1].set_bandwidth(1 << 30);
+            };
+            let during = futures::join!(ask(), finish_reading).0;
+            assert!(!is_torn || !during.is_harmless(), "a torn drive is counted on, after {delay} s");
+            stores.iter().for_each(|store| store.set_bandwidth(1 << 30));
+            cluster.sleep(secs(60)).await;
+            let after = ask().await;
+            assert_eq!(after.is_harmless(), !is_torn, "{after:?}");
+        });
+    }
+}
+
 #[test]
 fn one_host_is_removed_unforced_while_the_others_read_their_stores() {
     assert!(stakes_beside_unread_stores(1, false, SLOTS).iter().all(Stakes::is_harmless));
