@@ -719,6 +719,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2863](2863-older-image-with-later-xml.md) | an older image was restored with the last save's XML, or after an edit that Kelpie advised | fixed |
 | [2864](2864-forced-attach-is-late.md) | a forced attach can take over 5 s on a fast network | **open** |
 | [2865](2865-removal-counts-on-a-drive-that-opens.md) | a removal counted on a torn drive that opened while it was examined | fixed |
+| [2866](2866-survivor-is-left-out-of-a-removal.md) | a survivor is left out of a removal, and refuses the era that follows | **open** |
 | [2870](2870-a-jammed-lane-gets-no-detour.md) | a migration's destination gets errors if its one link to the source loses large packets | fixed |
 | [2871](2871-a-relayed-gateway-loses-its-disks-when-marked-sick.md) | a gateway that is served by way of others loses its disks when it is marked sick | **open** |
 | [2872](2872-commands-miss-a-gateway-that-is-marked-down.md) | commands don't reach a gateway that is marked down and serves by way of one host | fixed |
