@@ -3,6 +3,7 @@
 
 mod adoption;
 mod balance;
+mod features;
 mod placement;
 mod racks;
 mod release;
@@ -19,6 +20,7 @@ pub use adoption::{
     Evidence, QUORUM_WITH_MARGIN, Rivalry, Verdict, begins_era, is_majority, witnesses_needed,
 };
 pub use balance::{Balancer, Plan, Usage, initial_weight};
+pub use features::Feature;
 use kelpie_env::Address;
 use kelpie_types::{COPIES, ClusterId, EpochId, Eras, Incarnation, Life, Lineage, NodeId};
 pub use placement::Nodes;

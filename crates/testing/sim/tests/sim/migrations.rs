@@ -88,7 +88,7 @@ fn a_destination_reads_for_itself_once_a_source_that_loses_large_messages_is_dow
 #[test]
 #[should_panic(expected = "a host in maintenance is suspected")]
 fn a_host_in_maintenance_does_not_block_an_arrival_from_an_old_node() {
-    Cluster::simulate(1, Layout { older_nodes: 1, ..Layout::of(5) }, async |cluster| {
+    Cluster::simulate(1, Layout { newest_format: 11, older_nodes: 1, ..Layout::of(5) }, async |cluster| {
         create_vm(&cluster).await;
         let refusal = async |run: Option<&str>| {
             let socket = GuestSocket { protocol: Protocol::Nbd, path: "/vm.kelpie".into() };

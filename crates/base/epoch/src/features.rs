@@ -1,0 +1,32 @@
+//! The one table of what each format allows, so that no other code compares format numbers.
+//!
+//! It lists only what the oldest format that this release can write lacks. When [`crate::OLDEST_FORMAT`] reaches a
+//! feature's format, delete the feature, and the compiler finds each fallback that goes with it.
+
+use kelpie_types::NodeId;
+
+use crate::Epoch;
+
+/// Something that a node may store or send only from some format on. Format 12 has added none so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {}
+
+impl Feature {
+    /// The first format that has it.
+    pub const fn format(self) -> u32 {
+        match self {}
+    }
+}
+
+impl Epoch {
+    /// Whether the feature may be stored, and sent to any member. It holds in every later epoch.
+    pub fn allows(&self, feature: Feature) -> bool {
+        self.format >= feature.format()
+    }
+
+    /// Whether the node's release had the feature at its latest known start. Until [`Self::allows`], the node may
+    /// have gone back since. So this is enough only for a call that stores nothing and is safe to lose.
+    pub fn node_supports(&self, node: NodeId, feature: Feature) -> bool {
+        self.allows(feature) || self.has_release_with(node, feature.format())
+    }
+}
