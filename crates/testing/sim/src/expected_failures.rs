@@ -10,11 +10,4 @@ pub struct ExpectedFailure {
     pub complaint: &'static str,
 }
 
-pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    // Known issue: bug 2866.
-    ExpectedFailure {
-        seed: 4856,
-        addition: None,
-        complaint: "running, but in another era of the cluster's history than this node: n3",
-    },
-];
+pub const EXPECTED_FAILURES: &[ExpectedFailure] = &[];

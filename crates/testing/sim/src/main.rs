@@ -30,6 +30,9 @@ struct Arguments {
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     jobs: Option<usize>,
+    /// Also print each seed's trace and CPU time. A change that only moves code keeps every trace.
+    #[arg(long, conflicts_with = "seed")]
+    traces: bool,
     /// Replay one seed, with its logs.
     #[arg(long)]
     seed: Option<u64>,
@@ -91,7 +94,8 @@ fn main() -> ExitCode {
     match (arguments.seed, arguments.seeds) {
         (Some(seed), _) => replay(seed, arguments.log, arguments.additions),
         (None, seeds) => {
-            run_all(seeds.unwrap_or_default(), arguments.jobs.unwrap_or_else(cores), arguments.additions)
+            let jobs = arguments.jobs.unwrap_or_else(cores);
+            run_all(seeds.unwrap_or_default(), jobs, arguments.additions, arguments.traces)
         }
     }
 }
@@ -103,7 +107,9 @@ fn replay(
 ) -> ExitCode {
     kelpie_sim::print_logs(level);
     if restores {
-        println!("{:?}", within_time_limit(|| kelpie_sim::run_seed_with_restores(seed)));
+        let tally = within_time_limit(|| kelpie_sim::run_seed_with_restores(seed));
+        println!("{tally:?}");
+        print_trace(tally.trace);
         return ExitCode::SUCCESS;
     }
     let run = match (fill, chores) {
@@ -117,13 +123,23 @@ fn replay(
     let summary = within_time_limit(|| run(seed));
     summary.unchecked.iter().for_each(|ok| within_time_limit(|| ok.check()));
     println!("{summary:?}");
+    print_trace(summary.trace);
     ExitCode::SUCCESS
+}
+
+/// This is a replay's last line, which `--traces` passes on.
+fn print_trace(trace: u64) {
+    println!("trace {trace:016x}, {:.2} s of CPU", scheduler_time(0).as_secs_f64());
 }
 
 /// How long the main thread has been ready to run, and has not been running.
 fn time_without_a_core() -> Duration {
+    scheduler_time(1)
+}
+
+fn scheduler_time(field: usize) -> Duration {
     let statistics = std::fs::read_to_string("/proc/self/schedstat").unwrap_or_default();
-    Duration::from_nanos(statistics.split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
+    Duration::from_nanos(statistics.split(' ').nth(field).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
 }
 
 fn within_time_limit<T>(run: impl FnOnce() -> T) -> T {
@@ -147,6 +163,7 @@ fn run_all(
     seeds: Range<u64>,
     jobs: usize,
     Additions { fill, chores, resumes, runs, fleet, restores }: Additions,
+    prints_traces: bool,
 ) -> ExitCode {
     let program = std::env::current_exe().expect("this program has a path");
     let (next, failed, began) = (AtomicU64::new(seeds.start), AtomicU64::new(0), Instant::now());
@@ -169,6 +186,10 @@ fn run_all(
             let complaint = String::from_utf8_lossy(&output.stderr);
             let expected = EXPECTED_FAILURES.iter().find(|it| (it.seed, it.addition) == (seed, addition));
             if output.status.success() {
+                if prints_traces {
+                    let trace = String::from_utf8_lossy(&output.stdout);
+                    println!("seed {seed}: {}", trace.lines().last().unwrap_or_default());
+                }
                 if expected.is_some() {
                     failed.fetch_add(1, Ordering::Relaxed);
                     println!("seed {seed}: passed, but expected_failures.rs lists it");

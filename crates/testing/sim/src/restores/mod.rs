@@ -37,6 +37,8 @@ const METHODS: [Method; 2] = [Method::Files, Method::Volume];
 /// What a seed did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
+    /// Differs between any two runs that differ.
+    pub trace: u64,
     pub restores: u64,
     pub staggered_restores: u64,
     pub volume_restores: u64,
@@ -91,8 +93,11 @@ pub fn run_seed_with_restores(seed: u64) -> Tally {
         Layout { gateway_threads: 1 + seed as usize % 3, ..draw_layout(&Random::new(seed ^ 0x7e57_04e5)) };
     tracing::info!("{layout:?}");
     let record = Rc::new(RefCell::new(Record::default()));
-    Cluster::simulate(seed, layout, async |cluster| Site::new(cluster, &record, "history 0").live().await);
-    record.borrow().tally.clone()
+    let trace = Cluster::simulate(seed, layout, async |cluster| {
+        Site::new(cluster.clone(), &record, "history 0").live().await;
+        cluster.world.trace()
+    });
+    Tally { trace, ..record.borrow().tally.clone() }
 }
 
 fn draw_layout(random: &Random) -> Layout {
