@@ -727,5 +727,6 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2874](2874-a-last-holder-is-marked-down-for-two-links.md) | a last holder with two broken links is marked down, and isn't read from | **open** |
 | [2880](2880-mirror-over-a-lost-map.md) | `mirror` reports a copy that can't be read, after the second site lost a page of its map | fixed |
 | [2881](2881-restore-ends-tokens.md) | a restore to before a change of the secret ends every older token | **open** |
+| [3040](3040-suspended-pc-is-not-recognised.md) | a suspended PC that its relay didn't recognise was restored over newer data | fixed |
 
 <!-- End of the list. -->

@@ -7,14 +7,19 @@ use kelpie_types::NodeId;
 
 use crate::Epoch;
 
-/// Something that a node may store or send only from some format on. Format 12 has added none so far.
+/// Something that a node may store or send only from some format on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Feature {}
+pub enum Feature {
+    /// The call that declares a vhost-user guest's machine. What that keeps, beside a socket, 0.3.0 ignores.
+    Machines,
+}
 
 impl Feature {
     /// The first format that has it.
     pub const fn format(self) -> u32 {
-        match self {}
+        match self {
+            Self::Machines => 12,
+        }
     }
 }
 

@@ -38,7 +38,7 @@ pub use mirror::{MirrorCommand, MirrorInfo};
 pub use names::{DISK_SIZE_MAX, check_export_name, check_name, check_size, is_snapshot};
 pub use reports::*;
 pub use reservation::{
-    Grant, GuestSocket, Leaving, Listeners, Listening, OutagePolicy, Protocol, RelayFault,
+    Grant, GuestSocket, Leaving, Listeners, Listening, Machine, OutagePolicy, Protocol, RelayFault,
     ReservationCommand, ReservationInfo, ReservedExport, ReservedNode, SOCKET_SUFFIX, SocketExport, Token,
     is_reserved, loggable, name_at,
 };

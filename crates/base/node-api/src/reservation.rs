@@ -33,6 +33,16 @@ pub enum Protocol {
     Vhost,
 }
 
+/// What kind of machine a vhost-user guest is. Until that is declared, QEMU refuses to save or migrate it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Machine {
+    /// x86. Its relay keeps a stamp between 0xB4000 and 0xB8000, which on another machine may be in use.
+    Pc,
+    /// It has no room for that stamp. So, as over NBD, nothing shows that it is stale if it was saved while suspended.
+    Other,
+}
+
 /// A Unix socket that serves one reservation and nothing else.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GuestSocket {
@@ -58,6 +68,9 @@ pub enum ReservationCommand {
         node: String,
         owner: Option<String>,
         socket: Option<GuestSocket>,
+        /// Only with a vhost-user socket, which keeps it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        machine: Option<Machine>,
         /// The disk keeps this until another is given.
         outage: Option<OutagePolicy>,
         /// Ends any earlier reservation or client.
@@ -65,7 +78,13 @@ pub enum ReservationCommand {
         force: bool,
     },
     /// Gives a second node a part, with an export of its own. The first write there ends the other part.
-    Migrate { to: String, socket: Option<GuestSocket> },
+    Migrate {
+        to: String,
+        socket: Option<GuestSocket>,
+        /// Only with a vhost-user socket. By default it is the source's.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        machine: Option<Machine>,
+    },
     /// Ends this node's part, and the reservation with the last part.
     Detach {
         node: String,
@@ -222,6 +241,10 @@ pub trait Listeners: 'static {
     fn is_same_path(&self, one: &GuestSocket, other: &GuestSocket) -> bool;
     /// Makes a socket that has been opened again, if its file has been removed.
     fn renew(&self, socket: &GuestSocket) -> Result<(), String>;
+    /// Keeps `machine`, if one is given, for the later QEMUs of the socket that serves `export`. Returns what it has.
+    fn declare(&self, _export: &str, machine: Option<Machine>) -> Result<Option<Machine>, String> {
+        machine.map_or(Ok(None), |_| Err("it serves no vhost-user sockets".into()))
+    }
     /// Whether a QEMU has the export's socket, although it may not have the disk open: over vhost-user because its guest
     /// is paused, or over NBD because it connects again only for its next request.
     fn has_qemu(&self, export: &str) -> bool;

@@ -74,6 +74,7 @@ pub enum Kind {
     MakeUrl = 99,
     MakeUrlForToken = 202,
     ChangeSnapshotSockets = 110,
+    DeclareMachine = 111,
 
     Report = 60,
     ReportOnLiving = 242,

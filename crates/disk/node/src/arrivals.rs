@@ -15,8 +15,8 @@ use futures::stream::FuturesUnordered;
 use kelpie_epoch::State;
 use kelpie_gateway::Settle;
 use kelpie_node_api::{
-    Arrival, ArrivingDisk, Error, Grantee, LeavingDisk, Refusal, ReservationCommand, ReservedExport,
-    SocketExport, Ticket, is_snapshot,
+    Arrival, ArrivingDisk, Error, Grantee, LeavingDisk, Machine, Protocol, Refusal, ReservationCommand,
+    ReservedExport, SocketExport, Ticket, is_snapshot,
 };
 use kelpie_peers::{Call, Handling, Kind};
 use kelpie_types::NodeId;
@@ -60,6 +60,12 @@ impl Searches {
     }
 }
 
+/// The hook declares the real one next. A hook of 0.3.0 doesn't, and its guest must be able to move on all the same. If
+/// that is a PC, it brings a stamp that says so.
+fn provisional_machine(disk: &ArrivingDisk) -> Option<Machine> {
+    (disk.socket.protocol == Protocol::Vhost).then_some(Machine::Other)
+}
+
 fn unproven(why: String) -> Error {
     Refusal::Unsafe { why }.into()
 }
@@ -92,9 +98,15 @@ impl Node {
             let Some(id) = snapshot else {
                 return self.continue_part(&arrival.domain, &from.name, reserved, disk, asker()).await;
             };
-            self.open_snapshot_socket(&from.name, (reserved.disk, id), &disk.socket, from.outage, asker())
-                .await
-                .map(drop)
+            let export = self
+                .open_snapshot_socket(&from.name, (reserved.disk, id), &disk.socket, from.outage, asker())
+                .await?;
+            self.declare_machine(
+                &self.peers.view().name_of(self.peers.me()),
+                &export,
+                provisional_machine(disk),
+            )
+            .await
         };
         join_all(arrival.disks.iter().map(receive)).await.into_iter().collect()
     }
@@ -117,7 +129,11 @@ impl Node {
             }
             let ticket = Ticket { disk: Some(disk.0), disk_seen, ..self.blank_ticket(name) };
             let to = self.peers.view().name_of(self.peers.me());
-            let command = ReservationCommand::Migrate { to, socket: Some(arriving.socket.clone()) };
+            let command = ReservationCommand::Migrate {
+                to,
+                socket: Some(arriving.socket.clone()),
+                machine: provisional_machine(arriving),
+            };
             match self.change_reservation(name, command, ticket, asker.clone()).await {
                 Err(Error::Refused(Refusal::Superseded)) => {}
                 outcome => return outcome.map(drop),

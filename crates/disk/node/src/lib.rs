@@ -25,6 +25,7 @@ mod keeper_thread;
 mod label;
 mod leaks;
 mod loads;
+mod machines;
 mod nameless;
 mod naming;
 mod reclaim;
@@ -277,6 +278,7 @@ impl Node {
         peers.serve(&node, Self::check_socket);
         peers.serve(&node, Self::check_customers_socket);
         peers.serve(&node, Self::update_socket);
+        peers.serve(&node, Self::declare_own_machine);
         peers.serve(&node, Self::change_own_snapshot_sockets);
         peers.serve(&node, Self::is_leaving);
         peers.serve(&node, Self::change_sockets_by_ticket);

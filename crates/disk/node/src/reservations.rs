@@ -10,7 +10,7 @@ use kelpie_gateway::ReservationOutcome;
 use kelpie_inode::{Application, Reservation, ReservationChange};
 use kelpie_membership::{Request, RequestError};
 use kelpie_node_api::{
-    Error, Grant, Grantee, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name,
+    Error, Grant, Grantee, Protocol, Refusal, ReservationCommand, ReservedExport, Ticket, Token, check_name,
 };
 use kelpie_types::{DiskId, NodeId};
 
@@ -40,9 +40,26 @@ impl Node {
         ticket.check_is_for(name)?;
         let (disk, deadline) = (ticket.disk.map(DiskId).ok_or(Refusal::NoSuchDisk)?, self.deadline());
         let needs_node_down = matches!(command, ReservationCommand::DetachIfDown { .. });
+        let (machine, doubt) = match &command {
+            ReservationCommand::Migrate { to, socket: Some(socket), machine: None }
+                if socket.protocol == Protocol::Vhost =>
+            {
+                match Box::pin(self.machine_of_migrant(disk, to, deadline)).await {
+                    Err(Error::Refused(refusal)) => (None, Some(refusal)),
+                    found => (found?, None),
+                }
+            }
+            ReservationCommand::Attach { machine, .. } | ReservationCommand::Migrate { machine, .. } => {
+                (*machine, None)
+            }
+            ReservationCommand::Detach { .. } | ReservationCommand::DetachIfDown { .. } => (None, None),
+        };
         let change = self.prepare(name, command, ticket)?;
+        let has_doubt = doubt.is_some();
         let objection = if needs_node_down {
             self.check_is_down(change.node()).err()
+        } else if doubt.is_some() {
+            doubt
         } else {
             self.check_target(disk, &change, asker.and_then(|it| it.prefix)).await.err()
         };
@@ -86,6 +103,11 @@ impl Node {
             return Err(Error::Unknown);
         }
         let export = ReservedExport { disk, token: part.token }.name();
+        // Without that, a copy of the command would leave the part undeclared, and say that it was done.
+        if has_doubt {
+            return Err(Error::Unknown);
+        }
+        Box::pin(self.declare_machine(node, &export, machine)).await?;
         Ok(Some(Grant { export, reservation: reservation.info() }))
     }
 
@@ -124,7 +146,7 @@ impl Node {
     ) -> Result<ReservationChange, Error> {
         let token = Token(u128::from(self.rt().random()) << u64::BITS | u128::from(self.rt().random()));
         match command {
-            ReservationCommand::Attach { node, owner, socket, outage, force } => {
+            ReservationCommand::Attach { node, owner, socket, outage, force, .. } => {
                 owner.as_deref().map_or(Ok(()), check_owner)?;
                 let (ticket, disk_name) = (ticket.id, name.into());
                 let (socket, outage) = (socket.map(Into::into), outage.map(Into::into));
@@ -132,7 +154,7 @@ impl Node {
                     Application { token, ticket, disk_name, node, owner, socket, outage, force };
                 Ok(ReservationChange::Attach(application))
             }
-            ReservationCommand::Migrate { to, socket } => {
+            ReservationCommand::Migrate { to, socket, .. } => {
                 Ok(ReservationChange::Migrate { to, token, socket: socket.map(Into::into) })
             }
             ReservationCommand::Detach { node, force } => Ok(ReservationChange::Detach { node, force }),
@@ -214,10 +236,12 @@ impl Node {
 
 /// Before anything is sent, since a disk's writer doesn't answer a malformed command.
 fn check_form(command: &ReservationCommand) -> Result<(), Refusal> {
-    let (node, socket) = match command {
-        ReservationCommand::Attach { node, socket, .. }
-        | ReservationCommand::Migrate { to: node, socket, .. } => (node, socket.as_ref()),
-        ReservationCommand::Detach { node, .. } | ReservationCommand::DetachIfDown { node } => (node, None),
+    let (node, socket, machine) = match command {
+        ReservationCommand::Attach { node, socket, machine, .. }
+        | ReservationCommand::Migrate { to: node, socket, machine, .. } => (node, socket.as_ref(), *machine),
+        ReservationCommand::Detach { node, .. } | ReservationCommand::DetachIfDown { node } => {
+            (node, None, None)
+        }
     };
     check_name(node).map_err(|_| Refusal::NoSuchNode)?;
     let why = match socket.map(|socket| &socket.path) {
@@ -225,6 +249,9 @@ fn check_form(command: &ReservationCommand) -> Result<(), Refusal> {
             format!("its path is longer than {PATH_LENGTH_MAX} bytes")
         }
         Some(path) if path.contains(char::is_control) => "its path has a control character".into(),
+        _ if machine.is_some() && socket.is_none_or(|it| it.protocol != Protocol::Vhost) => {
+            "a machine can be declared only with a vhost-user socket".into()
+        }
         _ => return Ok(()),
     };
     Err(Refusal::BadSocket { why })

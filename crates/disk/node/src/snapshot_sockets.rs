@@ -61,11 +61,13 @@ impl Node {
     ) -> Result<Option<Grant>, Error> {
         check_export_name(name)?;
         let name = name.to_owned();
-        let (node, socket, outage) = match command {
-            ReservationCommand::Attach { node, socket, outage, .. } => {
-                (node, socket, outage.unwrap_or_default())
+        let (node, socket, machine, outage) = match command {
+            ReservationCommand::Attach { node, socket, machine, outage, .. } => {
+                (node, socket, machine, outage.unwrap_or_default())
             }
-            ReservationCommand::Migrate { to, socket, .. } => (to, socket, OutagePolicy::default()),
+            ReservationCommand::Migrate { to, socket, machine, .. } => {
+                (to, socket, machine, OutagePolicy::default())
+            }
             // Nothing is reserved, so there is nothing to take from a failed host.
             ReservationCommand::DetachIfDown { .. } => return Ok(None),
             ReservationCommand::Detach { node, force } => {
@@ -85,6 +87,9 @@ impl Node {
                 ChangeSnapshotSockets::Open { name, socket: socket.clone(), outage },
             )
             .await?;
+        if let Some(export) = &export {
+            self.declare_machine(&node, export, machine).await?;
+        }
         let nodes = vec![ReservedNode { node, socket: Some(socket), is_ended: false, relay_fault: None }];
         Ok(export.map(|export| Grant { export, reservation: ReservationInfo { owner: None, outage, nodes } }))
     }

@@ -266,6 +266,7 @@ impl<'a> Restoration<'a> {
                 socket: None,
                 outage: Some(self.outage()),
                 force: false,
+                machine: None,
             };
             self.client.reserve(&draft.name, attach).await?;
             self.client.reserve(&draft.name, ReservationCommand::Detach { node, force: false }).await?;

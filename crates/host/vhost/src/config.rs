@@ -26,7 +26,9 @@ pub const PROTOCOL_FEATURES: Protocol = Protocol::MQ
     .union(Protocol::BACKEND_REQ)
     .union(Protocol::REPLY_ACK);
 
-pub fn features(read_only: bool) -> u64 {
+/// Without `LOG_ALL`, QEMU refuses to save or migrate the guest. Leaving out `LOG_SHMFD` would do that too, but would
+/// hide from the relay that it may tether QEMU.
+pub fn features(read_only: bool, may_be_saved: bool) -> u64 {
     let always = [
         VIRTIO_F_VERSION_1,
         VIRTIO_RING_F_EVENT_IDX,
@@ -39,7 +41,8 @@ pub fn features(read_only: bool) -> u64 {
     ];
     let access: &[u32] =
         if read_only { &[VIRTIO_BLK_F_RO] } else { &[VIRTIO_BLK_F_DISCARD, VIRTIO_BLK_F_WRITE_ZEROES] };
-    let vhost = (Vhost::PROTOCOL_FEATURES | Vhost::LOG_ALL).bits();
+    let logging = if may_be_saved { Vhost::LOG_ALL } else { Vhost::empty() };
+    let vhost = (Vhost::PROTOCOL_FEATURES | logging).bits();
     always.iter().chain(access).fold(vhost, |features, bit| features | 1 << bit)
 }
 

@@ -12,6 +12,7 @@
 
 mod chain;
 mod config;
+pub mod declaration;
 mod device;
 mod memory;
 mod node;
@@ -38,6 +39,10 @@ enum Fault {
     Unmappable(vm_memory::mmap::MmapRegionError),
     #[error("a ring {}", device::MEMORY_UNPROVEN)]
     RingUnproven,
+    #[error(
+        "it is declared to be a PC, but has no shared memory at address 0; give it share=on, or --machine other"
+    )]
+    NoStampPage,
     #[error("some of its memory has gone")]
     MemoryLost,
     #[error("its disk can't be opened")]

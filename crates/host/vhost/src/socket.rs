@@ -3,6 +3,8 @@
 use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -46,6 +48,12 @@ pub fn receive(socket: impl AsFd, mut room: &mut [u8], files: &mut Vec<OwnedFd>)
         room = &mut room[count..];
     }
     Ok(())
+}
+
+/// The path at which the connection was accepted, as its node saw that.
+pub fn own_path(socket: BorrowedFd) -> io::Result<PathBuf> {
+    let address = UnixStream::from(socket.try_clone_to_owned()?).local_addr()?;
+    Ok(address.as_pathname().map(PathBuf::from).unwrap_or_default())
 }
 
 fn persist<T>(

@@ -22,6 +22,10 @@ pub fn mix(number: u64) -> u64 {
     (number ^ number >> 32).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
+pub fn mix_bytes(seed: u64, bytes: &[u8]) -> u64 {
+    bytes.iter().fold(seed, |key, &byte| mix(key ^ u64::from(byte)))
+}
+
 /// A used ring has 16 spare bits for certain, and nearly always 32 more.
 #[derive(Clone, Copy, Debug)]
 pub struct Stamp {
@@ -34,6 +38,11 @@ impl Stamp {
     fn of(Version { writer, writes }: Version) -> Self {
         let mixed = mix(mix(writer).wrapping_add(writes));
         Self { short: (mixed >> 48) as u16, long: Some((mixed >> 16) as u32) }
+    }
+
+    /// For a guest that had some other disk. It goes with the guest like any stamp, so that stays refused.
+    pub fn fitting_nothing(other_disk: u64) -> Self {
+        Self::of(Version { writer: other_disk, writes: u64::MAX })
     }
 
     fn fits(self, disk: Version) -> bool {

@@ -6,33 +6,34 @@
 //!
 //! It is a table, since each of a VM's disks has a relay of its own. A guest may come from a relay of 0.2.0 or go to one, so
 //! that release's table is kept as well, although a rename hides its entries. See journal/bugs/860 for what was rejected.
+//!
+//! A third table says which disk each socket had. A stamp is still found by its disk, since paths may differ between hosts.
 
 use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use rustix::process::Pid;
 use vm_memory::{GuestAddress, MmapRegion, VolatileMemory};
 
 use crate::memory::{Region, map};
-use crate::stamp::{Stamp, mix};
+use crate::stamp::{Stamp, mix, mix_bytes};
 use crate::wire::Disk;
 
 /// Saved VMs have these and the tables' layouts, so all must be the same in every release.
 ///
 /// They end the window of the monochrome adapter. SeaBIOS keeps its SMM state below that, and colour text goes above.
-pub const ADDRESS: GuestAddress = GuestAddress(BY_IDENTITY.0 as u64);
-pub const SIZE: u64 = 3 * 4096;
+pub const ADDRESS: GuestAddress = GuestAddress(BY_SOCKET.0 as u64);
+pub const SIZE: u64 = 4 * 4096;
+/// The identity of the disk that each socket had. 0.3.0's relays neither make nor clear these entries.
+const BY_SOCKET: Table<1> = Table(0xb_4000);
 /// After the stamp come the rest of a [`Memento`].
 const BY_IDENTITY: Table<3> = Table(0xb_5000);
 const BY_SERIAL: Table<1> = Table(0xb_7000);
 const ENTRIES: usize = 256;
-const VGA_WINDOW: u64 = 0xa_0000;
-const HIGH_MEMORY: u64 = 0x10_0000;
 const MAGIC: u64 = u16::from_be_bytes(*b"KS") as u64;
 
-/// Its address. Each entry is a disk's key, or zero if it is free, and `N` words. The first is `MAGIC` above the stamp's 48 bits.
+/// Its address. Each entry is a key, or zero if it is free, and `N` words. A stamp is a word with `MAGIC` above its 48 bits.
 struct Table<const N: usize>(usize);
 
 /// What a guest's next relay must know of its last.
@@ -45,36 +46,23 @@ pub struct Memento {
 }
 
 /// A mapping of its own, since QEMU leaves the page out of its table if the guest has a display.
-pub struct StampPage(MmapRegion);
-
-/// Whether the process is a QEMU that makes only PCs.
-pub fn makes_pcs(process: Pid) -> bool {
-    let line = std::fs::read(format!("/proc/{}/cmdline", process.as_raw_nonzero())).unwrap_or_default();
-    let line = String::from_utf8_lossy(&line);
-    let name = line.split('\0').next().and_then(|program| Path::new(program).file_name()?.to_str());
-    let is_like_its_host = matches!(name, Some("qemu-kvm" | "kvm"));
-    matches!(name, Some("qemu-system-x86_64" | "qemu-system-i386"))
-        || (is_like_its_host && cfg!(target_arch = "x86_64"))
+pub struct StampPage {
+    memory: MmapRegion,
+    socket: u64,
 }
 
-/// A PC's memory stops for its display or its ROMs, and goes on at 1 MiB as if it hadn't. Huge pages hide that gap.
-fn has_pc_layout(low: &Region, table: &[(Region, File)]) -> bool {
-    let goes_on = |high: &Region| {
-        HIGH_MEMORY.checked_sub(high.guest_address).is_some_and(|within| within < high.size)
-            && high.file_offset.checked_sub(high.guest_address) == Some(low.file_offset)
-    };
-    (VGA_WINDOW..HIGH_MEMORY).contains(&low.size) && table.iter().any(|(region, _)| goes_on(region))
+/// The key of the socket at this path.
+pub fn key_of_socket(path: &Path) -> u64 {
+    mix_bytes(0, path.as_os_str().as_encoded_bytes()) | 1
 }
 
 impl StampPage {
-    /// `None` unless the guest is surely a PC. Any other machine may have ordinary memory at that address.
-    pub fn find(table: &[(Region, File)], is_pc: bool) -> Option<Self> {
+    /// Any other machine than a PC may have ordinary memory at that address. So only a PC's may be `put` in.
+    pub fn find(table: &[(Region, File)], socket: u64) -> Option<Self> {
         let (low, file) = table.iter().find(|(region, _)| region.guest_address == 0)?;
-        if !is_pc && !has_pc_layout(low, table) {
-            return None;
-        }
         // All of the region, since part of a huge page can't be mapped.
-        map(file.try_clone().ok()?, low.file_offset, low.size.max(ADDRESS.0 + SIZE)).ok().map(Self)
+        let memory = map(file.try_clone().ok()?, low.file_offset, low.size.max(ADDRESS.0 + SIZE)).ok()?;
+        Some(Self { memory, socket })
     }
 
     /// It does nothing if 256 other disks have filled the table, or the guest has.
@@ -85,10 +73,24 @@ impl StampPage {
         self.put_in(BY_SERIAL, key_of(disk), [word]);
         if let Some(identity) = disk.identity {
             self.put_in(BY_IDENTITY, identity | 1, [word, writer_in_doubt.unwrap_or(0), size.unwrap_or(0)]);
+            self.put_in(BY_SOCKET, self.socket, [identity]);
         }
     }
 
+    /// If the guest had another disk at this socket, returns that one's identity, and forgets it.
+    pub fn take_other_disk(&self, disk: &Disk) -> Option<u64> {
+        let ([had], has) = (self.take_from(BY_SOCKET, self.socket)?, disk.identity?);
+        (had != has).then_some(had)
+    }
+
     pub fn take(&self, disk: &Disk) -> Option<Memento> {
+        // It may have had another path, which another disk may get.
+        for (key, [had]) in self.entries(BY_SOCKET) {
+            if key.load(SeqCst) == self.socket || Some(had.load(SeqCst)) == disk.identity {
+                had.store(0, SeqCst);
+                key.store(0, SeqCst);
+            }
+        }
         let whole = disk.identity.and_then(|identity| self.take_from(BY_IDENTITY, identity | 1));
         let [word, writer, size] = match self.take_from(BY_SERIAL, key_of(disk)) {
             // If they differ, a relay of 0.2.0 had the guest last.
@@ -118,8 +120,9 @@ impl StampPage {
         &self,
         table: Table<N>,
     ) -> impl Iterator<Item = (&AtomicU64, [&AtomicU64; N])> {
-        let word =
-            move |nth| self.0.get_atomic_ref::<AtomicU64>(table.0 + 8 * nth).expect("the page is mapped");
+        let word = move |nth| {
+            self.memory.get_atomic_ref::<AtomicU64>(table.0 + 8 * nth).expect("the page is mapped")
+        };
         let starts = (0..ENTRIES).map(|entry| entry * (1 + N));
         starts.map(move |start| (word(start), std::array::from_fn(|nth| word(start + 1 + nth))))
     }
@@ -127,7 +130,7 @@ impl StampPage {
 
 /// Disks of two clusters may have one id or one serial number, but hardly both.
 fn key_of(disk: &Disk) -> u64 {
-    disk.serial.iter().fold(mix(disk.id), |key, &byte| mix(key ^ u64::from(byte))) | 1
+    mix_bytes(mix(disk.id), &disk.serial) | 1
 }
 
 #[cfg(test)]
@@ -137,28 +140,13 @@ mod tests {
     use super::*;
     use crate::wire::Version;
 
-    /// Each region is an address, a size and a place in the file.
-    fn find(file: &File, regions: &[[u64; 3]], is_pc: bool) -> Option<StampPage> {
-        file.set_len(4 * HIGH_MEMORY).unwrap();
-        let entry = |&[guest_address, size, file_offset]: &[u64; 3]| {
-            (Region { guest_address, size, host_address: 0, file_offset }, file.try_clone().unwrap())
-        };
-        StampPage::find(&Vec::from_iter(regions.iter().map(entry)), is_pc)
-    }
-
-    #[test]
-    fn only_a_pc_has_one() {
-        let (file, low) = (tempfile::tempfile().unwrap(), [0, VGA_WINDOW, 0]);
-        assert!(find(&file, &[low, [HIGH_MEMORY; 3]], false).is_some());
-        assert!(find(&file, &[[0, 2 * HIGH_MEMORY, 0]], true).is_some());
-        assert!(find(&file, &[[0, 2 * HIGH_MEMORY, 0]], false).is_none());
-        assert!(find(&file, &[low, [HIGH_MEMORY, HIGH_MEMORY, VGA_WINDOW]], false).is_none());
-    }
-
     #[test]
     fn each_disk_has_its_own_entry_in_a_frozen_layout() {
         let file = tempfile::tempfile().unwrap();
-        let page = find(&file, &[[0, VGA_WINDOW, 0]], true).unwrap();
+        file.set_len(1 << 20).unwrap();
+        let low = Region { guest_address: 0, size: 0xa_0000, host_address: 0, file_offset: 0 };
+        let page =
+            StampPage::find(&[(low, file.try_clone().unwrap())], key_of_socket(Path::new("/a"))).unwrap();
         let version = Version { writer: 0, writes: 0 };
         let disk = |id| Disk { size: 0, version, id, serial: [b's'; 20], identity: Some(id << 4) };
         for (id, short) in [(1, 5), (2, 6), (1, 7)] {
@@ -172,6 +160,7 @@ mod tests {
         };
         assert_eq!(words_at(0xb_7000)[..2], [0x943f_78e3_6434_ee39, 0x4b53_0007_0000_0009]);
         assert_eq!(words_at(0xb_5000), [0x11, 0x4b53_0007_0000_0009, 3, 512]);
+        assert_eq!(words_at(0xb_4000)[..2], [0xcc16_d654_7d7d_1023, 0x10]);
         let taken = [1, 1, 2].map(|id| page.take(&disk(id)).map(|it| it.stamp.short));
         assert_eq!(taken, [Some(7), None, Some(6)]);
     }

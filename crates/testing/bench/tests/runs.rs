@@ -88,7 +88,7 @@ async fn serve_vhost(
     loop {
         let (relay, client) =
             (RelaySocket::new(&path, RandomState::new().hash_one(())), listener.accept().await.unwrap());
-        let client = Launcher::Thread.start(&relay, client, false).await.unwrap();
+        let client = Launcher::Thread.start(&relay, client, false, None).await.unwrap();
         let served = Served {
             exports: &*disks,
             nbd: &nbd,

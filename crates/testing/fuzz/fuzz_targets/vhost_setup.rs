@@ -52,6 +52,7 @@ struct Step {
 struct Input {
     is_read_only: bool,
     sees_mappings: bool,
+    is_declared: bool,
     /// How many of the script's messages come first, as they are.
     honest: u8,
     steps: Vec<Step>,
@@ -167,7 +168,8 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     std::thread::scope(|scope| {
         scope.spawn(|| act_as_node(&address));
         let mappings = Mappings::of(input.sees_mappings.then(rustix::process::getpid));
-        Device::serve(connection.as_fd(), listener.as_fd(), 1, input.is_read_only, mappings, |_, _| ());
+        let machine = input.is_declared.then_some(kelpie_node_api::Machine::Other);
+        Device::serve(connection.as_fd(), listener.as_fd(), 1, input.is_read_only, machine, mappings, |_, _| ());
         drop(listener);
     });
 });

@@ -19,7 +19,10 @@ pub(super) async fn receive<N: Control>(
     Extension(caller): Extension<TokenInfo>,
     Body(mut arrival): Body<Arrival>,
 ) -> Answer<()> {
-    policy::check_reservation(&caller, &ReservationCommand::Migrate { to: link.about().name, socket: None })?;
+    policy::check_reservation(
+        &caller,
+        &ReservationCommand::Migrate { to: link.about().name, socket: None, machine: None },
+    )?;
     arrival.disks.iter().try_for_each(|disk| policy::check_socket(&caller, &disk.socket))?;
     if caller.role == Role::VmHost {
         // Only the host that the domain is being sent to has been told its run's id.

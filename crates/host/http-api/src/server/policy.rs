@@ -68,7 +68,7 @@ pub(super) fn check_command(caller: &TokenInfo, command: &DiskCommand) -> Result
 pub(super) fn check_reservation(caller: &TokenInfo, command: &ReservationCommand) -> Result<(), Fault> {
     let (node, socket, ends_others) = match command {
         ReservationCommand::Attach { node, socket, force, .. } => (node, socket.as_ref(), *force),
-        ReservationCommand::Migrate { to, socket } => (to, socket.as_ref(), false),
+        ReservationCommand::Migrate { to, socket, .. } => (to, socket.as_ref(), false),
         ReservationCommand::Detach { node, .. } | ReservationCommand::DetachIfDown { node } => {
             (node, None, false)
         }

@@ -56,7 +56,8 @@ async fn receive_by_name(client: &Client, domain: &Domain<'_>, disk: &Disk, node
         let mut sockets = parts_owned_by(domain, details).filter_map(|part| part.socket.as_ref());
         sockets.any(|socket| name_at(&socket.path) == Some(&disk.name))
     };
-    let migrate = ReservationCommand::Migrate { to: node.into(), socket: Some(disk.socket.clone()) };
+    let migrate =
+        ReservationCommand::Migrate { to: node.into(), socket: Some(disk.socket.clone()), machine: None };
     let sent =
         client.if_meant(&disk.name, is_same, |ticket| client.reserve_by(&disk.name, migrate.clone(), ticket));
     sent.await?.map(drop).ok_or_else(|| {

@@ -17,7 +17,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use kelpie_http_api::{Client, ClientError, Fault};
-use kelpie_node_api::{DiskDetails, GuestSocket, Refusal, ReservationCommand, ReservedNode};
+use kelpie_node_api::{
+    DiskDetails, GuestSocket, Machine, Protocol, Refusal, ReservationCommand, ReservedNode,
+};
 use tokio::time::{Instant, sleep};
 
 use self::domain::{Disk, Domain, SUFFIX, name_at};
@@ -128,7 +130,8 @@ async fn start(client: &Client, domain: &Domain<'_>) -> Result {
     let node = client.about().await?.name;
     domain.disks.iter().try_for_each(|disk| folder::prepare_for(Path::new(&disk.socket.path), domain))?;
     if origin == Origin::Migration {
-        return arrival::receive(client, domain, earlier_run, &node).await;
+        arrival::receive(client, domain, earlier_run, &node).await?;
+        return declare_machine(domain);
     }
     for disk in &domain.disks {
         let outcome = reserve(client, domain, disk, &node).await;
@@ -139,7 +142,15 @@ async fn start(client: &Client, domain: &Domain<'_>) -> Result {
         };
         outcome.doing(format_args!("reserve {} at {node}", disk.name))?;
     }
+    declare_machine(domain)?;
     if origin == Origin::Save { save::check(client, domain, earlier_run.as_deref()).await } else { Ok(()) }
+}
+
+fn declare_machine(domain: &Domain) -> Result {
+    let machine = if domain.is_pc { Machine::Pc } else { Machine::Other };
+    let sockets = domain.disks.iter().filter(|disk| disk.socket.protocol == Protocol::Vhost);
+    let mut paths = sockets.map(|disk| Path::new(&disk.socket.path));
+    paths.try_for_each(|path| crate::node::declare(path, machine).on("declare the machine at", path))
 }
 
 /// QEMU is there by now. If it is to be given a guest's memory, that guest has yet to run.
@@ -157,7 +168,14 @@ fn started(domain: &Domain) -> Result {
 
 async fn reserve(client: &Client, domain: &Domain<'_>, disk: &Disk, node: &str) -> Result {
     let (owner, socket) = (Some(domain.uuid.clone()), Some(disk.socket.clone()));
-    let attach = ReservationCommand::Attach { node: node.into(), owner, socket, outage: None, force: false };
+    let attach = ReservationCommand::Attach {
+        node: node.into(),
+        owner,
+        socket,
+        outage: None,
+        force: false,
+        machine: None,
+    };
     let rival = match client.reserve(&disk.name, attach).await {
         // This node's part may be left from a migration that failed, while the domain runs on at the other.
         Ok(grant) => (grant.into_iter().flat_map(|grant| grant.reservation.nodes))

@@ -2,7 +2,8 @@
 
 use kelpie_http_api::Client;
 use kelpie_node_api::{
-    Grant, GuestSocket, OutagePolicy, Protocol, RelayFault, ReservationCommand, ReservationInfo, ReservedNode,
+    Grant, GuestSocket, Machine, OutagePolicy, Protocol, RelayFault, ReservationCommand, ReservationInfo,
+    ReservedNode,
 };
 
 use crate::error::{Error, Result};
@@ -16,6 +17,14 @@ enum Outage {
     Wait,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum MachineKind {
+    /// x86, whose relay keeps a stamp in memory that a PC doesn't use. Never say this of another machine
+    Pc,
+    /// Anything else. As over NBD, it is for you to see that it is never restored over newer data
+    Other,
+}
+
 #[derive(clap::Args)]
 struct Socket {
     /// Also serve this reservation over NBD at this Unix socket on the node
@@ -24,9 +33,20 @@ struct Socket {
     /// Also serve this reservation over vhost-user at this Unix socket on the node
     #[arg(long, value_name = "PATH")]
     vhost: Option<String>,
+    /// What the vhost-user guest is; without it, QEMU can't save or migrate the guest [default: as last given for this
+    /// socket, or for a migration's source]
+    #[arg(long, requires = "vhost", conflicts_with = "socket")]
+    machine: Option<MachineKind>,
 }
 
 impl Socket {
+    fn machine(&self) -> Option<Machine> {
+        self.machine.map(|kind| match kind {
+            MachineKind::Pc => Machine::Pc,
+            MachineKind::Other => Machine::Other,
+        })
+    }
+
     fn chosen(self) -> Option<GuestSocket> {
         let nbd = self.socket.map(|path| GuestSocket { protocol: Protocol::Nbd, path });
         nbd.or(self.vhost.map(|path| GuestSocket { protocol: Protocol::Vhost, path }))
@@ -85,10 +105,22 @@ impl Attach {
             Outage::Fail => OutagePolicy::Fail,
             Outage::Wait => OutagePolicy::Wait,
         });
+        let (is_undeclared, machine) = (socket.vhost.is_some() && socket.machine.is_none(), socket.machine());
         let socket = socket.chosen();
-        let command =
-            ReservationCommand::Attach { node, owner: owner.clone(), socket: socket.clone(), outage, force };
+        let command = ReservationCommand::Attach {
+            node,
+            owner: owner.clone(),
+            socket: socket.clone(),
+            machine,
+            outage,
+            force,
+        };
         show_grant(&name, client.reserve(&name, command).await?, output)?;
+        if is_undeclared && !output.json {
+            note(
+                "QEMU will refuse to save or migrate this guest, unless this socket is given --machine before QEMU connects.",
+            );
+        }
         if let Some((owner, socket)) = owner.zip(socket) {
             crate::libvirt::prepare_to_plug(&owner, &socket).await;
         }
@@ -98,7 +130,11 @@ impl Attach {
 
 impl Migrate {
     pub async fn run(self, client: &Client, output: Output) -> Result {
-        let command = ReservationCommand::Migrate { to: self.to, socket: self.socket.chosen() };
+        let command = ReservationCommand::Migrate {
+            to: self.to,
+            machine: self.socket.machine(),
+            socket: self.socket.chosen(),
+        };
         show_grant(&self.name, client.reserve(&self.name, command).await?, output)
     }
 }

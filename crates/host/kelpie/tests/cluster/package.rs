@@ -184,7 +184,7 @@ fn a_vms_user_reaches_its_own_disk_and_nothing_else() {
     host.run("for disk in web1 web2 spare; do kelpie disk create $disk --size 4M; done; kelpie snapshot create web1@then");
     let set_up = commands(GUIDE, "adduser --system");
     host.run(set_up);
-    host.run(&set_up.replace("web1", "web2").replace("--vhost", "--socket"));
+    host.run(&set_up.replace("web1", "web2").replace("--vhost", "--socket").replace(" --machine pc", ""));
 
     let over_vhost = format!(
         "sh -c 'echo quit | qemu-system-x86_64 -S -nodefaults -display none -monitor stdio \

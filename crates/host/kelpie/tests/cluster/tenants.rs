@@ -158,6 +158,7 @@ fn a_tenant_gets_only_a_share_of_the_sockets() {
                 socket,
                 outage: None,
                 force: false,
+                machine: None,
             };
             runtime.block_on(client.reserve(&format!("{name}@s"), attach)).is_ok()
         };

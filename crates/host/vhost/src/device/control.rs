@@ -111,7 +111,7 @@ impl Device<'_> {
     fn carry_out(&mut self, request: FrontendReq, mut message: Message) -> Result<Option<Vec<u8>>, Fault> {
         use FrontendReq::*;
         match request {
-            GET_FEATURES => return Ok(Some(word(config::features(self.read_only)))),
+            GET_FEATURES => return Ok(Some(word(config::features(self.read_only, self.may_be_saved)))),
             GET_PROTOCOL_FEATURES => return Ok(Some(word(PROTOCOL_FEATURES.bits()))),
             GET_QUEUE_NUM => return Ok(Some(word(QUEUES_MAX.into()))),
             GET_CONFIG => return self.read_config(message).map(Some),
@@ -126,7 +126,10 @@ impl Device<'_> {
             SET_MEM_TABLE => {
                 let table = self.mappings.shared(message.memory_table()?).map_err(unless_left)?;
                 self.awaits_proof_since = None;
-                self.stamp_page = StampPage::find(&table, self.is_pc);
+                self.stamp_page = StampPage::find(&table, self.socket_key);
+                if self.is_pc && self.stamp_page.is_none() {
+                    return Err(Fault::NoStampPage);
+                }
                 self.memory.set_table(table)?;
             }
             SET_LOG_BASE => {
@@ -248,8 +251,11 @@ impl Device<'_> {
         ring.start(&self.memory, self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0)?;
         let is_restarted_alone = std::mem::take(&mut ring.awaits_stamp);
         let stamp = if is_restarted_alone { None } else { ring.take_stamp(&self.memory) };
-        let memento = self.take_memento();
-        let stamp = stamp.or(memento.map(|it| it.stamp));
+        // A ring's stamp is that of this very device, whatever its path was.
+        let other_disk = if stamp.is_none() { self.take_other_disk() } else { None };
+        let memento = if other_disk.is_none() { self.take_memento() } else { None };
+        self.is_pc |= memento.is_some() || other_disk.is_some();
+        let stamp = stamp.or(other_disk.map(Stamp::fitting_nothing)).or(memento.map(|it| it.stamp));
         if let Some(Memento { size, .. }) = memento {
             self.size_believed = size.filter(|_| size < self.size_told);
         }
@@ -277,8 +283,12 @@ impl Device<'_> {
         self.stamp_page.as_ref()?.take(self.disk.as_ref()?)
     }
 
+    fn take_other_disk(&self) -> Option<u64> {
+        self.stamp_page.as_ref()?.take_other_disk(self.disk.as_ref()?)
+    }
+
     fn put_memento(&self, stamp: Stamp) {
-        if let Some((page, disk)) = self.stamp_page.as_ref().zip(self.disk) {
+        if let Some((page, disk)) = self.stamp_page.as_ref().filter(|_| self.is_pc).zip(self.disk) {
             let (writer_in_doubt, size) =
                 (self.lineage.writer_in_doubt(), self.size_believed.or(self.size_told));
             page.put(&disk, Memento { stamp, writer_in_doubt, size });

@@ -14,6 +14,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::{Duration, Instant};
 
+use kelpie_node_api::Machine;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::net::{SocketFlags, accept_with, sockopt};
@@ -23,7 +24,6 @@ use self::request::{Failure, Request};
 use self::requests::{Cookie, Requests};
 use crate::chain::Malformed;
 use crate::memory::Memory;
-use crate::process::Peer;
 use crate::ring::Ring;
 use crate::sharing::Mappings;
 use crate::stamp::{Lineage, Stale};
@@ -52,7 +52,10 @@ pub struct Device<'a> {
     /// Where the node connects.
     listener: BorrowedFd<'a>,
     read_only: bool,
+    may_be_saved: bool,
+    /// It is declared to be, or has brought a stamp that only a PC is given.
     is_pc: bool,
+    socket_key: u64,
     mappings: Mappings,
     events: OwnedFd,
 
@@ -98,10 +101,11 @@ impl<'a> Device<'a> {
         listener: BorrowedFd<'a>,
         id: u64,
         read_only: bool,
+        machine: Option<Machine>,
         mappings: Mappings,
         tell: impl FnOnce(State, String) -> T,
     ) -> T {
-        let mut device = match Self::new(qemu, listener, id, read_only, mappings) {
+        let mut device = match Self::new(qemu, listener, id, read_only, machine, mappings) {
             Ok(device) => device,
             Err(fault) => return tell(State::Refused, fault.to_string()),
         };
@@ -128,6 +132,7 @@ impl<'a> Device<'a> {
         listener: BorrowedFd<'a>,
         id: u64,
         read_only: bool,
+        machine: Option<Machine>,
         mappings: Mappings,
     ) -> Result<Self, Fault> {
         let events = epoll::create(epoll::CreateFlags::CLOEXEC)?;
@@ -137,7 +142,9 @@ impl<'a> Device<'a> {
             qemu,
             listener,
             read_only,
-            is_pc: Peer::of(qemu)?.pid.is_some_and(stamp_page::makes_pcs),
+            may_be_saved: machine.is_some(),
+            is_pc: machine == Some(Machine::Pc),
+            socket_key: stamp_page::key_of_socket(&socket::own_path(qemu)?),
             mappings,
             events,
             features: 0,

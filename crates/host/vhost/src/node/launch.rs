@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use kelpie_event_loop::{Closer, Guarded, GuardedStream};
+use kelpie_node_api::Machine;
 use rustix::fs::Mode;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
@@ -49,12 +50,14 @@ impl Launcher {
         relay: &RelaySocket,
         qemu: GuardedStream,
         read_only: bool,
+        machine: Option<Machine>,
     ) -> io::Result<Guarded<OwnedFd>> {
         let qemu = qemu.into_descriptor()?;
         let (launcher, RelaySocket { id, path }, listener) = (self.clone(), relay.clone(), relay.listen()?);
         let (done, outcome) = oneshot::channel();
         qemu.closer().clone().run(move || {
-            let assignment = Assignment { id, read_only, qemu: qemu.as_fd(), listener: listener.as_fd() };
+            let assignment =
+                Assignment { id, read_only, machine, qemu: qemu.as_fd(), listener: listener.as_fd() };
             let _ = done.send(launcher.run(&assignment, &path).map(|()| qemu));
         });
         outcome.await.expect("the job answers").inspect_err(|_| relay.remove())
@@ -78,7 +81,7 @@ impl Launcher {
                 child.wait().and(assigned)
             }
             Self::Thread => {
-                let Assignment { id, read_only, .. } = *assignment;
+                let Assignment { id, read_only, machine, .. } = *assignment;
                 let (qemu, listener) =
                     (assignment.qemu.try_clone_to_owned()?, assignment.listener.try_clone_to_owned()?);
                 std::thread::Builder::new().spawn(move || {
@@ -87,6 +90,7 @@ impl Launcher {
                         listener.as_fd(),
                         id,
                         read_only,
+                        machine,
                         Mappings::of(None),
                         |state, cause| {
                             let hello = Hello { state, is_new: false, writer: 0, cause };
@@ -103,7 +107,11 @@ impl Launcher {
 fn assign(mut relay: UnixStream, assignment: &Assignment<BorrowedFd>) -> io::Result<()> {
     assignment.send(&relay)?;
     let mut answer = String::new();
-    relay.read_to_string(&mut answer)?;
+    match relay.read_to_string(&mut answer) {
+        // An earlier release's relay leaves the last fields unread, so its answer ends in this.
+        Err(error) if error.kind() == io::ErrorKind::ConnectionReset && !answer.is_empty() => {}
+        outcome => drop(outcome?),
+    }
     match answer.strip_prefix(STARTED) {
         Some("") => {}
         Some(cause) => warn!(cause, "a VM's relay has started, but its memory isn't charged to that VM"),

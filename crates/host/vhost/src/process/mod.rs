@@ -9,23 +9,30 @@ use std::io::{self, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::process::ExitCode;
 
+use kelpie_node_api::Machine;
+use rustix::net::{RecvFlags, recv};
 use rustix::process::Pid;
 
 pub use self::anchor::take_leave;
 pub use self::confine::Peer;
 use crate::device::Device;
 use crate::sharing::Mappings;
-use crate::socket;
+use crate::{declaration, socket};
 
 /// Its own, so that a signal for every `kelpie` spares it.
 pub const PROGRAM_NAME: &str = "kelpie-relay";
 /// What it answers once it is on its way. Anything that follows is a warning, and anything else an error.
 pub const STARTED: &str = "started\n";
 
+/// By their codes in an [`Assignment`].
+const MACHINES: [Option<Machine>; 3] = [None, Some(Machine::Pc), Some(Machine::Other)];
+
 /// A node that has yet to be restarted starts the relays of the next release, so this too may only grow at its end.
 pub struct Assignment<F> {
     pub id: u64,
     pub read_only: bool,
+    /// A node of 0.3.0 sends no such field, and a relay of 0.3.0 leaves it unread.
+    pub machine: Option<Machine>,
     /// The node's end of QEMU's connection.
     pub qemu: F,
     /// Where the node will connect. It doesn't block.
@@ -34,7 +41,8 @@ pub struct Assignment<F> {
 
 impl Assignment<BorrowedFd<'_>> {
     pub fn send(&self, to: impl AsFd) -> io::Result<()> {
-        let bytes = [&self.id.to_be_bytes()[..], &[self.read_only.into()]].concat();
+        let machine = MACHINES.iter().position(|&it| it == self.machine).expect("each has a code");
+        let bytes = [&self.id.to_be_bytes()[..], &[self.read_only.into(), machine as u8]].concat();
         socket::send(to, &bytes, &[self.qemu, self.listener])
     }
 }
@@ -42,10 +50,17 @@ impl Assignment<BorrowedFd<'_>> {
 impl Assignment<OwnedFd> {
     fn receive(from: impl AsFd) -> io::Result<Self> {
         let (mut bytes, mut files) = ([0; 9], Vec::new());
-        socket::receive(from, &mut bytes, &mut files)?;
+        socket::receive(&from, &mut bytes, &mut files)?;
         let [id @ .., read_only] = bytes;
-        let [qemu, listener] = files.try_into().map_err(|_| io::Error::other("it needs two descriptors"))?;
-        Ok(Self { id: u64::from_be_bytes(id), read_only: read_only != 0, qemu, listener })
+        let [qemu, listener]: [OwnedFd; 2] =
+            files.try_into().map_err(|_| io::Error::other("it needs two descriptors"))?;
+        // It was all sent at once, so the rest is here by now. That may have a later release's fields.
+        let mut rest = [0; 256];
+        let machine = match recv(&from, &mut rest, RecvFlags::DONTWAIT) {
+            Ok((1.., _)) => MACHINES.get(usize::from(rest[0])).copied().flatten(),
+            _ => declaration::load_for_any_export(&socket::own_path(qemu.as_fd())?),
+        };
+        Ok(Self { id: u64::from_be_bytes(id), read_only: read_only != 0, machine, qemu, listener })
     }
 }
 
@@ -101,9 +116,9 @@ fn split(assignment: Assignment<OwnedFd>, qemu: &Peer, mappings: Mappings) -> io
         drop(mouth);
         return anchor::hold(&assignment, worker, last_words, qemu.pid);
     }
-    let Assignment { id, read_only, qemu, listener } = &assignment;
+    let Assignment { id, read_only, machine, qemu, listener } = &assignment;
     let tell = move |state, cause: String| mouth.write_all(&[&[state as u8], cause.as_bytes()].concat());
-    Device::serve(qemu.as_fd(), listener.as_fd(), *id, *read_only, mappings, tell)
+    Device::serve(qemu.as_fd(), listener.as_fd(), *id, *read_only, *machine, mappings, tell)
 }
 
 /// The child's id, in the parent.

@@ -47,7 +47,7 @@ const RING_STRIDE: u64 = 0x6000;
 /// Where QEMU supposedly has the guest's memory.
 const HOST_BASE: u64 = 1 << 40;
 const EVENT_IDX: u64 = 1 << 29;
-const LOG_ALL: u64 = 1 << 26;
+pub const LOG_ALL: u64 = 1 << 26;
 
 /// Address, length, flags, next.
 pub type Raw = (u64, u32, u16, u16);

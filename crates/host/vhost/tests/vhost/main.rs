@@ -8,6 +8,7 @@ mod guests;
 mod holes;
 mod hostile;
 mod lifecycle;
+mod machines;
 mod migration;
 mod node;
 mod presence;

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kelpie_event_loop::GuardedListener;
 use kelpie_nbd::{Options, Server, SpoolDirectory};
-use kelpie_node_api::{OutagePolicy, is_snapshot};
+use kelpie_node_api::{Machine, OutagePolicy, is_snapshot};
 use kelpie_ramdisk::RamDisks;
 use kelpie_vhost::{Launcher, RelaySocket, Served, attend, serial_number};
 use tempfile::TempDir;
@@ -21,6 +21,8 @@ pub struct Node {
     pub folder: TempDir,
     /// What its next sockets call their disks, as after a rename.
     pub new_name: Option<&'static str>,
+    /// What is declared for its next sockets.
+    pub machine: Option<Machine>,
     /// Its next sockets' relays can't see QEMU's mappings, as in a container.
     pub is_blind: bool,
     sockets: RefCell<Vec<(Rc<Socket>, Task)>>,
@@ -34,6 +36,7 @@ struct Socket {
     export: String,
     name: String,
     outage: OutagePolicy,
+    machine: Option<Machine>,
     is_blind: bool,
     /// The id of the last that was started, until its QEMU has left.
     relay: Cell<Option<u64>>,
@@ -45,9 +48,14 @@ impl Node {
             disks: disks.clone(),
             folder: tempfile::tempdir().unwrap(),
             new_name: None,
+            machine: Some(Machine::Other),
             is_blind: false,
             sockets: RefCell::default(),
         }
+    }
+
+    pub fn for_pcs(self) -> Self {
+        Self { machine: Some(Machine::Pc), ..self }
     }
 
     pub fn socket(&self, export: &str) -> PathBuf {
@@ -56,17 +64,25 @@ impl Node {
 
     pub fn socket_with(&self, export: &str, outage: OutagePolicy) -> PathBuf {
         let path = self.folder.path().join(export);
-        if !path.exists() {
-            let socket = Rc::new(Socket {
-                path: path.clone(),
-                export: export.into(),
-                name: self.new_name.unwrap_or(export).into(),
-                outage,
-                is_blind: self.is_blind,
-                relay: None.into(),
-            });
-            self.sockets.borrow_mut().push((socket.clone(), Some(self.listen(socket))));
-        }
+        if path.exists() { path } else { self.open(path, export, outage) }
+    }
+
+    /// Later clients of the socket with this name get `export`.
+    pub fn replace_socket(&self, name: &str, export: &str) -> PathBuf {
+        self.open(self.folder.path().join(name), export, OutagePolicy::Fail)
+    }
+
+    fn open(&self, path: PathBuf, export: &str, outage: OutagePolicy) -> PathBuf {
+        let socket = Rc::new(Socket {
+            path: path.clone(),
+            export: export.into(),
+            name: self.new_name.unwrap_or(export).into(),
+            outage,
+            machine: self.machine,
+            is_blind: self.is_blind,
+            relay: None.into(),
+        });
+        self.sockets.borrow_mut().push((socket.clone(), Some(self.listen(socket))));
         path
     }
 
@@ -119,7 +135,7 @@ async fn serve(disks: Rc<RamDisks>, socket: Rc<Socket>, listener: GuardedListene
             Some(client) => {
                 let program = Launcher::Program(env!("CARGO_BIN_EXE_test_relay").into());
                 let launcher = if socket.is_blind { Launcher::Thread } else { program };
-                Some(launcher.start(&relay, client, is_snapshot(export)).await.unwrap())
+                Some(launcher.start(&relay, client, is_snapshot(export), socket.machine).await.unwrap())
             }
             None => None,
         };

@@ -224,6 +224,7 @@ fn a_guest_is_taken_to_boot_only_if_none_of_its_rings_has_been_used_and_is_answe
 #[test]
 fn a_guest_that_was_saved_while_it_was_suspended_is_refused_once_another_has_written() {
     run(async |node, disk| {
+        let node = node.for_pcs();
         let socket = node.socket("disk");
         let mut source = Driver::boot_pc(&socket).await;
         assert_eq!(source.ask(IN, 0, 512).await, OK);
@@ -244,7 +245,8 @@ fn a_guest_that_was_saved_while_it_was_suspended_is_refused_once_another_has_wri
 #[test]
 fn a_disk_that_was_unplugged_is_served_again_after_another_has_written() {
     run(async |node, _| {
-        let (socket, other) = (node.socket("disk"), Node::start(&node.disks));
+        let node = node.for_pcs();
+        let (socket, other) = (node.socket("disk"), Node::start(&node.disks).for_pcs());
         let mut guest = Driver::boot_pc(&socket).await;
         assert_served(&mut guest).await;
         guest.suspend().await;
@@ -260,7 +262,7 @@ fn a_disk_that_was_unplugged_is_served_again_after_another_has_written() {
 #[test]
 fn a_suspended_guest_is_checked_although_its_disk_has_been_renamed() {
     run(async |node, disk| {
-        let mut other = Node::start(&node.disks);
+        let (mut other, node) = (Node::start(&node.disks).for_pcs(), node.for_pcs());
         other.new_name = Some("renamed");
         let (mut source, there) = (Driver::boot_pc(&node.socket("disk")).await, other.socket("disk"));
         assert_served(&mut source).await;
@@ -313,6 +315,7 @@ fn a_stamp_leaves_alone_what_a_driver_keeps_after_its_ring() {
 /// The node has the write, and the relay is told that it failed, and then hears no more.
 fn restore_after_a_failed_write_has_landed(is_pc: bool) {
     run(async |node, disk| {
+        let node = if is_pc { node.for_pcs() } else { node };
         let socket = node.socket("disk");
         let mut source = if is_pc { Driver::boot_pc(&socket).await } else { Driver::boot(&socket).await };
         assert_eq!(source.ask(IN, 0, 512).await, OK);
@@ -347,6 +350,7 @@ fn another_machine_whose_failed_write_has_landed_is_restored() {
 /// QEMU passes a size on only if it differs from the last that it read.
 fn restore_after_growth(is_pc: bool) {
     run(async |node, disk| {
+        let node = if is_pc { node.for_pcs() } else { node };
         let socket = node.socket("disk");
         let mut guest = if is_pc { Driver::boot_pc(&socket).await } else { Driver::boot(&socket).await };
         for expected in [[SIZE, 2 * SIZE], [2 * SIZE; 2]] {

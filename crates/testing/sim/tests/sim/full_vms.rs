@@ -31,7 +31,8 @@ async fn detach(cluster: &Cluster, force: bool) -> Result<(), Error> {
 async fn start_vm(cluster: &Cluster, outage: OutagePolicy) -> (String, Guest) {
     execute(cluster, "vm", DiskCommand::Create { size: SIZE }).await;
     let (node, outage) = ("n0".into(), Some(outage));
-    let attach = ReservationCommand::Attach { node, owner: None, socket: None, outage, force: false };
+    let attach =
+        ReservationCommand::Attach { node, owner: None, socket: None, outage, force: false, machine: None };
     let export = reserve(cluster, attach).await.unwrap();
     let guest = cluster.server(0).open(&export).await.unwrap();
     guest.write(0, block(1)).await.unwrap();

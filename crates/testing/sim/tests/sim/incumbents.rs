@@ -186,8 +186,14 @@ fn a_dead_gateways_disk_is_rolled_back_or_deleted_once_the_refusals_advice_is_fo
             assert_eq!(server.execute("disk", command.clone()).await, Err(refusal.into()));
 
             let (owner, socket, outage) = (None, None, None);
-            let attach =
-                ReservationCommand::Attach { node: node.clone(), owner, socket, outage, force: true };
+            let attach = ReservationCommand::Attach {
+                node: node.clone(),
+                owner,
+                socket,
+                outage,
+                force: true,
+                machine: None,
+            };
             for step in [attach, ReservationCommand::Detach { node, force: false }] {
                 let change =
                     async |node: Rc<Node>| node.reserve("disk", step, node.ticket("disk").await?).await;

@@ -114,7 +114,7 @@ fn a_host_in_maintenance_does_not_block_an_arrival_from_an_old_node() {
 
 fn attach_at(node: usize, owner: Option<&str>, force: bool) -> ReservationCommand {
     let (node, owner) = (format!("n{node}"), owner.map(Into::into));
-    ReservationCommand::Attach { node, owner, socket: None, outage: None, force }
+    ReservationCommand::Attach { node, owner, socket: None, outage: None, force, machine: None }
 }
 
 #[test]

@@ -212,8 +212,14 @@ fn a_removal_and_an_attach_at_that_node_do_not_both_succeed() {
             administer(&cluster, ClusterCommand::Drain { node: "n5".into(), on: true }).await;
             cluster.sleep(secs(30)).await;
             let (server, node) = (cluster.server(0), "n5".into());
-            let command =
-                ReservationCommand::Attach { node, owner: None, socket: None, outage: None, force: false };
+            let command = ReservationCommand::Attach {
+                node,
+                owner: None,
+                socket: None,
+                outage: None,
+                force: false,
+                machine: None,
+            };
             let attach = async {
                 cluster.sleep(Duration::from_micros(50 << doublings)).await;
                 let reserve =

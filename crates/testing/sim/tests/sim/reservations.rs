@@ -29,11 +29,11 @@ pub async fn reserve(
 pub fn attach(node: usize, outage: OutagePolicy, path: Option<&str>) -> ReservationCommand {
     let socket = path.map(|path| GuestSocket { protocol: Protocol::Nbd, path: path.into() });
     let (node, owner) = (format!("n{node}"), Some("uuid".into()));
-    ReservationCommand::Attach { node, owner, socket, outage: Some(outage), force: false }
+    ReservationCommand::Attach { node, owner, socket, outage: Some(outage), force: false, machine: None }
 }
 
 pub fn migrate(node: usize) -> ReservationCommand {
-    ReservationCommand::Migrate { to: format!("n{node}"), socket: None }
+    ReservationCommand::Migrate { to: format!("n{node}"), socket: None, machine: None }
 }
 
 pub fn detach(node: usize) -> ReservationCommand {
@@ -117,8 +117,14 @@ fn a_request_that_waits_out_an_outage_fails_once_its_vm_is_replaced() {
             let server = cluster.server(1);
             let force = async |node: Rc<kelpie_node::Node>| {
                 let (owner, socket, outage) = (None, None, None);
-                let command =
-                    ReservationCommand::Attach { node: "n1".into(), owner, socket, outage, force: true };
+                let command = ReservationCommand::Attach {
+                    node: "n1".into(),
+                    owner,
+                    socket,
+                    outage,
+                    force: true,
+                    machine: None,
+                };
                 node.reserve("vm", command, node.ticket("vm").await?).await
             };
             let export = server.call(force).await.unwrap().unwrap().unwrap().export;
@@ -1196,6 +1202,7 @@ fn restart_with_a_shared_path(loses_folder: bool) {
                     socket,
                     outage: None,
                     force: false,
+                    machine: None,
                 };
                 reserve(&cluster, loser, command).await.unwrap_err();
                 assert!(paths.0.borrow().is_empty(), "a refused command gave its disk the path");
@@ -1222,7 +1229,7 @@ fn a_node_that_has_forgotten_a_path_that_two_logs_name_serves_neither() {
 fn a_command_that_does_not_name_a_disputed_path_does_not_win_it() {
     let (node, owner, outage) = ("n0".to_owned(), Some("other".to_owned()), None);
     let socket = Some(GuestSocket { protocol: Protocol::Nbd, path: "/run/elsewhere".into() });
-    let refused = ReservationCommand::Attach { node, owner, socket, outage, force: false };
+    let refused = ReservationCommand::Attach { node, owner, socket, outage, force: false, machine: None };
     let commands = [refused, attach(0, OutagePolicy::Fail, None), migrate(1)];
     for (command, spelling) in commands.iter().flat_map(|it| [(it.clone(), SHARED), (it.clone(), LINKED)]) {
         Cluster::simulate(1, Layout::of(5), async move |cluster| {

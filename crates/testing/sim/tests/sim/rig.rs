@@ -92,7 +92,14 @@ pub async fn create(cluster: &Cluster, disk: &str, gateway: usize) -> Guest {
 /// Reserves a disk for a new VM at the node `gateway`, ending any earlier reservation. Gives its export.
 pub async fn reserve_at(cluster: &Cluster, disk: &str, gateway: usize) -> String {
     let (node, disk) = (cluster.member(gateway).name.clone(), disk.to_owned());
-    let command = ReservationCommand::Attach { node, owner: None, socket: None, outage: None, force: true };
+    let command = ReservationCommand::Attach {
+        node,
+        owner: None,
+        socket: None,
+        outage: None,
+        force: true,
+        machine: None,
+    };
     let reserve = async move |node: Rc<Node>| node.reserve(&disk, command, node.ticket(&disk).await?).await;
     cluster.server(gateway).call(reserve).await.unwrap().unwrap().unwrap().export
 }

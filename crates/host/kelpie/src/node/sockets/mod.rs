@@ -21,15 +21,16 @@ use std::rc::Rc;
 
 use kelpie_event_loop::share_of_descriptors;
 use kelpie_node_api::{
-    GuestSocket, Leaving, LeavingDisk, Listeners, Listening, OutagePolicy, ReservedExport, is_snapshot,
+    GuestSocket, Leaving, LeavingDisk, Listeners, Listening, Machine, OutagePolicy, ReservedExport,
+    is_snapshot,
 };
-use kelpie_vhost::Launcher;
+use kelpie_vhost::{Launcher, declaration};
 use tokio::sync::{Semaphore, watch};
 use tracing::{info, warn};
 
 pub use self::directories::Directories;
-pub use self::note::noted;
 use self::note::{Note, Service};
+pub use self::note::{declare, noted};
 use self::socket::{CLIENT, Servers, Socket};
 use super::joining::Joining;
 use super::settings::Settings;
@@ -183,7 +184,9 @@ impl Sockets {
             else {
                 continue;
             };
-            match socket.close() {
+            let closed = socket.close();
+            socket.forget_machine_unless_reopened();
+            match closed {
                 Ok(()) => info!(disk, path, "closed a VM's socket"),
                 Err(cause) => warn!(disk, path, %cause, "cannot remove a VM's socket"),
             }
@@ -259,6 +262,18 @@ impl Listeners for Sockets {
         let found = self.directories.resolve(Path::new(&socket.path)).and_then(|path| self.at(&path));
         let renewed = found.and_then(|found| Ok(found.renew(&self.servers)?));
         renewed.map_err(|cause| format!("{}: {cause}", socket.path))
+    }
+
+    fn declare(&self, export: &str, machine: Option<Machine>) -> Result<Option<Machine>, String> {
+        let by_path = self.by_path.borrow();
+        let socket = by_path.values().find(|socket| socket.service().is_some_and(|it| it.export == export));
+        let path = &socket.ok_or("it has no socket for that export")?.path;
+        if let Some(machine) = machine {
+            declaration::store(path, export, machine)
+                .map_err(|cause| format!("{}: {cause}", path.display()))?;
+            note::sync_soon(path);
+        }
+        Ok(declaration::load(path, export))
     }
 
     fn has_qemu(&self, export: &str) -> bool {

@@ -9,7 +9,8 @@
 //! A VM's folder of sockets may be removed with the VM, and made again for another, while a QEMU that was forced out is
 //! still running. So the processes that can be identified are also in a spare note, in the run directory.
 //!
-//! After a power cut those processes are gone, and the disk's log says what to serve. So only a snapshot's note is synced.
+//! After a power cut those processes are gone, and the disk's log says what to serve. So a note is synced only for a
+//! snapshot or a declared machine, of which no log knows.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -18,7 +19,8 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use kelpie_nbd::Departure;
-use kelpie_node_api::{GuestSocket, OutagePolicy, SocketExport};
+use kelpie_node_api::{GuestSocket, Machine, OutagePolicy, SocketExport};
+use kelpie_vhost::declaration;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -83,12 +85,19 @@ pub struct Noted {
 
 /// For root, which isn't the note's owner.
 pub fn noted(socket: &Path) -> io::Result<Noted> {
-    let note = Note::read(open_unfollowed(&note_path(socket), File::options().read(true)))?;
+    let note = Note::read_as_root(socket)?;
     Ok(Noted {
         has_outcast: fs::exists(beside(socket, OUTCAST_SUFFIX))?,
         is_in_use: note.iter().flat_map(|note| &note.clients).any(|client| !client.has_finished),
         export: note.and_then(|note| SocketExport::parse(&note.service?.export)),
     })
+}
+
+/// For libvirt's hook, once the socket is open. It needs no node, so it works beside one of 0.3.0.
+pub fn declare(socket: &Path, machine: Machine) -> io::Result<()> {
+    let service = Note::read_as_root(socket)?.and_then(|note| note.service);
+    // Otherwise QEMU will find nobody there, and say so.
+    service.map_or(Ok(()), |service| declaration::store(socket, &service.export, machine))
 }
 
 pub fn note_path(socket: &Path) -> PathBuf {
@@ -131,6 +140,10 @@ impl Note {
     /// `None` if there is none that makes sense, as after a power cut. Processes that have ended are left out.
     pub fn load(socket: &Path) -> io::Result<Option<Self>> {
         Self::read(open(&note_path(socket), File::options().read(true)))
+    }
+
+    fn read_as_root(socket: &Path) -> io::Result<Option<Self>> {
+        Self::read(open_unfollowed(&note_path(socket), File::options().read(true)))
     }
 
     fn read(file: io::Result<File>) -> io::Result<Option<Self>> {
@@ -228,7 +241,7 @@ pub fn sync_soon(socket: &Path) {
     let note = note_path(socket);
     tokio::task::spawn_blocking(move || {
         let synced = note.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all());
-        synced.inspect_err(|cause| tracing::warn!(%cause, "a snapshot's socket may not outlast a power cut"))
+        synced.inspect_err(|cause| tracing::warn!(%cause, "a socket's settings may not outlast a power cut"))
     });
 }
 

@@ -5,7 +5,7 @@ use kelpie_nbd::Departure;
 use kelpie_node::Handle;
 use kelpie_node_api::{SocketExport, Volume, is_snapshot};
 use kelpie_types::{ClusterId, codec};
-use kelpie_vhost::{RelaySocket, Serial, Served, attend, serial_number};
+use kelpie_vhost::{RelaySocket, Serial, Served, attend, declaration, serial_number};
 use tracing::error;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,7 +27,11 @@ impl Socket {
         let mut stopping = servers.stopping.subscribe();
         let qemu = match client {
             None => None,
-            Some(client) => match servers.launcher.start(&relay, client, is_snapshot(disk)).await {
+            Some(client) => match servers
+                .launcher
+                .start(&relay, client, is_snapshot(disk), declaration::load(&self.path, export))
+                .await
+            {
                 Ok(qemu) => Some(qemu),
                 Err(cause) => {
                     error!(disk, %cause, "cannot start a relay for a vhost-user client");

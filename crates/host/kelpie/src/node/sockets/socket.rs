@@ -15,7 +15,7 @@ use std::time::Duration;
 use kelpie_event_loop::{GuardedListener, GuardedStream};
 use kelpie_nbd::Departure;
 use kelpie_node_api::Protocol;
-use kelpie_vhost::{Launcher, Serial};
+use kelpie_vhost::{Launcher, Serial, declaration};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Access, Mode};
 use rustix::io::Errno;
@@ -218,6 +218,16 @@ impl Socket {
             remove_if_present(&self.path)?;
         }
         self.change_note(Note::forget_exited).map(|()| unmark_outcast(&self.path))
+    }
+
+    /// A change to a socket's settings closes it and opens it again, with no wait between.
+    pub fn forget_machine_unless_reopened(self: &Rc<Self>) {
+        let socket = self.clone();
+        spawn_local(async move {
+            if socket.service().is_none() {
+                declaration::remove(&socket.path);
+            }
+        });
     }
 
     /// See [`kelpie_node_api::Listeners::release`].

@@ -540,8 +540,10 @@ fn a_saved_guest_gets_only_errors_once_anybody_has_written_its_disk() {
             cluster.run("disk detach vm --node n0");
             cluster.connect(2, "vm").write(0, &pattern(BLOCK)).unwrap();
             eventually("the tool to have left", || {
-                let attach =
-                    format!("disk attach vm --node n0 --vhost {}", socket_path(&cluster, 0).display());
+                let attach = format!(
+                    "disk attach vm --node n0 --vhost {} --machine pc",
+                    socket_path(&cluster, 0).display()
+                );
                 Some(cluster.try_run(&attach)).filter(|outcome| outcome.code == Some(0)).ok_or(())
             });
         } else {
@@ -593,7 +595,7 @@ fn a_guest_with_two_disks_and_two_queues_migrates_while_each_node_crashes() {
     cluster.run("disk create second --size 64M");
     let second = |cluster: &Cluster, command: &str, node| {
         let path = socket_path(cluster, node).with_file_name("second.sock");
-        cluster.run(&format!("disk {command} n{node} --vhost {}", path.display()));
+        cluster.run(&format!("disk {command} n{node} --vhost {} --machine pc", path.display()));
         format!(
             "-smp 2 -chardev socket,id=second,path={} -device vhost-user-blk-pci,chardev=second",
             path.display()

@@ -1,6 +1,7 @@
 //! Linux guests on a real cluster, over both front ends, set up as docs/guests.md says.
 
 mod files;
+mod machines;
 mod memory;
 mod migration;
 mod random_faults;
@@ -85,7 +86,7 @@ impl FrontEnd {
         let grant = cluster.run(&match self {
             Self::Nbd => command.into(),
             Self::NbdSocket => format!("{command} --socket {path}"),
-            Self::Vhost => format!("{command} --vhost {path}"),
+            Self::Vhost => format!("{command} --vhost {path} --machine pc"),
         });
         let export = grant["export"].as_str().unwrap();
         let nbd = |server: String| {

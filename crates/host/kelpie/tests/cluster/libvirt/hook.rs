@@ -96,7 +96,14 @@ fn a_stopped_domains_snapshot_takes_none_of_its_nodes_sockets() {
     let refusal_of = |number| {
         let path = format!("{}/sockets/{number}", hosts.folder.path().display());
         let (node, socket) = ("n0".into(), Some(GuestSocket { protocol: Protocol::Nbd, path }));
-        let attach = ReservationCommand::Attach { node, owner: None, socket, outage: None, force: false };
+        let attach = ReservationCommand::Attach {
+            node,
+            owner: None,
+            socket,
+            outage: None,
+            force: false,
+            machine: None,
+        };
         runtime.block_on(client.reserve("image@v1", attach)).err().filter(|it| it.refusal().is_some())
     };
     let refusal = (0..2048).find_map(refusal_of).unwrap().to_string();

@@ -163,7 +163,7 @@ impl Hosts {
     fn plug_in(&self, disk: &str, device: &str, owner: &str) {
         let socket = format!("{}/sockets/web1/{disk}.kelpie", self.folder.path().display());
         let script = format!(
-            r#"kelpie disk attach {disk} --node n0 --owner {owner} --vhost {socket}
+            r#"kelpie disk attach {disk} --node n0 --owner {owner} --vhost {socket} --machine pc
             echo "<disk type='vhostuser'><driver type='raw'/><source type='unix' path='{socket}'/>
                   <target dev='{device}' bus='virtio'/></disk>" >/run/disk.xml
             virsh attach-device web1 /run/disk.xml"#

@@ -177,8 +177,14 @@ impl Tenant {
         let (index, export) = loop {
             let index = stage.cluster.any_member().await;
             let (node, owner) = (self.node_name(index), Some(OWNER.into()));
-            let command =
-                ReservationCommand::Attach { node, owner, socket: None, outage: Some(outage), force };
+            let command = ReservationCommand::Attach {
+                node,
+                owner,
+                socket: None,
+                outage: Some(outage),
+                force,
+                machine: None,
+            };
             match self.commands.reserve(command).await {
                 (_, Some(grant)) => break (index, grant.export),
                 (Outcome::Unavailable, _) => {}
@@ -317,7 +323,14 @@ impl Tenant {
         }
         let (index, owner) = (vm.hosts[0].index, Some(OWNER.into()));
         let node = self.node_name(index);
-        let command = ReservationCommand::Attach { node, owner, socket: None, outage: None, force: false };
+        let command = ReservationCommand::Attach {
+            node,
+            owner,
+            socket: None,
+            outage: None,
+            force: false,
+            machine: None,
+        };
         let grant = match self.commands.reserve(command).await {
             (_, Some(grant)) => grant,
             (
@@ -344,7 +357,7 @@ impl Tenant {
         if index == vm.hosts[0].index {
             return;
         }
-        let command = ReservationCommand::Migrate { to: self.node_name(index), socket: None };
+        let command = ReservationCommand::Migrate { to: self.node_name(index), socket: None, machine: None };
         let export = match self.commands.reserve(command).await {
             (_, Some(grant)) => grant.export,
             (Outcome::Unavailable | Outcome::Refused(Refusal::NoSuchNode), _) => return,
@@ -433,8 +446,14 @@ impl Tenant {
             self.commands.run(DiskCommand::Delete { with_snapshots: true }).await
         } else {
             let (node, owner) = (self.node_name(0), Some("a-stranger".into()));
-            let command =
-                ReservationCommand::Attach { node, owner, socket: None, outage: None, force: false };
+            let command = ReservationCommand::Attach {
+                node,
+                owner,
+                socket: None,
+                outage: None,
+                force: false,
+                machine: None,
+            };
             self.commands.reserve(command).await.0
         };
         assert_ne!(outcome, Outcome::Done, "wrong answer: {} was taken from its VM", self.name);
