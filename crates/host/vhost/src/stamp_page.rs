@@ -30,6 +30,8 @@ const BY_SOCKET: Table<1> = Table(0xb_4000);
 /// After the stamp come the rest of a [`Memento`].
 const BY_IDENTITY: Table<3> = Table(0xb_5000);
 const BY_SERIAL: Table<1> = Table(0xb_7000);
+/// With a display the pages are in no region. QEMU reads its log of the region below in words of 256 KiB, and so finds them.
+const _: () = assert!(ADDRESS.0 >> 18 == 0x9_ffff >> 18 && (ADDRESS.0 + SIZE - 1) >> 18 == 0x9_ffff >> 18);
 const ENTRIES: usize = 256;
 const MAGIC: u64 = u16::from_be_bytes(*b"KS") as u64;
 

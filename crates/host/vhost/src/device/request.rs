@@ -185,13 +185,17 @@ impl Request {
         (buffers, if self.command == command { self.piece_size() } else { 0 })
     }
 
+    fn mark_filled(&self, memory: &Memory) {
+        let (buffers, size) = self.data(Command::Read);
+        buffers.stretches(0, size).for_each(|(address, count)| memory.mark_written(address, count as u64));
+    }
+
     /// The piece has succeeded. Says whether there is another.
     pub fn advance(&mut self, memory: &Memory) -> bool {
         let size = self.piece_size();
         match self.command {
             Command::Read => {
-                let filled = self.chain.writable.stretches(0, size);
-                filled.for_each(|(address, count)| memory.mark_written(address, count as u64));
+                self.mark_filled(memory);
                 self.chain.writable.skip(size);
             }
             Command::Write => self.chain.readable.skip(size),
@@ -206,6 +210,10 @@ impl Request {
 
     /// Gives the guest its status, and returns how many bytes it has been given in all.
     pub fn finish(&self, memory: &Memory, outcome: Result<(), Failure>) -> u32 {
+        if outcome.is_err() {
+            // Part of a read's data may have come before its link broke.
+            self.mark_filled(memory);
+        }
         let status = match outcome {
             Ok(()) => VIRTIO_BLK_S_OK,
             Err(Failure::Error) => VIRTIO_BLK_S_IOERR,

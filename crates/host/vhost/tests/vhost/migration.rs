@@ -331,3 +331,15 @@ fn a_guest_with_two_disks_arrives_although_one_sources_node_is_away() {
         assert_served(&mut arrive(&second, &second_there).await).await;
     });
 }
+
+/// The relay can't tell how much of its data came before it failed.
+#[test]
+fn the_buffer_of_a_read_that_fails_is_logged() {
+    run(async |node, disk| {
+        let (mut source, ..) = prepare(&node).await;
+        let log = source.start_logging().await;
+        disk.fail(0..1, IoError::NoSpace);
+        assert_eq!(source.ask(IN, 0, 4096).await, IOERR);
+        assert!(log.read().contains(&DATA));
+    });
+}

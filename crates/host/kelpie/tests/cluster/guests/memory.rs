@@ -10,12 +10,12 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 
 use super::vm::Vm;
 
-const PAGE: usize = 4096;
+pub const PAGE: usize = 4096;
 /// In an entry of `/proc/PID/pagemap`: present, or swapped out.
 const IS_MAPPED: u64 = 3 << 62;
 const MEMFD: &str = "/memfd:memory-backend-memfd";
 
-fn memory_file(vm: &Vm) -> File {
+pub fn memory_file(vm: &Vm) -> File {
     let descriptors = std::fs::read_dir(format!("/proc/{}/fd", vm.pid())).unwrap().flatten();
     let mut paths = descriptors.map(|entry| entry.path());
     let path =
@@ -23,7 +23,7 @@ fn memory_file(vm: &Vm) -> File {
     File::options().read(true).write(true).open(path.expect("QEMU has its memory")).unwrap()
 }
 
-fn contents(file: &File) -> Vec<u8> {
+pub fn contents(file: &File) -> Vec<u8> {
     let mut bytes = vec![0; file.metadata().unwrap().len() as usize];
     file.read_exact_at(&mut bytes, 0).unwrap();
     bytes

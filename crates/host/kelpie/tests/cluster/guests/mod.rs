@@ -1,6 +1,7 @@
 //! Linux guests on a real cluster, over both front ends, set up as docs/guests.md says.
 
 mod files;
+mod halted;
 mod machines;
 mod memory;
 mod migration;

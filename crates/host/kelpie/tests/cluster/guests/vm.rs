@@ -44,8 +44,12 @@ impl Vm {
     /// Starts a second QEMU, which waits for `migrate_to`.
     pub fn await_migration(arguments: &str) -> Self {
         let vm = Self::launch(&format!("{arguments} -incoming defer"));
-        vm.command("migrate-incoming", vm.migration_address());
+        vm.listen_for_migration();
         vm
+    }
+
+    pub fn listen_for_migration(&self) {
+        self.command("migrate-incoming", self.migration_address());
     }
 
     fn launch(arguments: &str) -> Self {
@@ -54,12 +58,20 @@ impl Vm {
         let built = built.unwrap();
         assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
         let image = String::from_utf8(built.stdout).unwrap();
-        let (image, folder) = (image.trim(), tempfile::tempdir().unwrap());
+        let (kernel, initrd) = (format!("{}/vmlinuz", image.trim()), format!("{}/initrd", image.trim()));
+        Self::spawn(arguments, &["-kernel", &kernel, "-initrd", &initrd, "-append", KERNEL_OPTIONS])
+    }
 
+    /// With no Linux.
+    pub fn launch_bare(arguments: &str) -> Self {
+        Self::spawn(arguments, &[])
+    }
+
+    fn spawn(arguments: &str, kernel: &[&str]) -> Self {
+        let folder = tempfile::tempdir().unwrap();
         let mut qemu = Command::new("qemu-system-x86_64");
         qemu.args(MACHINE.split_whitespace().chain(arguments.split_whitespace()))
-            .args(["-kernel", &format!("{image}/vmlinuz"), "-initrd", &format!("{image}/initrd")])
-            .args(["-append", KERNEL_OPTIONS])
+            .args(kernel)
             .args(["-qmp", &format!("unix:{}/qmp,server=on,wait=off", folder.path().display())])
             .stdin(Stdio::piped())
             .stdout(Stdio::piped());
