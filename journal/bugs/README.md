@@ -543,7 +543,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2023](2023-repeat-across-releases.md) | a repeat with the same ticket is refused while two releases run | fixed |
 | [2024](2024-reported-traffic-overflows.md) | a huge count in a peer's report aborts the node that sums it | fixed |
 | [2025](2025-url-on-a-command-line.md) | other users of a host can take a URL from a tool's command line | **open** |
-| [2026](2026-relays-share-the-nodes-user.md) | a node that isn't root gives its relays its own rights | **open** |
+| [2026](2026-relays-share-the-nodes-user.md) | a node that isn't root gave its relays its own rights | fixed |
 | [2050](2050-raw-image-cut-short.md) | a raw image that was cut short is imported as a smaller disk | **partly fixed** |
 | [2051](2051-ordinary-archives-refused.md) | ordinary archives of one image are refused | fixed |
 | [2052](2052-long-names-share-drafts.md) | an import or restore deletes the draft of another long name | fixed |
@@ -554,7 +554,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2057](2057-gateways-crowd-each-other-out.md) | on overloaded drives some gateways crowd the others out, whose guests get errors | fixed |
 | [2061](2061-two-qemus-take-turns.md) | after a node's restart, two QEMUs take turns on one NBD socket | fixed |
 | [2062](2062-grow-shrinks-qcow2.md) | `kelpie libvirt grow` shrinks a guest's disk, and destroys its end | fixed |
-| [2063](2063-private-dimm-saves-zeros.md) | with a DIMM that isn't shared, vhost-user writes succeed and save zeros | **partly fixed** |
+| [2063](2063-private-dimm-saves-zeros.md) | with a DIMM that isn't shared, vhost-user writes succeed and save zeros | fixed |
 | [2064](2064-full-drives-stop-reads.md) | on full drives, a guest with `--outage wait` can't read | fixed |
 | [2065](2065-sockets-take-all-files.md) | sockets that a node accepted used up its open files, and it halted | fixed |
 | [2066](2066-relay-without-a-seat.md) | at the bound on NBD connections, a vhost-user disk hangs with no error | fixed |
@@ -728,5 +728,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2880](2880-mirror-over-a-lost-map.md) | `mirror` reports a copy that can't be read, after the second site lost a page of its map | fixed |
 | [2881](2881-restore-ends-tokens.md) | a restore to before a change of the secret ends every older token | **open** |
 | [3040](3040-suspended-pc-is-not-recognised.md) | a suspended PC that its relay didn't recognise was restored over newer data | fixed |
+| [3041](3041-private-dimm-by-descriptor.md) | a QEMU that was handed its socket had writes from private memory saved as other bytes | fixed |
+| [3042](3042-private-first-numa-node.md) | a relay in a container trusted a first NUMA node that wasn't shared | fixed |
 
 <!-- End of the list. -->

@@ -18,7 +18,7 @@ use vhost::{VhostBackend, VhostUserMemoryRegionInfo, VringConfigData};
 use virtio_bindings::virtio_blk::VIRTIO_BLK_F_FLUSH;
 use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_queue::desc::split::Descriptor;
-use vm_memory::{Bytes, FileOffset, GuestAddress, GuestMemoryMmap};
+use vm_memory::{Bytes, FileOffset, GuestAddress, GuestMemoryBackend, GuestMemoryMmap};
 use vmm_sys_util::eventfd::EventFd;
 
 const BLOCK: u64 = 4096;
@@ -106,15 +106,21 @@ impl Vhost {
         let frontend = Frontend::connect(socket, 1).unwrap();
         let features = 1 << VIRTIO_F_VERSION_1 | 1 << VIRTIO_BLK_F_FLUSH;
         frontend.set_features(frontend.get_features().unwrap() & features).unwrap();
+        let base = memory.get_host_address(GuestAddress(0)).unwrap() as u64;
         let region = VhostUserMemoryRegionInfo {
             memory_size: MEMORY_SIZE,
+            userspace_addr: base,
             mmap_handle: file.as_raw_fd(),
             ..Default::default()
         };
         frontend.set_mem_table(&[region]).unwrap();
         frontend.set_vring_num(0, RING_SIZE).unwrap();
-        let addresses =
-            VringConfigData { used_ring_addr: USED, avail_ring_addr: AVAILABLE, ..Default::default() };
+        let addresses = VringConfigData {
+            desc_table_addr: base,
+            used_ring_addr: base + USED,
+            avail_ring_addr: base + AVAILABLE,
+            ..Default::default()
+        };
         frontend.set_vring_addr(0, &addresses).unwrap();
         frontend.set_vring_call(0, &call).unwrap();
         frontend.set_vring_kick(0, &kick).unwrap();

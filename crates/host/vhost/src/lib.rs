@@ -37,8 +37,11 @@ enum Fault {
     Protocol(&'static str),
     #[error("its memory can't be mapped: {0}")]
     Unmappable(vm_memory::mmap::MmapRegionError),
-    #[error("a ring {}", device::MEMORY_UNPROVEN)]
-    RingUnproven,
+    #[error(
+        "the process that connected isn't seen to share the guest's memory. Give every memory backend share=on, and give \
+         QEMU the socket's path rather than a descriptor"
+    )]
+    NotShared,
     #[error(
         "it is declared to be a PC, but has no shared memory at address 0; give it share=on, or --machine other"
     )]

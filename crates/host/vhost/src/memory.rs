@@ -88,7 +88,7 @@ impl Memory {
             let offset = address.checked_sub(entry.host_address).filter(|&offset| offset < entry.size)?;
             Some(GuestAddress(entry.guest_address + offset))
         });
-        found.ok_or(Fault::Protocol("a ring is outside the guest's memory"))
+        found.ok_or(Fault::NotShared)
     }
 
     pub fn write(&self, address: GuestAddress, data: &[u8]) -> Result<(), GuestMemoryError> {

@@ -1,146 +1,100 @@
-//! Leaving out the guest's memory that QEMU doesn't share.
+//! Leaving out the guest's memory that QEMU isn't shown to share.
 //!
 //! QEMU sends every region that has a file, even one that it has mapped privately. The file then lacks what the guest
-//! has written, and a write from there would save zeros. A request whose buffer is in no region fails instead.
+//! has written, and a write from there would save other bytes. A request whose buffer is in no region fails instead.
 //!
-//! A relay that may not see QEMU's mappings goes by the files themselves. A private mapping leaves its file as it was,
-//! so a file that QEMU made blank is *proven* shared by any other byte. A file that QEMU only opened can't be proven.
+//! Only QEMU's list of mappings tells the two apart. That a list has no private mapping of a region proves nothing,
+//! since it is the list of whichever process connected, and that may have handed its connection to QEMU.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Seek};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
+use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 
-use rustix::fs::{SeekFrom, seek};
-use rustix::io::Errno;
 use rustix::process::Pid;
 
 use crate::memory::Region;
 
-const CHUNK_SIZE: usize = 64 << 10;
-
 pub type Table = Vec<(Region, File)>;
 
-pub enum Mappings {
-    /// QEMU's list of them.
-    Seen(File),
-    /// `proven` has files' devices and inodes.
-    Unseen { offered: Table, proven: BTreeSet<(u64, u64)> },
-}
+/// A file in the form of `/proc/PID/maps`.
+pub struct Mappings(pub File);
 
 impl Mappings {
     /// Linux checks the right only now, so a relay does this before it gives its own up.
-    pub fn of(qemu: Option<Pid>) -> Self {
-        let list = qemu.and_then(|pid| File::open(format!("/proc/{}/maps", pid.as_raw_nonzero())).ok());
-        list.map_or(Self::Unseen { offered: Table::new(), proven: BTreeSet::new() }, Self::Seen)
+    pub(crate) fn of(qemu: Option<Pid>) -> io::Result<Self> {
+        let pid = qemu.ok_or_else(|| io::Error::other("it is in another PID namespace"));
+        pid.and_then(|pid| File::open(format!("/proc/{}/maps", pid.as_raw_nonzero()))).map(Self).map_err(|cause| {
+            io::Error::other(format!(
+                "it can't see which memory QEMU's process shares: {cause}. Give the node --relay-service, or use NBD"
+            ))
+        })
     }
 
     /// The part of QEMU's new table that may be used.
-    pub fn shared(&mut self, table: Table) -> io::Result<Table> {
-        let (offered, proven) = match self {
-            Self::Seen(list) => return without_private(list, table),
-            Self::Unseen { offered, proven } => (offered, proven),
-        };
-        let present = table.iter().map(|(_, file)| identity(file)).collect::<io::Result<Vec<_>>>()?;
-        proven.retain(|file| present.contains(file));
-        // The firmware's rings are in this one, so a guest that doesn't share it gets no answers.
-        if let Some((_, lowest)) = table.iter().min_by_key(|(region, _)| region.guest_address) {
-            proven.insert(identity(lowest)?);
-        }
-        *offered = table;
-        select(offered, proven)
-    }
-
-    /// For when the guest has named an address in no region. Gives a new table, if more is proven by now.
-    pub fn widened(&mut self) -> io::Result<Option<Table>> {
-        let Self::Unseen { offered, proven } = self else { return Ok(None) };
-        let count = proven.len();
-        for (_, file) in offered.iter() {
-            if !proven.contains(&identity(file)?) && is_surely_shared(file)? {
-                proven.insert(identity(file)?);
+    pub(crate) fn shared(&mut self, table: Table) -> io::Result<Table> {
+        let mut bytes = Vec::new();
+        self.0.rewind().and_then(|()| self.0.read_to_end(&mut bytes))?;
+        let mappings =
+            Vec::from_iter(String::from_utf8_lossy(&bytes).lines().filter_map(SharedMapping::parse));
+        let mut shared = Vec::new();
+        for (region, file) in table {
+            if covers(&mappings, &region, file.metadata()?.ino()) {
+                shared.push((region, file));
             }
         }
-        (proven.len() > count).then(|| select(offered, proven)).transpose()
-    }
-
-    /// The files that are left out only for want of proof.
-    fn unproven(&self) -> Vec<&File> {
-        let Self::Unseen { offered, proven } = self else { return Vec::new() };
-        let files = offered.iter().map(|(_, file)| file);
-        files.filter(|file| !identity(file).is_ok_and(|it| proven.contains(&it))).collect()
-    }
-
-    pub fn has_unproven(&self) -> bool {
-        !self.unproven().is_empty()
-    }
-
-    pub fn may_widen(&self) -> bool {
-        self.unproven().into_iter().any(began_blank)
+        Ok(shared)
     }
 }
 
-fn identity(file: &File) -> io::Result<(u64, u64)> {
-    file.metadata().map(|found| (found.dev(), found.ino()))
+struct SharedMapping {
+    addresses: Range<u64>,
+    file_offset: u64,
+    /// Its device isn't compared, since on btrfs and overlayfs the list and `stat` name different ones.
+    inode: u64,
 }
 
-fn select(table: &Table, wanted: &BTreeSet<(u64, u64)>) -> io::Result<Table> {
-    let mut selected = Table::new();
-    for (region, file) in table {
-        if wanted.contains(&identity(file)?) {
-            selected.push((*region, file.try_clone()?));
+impl SharedMapping {
+    /// A line is `START-END RIGHTS OFFSET DEVICE INODE PATH`.
+    fn parse(line: &str) -> Option<Self> {
+        let (mut fields, hex) = (line.split_ascii_whitespace(), |text| u64::from_str_radix(text, 16).ok());
+        let (start, end) = fields.next()?.split_once('-')?;
+        fields.next().filter(|rights| rights.ends_with('s'))?;
+        let (file_offset, inode) = (hex(fields.next()?)?, fields.nth(1)?.parse().ok()?);
+        Some(Self { addresses: hex(start)?..hex(end)?, file_offset, inode })
+    }
+}
+
+/// The mappings are in order of address. Advice on a part of one cuts it into several.
+fn covers(mappings: &[SharedMapping], region: &Region, inode: u64) -> bool {
+    let origin = region.host_address.wrapping_sub(region.file_offset);
+    let is_same =
+        |it: &&SharedMapping| it.inode == inode && it.addresses.start.wrapping_sub(it.file_offset) == origin;
+    let extend =
+        |end, next: &SharedMapping| if next.addresses.contains(&end) { next.addresses.end } else { end };
+    mappings.iter().filter(is_same).fold(region.host_address, extend) - region.host_address >= region.size
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_region_must_be_shared_from_end_to_end_in_that_place_of_that_file() {
+        let region = Region { guest_address: 0, size: 0x2000, host_address: 0x11000, file_offset: 0x1000 };
+        for (list, is_shared) in [
+            ("10000-14000 rw-s 00000000 00:01 7 /memfd:a b (deleted)", true),
+            ("10000-12000 rw-s 00000000 00:01 7\n12000-13000 rw-s 00002000 00:01 7", true),
+            ("", false),
+            ("10000-14000 rw-p 00000000 00:01 7", false),
+            ("10000-14000 rw-s 00000000 00:01 8", false),
+            ("10000-14000 rw-s 00001000 00:01 7", false),
+            ("10000-12000 rw-s 00000000 00:01 7", false),
+            ("12000-14000 rw-s 00002000 00:01 7", false),
+            ("10000-12000 rw-s 00000000 00:01 7\n12000-14000 rw-p 00002000 00:01 7", false),
+        ] {
+            let mappings = Vec::from_iter(list.lines().filter_map(SharedMapping::parse));
+            assert_eq!(covers(&mappings, &region, 7), is_shared, "{list}");
         }
     }
-    Ok(selected)
-}
-
-fn is_surely_shared(file: &File) -> io::Result<bool> {
-    // A DAX device can't be read, and can't be mapped privately either.
-    Ok(file.metadata()?.file_type().is_char_device() || (began_blank(file) && has_been_written(file)?))
-}
-
-/// It is a memfd, or the temporary file that QEMU makes if `mem-path` is a folder, as for huge pages.
-fn began_blank(file: &File) -> bool {
-    std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).is_ok_and(|path| {
-        let name = path.file_name().unwrap_or_default().as_encoded_bytes();
-        name.starts_with(b"memfd:") || name.starts_with(b"qemu_back_mem.")
-    })
-}
-
-/// Having pages proves nothing, since a private mapping's faults fill a file in memory with blank ones.
-fn has_been_written(file: &File) -> io::Result<bool> {
-    let (mut chunk, zeros, mut at) = (vec![0; CHUNK_SIZE], vec![0; CHUNK_SIZE], 0);
-    loop {
-        at = match seek(file, SeekFrom::Data(at)) {
-            Err(Errno::NXIO) => return Ok(false),
-            found => found?,
-        };
-        let count = file.read_at(&mut chunk, at)?;
-        if count == 0 || chunk != zeros {
-            return Ok(count > 0);
-        }
-        at += count as u64;
-    }
-}
-
-fn without_private(list: &mut File, table: Table) -> io::Result<Table> {
-    let mut bytes = Vec::new();
-    list.rewind().and_then(|()| list.read_to_end(&mut bytes))?;
-    let text = String::from_utf8_lossy(&bytes);
-    let mut shared = Vec::new();
-    for (region, file) in table {
-        let inode = file.metadata()?.ino();
-        if !text.lines().any(|line| maps_privately(line, region.host_address, inode) == Some(true)) {
-            shared.push((region, file));
-        }
-    }
-    Ok(shared)
-}
-
-/// A line is `START-END RIGHTS OFFSET DEVICE INODE PATH`.
-fn maps_privately(line: &str, address: u64, inode: u64) -> Option<bool> {
-    let mut fields = line.split_ascii_whitespace();
-    let ((start, end), rights, file) = (fields.next()?.split_once('-')?, fields.next()?, fields.nth(2)?);
-    let addresses = u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?;
-    Some(addresses.contains(&address) && rights.ends_with('p') && file.parse() == Ok(inode))
 }

@@ -8,7 +8,7 @@ use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 
 use arbitrary::Arbitrary;
@@ -51,7 +51,6 @@ struct Step {
 #[derive(Arbitrary, Debug)]
 struct Input {
     is_read_only: bool,
-    sees_mappings: bool,
     is_declared: bool,
     /// How many of the script's messages come first, as they are.
     honest: u8,
@@ -113,6 +112,15 @@ fn file_with(contents: &[u8]) -> File {
     file
 }
 
+/// As the script's table has them.
+fn mappings_of(files: [&File; 2]) -> Mappings {
+    let line = |(nth, file): (u64, &File)| {
+        let start = HOST_ADDRESS + nth * MEMORY_SIZE;
+        format!("{start:x}-{:x} rw-s 0 0:0 {}\n", start + MEMORY_SIZE, file.metadata().unwrap().ino())
+    };
+    Mappings(file_with(String::from_iter((0..).zip(files).map(line)).as_bytes()))
+}
+
 fn send(qemu: &UnixStream, bytes: &[u8], files: &[BorrowedFd]) {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(FILES_MAX))];
     let mut attached = SendAncillaryBuffer::new(&mut space);
@@ -167,7 +175,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     listener.set_nonblocking(true).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| act_as_node(&address));
-        let mappings = Mappings::of(input.sees_mappings.then(rustix::process::getpid));
+        let mappings = mappings_of([&memory, &log]);
         let machine = input.is_declared.then_some(kelpie_node_api::Machine::Other);
         Device::serve(connection.as_fd(), listener.as_fd(), 1, input.is_read_only, machine, mappings, |_, _| ());
         drop(listener);

@@ -383,6 +383,20 @@ const HIDING_PROCESSES: [&str; 6] = [
 ];
 pub const IN_A_CONTAINER: [&str; 5] = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"];
 
+/// From its next start, this process starts n0's relays, as the package's unit would. So they are outside its wrapper.
+pub fn give_relay_service(cluster: &mut Cluster) {
+    use std::os::unix::process::CommandExt;
+
+    let service = std::os::unix::net::UnixListener::bind(cluster.path("relay.sock")).unwrap();
+    std::thread::spawn(move || {
+        for node in service.incoming() {
+            let mut relay = std::process::Command::new(env!("CARGO_BIN_EXE_kelpie"));
+            relay.arg0("kelpie-relay").stdin(std::os::fd::OwnedFd::from(node.unwrap())).status().unwrap();
+        }
+    });
+    cluster.set_flag(0, "relay-service", cluster.path("relay.sock").display().to_string());
+}
+
 fn kill_with_wrapper(cluster: &mut Cluster) {
     let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", cluster.pid(0))).unwrap();
     cluster.kill(&[0]);
@@ -395,7 +409,7 @@ fn kill_with_wrapper(cluster: &mut Cluster) {
     }
 }
 
-fn restart_through(cluster: &mut Cluster, wrapper: &[&str]) {
+pub fn restart_through(cluster: &mut Cluster, wrapper: &[&str]) {
     kill_with_wrapper(cluster);
     cluster.wrapper = wrapper.iter().map(ToString::to_string).collect();
     cluster.revive(&[0]);
@@ -435,6 +449,7 @@ fn replace_a_process_that_is_hard_to_see(before: &[&str], after: &[&str]) {
     if cluster.try_shell("test $(id -u) = 0 && unshare --pid --fork --mount-proc true").code != Some(0) {
         return eprintln!("SKIPPED: hiding processes takes root");
     }
+    give_relay_service(&mut cluster);
     let [nbd, vhost, fresh] = ["nbd", "vhost", "fresh"].map(|name| top.path().join("sockets").join(name));
     let attach_other = |cluster: &Cluster, path: &Path| {
         cluster.attach("other", 0, &format!("--force --vhost {}", path.display()));

@@ -125,7 +125,9 @@ impl Device<'_> {
             SET_BACKEND_REQ_FD => self.notices = Some(message.file()?),
             SET_MEM_TABLE => {
                 let table = self.mappings.shared(message.memory_table()?).map_err(unless_left)?;
-                self.awaits_proof_since = None;
+                if table.is_empty() {
+                    return Err(Fault::NotShared);
+                }
                 self.stamp_page = StampPage::find(&table, self.socket_key);
                 if self.is_pc && self.stamp_page.is_none() {
                     return Err(Fault::NoStampPage);
@@ -208,13 +210,7 @@ impl Device<'_> {
 
     fn place_ring(&mut self, mut message: Message) -> Result<(), Fault> {
         let (index, flags) = (message.u32()?, message.u32()?);
-        let mut address = || {
-            let address = message.u64()?;
-            self.memory
-                .translate(address)
-                .or_else(|_| self.widen_memory().and(self.memory.translate(address)))
-                .map_err(|fault| if self.mappings.has_unproven() { Fault::RingUnproven } else { fault })
-        };
+        let mut address = || self.memory.translate(message.u64()?);
         let (descriptors, used, available) = (address()?, address()?, address()?);
         let is_logged = flags & VhostUserVringAddrFlags::VHOST_VRING_F_LOG.bits() != 0;
         let ring = self.ring(index.into())?;

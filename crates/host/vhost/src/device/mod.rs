@@ -1,7 +1,6 @@
 //! The relay's work: one thread that serves the guest's rings through a `link`, and between turns obeys QEMU (`control`).
 //!
-//! Its only timer is for memory that is yet to be proven shared. While the node is away requests wait, and only a node
-//! that runs can say that they have waited enough.
+//! It has no timer. While the node is away requests wait, and only a node that runs can say that they have waited enough.
 
 mod claims;
 mod control;
@@ -12,9 +11,10 @@ mod requests;
 use std::collections::VecDeque;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kelpie_node_api::Machine;
+use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::net::{SocketFlags, accept_with, sockopt};
@@ -22,7 +22,6 @@ use rustix::net::{SocketFlags, accept_with, sockopt};
 use self::link::{Broken, Event, Link};
 use self::request::{Failure, Request};
 use self::requests::{Cookie, Requests};
-use crate::chain::Malformed;
 use crate::memory::Memory;
 use crate::ring::Ring;
 use crate::sharing::Mappings;
@@ -38,9 +37,6 @@ const SEND_BUFFER_SIZE: usize = 2 << 20;
 const EVENTS_MAX: usize = 32;
 const RING_HALTED: &str = "a queue has stopped at a request in memory that QEMU doesn't share. Give every memory \
     backend share=on, and boot the VM again";
-pub const MEMORY_UNPROVEN: &str = "is in memory that isn't known to be shared, since the relay may not look at \
-    QEMU's process. Give every memory backend share=on and the node --relay-service, and boot the VM again";
-const PROOF_INTERVAL: Duration = Duration::from_millis(200);
 
 // What an event is about. Lower numbers are rings' kicks.
 const QEMU: u64 = u64::MAX;
@@ -71,10 +67,6 @@ pub struct Device<'a> {
     /// By the last stop, the guest had had an answer, here or on another host. So it may have cached something.
     has_been_used: bool,
     has_halted_ring: bool,
-    has_met_unproven_memory: bool,
-    /// When a request first waited for the guest to write to memory that is still blank, and when to look again.
-    awaits_proof_since: Option<Instant>,
-    next_look: Option<Instant>,
     memory: Memory,
     stamp_page: Option<StampPage>,
     rings: Vec<Ring>,
@@ -156,9 +148,6 @@ impl<'a> Device<'a> {
             has_started: false,
             has_been_used: false,
             has_halted_ring: false,
-            has_met_unproven_memory: false,
-            awaits_proof_since: None,
-            next_look: None,
             memory: Memory::default(),
             stamp_page: None,
             rings: Vec::new(),
@@ -202,11 +191,7 @@ impl<'a> Device<'a> {
     /// Waits for something to happen, and does all that it can. Says whether QEMU needs attention.
     fn turn(&mut self) -> Result<bool, Fault> {
         let mut space = [MaybeUninit::uninit(); EVENTS_MAX];
-        if self.next_look.take_if(|due| *due <= Instant::now()).is_some() {
-            (0..self.rings.len()).for_each(|ring| self.note_kick(ring));
-        }
-        let timeout = (self.may_take() && !self.kicked.is_empty()).then_some(Duration::ZERO);
-        let timeout = timeout.or(self.next_look.and(Some(PROOF_INTERVAL))).and_then(|it| it.try_into().ok());
+        let timeout = (self.may_take() && !self.kicked.is_empty()).then(Timespec::default);
         let events = match epoll::wait(&self.events, &mut space, timeout.as_ref()) {
             Err(Errno::INTR) => return Ok(false),
             events => events?.0,
@@ -247,13 +232,7 @@ impl<'a> Device<'a> {
             && let Some(ring) = self.kicked.pop_front()
         {
             let Some((head, chain)) = self.rings[ring].take(&self.memory) else { continue };
-            let is_outside = chain.flaw == Some(Malformed::OutsideMemory);
-            if chain.flaw.is_some() && self.widen_memory()? {
-                self.rings[ring].put_back();
-            } else if is_outside && self.awaits_proof()? {
-                self.rings[ring].put_back();
-                continue;
-            } else if chain.is_unanswerable {
+            if chain.is_unanswerable {
                 // The guest would take whatever its status byte last held for the answer.
                 self.rings[ring].put_back();
                 self.rings[ring].halt();
@@ -266,27 +245,6 @@ impl<'a> Device<'a> {
             self.kicked.push_back(ring);
         }
         Ok(())
-    }
-
-    /// Says whether more of the guest's memory has turned out to be shared.
-    fn widen_memory(&mut self) -> Result<bool, Fault> {
-        let Some(table) = self.mappings.widened()? else { return Ok(false) };
-        self.awaits_proof_since = None;
-        self.memory.set_table(table).map(|()| true)
-    }
-
-    /// Says whether a request outside the relay's memory should wait. A new DIMM's first use may be a read's buffer,
-    /// and the guest soon writes something else there.
-    fn awaits_proof(&mut self) -> Result<bool, Fault> {
-        let now = Instant::now();
-        if self.mappings.may_widen() && now - *self.awaits_proof_since.get_or_insert(now) < REFUSAL_TIMEOUT {
-            self.next_look.get_or_insert(now + PROOF_INTERVAL);
-            return Ok(true);
-        }
-        if self.mappings.has_unproven() && !std::mem::replace(&mut self.has_met_unproven_memory, true) {
-            self.close_link()?;
-        }
-        Ok(false)
     }
 
     /// Even a flush waits for a link, since only that shows that the disk is still this guest's.
@@ -335,13 +293,8 @@ impl<'a> Device<'a> {
                 socket => socket?,
             };
             let (state, writer) = (self.state, self.lineage.writer());
-            let cause = if self.has_met_unproven_memory && self.mappings.has_unproven() {
-                format!("a request {MEMORY_UNPROVEN}")
-            } else if self.has_halted_ring && self.rings.iter().any(Ring::is_halted) {
-                RING_HALTED.into()
-            } else {
-                String::new()
-            };
+            let is_halted = self.has_halted_ring && self.rings.iter().any(Ring::is_halted);
+            let cause = if is_halted { RING_HALTED.into() } else { String::new() };
             let hello = Hello { state, is_new: self.disk.is_none(), writer, cause };
             // It fails if the process that connected has gone since.
             if socket::send(&socket, &hello.encode(), &[self.qemu]).is_ok() {

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 use tracing::warn;
 
 use crate::device::Device;
-use crate::process::{Assignment, PROGRAM_NAME, STARTED};
+use crate::process::{Assignment, PROGRAM_NAME, Peer, STARTED};
 use crate::sharing::Mappings;
 use crate::wire::Hello;
 
@@ -28,7 +28,7 @@ const BACKLOG: i32 = 16;
 
 #[derive(Clone, Debug)]
 pub enum Launcher {
-    /// The node runs this program, which then has the node's user and, unless that is root, its control group.
+    /// The node runs this program, so its user must be root or QEMU's. Unless it is root, the relay stays in its control group.
     Program(PathBuf),
     /// systemd runs one as root for each connection to this socket, outside the node's unit.
     Service(PathBuf),
@@ -84,6 +84,7 @@ impl Launcher {
                 let Assignment { id, read_only, machine, .. } = *assignment;
                 let (qemu, listener) =
                     (assignment.qemu.try_clone_to_owned()?, assignment.listener.try_clone_to_owned()?);
+                let mappings = Mappings::of(Peer::of(&qemu)?.pid)?;
                 std::thread::Builder::new().spawn(move || {
                     Device::serve(
                         qemu.as_fd(),
@@ -91,7 +92,7 @@ impl Launcher {
                         id,
                         read_only,
                         machine,
-                        Mappings::of(None),
+                        mappings,
                         |state, cause| {
                             let hello = Hello { state, is_new: false, writer: 0, cause };
                             crate::process::take_leave(&qemu, &listener, &hello, None)

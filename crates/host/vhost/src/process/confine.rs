@@ -1,13 +1,12 @@
 //! Making a relay part of its VM: charged to the same control groups, and with no more rights than QEMU has.
 //!
-//! Both take root, which the package's `kelpie-relay@.service` has until here. A relay that a node starts keeps the node's user.
+//! Both take root, which the package's `kelpie-relay@.service` has until here. Without root, it serves only a QEMU of its own user.
 
 use std::fs;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::{Path, PathBuf};
 
-use rustix::io::Errno;
 use rustix::process::{DumpableBehavior, Gid, Pid, Uid, geteuid, set_dumpable_behavior};
 use rustix::thread::{
     CapabilitySet, CapabilitySets, set_capabilities, set_no_new_privs, set_thread_groups, set_thread_res_gid,
@@ -51,17 +50,21 @@ impl Peer {
         join().map_err(|cause| io::Error::other(format!("it can't join its VM's control group: {cause}")))
     }
 
+    /// Fails unless the process ends up as QEMU's user, or as nobody for root's. Any other may be able to read the node's secret.
     pub fn drop_rights(&self) -> io::Result<()> {
-        if geteuid().is_root() {
+        let is_own_user = geteuid().as_raw() == self.user && (self.user != 0 || is_root_in_name_only());
+        if !is_own_user {
             let [user, group] = [self.user, self.group].map(|id| if id == 0 { NOBODY } else { id });
             let (user, group) = (Uid::from_raw(user), Gid::from_raw(group));
             let changed = set_thread_groups(&[])
                 .and_then(|()| set_thread_res_gid(group, group, group))
                 .and_then(|()| set_thread_res_uid(user, user, user));
-            // A container's root may have no other user to become.
-            changed.or_else(
-                |errno| if matches!(errno, Errno::PERM | Errno::INVAL) { Ok(()) } else { Err(errno) },
-            )?;
+            changed.map_err(|cause| {
+                io::Error::other(format!(
+                    "it can't give up the node's rights and become user {}: {cause}. Give the node --relay-service, or use NBD",
+                    user.as_raw()
+                ))
+            })?;
         }
         let none = CapabilitySet::empty();
         set_capabilities(None, CapabilitySets { effective: none, permitted: none, inheritable: none })?;
@@ -69,6 +72,12 @@ impl Peer {
         // So that other processes of the same user can't read the guest's memory through it.
         Ok(set_dumpable_behavior(DumpableBehavior::NotDumpable)?)
     }
+}
+
+/// Whether this is a user namespace whose only user, root, is an ordinary one outside it.
+fn is_root_in_name_only() -> bool {
+    let map = fs::read_to_string("/proc/self/uid_map").unwrap_or_default();
+    matches!(Vec::from_iter(map.split_ascii_whitespace())[..], ["0", outside, "1"] if outside != "0")
 }
 
 /// The folders of the groups that are in one list and not the other. Each line is `ID:CONTROLLERS:PATH`.

@@ -86,7 +86,7 @@ fn start() -> io::Result<String> {
     // Before it loses the right to look at other users' processes.
     let qemu = Peer::of(&assignment.qemu)?;
     let warning = qemu.join_control_groups().err().map(|error| error.to_string());
-    let mappings = Mappings::of(qemu.pid);
+    let mappings = Mappings::of(qemu.pid)?;
     qemu.drop_rights()?;
     if fork()?.is_some() {
         return Ok(warning.unwrap_or_default());

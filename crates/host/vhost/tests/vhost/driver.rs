@@ -13,7 +13,7 @@ use vhost::vhost_user::message::VhostUserHeaderFlag;
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use vhost::{VhostBackend, VhostUserDirtyLogRegion, VhostUserMemoryRegionInfo, VringConfigData};
 use virtio_queue::desc::split::Descriptor;
-use vm_memory::{Bytes, FileOffset, GuestAddress, GuestMemoryMmap};
+use vm_memory::{Bytes, FileOffset, GuestAddress, GuestMemoryBackend, GuestMemoryMmap};
 use vmm_sys_util::eventfd::{EFD_NONBLOCK, EventFd};
 
 use crate::hostile::sealed_memory;
@@ -44,8 +44,6 @@ pub const HEADERS: u64 = 0x4000;
 pub const STATUSES: u64 = 0x5000;
 pub const DATA: u64 = 0x10_000;
 const RING_STRIDE: u64 = 0x6000;
-/// Where QEMU supposedly has the guest's memory.
-const HOST_BASE: u64 = 1 << 40;
 const EVENT_IDX: u64 = 1 << 29;
 pub const LOG_ALL: u64 = 1 << 26;
 
@@ -209,6 +207,11 @@ impl Driver {
         driver
     }
 
+    /// Where this process, as QEMU, has the guest's memory.
+    fn host_base(&self) -> u64 {
+        self.memory.get_host_address(GuestAddress(0)).unwrap() as u64
+    }
+
     /// Where this ring has what the first has at `address`.
     fn own(&self, address: u64) -> u64 {
         address + self.ring as u64 * RING_STRIDE
@@ -240,7 +243,7 @@ impl Driver {
 
     /// What QEMU sends before each start of the rings.
     async fn set_up(&mut self) {
-        let (file, is_pc) = (self.file.clone(), self.is_pc);
+        let (file, is_pc, host_base) = (self.file.clone(), self.is_pc, self.host_base());
         let unwanted = if self.is_migrating { 0 } else { LOG_ALL };
         let unwanted = unwanted | if self.has_event_index { 0 } else { EVENT_IDX };
         let talk = move |frontend: Frontend| {
@@ -249,7 +252,7 @@ impl Driver {
             let region = |(start, end)| VhostUserMemoryRegionInfo {
                 guest_phys_addr: start,
                 memory_size: end - start,
-                userspace_addr: HOST_BASE + start,
+                userspace_addr: host_base + start,
                 mmap_offset: start,
                 mmap_handle: file.as_raw_fd(),
             };
@@ -263,15 +266,16 @@ impl Driver {
     }
 
     /// The file's bytes follow the rest of the guest's memory.
-    pub async fn plug_in_dimm(&self, dimm: &File) {
-        let regions =
-            [(0, &*self.file), (MEMORY_SIZE, dimm)].map(|(start, file)| VhostUserMemoryRegionInfo {
+    pub async fn plug_in_dimm(&self, dimm: &File, host_address: u64) {
+        let regions = [(0, &*self.file, self.host_base()), (MEMORY_SIZE, dimm, host_address)].map(
+            |(start, file, userspace_addr)| VhostUserMemoryRegionInfo {
                 guest_phys_addr: start,
                 memory_size: file.metadata().unwrap().len(),
-                userspace_addr: HOST_BASE + start,
+                userspace_addr,
                 mmap_offset: 0,
                 mmap_handle: file.as_raw_fd(),
-            });
+            },
+        );
         self.control(move |frontend| frontend.set_mem_table(&regions)).await;
     }
 
@@ -291,9 +295,9 @@ impl Driver {
         let addresses = VringConfigData {
             queue_max_size: RING_SIZE,
             queue_size: RING_SIZE,
-            desc_table_addr: HOST_BASE + self.own(TABLE),
-            used_ring_addr: HOST_BASE + self.own(USED),
-            avail_ring_addr: HOST_BASE + self.own(AVAILABLE),
+            desc_table_addr: self.host_base() + self.own(TABLE),
+            used_ring_addr: self.host_base() + self.own(USED),
+            avail_ring_addr: self.host_base() + self.own(AVAILABLE),
             ..VringConfigData::default()
         };
         self.control(move |frontend| {

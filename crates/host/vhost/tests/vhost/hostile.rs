@@ -10,6 +10,7 @@ use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags, fcntl_add_seals, memfd_c
 use vhost::vhost_user::message::VhostUserHeaderFlag;
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use vhost::{VhostBackend, VhostUserDirtyLogRegion, VhostUserMemoryRegionInfo, VringConfigData};
+use vm_memory::{FileOffset, MmapRegion};
 use vmm_sys_util::eventfd::{EFD_NONBLOCK, EventFd};
 
 use crate::driver::*;
@@ -31,11 +32,19 @@ pub fn sealed_memory() -> File {
 
 type Share = fn(&mut Frontend, &File) -> vhost::Result<()>;
 
-fn as_guest_memory(frontend: &mut Frontend, file: &File) -> vhost::Result<()> {
+/// Returns where it was mapped. That lasts only until the relay has answered, so this process has no hold on it.
+fn lend_as_guest_memory(frontend: &mut Frontend, file: &File) -> vhost::Result<u64> {
     let (memory_size, mmap_handle) = (file.metadata().unwrap().len(), file.as_raw_fd());
-    frontend
-        .set_mem_table(&[VhostUserMemoryRegionInfo { memory_size, mmap_handle, ..Default::default() }])
-        .map(drop)
+    let mapping =
+        MmapRegion::<()>::from_file(FileOffset::new(file.try_clone().unwrap(), 0), memory_size as usize)
+            .unwrap();
+    let userspace_addr = mapping.as_ptr() as u64;
+    let region = VhostUserMemoryRegionInfo { memory_size, mmap_handle, userspace_addr, ..Default::default() };
+    frontend.set_mem_table(&[region]).map(|_| userspace_addr)
+}
+
+fn as_guest_memory(frontend: &mut Frontend, file: &File) -> vhost::Result<()> {
+    lend_as_guest_memory(frontend, file).map(drop)
 }
 
 fn as_log(frontend: &mut Frontend, file: &File) -> vhost::Result<()> {
@@ -125,10 +134,18 @@ fn a_request_whose_memory_has_gone_is_neither_carried_out_nor_answered() {
 }
 
 /// Starts a ring at the beginning of the guest's memory, which has the relay touch that. It awaits no answer to the start.
-fn start_a_ring(frontend: &mut Frontend) -> vhost::Result<EventFd> {
-    let ring = VringConfigData { queue_max_size: RING_SIZE, queue_size: RING_SIZE, ..Default::default() };
+fn start_a_ring(frontend: &mut Frontend, base: u64) -> vhost::Result<EventFd> {
+    let ring = VringConfigData {
+        queue_max_size: RING_SIZE,
+        queue_size: RING_SIZE,
+        desc_table_addr: base,
+        ..Default::default()
+    };
     frontend.set_vring_num(0, RING_SIZE)?;
-    frontend.set_vring_addr(0, &VringConfigData { used_ring_addr: 4096, avail_ring_addr: 8192, ..ring })?;
+    frontend.set_vring_addr(
+        0,
+        &VringConfigData { used_ring_addr: base + 4096, avail_ring_addr: base + 8192, ..ring },
+    )?;
     frontend.set_hdr_flags(VhostUserHeaderFlag::empty());
     let kick = EventFd::new(EFD_NONBLOCK).unwrap();
     frontend.set_vring_kick(0, &kick).map(|()| kick)
@@ -138,20 +155,20 @@ fn start_a_ring(frontend: &mut Frontend) -> vhost::Result<EventFd> {
 fn whatever_is_taken_from_under_a_relay_ends_only_that_relay() {
     let shares: [Share; 2] = [
         |frontend, file| {
-            as_guest_memory(frontend, file).unwrap();
+            let base = lend_as_guest_memory(frontend, file).unwrap();
             file.set_len(0).unwrap();
-            start_a_ring(frontend).map(drop)
+            start_a_ring(frontend, base).map(drop)
         },
         |frontend, file| {
             let memory = of_size(sealed_memory(), MEMORY_SIZE);
-            as_guest_memory(frontend, &memory).unwrap();
+            let base = lend_as_guest_memory(frontend, &memory).unwrap();
             frontend.set_features(frontend.get_features().unwrap()).unwrap();
             frontend.set_vring_enable(0, true).unwrap();
             as_log(frontend, file).unwrap();
             file.set_len(0).unwrap();
             // The log is first written when the ring is served, so it offers a request.
             memory.write_all_at(&1_u16.to_le_bytes(), 8192 + 2).unwrap();
-            start_a_ring(frontend).map(drop)
+            start_a_ring(frontend, base).map(drop)
         },
     ];
     run(async |node, _| {
@@ -176,8 +193,8 @@ fn huge_pages_are_taken_and_the_node_outlives_an_empty_pool() {
     let can_be_backed = rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, size).is_ok();
     run(async |node, _| {
         let share: Share = |frontend, file| {
-            as_guest_memory(frontend, file).expect("huge pages are refused");
-            start_a_ring(frontend).map(drop)
+            let base = lend_as_guest_memory(frontend, file).expect("huge pages are refused");
+            start_a_ring(frontend, base).map(drop)
         };
         let _connection = offer(&node.socket("disk"), share, &file).await.unwrap();
         if can_be_backed {

@@ -23,8 +23,6 @@ pub struct Node {
     pub new_name: Option<&'static str>,
     /// What is declared for its next sockets.
     pub machine: Option<Machine>,
-    /// Its next sockets' relays can't see QEMU's mappings, as in a container.
-    pub is_blind: bool,
     sockets: RefCell<Vec<(Rc<Socket>, Task)>>,
 }
 
@@ -37,7 +35,6 @@ struct Socket {
     name: String,
     outage: OutagePolicy,
     machine: Option<Machine>,
-    is_blind: bool,
     /// The id of the last that was started, until its QEMU has left.
     relay: Cell<Option<u64>>,
 }
@@ -49,7 +46,6 @@ impl Node {
             folder: tempfile::tempdir().unwrap(),
             new_name: None,
             machine: Some(Machine::Other),
-            is_blind: false,
             sockets: RefCell::default(),
         }
     }
@@ -79,7 +75,6 @@ impl Node {
             name: self.new_name.unwrap_or(export).into(),
             outage,
             machine: self.machine,
-            is_blind: self.is_blind,
             relay: None.into(),
         });
         self.sockets.borrow_mut().push((socket.clone(), Some(self.listen(socket))));
@@ -133,8 +128,7 @@ async fn serve(disks: Rc<RamDisks>, socket: Rc<Socket>, listener: GuardedListene
         socket.relay.set(Some(id));
         let qemu = match client {
             Some(client) => {
-                let program = Launcher::Program(env!("CARGO_BIN_EXE_test_relay").into());
-                let launcher = if socket.is_blind { Launcher::Thread } else { program };
+                let launcher = Launcher::Program(env!("CARGO_BIN_EXE_test_relay").into());
                 Some(launcher.start(&relay, client, is_snapshot(export), socket.machine).await.unwrap())
             }
             None => None,

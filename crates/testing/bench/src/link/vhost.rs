@@ -92,7 +92,7 @@ impl Ring {
         let (kick, call) =
             (EventFd::new(EFD_NONBLOCK | EFD_CLOEXEC)?, EventFd::new(EFD_NONBLOCK | EFD_CLOEXEC)?);
         let mut control = Frontend::from_stream(stream, 1);
-        let device = set_up(&mut control, &file, &kick, &call)?;
+        let device = set_up(&mut control, (&file, memory.as_ptr() as u64), &kick, &call)?;
         // SAFETY: `call` owns the descriptor, and outlives this borrow.
         let interrupt = unsafe { BorrowedFd::borrow_raw(call.as_raw_fd()) }.try_clone_to_owned()?;
         let (awaited, offered, used, seen, arriving, block) = Default::default();
@@ -253,11 +253,13 @@ fn buffer_of(cookie: usize) -> usize {
     BUFFERS + cookie * BUFFER_SIZE
 }
 
-/// What QEMU says to a back end, up to starting the ring.
-fn set_up(control: &mut Frontend, memory: &File, kick: &EventFd, call: &EventFd) -> Result<Device, Fault> {
-    /// Where QEMU would have the guest's memory mapped.
-    const HOST_BASE: u64 = 1 << 40;
-
+/// What QEMU says to a back end, up to starting the ring. The memory comes with where it is mapped, which a relay checks.
+fn set_up(
+    control: &mut Frontend,
+    (memory, host_base): (&File, u64),
+    kick: &EventFd,
+    call: &EventFd,
+) -> Result<Device, Fault> {
     let features = control.get_features()? & (NEEDED_FEATURES | DISCARD);
     if features & NEEDED_FEATURES != NEEDED_FEATURES {
         return Err(Fault::Protocol("it lacks a feature that the benchmark needs"));
@@ -276,7 +278,7 @@ fn set_up(control: &mut Frontend, memory: &File, kick: &EventFd, call: &EventFd)
     control.set_mem_table(&[VhostUserMemoryRegionInfo {
         guest_phys_addr: 0,
         memory_size: MEMORY_SIZE as u64,
-        userspace_addr: HOST_BASE,
+        userspace_addr: host_base,
         mmap_offset: 0,
         mmap_handle: memory.as_raw_fd(),
     }])?;
@@ -286,9 +288,9 @@ fn set_up(control: &mut Frontend, memory: &File, kick: &EventFd, call: &EventFd)
     let addresses = VringConfigData {
         queue_max_size: RING_SIZE as u16,
         queue_size: RING_SIZE as u16,
-        desc_table_addr: HOST_BASE + DESCRIPTORS as u64,
-        avail_ring_addr: HOST_BASE + AVAILABLE_INDEX as u64 - 2,
-        used_ring_addr: HOST_BASE + USED_INDEX as u64 - 2,
+        desc_table_addr: host_base + DESCRIPTORS as u64,
+        avail_ring_addr: host_base + AVAILABLE_INDEX as u64 - 2,
+        used_ring_addr: host_base + USED_INDEX as u64 - 2,
         ..VringConfigData::default()
     };
     control.set_vring_addr(0, &addresses)?;

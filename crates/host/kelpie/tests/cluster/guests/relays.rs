@@ -1,10 +1,6 @@
 //! A relay that is killed. Its VM hangs and is reported, and no copy of it runs without pages that the relay wrote.
 
-use std::os::fd::OwnedFd;
-use std::os::unix::net::UnixListener;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::Command;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -14,9 +10,9 @@ use super::FrontEnd::Vhost;
 use super::memory::{Departed, touched_by_relays};
 use super::random_faults::{CHECK, MAKE_SAMPLES, START_READERS};
 use super::vm::Vm;
-use super::{await_fault, files, plan, socket_path, start};
+use super::{await_fault, files, plan, start};
 use crate::harness::*;
-use crate::sockets::IN_A_CONTAINER;
+use crate::sockets::{IN_A_CONTAINER, give_relay_service, restart_through};
 
 /// Several times as long as the rest of a migration takes.
 const WATCH_FOR: Duration = Duration::from_secs(6);
@@ -232,8 +228,10 @@ fn boot_with_private_memory(cluster: &Cluster, path: &Path) -> Vm {
     boot_with_dimm(cluster, &format!("file,mem-path={}", path.display()), "online_movable")
 }
 
+/// The relay service is outside them.
 fn start_in_containers() -> (Cluster, tempfile::TempDir) {
     let (mut cluster, sockets) = plan(&[]);
+    give_relay_service(&mut cluster);
     cluster.wrapper = IN_A_CONTAINER.map(String::from).into();
     let cluster = cluster.launch();
     files::create_disk(&cluster);
@@ -296,24 +294,12 @@ fn a_node_in_a_container_saves_no_zeros_for_a_private_dimm_whose_file_has_old_co
     let count_others = r"dd if=/dev/vda bs=1M count=16 iflag=direct status=none | tr -d 'y\n' | wc -c";
     let others = vm.run(&format!("if {WRITE} 2>/dev/null; then {count_others}; else echo 0; fi"));
     assert_eq!(others.trim().parse::<usize>().unwrap(), 0, "a write has succeeded and saved other bytes");
-    until("the advice", || cluster.log(0), |log| log.contains("the node --relay-service"));
 }
 
 /// Bug 2063. The service is outside the node's container.
 #[test]
 fn a_node_in_a_container_serves_a_shared_dimm_in_a_named_file_through_a_relay_service() {
-    let (mut cluster, _sockets) = plan(&[]);
-    let service = UnixListener::bind(cluster.path("relay.sock")).unwrap();
-    std::thread::spawn(move || {
-        for node in service.incoming() {
-            let mut relay = Command::new(env!("CARGO_BIN_EXE_kelpie"));
-            relay.arg0("kelpie-relay").stdin(OwnedFd::from(node.unwrap())).status().unwrap();
-        }
-    });
-    cluster.set_flag(0, "relay-service", cluster.path("relay.sock").display().to_string());
-    cluster.wrapper = IN_A_CONTAINER.map(String::from).into();
-    let cluster = cluster.launch();
-    files::create_disk(&cluster);
+    let (cluster, _sockets) = start_in_containers();
     let backend = format!("file,mem-path={},share=on", cluster.path("dimm").display());
     assert_writes_and_reads(&boot_with_dimm(&cluster, &backend, "online_kernel"));
 }
@@ -335,23 +321,45 @@ fn a_qemu_starts_with_the_seven_dimms_that_a_running_one_accepts() {
     }
 }
 
-// Known issue: bug 2026.
-#[test]
-#[should_panic(expected = "a relay runs as its node's user")]
-fn a_node_that_is_not_root_keeps_its_own_rights_from_its_relays() {
-    need_root_to_show("a relay runs as its node's user");
+/// QEMU doesn't start beside a node that runs through `wrapper`, whose log gives `reason`, until that has a relay service.
+#[track_caller]
+fn assert_needs_relay_service(wrapper: &str, reason: &str) {
     let (mut cluster, _sockets) = plan(&[]);
-    // The one capability lets it reach the test's folders.
-    let as_user = "setpriv --reuid 4242 --regid 4242 --clear-groups --pdeathsig KILL \
-                   --inh-caps +dac_override --ambient-caps +dac_override";
-    cluster.wrapper = as_user.split(' ').map(String::from).collect();
-    let cluster = cluster.launch();
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("SKIPPED: changing a node's rights takes root");
+    }
+    cluster.wrapper = wrapper.split_whitespace().map(String::from).collect();
+    let mut cluster = cluster.launch();
     cluster.run("disk create vm --size 1M");
-    Vhost.attach(&cluster, 0, "");
-    let _qemu = std::os::unix::net::UnixStream::connect(socket_path(&cluster, 0)).unwrap();
-    let user_of = |pid: u32| cluster.shell(&format!("grep ^Uid: /proc/{pid}/status")).stdout;
-    // Whichever two are found, the child was made after the relay had given up all that it would.
-    let [worker, _] = processes(&cluster, 0);
-    let (relay, node) = (user_of(worker.as_raw_nonzero().get() as u32), user_of(cluster.pid(0)));
-    assert_ne!(relay, node, "a relay runs as its node's user");
+    let qemu =
+        |disk| format!("echo quit | qemu-system-x86_64 -nodefaults -display none -S -monitor stdio {disk}");
+    cluster.try_shell(&qemu(Vhost.attach(&cluster, 0, ""))).exits(1);
+    let log = cluster.log(0);
+    assert!(log.contains(reason) && log.contains("Give the node --relay-service"), "{log}");
+
+    give_relay_service(&mut cluster);
+    let wrapper = cluster.wrapper.clone();
+    restart_through(&mut cluster, &Vec::from_iter(wrapper.iter().map(String::as_str)));
+    // A node in a container gives no path to a second process.
+    cluster.shell(&qemu(Vhost.reserve_as("again", &cluster, 0, "disk attach vm --node n0 --force")));
+}
+
+/// Bugs 2063 and 3042.
+#[test]
+fn a_qemu_whose_mappings_cannot_be_seen_is_refused_at_its_start() {
+    assert_needs_relay_service(&IN_A_CONTAINER.join(" "), "can't see which memory");
+}
+
+/// Bug 2026. The capabilities let it reach the test's folders, and see QEMU's mappings.
+#[test]
+fn a_node_that_is_not_root_keeps_its_own_rights_from_its_relays() {
+    let as_user = "setpriv --reuid 4242 --regid 4242 --clear-groups --pdeathsig KILL \
+                   --inh-caps +dac_override,+sys_ptrace --ambient-caps +dac_override,+sys_ptrace";
+    assert_needs_relay_service(as_user, "become user 65534");
+}
+
+/// Bug 2026.
+#[test]
+fn a_root_that_cannot_change_its_user_starts_no_relay() {
+    assert_needs_relay_service("setpriv --bounding-set -setuid,-setgid", "become user 65534");
 }

@@ -12,6 +12,7 @@ use std::time::Instant;
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use vm_memory::{FileOffset, MmapRegion};
 
 use super::assert_may_fail;
 use crate::harness::*;
@@ -52,6 +53,8 @@ pub const DATA: usize = 0x10_000;
 pub struct Qemu {
     pub socket: UnixStream,
     pub memory: File,
+    /// A relay serves only what its QEMU has mapped.
+    _mapping: MmapRegion,
     pub call: OwnedFd,
     kick: OwnedFd,
     offered: u16,
@@ -98,14 +101,19 @@ impl Qemu {
         socket.write_all(&message(GET_CONFIG, &[12 << 32, 0, 0]))?;
         socket.read_exact(&mut [0; 36])?;
         socket.write_all(&message(SET_FEATURES, &[FEATURES]))?;
-        let table = message(SET_MEM_TABLE, &[1, 0, memory_size as u64, 0, 0]);
+        let mapping = MmapRegion::from_file(FileOffset::new(memory.try_clone()?, 0), memory_size).unwrap();
+        let base = mapping.as_ptr() as u64;
+        let table = message(SET_MEM_TABLE, &[1, 0, memory_size as u64, base, 0]);
         send_with(&socket, &table, memory.as_fd(), SendFlags::empty())?;
         socket.write_all(&message(SET_VRING_NUM, &[(RING_SIZE as u64) << 32]))?;
-        socket.write_all(&message(SET_VRING_ADDR, &[0, 0, USED as u64, AVAILABLE as u64, 0]))?;
+        socket.write_all(&message(
+            SET_VRING_ADDR,
+            &[0, base, base + USED as u64, base + AVAILABLE as u64, 0],
+        ))?;
         send_with(&socket, &message(SET_VRING_CALL, &[0]), call.as_fd(), SendFlags::empty())?;
         send_with(&socket, &message(SET_VRING_KICK, &[0]), kick.as_fd(), SendFlags::empty())?;
         socket.write_all(&message(SET_VRING_ENABLE, &[1 << 32]))?;
-        let qemu = Self { socket, memory, call, kick, offered: 0 };
+        let qemu = Self { socket, memory, _mapping: mapping, call, kick, offered: 0 };
         qemu.await_obedience().map(|()| qemu)
     }
 

@@ -98,13 +98,13 @@ impl Device {
         let control = &self.control;
         let queues: Vec<_> = self.queues.iter().map(|queue| queue.lock().unwrap()).collect();
         control.tell(Message::SetFeatures, &[self.features], &[])?;
-        // Addresses in "QEMU" are only ever looked up in this table, so they may as well be the guest's.
-        let regions = queues.iter().flat_map(|queue| [queue.base, REGION_BYTES, queue.base, 0]);
+        let regions = queues.iter().flat_map(|queue| [queue.base, REGION_BYTES, queue.host_address(), 0]);
         let table: Vec<_> = std::iter::once(queues.len() as u64).chain(regions).collect();
         let files: Vec<_> = queues.iter().map(|queue| queue.file.as_fd()).collect();
         control.tell(Message::SetMemTable, &table, &files)?;
         for (index, queue) in (0..).zip(&queues) {
-            let rings = [index.into(), queue.base, queue.base + USED, queue.base + AVAILABLE, 0];
+            let start = queue.host_address();
+            let rings = [index.into(), start, start + USED, start + AVAILABLE, 0];
             control.tell(Message::SetVringNum, &[pair(index, ENTRIES.into())], &[])?;
             control.tell(Message::SetVringBase, &[pair(index, 0)], &[])?;
             control.tell(Message::SetVringAddr, &rings, &[])?;

@@ -81,6 +81,11 @@ impl Queue {
         Ok(Queue { file, base, kick, memory, dialect, in_flight, offered: 0, reaped: 0 })
     }
 
+    /// Where this process has the region.
+    pub fn host_address(&self) -> u64 {
+        self.memory.as_ptr() as u64
+    }
+
     /// Returns false if the queue is full.
     pub fn offer(&mut self, id: Id, op: Op, pattern: Pattern) -> bool {
         let Some(slot) = self.in_flight.iter().position(Option::is_none) else { return false };
