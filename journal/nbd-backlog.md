@@ -1,5 +1,7 @@
 # Writes that a dead NBD client left queued
 
+From 0.4.0 a URL has [one connection at a time](bugs/2480-closed-write-through-a-proxy.md), since no evidence gets through a proxy. Of all that follows, only the challenge is left, for migrations. The rest is in c533d1cd.
+
 **The problem.** A connection that has used its allowance stops reading, so it can't see its client hang up. If the client carried on over
 another connection to the same node, its new writes started at once and the old ones after them, on top. Found by reading the code. On three real nodes over TCP, with two
 paused while one client queued 540 writes and closed and another wrote one of those blocks, the answered write was lost in 3 trials of 3.

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Harm: stop.
 
-Known issue: While drives are full, a read waits for up to 25 s behind another connection's write to the same block, and then succeeds. If it had queued behind its own connection's writes first, it can fail with `ENOSPC`. A migration's destination waits for as long as the source's write does.
+Known issue: While drives are full, a migration's destination can't read a block for as long as the source's write to it waits, and can fail with it.
 
 ## How it showed
 
@@ -27,8 +27,8 @@ A read that waits for another connection's write has 2 s more while the disk lac
 
 ## What is left
 
-The gateway can't tell whether another connection's client is alive. To let the read by, it would have to fail the write even if room came a moment later, and an error does a guest more harm than a wait.
-NBD could instead ask for new evidence of the client before such a write lands, as `overtaking.rs` does before one starts. That wasn't built.
+A URL now has [one connection](2480-closed-write-through-a-proxy.md), so only a migration has another. The gateway can't tell whether another connection's client is alive. To let the read by, it would have to fail the write even if room came a moment later, and an error does a guest more harm than a wait.
+NBD could instead ask for new evidence of the client before such a write lands, as `witness.rs` does for a doubted one. That wasn't built.
 
 An outside test of recorded requests found that the two waits add up. A read [queued for 24 s](2661-read-waits-behind-its-own-writes.md), and so took its place behind another connection's write that was sent 10 s after it. It failed after 25 s.
 It could wait for that write only by passing the 30 s. It could pass it only if the order of a disk's requests went by when each front end first saw them, and a mistake there gives wrong answers. That case has no test of its own.
@@ -42,6 +42,7 @@ A read that can't be made on a disk that lacks space fails after 27 s, and not 2
 In `full_vms`, `a_block_can_be_read_while_a_write_to_it_waits_for_room` was an expected failure. `a_read_passes_a_withheld_write_of_its_own_connection_which_is_saved_once_there_is_room` and
 `a_read_does_not_fail_with_a_write_that_another_connection_sent_at_the_same_time` are new. `a_write_that_waits_for_room_never_lands_after_another_connection_has_read_the_older_block` guards the reason for the wait.
 `a_block_can_be_read_while_another_connections_write_to_it_waits_for_room` is expected to fail.
+Since 0.4.0 the other connection is a migration's destination. Its read has no 2 s more, and times out with the write, so the test of those 2 s went with multi-conn.
 
 ## Attack
 

@@ -1,10 +1,6 @@
 # Bug 534: an NBD read or write of over 32 MiB is refused
 
-Status: partly fixed.
-
-Harm: error.
-
-Known issue: An NBD write of over 32 MiB to a URL, over TCP, fails if it stalls five times on its way, or another connection uses its bytes that often. QEMU and other clients that heed the size which the node announces never send one.
+Status: fixed.
 
 ## How it showed
 
@@ -24,9 +20,10 @@ They are served, in pieces like any long request. A length can be 4 GiB, so thre
 
 The handshake still announces 32 MiB. A write that is also longer than the whole disk is still taken for garbage.
 
-## What is left, and why
+## What 0.3.0 left
 
-Each stall of a second, and each overtaking, makes the rest of a write need new evidence. NBD lets a server send only four bytes ahead of a reply, as in [bug 591](591-live-client-is-hung-up-on.md), so the fifth wait times out. Going on without evidence could put a dead client's bytes on top of later ones.
+Each stall of a second, and each overtaking by another connection, made the rest of a URL's write need new evidence. NBD lets a server send only four bytes ahead of a reply, so the fifth wait timed out.
+A URL now has [one connection](2480-closed-write-through-a-proxy.md), and its writes need no evidence. A migration's still can, which is [bug 591](591-live-client-is-hung-up-on.md).
 
 ## Cost
 
@@ -34,7 +31,7 @@ None.
 
 ## Tests
 
-`a_read_may_be_of_any_size` and `a_write_may_be_of_any_size` were expected failures. `nbd/tests/nbd/oversized.rs` checks every byte, the memory and a shutdown. There, `a_write_that_is_overtaken_five_times_succeeds` is expected to fail.
+`a_read_may_be_of_any_size` and `a_write_may_be_of_any_size` were expected failures. `nbd/tests/nbd/oversized.rs` checks every byte, the memory and a shutdown. There, `a_write_that_stalls_again_and_again_succeeds` has nine stalls.
 
 ## Attack
 

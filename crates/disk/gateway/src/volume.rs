@@ -26,7 +26,7 @@ use crate::meter::Demand;
 use crate::snapshot::OpenSnapshot;
 use crate::url::Url;
 
-/// On full drives, a read may be behind another connection's write that came a moment before it. That one is refused
+/// On full drives, a read may be behind a write that it can't pass, and that came a moment before it. That one is refused
 /// in time for the read to be made within this much more.
 const READ_GRACE: Duration = Duration::from_secs(2);
 const CLOSING_LOOK_EVERY: Duration = Duration::from_secs(1);

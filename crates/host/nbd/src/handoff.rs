@@ -1,8 +1,6 @@
 //! Moving a connection to the thread that serves its disk, at the end of its handshake.
 //!
-//! The handshake's last reply is sent only from there, once the connection has its [lane](crate::overtaking).
-//! Otherwise its client could send a write, leave, and go on over another connection, all before it had a lane to be
-//! overtaken on.
+//! The handshake's last reply is sent only from there, so that no request spends its time limit waiting for the move.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -11,14 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kelpie_event_loop::{Account, Budget, Polling};
-use kelpie_node_api::{Volume, is_reserved};
+use kelpie_node_api::Volume;
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
 use crate::handshake::LastReply;
 use crate::inbox::{Inbox, Spare};
 use crate::long_read::ReadSpools;
-use crate::overtaking::Roads;
 use crate::request::Agreement;
 use crate::silence::until_silent;
 use crate::socket::Socket;
@@ -40,7 +37,6 @@ pub struct Resources {
 /// What those on one thread share.
 #[derive(Default)]
 struct Neighbourhood {
-    roads: Roads,
     spare: Spare,
 }
 
@@ -88,11 +84,7 @@ impl<S: Stream> Handoff<S> {
         let Self { resources, mut stream, socket, export, agreement, last_reply, mut dismissal } = self;
         stream.register_here()?;
         let neighbourhood = resources.neighbourhood();
-        // A disk has the connections of only one URL at a time, so they all give the same name.
-        // A reserved export has one connection at a node. Its volume knows of any at another.
-        let can_be_overtaken = !volume.info().read_only && !is_reserved(&export);
         let account = resources.budget.account_for(&export);
-        let lane = neighbourhood.roads.join(export, can_be_overtaken, socket);
         tokio::select! {
             biased;
             _ = &mut dismissal => return Err(Hangup::NoRoom),
@@ -103,7 +95,7 @@ impl<S: Stream> Handoff<S> {
         let memory = (Inbox::new(neighbourhood.spare.clone()), account, spool, resources.read_spools.clone());
         tokio::select! {
             biased;
-            end = transmit(&mut stream, volume, agreement, memory, lane, dismissal, resources.polling) => end?,
+            end = transmit(&mut stream, volume, agreement, memory, socket, dismissal, resources.polling) => end?,
             () = until_silent(socket) => return Err(Hangup::Silent),
         }
         close_gently(stream).await;

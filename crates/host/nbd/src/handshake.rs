@@ -10,7 +10,7 @@ use kelpie_nbd_wire::handshake::{
 };
 use kelpie_node_api::{
     BLOCK_SIZE, Error, Exports, REQUEST_SIZE_MAX, Refusal, SECTOR_SIZE, SocketExport, Volume, VolumeInfo,
-    is_reserved, is_url,
+    is_url,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
@@ -243,20 +243,20 @@ impl<'a, E: Exports> Handshake<'a, E> {
             ClientOption::Info(name) => {
                 let found = self.look_up(async || self.exports.describe(self.resolve(name)?).await);
                 match found.await {
-                    Ok(info) => self.describe(name, info),
+                    Ok(info) => self.describe(info),
                     Err(error) => self.refuse(&error),
                 }
             }
             ClientOption::Go(name) => match self.open(name).await {
                 Ok((info, opened)) => {
-                    self.describe(name, info);
+                    self.describe(info);
                     return Ok(Some(opened));
                 }
                 Err(error) => self.refuse(&error),
             },
             ClientOption::ExportName(name) => {
                 let (info, opened) = self.open(name).await.map_err(Hangup::Refused)?;
-                self.replies = self.size_and_flags(name, info);
+                self.replies = self.size_and_flags(info);
                 self.replies.put_bytes(0, if self.no_zeroes { 0 } else { PADDING_SIZE });
                 return Ok(Some(opened));
             }
@@ -362,23 +362,19 @@ impl<'a, E: Exports> Handshake<'a, E> {
         Ok(found)
     }
 
-    fn describe(&mut self, export: &str, info: VolumeInfo) {
-        self.reply(
-            Reply::Info,
-            &[&INFO_EXPORT.to_be_bytes()[..], &self.size_and_flags(export, info)].concat(),
-        );
+    fn describe(&mut self, info: VolumeInfo) {
+        self.reply(Reply::Info, &[&INFO_EXPORT.to_be_bytes()[..], &self.size_and_flags(info)].concat());
         let sizes = [SECTOR_SIZE as u32, BLOCK_SIZE as u32, REQUEST_SIZE_MAX as u32].map(u32::to_be_bytes);
         self.reply(Reply::Info, &[&INFO_BLOCK_SIZE.to_be_bytes(), sizes.as_flattened()].concat());
         self.reply(Reply::Ack, &[]);
     }
 
-    fn size_and_flags(&self, export: &str, info: VolumeInfo) -> Vec<u8> {
+    fn size_and_flags(&self, info: VolumeInfo) -> Vec<u8> {
         use kelpie_nbd_wire::handshake::ability::*;
 
         let access = if info.read_only { READ_ONLY } else { FUA | TRIM | WRITE_ZEROES | FAST_ZERO };
         let replies = if self.structured { DONT_FRAGMENT } else { 0 };
-        let sharing =
-            if matches!(self.scope, Scope::Sole(_)) || is_reserved(export) { 0 } else { MULTI_CONN };
+        let sharing = if info.read_only && matches!(self.scope, Scope::Any) { MULTI_CONN } else { 0 };
         let flags = HAS_FLAGS | FLUSH | CACHE | sharing | access | replies;
         [&info.size.to_be_bytes()[..], &flags.to_be_bytes()].concat()
     }
@@ -395,7 +391,13 @@ impl<'a, E: Exports> Handshake<'a, E> {
             ) => Reply::UnknownExport,
             _ => Reply::Policy,
         };
-        self.reply(reply, error.to_string().as_bytes());
+        let advice = match error {
+            Error::Refused(Refusal::InUse { .. }) => {
+                ". A disk takes one connection at a time, so for more speed use a deeper queue, or read a snapshot"
+            }
+            _ => "",
+        };
+        self.reply(reply, format!("{error}{advice}").as_bytes());
     }
 
     fn reply(&mut self, reply: Reply, data: &[u8]) {

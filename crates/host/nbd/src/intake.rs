@@ -5,6 +5,7 @@
 
 use std::task::{Context, Poll, ready};
 
+use bytes::Bytes;
 use kelpie_event_loop::Account;
 use kelpie_nbd_wire::transmission::{Command, Request};
 use kelpie_node_api::{BLOCK_SIZE, IoError, Volume};
@@ -13,7 +14,6 @@ use tokio::io::AsyncRead;
 use crate::Hangup;
 use crate::backlog::Refusal;
 use crate::block_status::EXTENTS_SIZE_MAX;
-use crate::gate::Arrival;
 use crate::inbox::Inbox;
 use crate::piece::{OVERHEAD, Piece, Verdict};
 use crate::request::{Agreement, Failure, is_change, is_oversized, outsizes_disk};
@@ -30,11 +30,14 @@ const DRAINING_MAX: usize = 64;
 #[derive(Clone, Copy)]
 pub struct Load {
     pub running: usize,
-    /// The gate or the witness needs the rest of the present write, whether it fits or not.
+    /// The witness needs the rest of the present write, whether it fits or not.
     pub is_wanted: bool,
     /// The connection is draining its backlog.
     pub drain: Option<Refusal>,
 }
+
+/// A piece with a write's payload, or with the reason to refuse it.
+pub type Arrival = (Piece, Result<Bytes, Failure>);
 
 pub enum Next {
     Piece(Arrival),

@@ -2,15 +2,14 @@
 //!
 //! A connection is one task. `handshake` settles its export, and `handoff` takes it to its disk's thread.
 //! There `transmission` moves requests
-//! from `intake` through `gate` and `piece` to `outbox`, within the memory that `budget` allows. For a
+//! from `intake` through `piece` to `outbox`, within the memory that `budget` allows. For a
 //! connection that runs out of it, `read_ahead` times the queue with the help of `spool`, and `backlog` refuses
 //! what is out of sight in an outage, or what `window` says that the client may have kept to itself. `long_read` holds a
-//! simple reply that outgrows memory. `overtaking` says what the gate holds back.
+//! simple reply that outgrows memory. `witness` shows a migrating disk that its client is still there.
 
 mod backlog;
 mod block_status;
 mod bypass;
-mod gate;
 mod handoff;
 mod handshake;
 mod inbox;
@@ -20,7 +19,6 @@ mod long_read;
 mod lookups;
 mod option;
 mod outbox;
-mod overtaking;
 mod pace;
 mod piece;
 mod read_ahead;

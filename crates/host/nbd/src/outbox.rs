@@ -76,7 +76,7 @@ pub struct Outbox {
     answers: u64,
     /// How much of the next reply's magic number has gone ahead of it.
     early_bytes: usize,
-    /// How many bytes the gate's challenges still need to be sent. Any will do.
+    /// How many bytes the witness's challenges still need to be sent. Any will do.
     challenge_bytes: usize,
     /// The last write has to be repeated, and under TLS with no fewer bytes.
     is_blocked: bool,

@@ -30,7 +30,7 @@ pub struct Piece {
     pub cost: usize,
     /// Unset if this is the request's only piece.
     pub verdict: Option<Verdict>,
-    /// Set if it had to wait while the connection was stuck, or at the gate, or if a drain may have to fail it.
+    /// Set if it had to wait while the connection was stuck, or if a drain may have to fail it.
     pub queued_since: Option<Instant>,
     /// Set if it was first in line while the connection was full. Only for reports.
     pub first_in_line_since: Option<Instant>,
@@ -59,12 +59,6 @@ pub struct Workshop<V> {
 }
 
 impl Piece {
-    /// Whether no more of its request's payload is to come.
-    pub fn is_last(&self) -> bool {
-        let covered = (self.offset - self.request.offset) as usize + self.length;
-        self.request.command != Command::Write || covered == self.request.length as usize
-    }
-
     /// How another piece of its request has failed, if one has.
     pub fn failure(&self) -> Option<Failure> {
         self.verdict.as_ref().and_then(|verdict| verdict.get())

@@ -16,15 +16,14 @@ use tokio::time::{Sleep, sleep};
 use crate::Hangup;
 use crate::backlog::{Backlog, Situation};
 use crate::bypass::Bypass;
-use crate::gate::Gate;
 use crate::inbox::Inbox;
 use crate::intake::{Intake, Load, Next};
 use crate::long_read::ReadSpools;
 use crate::outbox::Outbox;
-use crate::overtaking::Lane;
 use crate::piece::{Finished, Piece, Workshop};
 use crate::read_ahead::{ReadAhead, STUCK_AFTER};
 use crate::request::{Agreement, Failure};
+use crate::socket::Socket;
 use crate::spool::Spool;
 use crate::window::Counts;
 use crate::witness::{Payload, Witness};
@@ -49,7 +48,7 @@ pub async fn transmit(
     volume: impl Volume,
     agreement: Agreement,
     (inbox, account, spool, read_spools): (Inbox, Account, Spool, ReadSpools),
-    lane: Lane<'_>,
+    socket: Socket,
     dismissal: Dismissal,
     polling: Polling,
 ) -> Result<(), Hangup> {
@@ -71,15 +70,14 @@ pub async fn transmit(
         next_look: Box::pin(sleep(LOOK_EVERY)),
         full_since: None,
         bypass: Bypass::default(),
-        gate: Gate::default(),
-        witness: Witness::new(&workshop.volume),
+        witness: Witness::new(&workshop.volume, socket),
         workshop: &workshop,
         intake: Intake::new(inbox, agreement),
         running: FuturesUnordered::new(),
         outbox: Outbox::new(agreement),
         answers: 0,
         account,
-        lane,
+        socket,
         dismissal,
         linger: None,
         for_client: Vigil::new(polling, CLIENT_POLL_MAX),
@@ -88,7 +86,7 @@ pub async fn transmit(
     let is_outgrown = std::cell::Cell::new(false);
     let turn = |cx: &mut Context<'_>| {
         if is_outgrown.get() && !connection.intake.is_closed() {
-            connection.close();
+            connection.intake.close();
         }
         connection.turn(cx, Piece::run)
     };
@@ -137,7 +135,6 @@ struct Connection<'a, S, V, F> {
     /// Since when the next piece has had no room.
     full_since: Option<tokio::time::Instant>,
     bypass: Bypass,
-    gate: Gate,
     witness: Witness,
     workshop: &'a Workshop<V>,
     intake: Intake,
@@ -147,7 +144,7 @@ struct Connection<'a, S, V, F> {
     /// Those of the outbox's answers that aren't being held back.
     answers: u64,
     account: Account,
-    lane: Lane<'a>,
+    socket: Socket,
     dismissal: Dismissal,
     linger: Option<Pin<Box<Sleep>>>,
     for_client: Vigil,
@@ -166,7 +163,7 @@ where
         run: impl Fn(Piece, &'a Workshop<V>, Result<Bytes, Failure>) -> F,
     ) -> Poll<Result<(), Hangup>> {
         if !self.intake.is_closed() && Pin::new(&mut self.dismissal).poll(cx).is_ready() {
-            self.close();
+            self.intake.close();
         }
         self.intake.inbox.allowance = self.account.allowance();
         let stopped_at = self.start_pieces(cx, run)?;
@@ -181,22 +178,19 @@ where
         let (was_running, was_held) = (self.running.len(), self.account.held());
         self.finish_pieces(cx)?;
         if self.bypass.is_spent() && !self.intake.is_closed() {
-            self.close();
+            self.intake.close();
             yield_turn(cx);
         }
         let some_finished = self.running.len() < was_running;
         self.input.note_finished(was_running - self.running.len());
         let is_starved = stopped_at.is_pending() && !has_yielded;
         self.time_backlog(cx, is_starved)?;
-        if self.gate.is_holding() {
-            self.gate.keep_waiting(cx, &self.lane, &mut self.outbox);
-        }
         let payload = match stopped_at {
             _ if !self.intake.is_between_pieces() => Payload::Whole,
             Poll::Ready(Next::Full) => Payload::Blocked,
             _ => Payload::Arriving,
         };
-        self.witness.attend(cx, &self.workshop.volume, (&self.lane, &mut self.outbox), payload)?;
+        self.witness.attend(cx, &self.workshop.volume, &mut self.outbox, payload)?;
         let all_sent = self.send_replies(cx)?;
         let counts =
             Counts { arrivals: self.input.arrivals(), answers: self.answers, has_read_all: is_starved };
@@ -212,10 +206,9 @@ where
                 if !self.running.is_empty()
                     && self.input.watch(cx, volume, self.running.len(), self.intake.next_command())? =>
             {
-                self.lane.note_stuck();
                 // The end of the stream is out of sight, and no timeout will bring a reply that finds it closed.
                 if self.input.has_overflowed() && volume.outage() == OutagePolicy::Wait {
-                    self.lane.socket().check_open()?;
+                    self.socket.check_open()?;
                 }
                 if self.input.is_full() && volume.outage() == OutagePolicy::Fail {
                     self.backlog.note_out_of_sight(self.input.is_link_slow());
@@ -230,7 +223,6 @@ where
     fn waits_for_room(&self) -> bool {
         let volume = &self.workshop.volume;
         self.workshop.is_relays
-            && !self.gate.is_holding()
             && self.full_since.is_some_and(|since| since.elapsed() >= STUCK_AFTER)
             && volume.outage() == OutagePolicy::Wait
             && volume.lacks_space()
@@ -257,8 +249,7 @@ where
                 outage.note_throttled(volume.is_throttled());
             }
         }
-        let has_other_request =
-            !self.running.is_empty() || self.gate.is_holding() || situation.next.is_some();
+        let has_other_request = !self.running.is_empty() || situation.next.is_some();
         if has_other_request || !self.backlog.holds_last_answer() || self.intake.is_closed() {
             self.answer_last_failure()?;
         }
@@ -271,7 +262,7 @@ where
 
     /// Says whether all have been sent.
     fn send_replies(&mut self, cx: &mut Context<'_>) -> Result<bool, Hangup> {
-        let may_challenge = self.gate.is_holding() || self.witness.is_waiting();
+        let may_challenge = self.witness.is_waiting();
         let may_hold = (!may_challenge || self.outbox.can_challenge_alone()) && !self.intake.is_closed();
         let holds_refusals = self.backlog.holds_refusals() && self.account.held() <= self.account.allowance();
         let is_holding = may_hold && (self.backlog.holds_replies() || holds_refusals);
@@ -282,7 +273,9 @@ where
             self.answers = self.outbox.answers();
             self.outbox.poll_send(cx, self.input.stream, &mut self.account)?.is_ready()
         };
-        self.lane.note_written(self.outbox.bytes_sent(), is_flushed);
+        if is_flushed {
+            self.witness.note_flushed(self.outbox.bytes_sent());
+        }
         let all_sent = is_flushed && !is_holding;
         self.workshop.outage.note_awaits_client(!all_sent && !is_holding);
         // Refusals take no room, so it is for unsent replies to bound them.
@@ -292,11 +285,6 @@ where
             yield_turn(cx);
         }
         Ok(all_sent)
-    }
-
-    fn close(&mut self) {
-        self.intake.close();
-        self.gate.close();
     }
 
     /// Starts all that have come and fit, and returns what it stopped at.
@@ -309,25 +297,13 @@ where
         // Refusals end in the turn that starts them.
         let mut is_trying_disk = was_running > 0;
         let stopped_at = loop {
-            self.gate.release(&self.lane, |(piece, input)| {
-                is_trying_disk |= input.is_ok();
-                self.workshop.unbegun.update(|count| count + 1);
-                self.bypass.note_start(&piece);
-                self.running.push(run(piece, self.workshop, input));
-            })?;
             // Otherwise nothing would show that the disk is back.
-            let may_refuse = self.is_refusing
-                && (is_trying_disk || self.backlog.has_just_probed())
-                && !self.gate.is_holding();
+            let may_refuse = self.is_refusing && (is_trying_disk || self.backlog.has_just_probed());
             let load = Load {
                 running: self.running.len() - self.bypass.passed(),
-                is_wanted: self.gate.wants_more(&self.lane)
-                    || (self.witness.wants_whole_write() && self.intake.is_between_pieces()),
+                is_wanted: self.witness.wants_whole_write() && self.intake.is_between_pieces(),
                 drain: self.backlog.refusal(self.input.queued_since()).filter(|_| may_refuse),
             };
-            if self.gate.is_holding() && !load.is_wanted {
-                break Poll::Ready(Next::Full);
-            }
             match self.intake.poll_next(
                 cx,
                 &mut self.input,
@@ -341,7 +317,11 @@ where
                     let queued_since =
                         self.input.queued_since().or_else(|| may_be_drained.then(tokio::time::Instant::now));
                     let first_in_line_since = self.full_since.take();
-                    self.gate.push((Piece { queued_since, first_in_line_since, ..piece }, input));
+                    let piece = Piece { queued_since, first_in_line_since, ..piece };
+                    is_trying_disk |= input.is_ok();
+                    self.workshop.unbegun.update(|count| count + 1);
+                    self.bypass.note_start(&piece);
+                    self.running.push(run(piece, self.workshop, input));
                 }
                 other => break other,
             }
@@ -362,7 +342,7 @@ where
                     Some(finished) => finished,
                     None => continue,
                 },
-                // The set gives way when its futures do. Another connection could then pass those not yet polled.
+                // The set gives way when its futures do. But each piece must begin in the turn that took it in.
                 Poll::Pending if self.workshop.unbegun.get() > 0 => continue,
                 _ if self.intake.is_amid_reply(self.running.len() - self.bypass.passed()) => return Ok(()),
                 _ => match self.bypass.take_ended(&mut self.account) {
@@ -373,7 +353,7 @@ where
             self.answer_last_failure()?;
             match finished.result {
                 Err(Failure::Volume(IoError::ShuttingDown)) => {
-                    self.close();
+                    self.intake.close();
                     // It takes another turn to find the intake closed.
                     yield_turn(cx);
                 }

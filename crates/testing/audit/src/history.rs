@@ -21,8 +21,6 @@ const MAGIC: &[u8] = b"kelpie-audit history 8\n";
 pub type Micros = u64;
 pub const SECOND: Micros = 1_000_000;
 pub const NEVER: Micros = Micros::MAX;
-/// Allowed after a client has closed its socket, for the packets that are on their way.
-pub const DESERTION_GRACE: Micros = 5000;
 
 /// Volumes, snapshots, sessions and requests draw their ids from one counter.
 pub type Id = u32;

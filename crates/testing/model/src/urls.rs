@@ -1,5 +1,7 @@
 //! Tools' URLs, as in `docs/api.md`: three of them at two nodes, a reservation, and a log that changes hands at any moment.
 //!
+//! A client may also give up on a connection that stays open, as behind a proxy that still holds its writes.
+//!
 //! The log is taken to be sound. It has one writer, and a takeover keeps what is committed and any prefix of the rest.
 
 use stateright::{Model, Property};
@@ -17,6 +19,8 @@ pub enum Rule {
     ReservationEndsUrls,
     /// A URL is refused while another has a connection on its node's attachment.
     OneUrlAtATime,
+    /// It is refused while it has one there itself, too.
+    OneConnectionAtATime,
     AdmitOnceCommitted,
     /// The attachment's record comes before the URL's.
     AttachFirst,
@@ -32,6 +36,7 @@ pub const NEEDED: &[(Rule, Scenario)] = &[
     (Rule::CheckLastUrl, 3),
     (Rule::ReservationEndsUrls, 3),
     (Rule::OneUrlAtATime, 3),
+    (Rule::OneConnectionAtATime, 3),
     (Rule::AdmitOnceCommitted, 3),
     (Rule::AttachFirst, 3),
     (Rule::OutlastAttachment, 3),
@@ -72,6 +77,14 @@ struct Url {
     is_contested: bool,
 }
 
+/// A connection whose client has gone on without it. To its node it looks like any other.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Abandoned {
+    attachment: u8,
+    /// Only the checks know that a later connection has had the disk.
+    is_passed: bool,
+}
+
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 struct State {
     committed: Disk,
@@ -81,6 +94,7 @@ struct State {
     /// The last that each node has made.
     attachments: [Option<u8>; 2],
     urls: [Url; 3],
+    abandoned: Option<Abandoned>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -88,6 +102,8 @@ enum Action {
     Connect(usize),
     Admit(usize),
     Leave(usize),
+    Abandon(usize),
+    CloseAbandoned,
     Append(Record),
     Commit,
     TakeOver { node: u8, records_kept: usize },
@@ -126,14 +142,16 @@ impl Urls {
 
     fn has_client(&self, state: &State) -> bool {
         let attachment = self.attachment(state);
-        state.urls.iter().any(|url| url.connection.is_some_and(|(id, _)| Some(id) == attachment))
+        let used = state.urls.iter().filter_map(|url| Some(url.connection?.0));
+        used.chain(state.abandoned.map(|it| it.attachment)).any(|id| Some(id) == attachment)
     }
 
     fn connect(&self, state: &mut State, url: usize) -> Option<()> {
         let head = self.head(state);
         let changes_url = head.last_url != Some(url);
         let has_ended = changes_url && state.urls[url].is_used && self.has(Rule::CheckLastUrl);
-        let is_in_use = changes_url && self.has_client(state) && self.has(Rule::OneUrlAtATime);
+        let exclusion = if changes_url { Rule::OneUrlAtATime } else { Rule::OneConnectionAtATime };
+        let is_in_use = self.has_client(state) && self.has(exclusion);
         if has_ended || is_in_use || head.is_reserved {
             return None;
         }
@@ -190,9 +208,14 @@ impl Model for Urls {
                 None if NODES[nth] == state.writer && has_room => actions.push(Action::Connect(nth)),
                 None => {}
                 Some((_, false)) if may_admit => actions.extend([Action::Admit(nth), Action::Leave(nth)]),
+                // The URLs are alike in this, so one is enough.
+                Some((_, true)) if nth == 0 && state.abandoned.is_none() => {
+                    actions.extend([Action::Abandon(nth), Action::Leave(nth)])
+                }
                 Some(_) => actions.push(Action::Leave(nth)),
             }
         }
+        actions.extend(state.abandoned.map(|_| Action::CloseAbandoned));
         if has_room {
             actions.push(Action::Append(if head.is_reserved { Record::Release } else { Record::Reserve }));
             if self.attachment(state).is_some() && !self.has_client(state) {
@@ -217,12 +240,18 @@ impl Model for Urls {
                     mark_others(&mut state, Some(url), |other| {
                         (other.is_replaced, other.is_contested) = (true, true)
                     });
+                    state.abandoned.iter_mut().for_each(|it| it.is_passed = true);
                 } else {
                     state.urls[url].is_contested = true;
                 }
                 (state.urls[url].is_used, state.urls[url].connection) = (true, Some((attachment, true)));
             }
             Action::Leave(url) => state.urls[url].connection = None,
+            Action::Abandon(url) => {
+                let (attachment, _) = state.urls[url].connection.take()?;
+                state.abandoned = Some(Abandoned { attachment, is_passed: false });
+            }
+            Action::CloseAbandoned => state.abandoned = None,
             Action::Append(record) => state.tail.push(record),
             Action::Commit => self.commit(&mut state),
             Action::TakeOver { node, records_kept } => {
@@ -241,6 +270,14 @@ impl Model for Urls {
             Property::always("a replaced URL is never served", |_, state: &State| {
                 state.urls.iter().all(|url| !(url.is_replaced && Self::is_served(state, url)))
             }),
+            Property::always(
+                "an abandoned connection is never served after a later one",
+                |_, state: &State| {
+                    state
+                        .abandoned
+                        .is_none_or(|it| !it.is_passed || state.committed.attached != Some(it.attachment))
+                },
+            ),
             Property::always("a URL that is served or unopposed can be opened again", |_, state: &State| {
                 let is_owed = |url: &Url| url.is_used && (!url.is_contested || Self::is_served(state, url));
                 let is_named = |nth| state.committed.last_url == Some(nth);

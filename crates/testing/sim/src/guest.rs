@@ -19,11 +19,9 @@ pub struct Guest {
     handle: Rc<Handle>,
 }
 
-/// The last URL that scripts have opened at one node for each name, and its connections.
+/// The last URL that scripts have opened at one node for each name, and its connection.
 #[derive(Default)]
-pub(crate) struct OpenUrls(RefCell<BTreeMap<String, (String, Connections)>>);
-
-type Connections = Vec<Weak<Handle>>;
+pub(crate) struct OpenUrls(RefCell<BTreeMap<String, (String, Weak<Handle>)>>);
 
 /// Stands for a front end that moves to its disk's thread. Simulated threads share a real one, so the handle
 /// itself can be brought back from there.
@@ -43,6 +41,7 @@ impl Server {
     }
 
     /// Opens an export, or else `NAME` or `NAME@SNAP` as a tool does: by the URL that it has open here, or by a new one.
+    /// A disk's URL takes one connection, so scripts that open a disk twice at one node share that.
     ///
     /// # Panics
     /// If the node dies meanwhile.
@@ -51,17 +50,23 @@ impl Server {
             return self.open_export(name).await;
         }
         let mut last = self.urls.0.borrow().get(name).cloned();
-        last.take_if(|(_, connections)| connections.iter().all(|it| it.strong_count() == 0));
+        last.take_if(|(_, connection)| connection.strong_count() == 0);
         loop {
-            let (export, mut connections) = match last.take() {
+            let (export, connection) = match last.take() {
                 Some(last) => last,
-                None => (self.url(name).await?, Vec::new()),
+                None => (self.url(name).await?, Weak::new()),
             };
             match self.open_export(&export).await {
                 Err(Error::Refused(Refusal::UrlEnded)) => {}
+                Err(Error::Refused(Refusal::InUse { node }))
+                    if node == format!("n{}", self.index)
+                        && let Some(handle) = connection.upgrade() =>
+                {
+                    return Ok(Guest { server: self.clone(), handle });
+                }
                 opened => {
-                    connections.push(Rc::downgrade(&opened.as_ref().map_err(Error::clone)?.handle));
-                    self.urls.0.borrow_mut().insert(name.into(), (export, connections));
+                    let connection = Rc::downgrade(&opened.as_ref().map_err(Error::clone)?.handle);
+                    self.urls.0.borrow_mut().insert(name.into(), (export, connection));
                     return opened;
                 }
             }

@@ -99,7 +99,7 @@ impl Disk {
     ) -> Result<Client, Setback> {
         let _arrival = Arrival::begin(self);
         let changes_url = || url.is_some_and(|url| session.head.borrow().last_url != Some(url.id));
-        if changes_url() {
+        if url.is_some() {
             self.is_vacated().await;
         }
         let writer = pass.and_then(Pass::writer);
@@ -118,7 +118,7 @@ impl Disk {
         let admission = url
             .map_or(Ok(()), |url| url.check(&session.head.borrow()).map(drop))
             .and_then(|()| admit(&session.head.borrow(), pass))
-            .and_then(|()| self.admit_beside_others(changes_url()));
+            .and_then(|()| self.admit_beside_others(url));
         if let Err(refusal) = admission {
             // The reservation that this session knows of may be out of date, or not committed yet.
             session
@@ -165,10 +165,11 @@ impl Disk {
         confirmed.map(|()| client).map_err(|_| Setback::Delay)
     }
 
-    /// Only the connections of one URL share a disk.
-    fn admit_beside_others(&self, changes_url: bool) -> Result<(), Refusal> {
+    /// A tool has its disk alone, even beside its own URL's connections. The older connection may be one that the
+    /// tool has given up, whose writes a proxy still holds, and nothing tells those from a live client's.
+    fn admit_beside_others(&self, url: Option<&Url>) -> Result<(), Refusal> {
         let peers = &self.gateway.peers;
-        match changes_url && self.has_client() {
+        match url.is_some() && self.has_client() {
             true => Err(Refusal::InUse { node: peers.view().name_of(peers.me()) }),
             false => Ok(()),
         }

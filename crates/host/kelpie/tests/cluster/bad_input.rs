@@ -30,12 +30,15 @@ fn bad_nbd_requests_are_refused() {
     assert_eq!(client.read(0, u32::MAX as usize), Err(EINVAL));
     assert_eq!(client.call(Command::Unknown, 0, BLOCK, &[]), Err(EINVAL));
     assert_same(&client.read_all(), &image, "the disk, on the same connection");
+    drop(client);
 
     let mut oversized = cluster.connect(0, &export);
     assert!(oversized.call(Command::Write, 0, 1 << 31, &[]).is_err());
+    drop(oversized);
     let mut garbled = cluster.connect(0, &export);
     garbled.stream.write_all(&junk[..28]).unwrap();
     assert_eq!(garbled.receive(), Err(Failure::HungUp));
+    drop(garbled);
     let mut cut_short = cluster.connect(0, &export);
     cut_short.send(Command::Write, 0, junk.len(), &junk[..SECTOR]).unwrap();
     cut_short.stream.shutdown(Shutdown::Write).unwrap();
@@ -43,7 +46,7 @@ fn bad_nbd_requests_are_refused() {
 
     let mut snapshot = cluster.connect(1, "vm@then");
     assert_eq!((snapshot.write(0, &junk), snapshot.trim(0, BLOCK)), (Err(EPERM), Err(EPERM)));
-    drop((client, oversized, garbled, cut_short));
+    drop(cut_short);
     cluster.assert_heals(&[("vm", &image), ("vm@then", &image)]);
 }
 

@@ -54,9 +54,17 @@ fn nbdcopy_and_nbdinfo_work_over_tcp_and_unix_sockets() {
     let list = cluster.shell(&format!("nbdinfo --json {}", cluster.url(3, "vm"))).json();
     let export = &list["exports"][0];
     assert_eq!(export["export-size"], 16 * MIB);
-    for ability in ["flush", "fua", "multi_conn", "trim", "zero"] {
+    for ability in ["flush", "fua", "trim", "zero"] {
         assert_eq!(export[format!("can_{ability}")], true, "{ability}");
     }
+    assert_eq!(export["can_multi_conn"], false);
+
+    cluster.run("snapshot create vm@s");
+    let url = cluster.url(4, "vm@s");
+    cluster.shell(&format!(
+        "nbdinfo --can multi-conn {url} && nbdcopy --connections=4 --threads=4 {url} shared"
+    ));
+    assert_same(&fs::read(cluster.path("shared")).unwrap(), &contents, "the snapshot's copy");
 }
 
 #[test]

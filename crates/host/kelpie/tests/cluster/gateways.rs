@@ -19,7 +19,9 @@ fn a_second_attach_is_refused_until_the_first_client_leaves() {
     cluster.try_via(2, "snapshot rollback vm@empty").exits(1).says("client on node n0");
     assert!(cluster.try_connect(0, "vm").err().expect("two URLs have the disk").contains("n0"));
     cluster.try_via(0, "disk export vm copy").exits(1).says("client on node n0");
-    cluster.assert_holds(0, &export, &image);
+    let complaint = cluster.try_connect(0, &export).err().expect("a URL has two connections");
+    assert!(complaint.contains("n0") && complaint.contains("one connection at a time"), "{complaint}");
+    assert_same(&first.read_all(), &image, "the disk, after the refusals");
     image.scribble(&mut first, 0, BLOCK);
     drop(first);
 
@@ -34,14 +36,11 @@ fn a_second_attach_is_refused_until_the_first_client_leaves() {
 }
 
 #[test]
-fn a_flush_on_one_connection_saves_the_writes_of_another() {
+fn the_writes_of_a_connection_that_never_flushed_outlast_their_gateway() {
     let mut cluster = Cluster::start(6);
     cluster.run("disk create vm --size 8M");
-    let export = cluster.export(0, "vm");
-    let (mut writer, mut flusher) = (cluster.connect(0, &export), cluster.connect(0, &export));
-    let mut image = Image::zeros(8 * MIB);
+    let (mut writer, mut image) = (cluster.connect(0, "vm"), Image::zeros(8 * MIB));
     image.scribble(&mut writer, 3 * MIB, 2 * MIB);
-    flusher.flush().unwrap();
     cluster.kill(&[0]);
     cluster.assert_holds(1, "vm", &image);
 }
@@ -60,34 +59,34 @@ fn sigterm_saves_writes_that_were_never_flushed() {
 #[test]
 fn a_paused_gateway_that_was_replaced_can_do_nothing_when_it_wakes() {
     let mut cluster = Cluster::start(7);
-    for disk in ["first", "second"] {
+    for (disk, is_read_first) in [("first", true), ("second", false)] {
         cluster.run(&format!("disk create {disk} --size 8M"));
         let (export, mut image) = (cluster.export(0, disk), Image::zeros(8 * MIB));
-        let mut old = [(); 3].map(|()| cluster.connect(0, &export));
-        image.scribble(&mut old[0], 0, 8 * BLOCK);
-        old[0].flush().unwrap();
-        old[0].read(0, BLOCK).unwrap();
+        let mut old = cluster.connect(0, &export);
+        image.scribble(&mut old, 0, 8 * BLOCK);
+        old.flush().unwrap();
+        old.read(0, BLOCK).unwrap();
 
         cluster.freeze(&[0]);
         let mut new = cluster.connect(1, disk);
         image.scribble(&mut new, 0, 4 * BLOCK);
         let load = Load::start(new, image);
-        // These wait in its sockets, so they are the first thing that it sees.
-        old[0].send(Command::Read, 0, BLOCK, &[]).unwrap();
-        old[1].send(Command::Write, 0, 8 * BLOCK, &pattern(8 * BLOCK)).unwrap();
-        old[2].send(Command::Flush, 0, 0, &[]).unwrap();
+        // These wait in its socket, so they are the first thing that it sees.
+        let data = pattern(8 * BLOCK);
+        let mut requests = [(Command::Read, BLOCK, &[][..]), (Command::Write, data.len(), &data)];
+        requests.rotate_left(usize::from(!is_read_first));
+        let cookies = requests.map(|(command, length, data)| old.submit(command, 0, length, data).unwrap());
+        old.send(Command::Flush, 0, 0, &[]).unwrap();
         cluster.thaw(&[0]);
-        let [read, write, _flush] = old.each_mut().map(|client| client.receive());
+        let replies = old.receive_all();
         // A flush has nothing to save, so it may be answered until the gateway knows that it has been replaced.
-        assert!(read.is_err() && write.is_err(), "a request succeeded on the old gateway");
-        for client in &mut old {
-            assert!(client.read(0, BLOCK).is_err() && client.flush().is_err());
-        }
+        assert!(cookies.iter().all(|it| replies[it].is_err()), "a request succeeded on the old gateway");
+        assert!(old.read(0, BLOCK).is_err() && old.flush().is_err());
 
         let image = load.finish();
         // Not even when the disk comes back to that node.
         let current = cluster.connect(0, disk);
-        assert!(old[1].write(0, &pattern(BLOCK)).is_err());
+        assert!(old.write(0, &pattern(BLOCK)).is_err());
         drop((old, current));
         assert!(cluster.try_connect(0, &export).is_err(), "the replaced URL was opened again");
         cluster.assert_heals(&[(disk, &image)]);
@@ -102,24 +101,23 @@ fn a_gateway_whose_clock_stopped_while_it_was_replaced_serves_no_stale_read() {
     for disk in ["first", "second"] {
         cluster.run(&format!("disk create {disk} --size 8M"));
         let (export, mut image) = (cluster.export(0, disk), Image::zeros(8 * MIB));
-        let [mut reader, mut flusher] = [(); 2].map(|()| cluster.connect(0, &export));
+        let mut reader = cluster.connect(0, &export);
         image.scribble(&mut reader, 0, BLOCK);
         reader.flush().unwrap();
         reader.read(0, BLOCK).unwrap();
 
-        let mut new = cluster.with_clock_stopped(0, |cluster| {
+        let (mut new, read) = cluster.with_clock_stopped(0, |cluster| {
             let mut new = cluster.connect(1, disk);
             image.scribble(&mut new, 0, BLOCK);
             new.flush().unwrap();
-            // These wait in its sockets, so they are the first thing that it sees.
-            reader.send(Command::Read, 0, BLOCK, &[]).unwrap();
-            flusher.send(Command::Flush, 0, 0, &[]).unwrap();
-            new
+            // These wait in its socket, so they are the first thing that it sees.
+            let read = reader.submit(Command::Read, 0, BLOCK, &[]).unwrap();
+            reader.send(Command::Flush, 0, 0, &[]).unwrap();
+            (new, read)
         });
-        assert!(reader.receive().is_err(), "the old gateway served a stale read");
-        // It has nothing to save, so it may be answered until the gateway knows that it has been replaced.
-        let _ = flusher.receive();
-        assert!(flusher.flush().is_err(), "a gateway that knows itself replaced answered a flush");
+        // The flush has nothing to save, so it may be answered until the gateway knows that it has been replaced.
+        assert!(reader.receive_all()[&read].is_err(), "the old gateway served a stale read");
+        assert!(reader.flush().is_err(), "a gateway that knows itself replaced answered a flush");
         assert_same(&new.read(0, BLOCK).unwrap(), &image[..BLOCK], "the new gateway's block");
     }
 }

@@ -76,12 +76,12 @@ fn a_disk_grows_while_it_is_in_use() {
     let load = Load::start(cluster.connect(1, &export), small.clone());
     cluster.via(2, "disk resize vm --size 16M");
     assert_eq!(cluster.run("disk list")[0]["size"], 16 * MIB);
+    let mut image = load.finish();
 
     // NBD can't announce a new size, so it takes a new connection to see it.
     let (mut second, tail) = (cluster.connect(1, &export), pattern(MIB));
     second.write(15 * MIB, &tail).unwrap();
     drop(second);
-    let mut image = load.finish();
     image.0.resize(15 * MIB, 0);
     image.0.extend(tail);
     cluster.assert_heals(&[("vm", &image), ("vm@small", &small)]);

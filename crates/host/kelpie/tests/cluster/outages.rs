@@ -74,11 +74,11 @@ fn however_deep_the_queues_every_request_fails_between_25_and_30_seconds() {
     let mut loads = vec![(64, MIB), (10_000, BLOCK), (3, 32 * MIB)];
     // So many that the last have only the least memory that a connection can have.
     loads.extend([(12, MIB); 40]);
-    let disks = ["a", "b", "c", "shared"];
-    disks.iter().for_each(|disk| _ = cluster.run(&format!("disk create {disk} --size 128M")));
-    let exports = disks.map(|disk| cluster.export(GATEWAY, disk));
-    let mut clients: Vec<_> =
-        (0..loads.len()).map(|at| cluster.connect(GATEWAY, &exports[at.min(3)])).collect();
+    let connect = |disk| {
+        cluster.run(&format!("disk create d{disk} --size 128M"));
+        cluster.connect(GATEWAY, &format!("d{disk}"))
+    };
+    let mut clients: Vec<_> = (0..loads.len()).map(connect).collect();
 
     cluster.freeze(&[1, 2, 3, 4]);
     let began = Instant::now();

@@ -2,10 +2,13 @@
 
 use std::io::Write;
 use std::net::Shutdown;
+use std::os::fd::OwnedFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
+
+use kelpie_nbd_wire::transmission::{Command, Request};
 
 use crate::harness::nbd::Client;
 use crate::harness::*;
@@ -201,6 +204,61 @@ fn a_tool_that_is_killed_amid_writes_leaves_the_disk_to_the_next_and_none_of_its
     }
 }
 
+/// Bug 2480. The test is the proxy: it keeps the connection open, and passes the tool's write on late.
+#[test]
+fn a_write_that_a_proxy_holds_never_lands_on_the_tools_later_one() {
+    let cluster = Cluster::start(3);
+    cluster.run("disk create vm --size 1M");
+    let export = cluster.export(0, "vm");
+    let write_anew = || cluster.try_connect(0, &export).map(|mut new| new.write(0, &[9; BLOCK]).unwrap());
+    let mut proxy = cluster.connect(0, &export);
+    let early = write_anew();
+    proxy.write(0, &[7; BLOCK]).unwrap();
+    drop(proxy);
+    early.or_else(|_| write_anew()).unwrap();
+    let found = cluster.connect(0, &export).read(0, BLOCK).unwrap();
+    assert!(found == [9; BLOCK], "a dead client's write landed on a later one");
+}
+
+/// Each queue is more than the node and the sockets take in, so it hides the end of its stream.
+#[test]
+fn a_queue_that_a_tool_deserts_in_a_stall_never_lands_on_what_it_writes_after_reconnecting() {
+    const TARGET: usize = 8 * MIB;
+    let mut cluster = Cluster::start(3);
+    cluster.run("disk create vm --size 64M");
+    let export = cluster.export(0, "vm");
+    let small = |middle| {
+        [vec![(Command::Write, 0, BLOCK); 256], vec![middle], vec![(Command::Write, 0, BLOCK); 12_000]]
+    };
+    for queue in [
+        small((Command::Write, TARGET, BLOCK)).concat(),
+        small((Command::Trim, TARGET, BLOCK)).concat(),
+        (1..48).map(|nth| (Command::Write, nth * MIB, MIB)).collect(),
+        vec![(Command::Write, MIB, 32 * MIB)],
+    ] {
+        let mut old = cluster.connect(0, &export);
+        cluster.freeze(&[1, 2]);
+        old.stream.set_write_timeout(Some(std::time::Duration::from_millis(300))).unwrap();
+        let mut stream = &old.stream;
+        let _ = queue.iter().zip(0..).try_for_each(|(&(command, offset, length), cookie)| {
+            let header = Request { flags: 0, command, cookie, offset: offset as u64, length: length as u32 };
+            stream.write_all(&header.encode())?;
+            stream.write_all(&vec![7; if command == Command::Write { length } else { 0 }])
+        });
+        // The kernel sends the rest, with the news of the close behind it.
+        drop(std::mem::replace(&mut old.stream, OwnedFd::from(UnixStream::pair().unwrap().0).into()));
+        cluster.thaw(&[1, 2]);
+
+        let mut new = eventually("the old connection to end", || cluster.try_connect(0, &export));
+        new.write(TARGET, &[9; BLOCK]).unwrap();
+        cluster.await_checkpoints();
+        assert!(
+            new.read(TARGET, BLOCK).unwrap() == [9; BLOCK],
+            "a dead client's write landed on a later one"
+        );
+    }
+}
+
 // Known issue: bug 2025.
 #[test]
 #[should_panic(expected = "another user has read the disk")]
@@ -213,6 +271,8 @@ fn a_url_on_a_tools_command_line_is_of_no_use_to_another_user() {
     let as_other = "setpriv --reuid 4242 --regid 4242 --clear-groups";
     let seen = cluster.shell(&format!("{as_other} cat /proc/{}/cmdline", tool.process.id())).stdout;
     let url = seen.split('\0').find(|word| word.starts_with("nbd://")).unwrap();
+    // The URL outlasts its connection.
+    drop(tool);
     let read = cluster.try_shell(&format!("{as_other} qemu-io -r -f raw '{url}' -c 'read -P 7 0 4k'"));
     assert_ne!(read.code, Some(0), "another user has read the disk");
 }

@@ -201,22 +201,23 @@ fn floods_on_every_port_take_bounded_memory_and_starve_no_other_disk() {
     kelpie_os::raise_file_limit();
     let cluster = Cluster::started("--cache-size 32M");
     cluster.import("loud", &vec![1; 32 * MIB]);
+    cluster.run(0, "snapshot create loud@s");
+    // A disk takes one connection, so each writer has its own.
+    let writers = Vec::from_iter((0..200).map(|nth| {
+        cluster.run(0, &format!("disk create loud{nth} --size 32M"));
+        cluster.handshake_for(&format!("loud{nth}"))
+    }));
     let before = cluster.peak_memory();
-    let loud = cluster.handshake_for("loud");
     // Between them these ask for 2 TiB, and announce 6 GiB more.
-    let unread = [loud.clone(), nbd_request(Command::Read, 0, 32 * MIB).repeat(320)].concat();
-    let unfinished = [loud, nbd_request(Command::Write, 0, 32 * MIB), vec![2; MIB]].concat();
+    let unread =
+        [cluster.handshake_for("loud@s"), nbd_request(Command::Read, 0, 32 * MIB).repeat(320)].concat();
+    let unfinished = [nbd_request(Command::Write, 0, 32 * MIB), vec![2; MIB]].concat();
     let header = [&b"GET /metrics HTTP/1.1\r\nx: "[..], &[b'x'; 15_000]].concat();
     let scrapes = b"GET /metrics HTTP/1.1\r\n\r\n".repeat(100);
     let hello = [&[22, 3, 1, 0x40, 0, 1, 0, 0xff, 0][..], &[0; 16_000]].concat();
-    let floods = [
-        (NBD, unread, 200),
-        (NBD, unfinished, 200),
-        (API, header, 600),
-        (API, scrapes, 100),
-        (PEER, hello, 600),
-    ];
-    let mut crowd = Vec::new();
+    let floods = [(NBD, unread, 200), (API, header, 600), (API, scrapes, 100), (PEER, hello, 600)];
+    let mut crowd =
+        Vec::from_iter(writers.iter().map(|it| cluster.offer(NBD, &[&it[..], &unfinished].concat())));
     for (port, bytes, count) in floods {
         crowd.extend((0..count).map(|_| cluster.offer(port, &bytes)));
     }

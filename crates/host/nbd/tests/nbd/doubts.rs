@@ -7,7 +7,7 @@ use tokio::io::AsyncReadExt;
 use tokio::time::sleep;
 
 use crate::client::*;
-use crate::evidence::greet_on_a_late_link;
+use crate::link::greet_on_a_late_link;
 use crate::{MIB, run};
 
 /// It must be a simple one, and report success.

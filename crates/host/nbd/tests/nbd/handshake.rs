@@ -32,7 +32,11 @@ fn a_refusal_says_why_and_the_client_may_try_again() {
         );
         let in_use = Refusal::InUse { node: "n3".into() };
         rig.disk.refuse_clients(Some(in_use.clone().into()));
-        assert_eq!(client.option(7, &go("disk")).await, (ERROR | 2, in_use.to_string().into()));
+        let (reply, why) = client.option(7, &go("disk")).await;
+        assert!(
+            reply == ERROR | 2
+                && why.starts_with(format!("{in_use}. A disk takes one connection").as_bytes())
+        );
         assert_eq!(client.option(6, &go("disk")).await.0, ACK, "looking doesn't attach");
         rig.disk.refuse_clients(None);
         client.open("disk", false).await;
@@ -90,5 +94,16 @@ fn abort_is_acknowledged() {
         let mut client = rig.greeted().await;
         assert_eq!(client.option(2, &[]).await.0, ACK);
         assert_eq!(client.rest().await, b"");
+    });
+}
+
+#[test]
+fn a_client_may_not_begin_until_its_connection_is_on_the_disks_thread() {
+    run(Options::default(), async |rig| {
+        let (began, handoff_time) = (tokio::time::Instant::now(), std::time::Duration::from_secs(30));
+        rig.disk.delay_handoffs(handoff_time);
+        let mut client = rig.open("disk", false).await;
+        assert!(began.elapsed() >= handoff_time);
+        assert_eq!(client.ask(WRITE, 0, 0, 1).await.errno, 0);
     });
 }

@@ -13,8 +13,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
 use crate::client::*;
+use crate::link::open_bare;
 use crate::link::{TellTale, on_the_real_clock};
-use crate::overtaking::open_bare;
 use crate::{MIB, SIZE, pattern, run, settle};
 
 #[test]

@@ -1,14 +1,18 @@
 //! Clients over TCP. A pipe won't do where one hangs up, since it refuses the very first write to a closed end.
 
-use std::io::Read;
+use std::io::{self, Read};
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use kelpie_nbd::{Options, Tls};
 use openssl::ssl::{Ssl, SslContext, SslMethod};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, copy_bidirectional};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, WriteHalf, copy_bidirectional};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
+use tokio::time::{Sleep, sleep};
 use tokio_openssl::SslStream;
 
 use crate::Rig;
@@ -99,4 +103,47 @@ pub fn tls() -> Tls {
     let keys = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&keys, format!("a:{}", KEY.map(|byte| format!("{byte:02x}")).concat())).unwrap();
     Tls::from_psk_file(keys.path()).unwrap()
+}
+
+pub async fn open_bare(stream: &mut (impl AsyncReadExt + AsyncWriteExt + Unpin)) {
+    stream.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x04disk").await.unwrap();
+    stream.read_exact(&mut [0; 18 + 10]).await.unwrap();
+}
+
+/// The server's end of a link whose acknowledgments take `delay`. On a pipe, a finished flush stands for them.
+struct LateAcknowledgments {
+    output: WriteHalf<DuplexStream>,
+    delay: watch::Receiver<Duration>,
+    acknowledged: Pin<Box<Sleep>>,
+}
+
+impl AsyncWrite for LateAcknowledgments {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let delay = *self.delay.borrow();
+        self.acknowledged = Box::pin(sleep(delay));
+        Pin::new(&mut self.output).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.acknowledged.as_mut().poll(cx));
+        Pin::new(&mut self.output).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.output).poll_shutdown(cx)
+    }
+}
+
+/// A client, and the delay of its acknowledgments, which is zero at first.
+pub async fn greet_on_a_late_link(rig: &Rig) -> (Client, watch::Sender<Duration>) {
+    let (ours, theirs) = tokio::io::duplex(100_000);
+    let ((input, output), delay) = (tokio::io::split(theirs), watch::Sender::default());
+    let output = LateAcknowledgments {
+        output,
+        delay: delay.subscribe(),
+        acknowledged: Box::pin(sleep(Duration::ZERO)),
+    };
+    let server = rig.server.clone();
+    spawn_local(async move { server.serve_stream(tokio::io::join(input, output)).await });
+    (Client::greet(ours).await, delay)
 }

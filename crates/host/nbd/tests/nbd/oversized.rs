@@ -8,7 +8,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
 use crate::client::*;
-use crate::evidence::greet_on_a_late_link;
+use crate::link::greet_on_a_late_link;
 use crate::outages::spooling;
 use crate::{MIB, SIZE, pattern, run, settle};
 
@@ -32,50 +32,36 @@ fn every_byte_is_written_and_read_back() {
 
 #[test]
 fn a_write_that_waits_for_evidence_is_not_taken_in_whole() {
-    for is_doubted in [false, true] {
-        run(Options::default(), async |rig| {
-            let (mut client, delay) = greet_on_a_late_link(&rig).await;
-            client.open("disk", false).await;
-            sleep(Duration::from_secs(1)).await;
-            if is_doubted {
-                rig.disk.doubt_writes(1);
-            } else {
-                assert_eq!(rig.open("disk", false).await.ask(WRITE, 0, 0, 1).await.errno, 0);
-            }
-            delay.send_replace(Duration::from_secs(20));
-            let bytes = write(0, SIZE);
-            let mut unsent = &bytes[..];
-            let sending = timeout(Duration::from_secs(5), client.stream.write_all_buf(&mut unsent)).await;
-            assert!(sending.is_err() && unsent.len() as u64 > SIZE / 2, "only {} bytes wait", unsent.len());
-        });
-    }
-}
-
-/// Another connection reads the write's last byte, so many times while it is being sent.
-fn write_though_overtaken(times: usize) {
     run(Options::default(), async |rig| {
-        let (mut client, mut other) = (rig.open("disk", false).await, rig.open("disk", false).await);
-        for (index, part) in write(0, LENGTH).chunks(16 * MIB as usize).enumerate() {
-            if index < times {
-                assert_eq!(other.ask(READ, 0, LENGTH - 1, 1).await.data, [0]);
-            }
-            client.send(part).await;
-        }
-        assert_eq!(client.reply(0).await.errno, 0, "a live client's write failed");
-        assert!(rig.disk.contents(0, LENGTH as usize).iter().all(|&byte| byte == 7));
+        let (mut client, delay) = greet_on_a_late_link(&rig).await;
+        client.open("disk", false).await;
+        sleep(Duration::from_secs(1)).await;
+        rig.disk.doubt_writes(1);
+        delay.send_replace(Duration::from_secs(20));
+        let bytes = write(0, SIZE);
+        let mut unsent = &bytes[..];
+        let sending = timeout(Duration::from_secs(5), client.stream.write_all_buf(&mut unsent)).await;
+        assert!(sending.is_err() && unsent.len() as u64 > SIZE / 2, "only {} bytes wait", unsent.len());
     });
 }
 
+/// Bug 534.
 #[test]
-fn a_write_that_is_overtaken_four_times_succeeds() {
-    write_though_overtaken(4);
-}
-
-// Known issue: bug 534.
-#[test]
-#[should_panic(expected = "a live client's write failed")]
-fn a_write_that_is_overtaken_five_times_succeeds() {
-    write_though_overtaken(5);
+fn a_write_that_stalls_again_and_again_succeeds() {
+    run(Options::default(), async |rig| {
+        let mut client = rig.open("disk", false).await;
+        let bytes = write(0, LENGTH);
+        let stalls = async {
+            for passed in (0..LENGTH).step_by(12 * MIB as usize) {
+                rig.disk.hold(passed..SIZE);
+                sleep(Duration::from_secs(2)).await;
+            }
+            rig.disk.hold(0..0);
+        };
+        tokio::join!(biased; stalls, client.send(&bytes));
+        assert_eq!(client.reply(0).await.errno, 0, "a live client's write failed");
+        assert!(rig.disk.contents(0, LENGTH as usize).iter().all(|&byte| byte == 7));
+    });
 }
 
 #[test]

@@ -36,9 +36,10 @@ async fn qemu_libnbd_and_fio_work() {
         assert_eq!(info(format!("--list {tcp}")).await["exports"], json!([]));
         let (disk, snapshot) = (info(format!("{tcp}/disk")).await, info(format!("{tcp}/disk@snap")).await);
         let (disk, snapshot) = (&disk["exports"][0], &snapshot["exports"][0]);
-        for can in ["cache", "df", "fast_zero", "flush", "fua", "multi_conn", "trim", "zero"] {
+        for can in ["cache", "df", "fast_zero", "flush", "fua", "trim", "zero"] {
             assert_eq!(disk[format!("can_{can}")], true, "{can}");
         }
+        assert_eq!([&disk["can_multi_conn"], &snapshot["can_multi_conn"]], [false, true]);
         assert_eq!((&disk["export-size"], &disk["contexts"]), (&json!(SIZE), &json!(["base:allocation"])));
         assert_eq!(disk["block_size_maximum"], 32 * MIB);
         assert_eq!(

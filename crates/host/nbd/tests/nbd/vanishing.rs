@@ -1,4 +1,4 @@
-//! Clients that vanish with writes still queued, which mustn't land on later ones.
+//! Clients that vanish with writes still queued. They lose the disk, and those that are in doubt never land.
 
 use std::time::Duration;
 
@@ -10,37 +10,17 @@ use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{sleep, timeout};
 
 use crate::client::*;
-use crate::link::{on_the_real_clock, over_tcp, tls};
-use crate::overtaking::open_bare;
-use crate::{MIB, Rig, SIZE, run, settle};
-
-fn replace_a_vanished_client(stall: Duration) {
-    const PIECE: u64 = 64 << 10;
-    run(Options { memory: 0, ..Options::default() }, async |rig| {
-        let mut old = rig.open("disk", false).await;
-        rig.disk.hold(0..1);
-        old.send(&[request(WRITE, 0, 0, 2 * PIECE), vec![7; 2 * PIECE as usize]].concat()).await;
-        old.send(&request(FLUSH, 0, 0, 0)).await;
-        drop(old);
-        settle().await;
-
-        let mut new = rig.open("disk", false).await;
-        new.send(&[request(WRITE, 0, PIECE, 1), vec![9]].concat()).await;
-        sleep(stall).await;
-        rig.disk.hold(0..0);
-        assert_eq!(new.reply(0).await.errno, 0);
-        rig.disk.until_clients(1).await;
-        assert_eq!(rig.disk.contents(PIECE, 1), [9]);
-    });
-}
+use crate::link::{on_the_real_clock, open_bare, over_tcp, tls};
+use crate::{MIB, Rig, SIZE, run};
 
 #[test]
 fn a_write_that_is_held_up_in_the_network_does_not_land_once_its_client_has_gone_on() {
     on_the_real_clock(Options::default(), async |rig| {
         let mut old = TcpStream::connect(rig.listen("127.0.0.1:0")).await.unwrap();
         open_bare(&mut old).await;
-        let mut new = rig.open("disk", false).await;
-        assert_eq!(new.ask(WRITE, 0, 0, 1).await.errno, 0);
+        // As if a migration's other node had written the byte.
+        rig.disk.store(0, &[1]);
+        rig.disk.doubt_writes(1);
         // To the server this is a write that was sent before that one, by a socket that was closed before it
         // too: the write comes late, the end of the stream later, and nothing that is sent back is taken.
         ignore_all_packets(&old);
@@ -92,31 +72,6 @@ fn a_paused_client_keeps_its_disk_and_one_whose_host_is_silent_for_30_seconds_lo
 }
 
 #[test]
-fn a_closed_connections_queue_never_lands_on_the_writes_of_a_newcomer() {
-    over_tcp(Options { memory: 0, ..Options::default() }, async |rig, mut client, link| {
-        rig.disk.hold(0..1);
-        client
-            .send(&[write(0, 4096).repeat(12), write(MIB, 4096), write(0, 4096).repeat(4000)].concat())
-            .await;
-        rig.disk.until_calls(|calls| calls.len() == 12).await;
-        sleep(Duration::from_millis(100)).await;
-        link.close().await;
-        let mut newcomer = rig.open("disk", false).await;
-        newcomer.send(&[request(WRITE, 0, MIB, 1), vec![9]].concat()).await;
-        assert_eq!(newcomer.reply(0).await.errno, 0);
-        rig.disk.hold(0..0);
-        rig.disk.until_clients(1).await;
-        assert_eq!(rig.disk.contents(MIB, 1), [9]);
-    });
-}
-
-#[test]
-fn a_vanished_clients_backlog_never_lands_on_its_successors_writes() {
-    // The shorter stall ends before the old connection reads ahead.
-    [Duration::from_millis(500), Duration::from_secs(10)].into_iter().for_each(replace_a_vanished_client);
-}
-
-#[test]
 fn a_stuck_connection_drops_its_backlog_if_its_client_vanishes_but_not_if_it_says_goodbye() {
     for (farewell, landed) in [(vec![], 0), (request(DISC, 0, 0, 0), 7)] {
         run(Options::default(), async |rig| {
@@ -133,24 +88,8 @@ fn a_stuck_connection_drops_its_backlog_if_its_client_vanishes_but_not_if_it_say
     }
 }
 
-#[test]
-fn a_challenge_that_waits_for_the_socket_holds_no_newcomer_up() {
-    run(Options::default(), async |rig| {
-        let mut old = rig.open("disk", false).await;
-        // Its reply just fills the pipe, and is never read.
-        old.send(&request(READ, 0, 0, 100_000 - 16)).await;
-        settle().await;
-        rig.disk.hold(0..SIZE);
-        timeout(Duration::from_secs(3), old.send(&write(0, MIB).repeat(32))).await.unwrap_err();
-        rig.disk.hold(0..0);
-        sleep(Duration::from_secs(5)).await;
-        let mut new = rig.open("disk", false).await;
-        assert_eq!(timeout(Duration::from_secs(1), new.ask(READ, 0, 0, 512)).await.unwrap().errno, 0);
-    });
-}
-
 /// A client queues more than can be read ahead during a stall, and then leaves or stays. Says whether a
-/// write from the queue ran.
+/// write from the queue ran, though its volume doubted it.
 fn long_queue_runs(tls: Option<Tls>, client_stays: bool) -> bool {
     over_tcp(Options { memory: 0, tls, ..Options::default() }, async |rig, mut client, link| {
         rig.disk.hold(0..1);
@@ -158,6 +97,7 @@ fn long_queue_runs(tls: Option<Tls>, client_stays: bool) -> bool {
         client.send(&[write(0, 4096).repeat(12), write(MIB, 4096), write(0, 4096).repeat(60)].concat()).await;
         rig.disk.until_calls(|calls| calls.len() == 12).await;
         sleep(Duration::from_secs(2)).await;
+        rig.disk.doubt_writes(1);
         if client_stays {
             rig.disk.hold(0..0);
             for _ in 0..73 {
@@ -192,6 +132,7 @@ fn one_piece_of_a_long_write_does_not_call_a_challenge_off() {
             }
             rig.disk.until_calls(|calls| calls.len() == 7).await;
             sleep(Duration::from_secs(3)).await;
+            rig.disk.doubt_writes(1);
             link.close().await;
             // The first piece comes back a little before the others.
             rig.disk.hold(MIB..SIZE);

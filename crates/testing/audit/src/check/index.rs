@@ -4,17 +4,18 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::report::seconds;
 use crate::history::{
-    Admission, Attach, Command, DESERTION_GRACE, Detach, Ending, Event, Fault, FaultKind, Id, Key, Micros,
-    NEVER, Part, Reply, Request, Snapshot, Span, Target, Volume,
+    Admission, Attach, Command, Detach, Ending, Event, Fault, FaultKind, Id, Key, Micros, NEVER, Part, Reply,
+    Request, Snapshot, Span, Target, Volume,
 };
 
 pub struct Session<'a> {
     pub attach: &'a Attach,
     pub detach: Option<Detach>,
     pub requests: Vec<&'a Request>,
-    /// When somebody else was first known to have the disk. On a reserved disk: when its export had ended,
-    /// or a newer connection had been let in.
+    /// When a newer connection was first known to have the disk, or a reserved disk's export had ended.
     pub superseded: Micros,
+    /// When another URL was first known to have had the disk.
+    replaced: Micros,
     /// By when its unanswered writes have happened or never will. A live gateway may still be working
     /// through a connection that the client has abandoned, so hanging up is not enough.
     pub concluded: Micros,
@@ -135,7 +136,7 @@ impl<'a> Index<'a> {
             deduce(session, attaches, session.attach.part().map(|part| &index.parts[&part]));
             // A fault that the history doesn't list may have come between the client and its gateway.
             let close = session.detach.filter(|d| d.ending == Ending::Deserted && index.faults_known);
-            session.deserted = close.map_or(NEVER, |close| close.at + DESERTION_GRACE);
+            session.deserted = close.map_or(NEVER, |close| close.at);
         }
         index
     }
@@ -160,6 +161,7 @@ impl<'a> Index<'a> {
                 detach: None,
                 requests: Vec::new(),
                 superseded: NEVER,
+                replaced: NEVER,
                 concluded: NEVER,
                 deserted: NEVER,
             };
@@ -227,7 +229,7 @@ impl<'a> Index<'a> {
         let deaths = self.deaths.iter().filter(|(node, _)| *node == first.attach.node);
         let deaths =
             deaths.filter(|(_, death)| death.start > first.attach.span.end).map(|(_, death)| death.end);
-        deaths.fold(first.superseded.min(self.volume_end(attach.target)), Micros::min)
+        deaths.fold(first.replaced.min(self.volume_end(attach.target)), Micros::min)
     }
 
     pub fn volume_end(&self, target: Target) -> Micros {
@@ -279,8 +281,8 @@ fn deduce(session: &mut Session, attaches: &[&Attach], term: Option<&Term>) {
         return;
     }
     let successor = granted_after(own.span.end).find(|attach| attach.key != own.key);
-    session.superseded = successor.map_or(NEVER, |attach| attach.span.end);
-    let hung_up = session.detach.filter(|detach| detach.ending == Ending::ByServer);
-    let reopened = hung_up.and_then(|detach| granted_after(detach.at).next());
-    session.concluded = session.superseded.min(reopened.map_or(NEVER, |attach| attach.span.end));
+    session.replaced = successor.map_or(NEVER, |attach| attach.span.end);
+    let newer = granted_after(own.span.end).filter(|attach| attach.session != own.session);
+    session.superseded = newer.map(|attach| attach.span.end).min().unwrap_or(NEVER);
+    session.concluded = session.superseded;
 }

@@ -254,7 +254,7 @@ fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
     let exclusive = matches!(target, Target::Volume(_));
     let by_url = index.sessions_on(*target).filter(|session| exclusive && session.attach.part().is_none());
     let earlier = by_url.filter(|session| session.attach.session < attach.session);
-    let owner = earlier.last().filter(|owner| owner.attach.key != attach.key);
+    let owner = earlier.last();
     let calm = index.calm(Span { start: span.start.saturating_sub(SLACK), end: span.end });
     let granted = *admission == Admission::Granted;
 
@@ -263,7 +263,13 @@ fn check_attach(index: &Index, attach: &Attach, report: &mut Report) {
     }
     let is_kept_out = matches!(admission, Admission::Refused(_) | Admission::NoUrl(_) | Admission::Unknown);
     if let Some(first) = index.first_use(attach) {
-        if is_kept_out && is_still_good(index, first.attach, span.end) {
+        // The node works through what the last connection has left, and none of that may take longer than this.
+        let lingers = |last: &Session| {
+            let has_left_requests = last.requests.iter().any(|it| matches!(it.reply, Reply::Unanswered));
+            let time = if has_left_requests { LONGEST_STALL } else { SLACK };
+            span.start < last.open_until().saturating_add(time)
+        };
+        if is_kept_out && !owner.is_some_and(lingers) && is_still_good(index, first.attach, span.end) {
             report.breach(Rule::Takeover, || describe("nobody else had had the disk since that URL did"));
         }
         return;

@@ -13,7 +13,7 @@ use super::urls::Url;
 use super::{Recorder, link, sleep_ms};
 use crate::front::nbd;
 use crate::history::{
-    Admission, Attach, Detach, Ending, Event, Front, Id, Key, Micros, Op, Reply, Request, Span,
+    Admission, Attach, Detach, Ending, Event, Front, Id, Key, Micros, Op, Reply, Request, SECOND, Span,
 };
 
 pub struct Deserter<'a> {
@@ -48,6 +48,30 @@ impl<'a> Deserter<'a> {
         stream.set_nonblocking(true).expect("any socket can be");
         let patience = 1000 * if rng.u32(0..5) > 0 { rng.u64(5..100) } else { rng.u64(100..1500) };
         Some(Deserter { recorder, session, stream, tell_tale, attentive: rng.u32(0..3) > 0, patience })
+    }
+
+    /// Reads `sector` now and then until that has to wait, or for a few seconds. Says which it was.
+    /// It heeds no answer, so none is recorded.
+    pub fn await_stall(&self, sector: u32, rng: &mut Rng) -> bool {
+        let journal = &self.recorder.journal;
+        let until = journal.now() + rng.u64(0..4 * SECOND);
+        while journal.now() < until && !self.recorder.stopping() {
+            let read = nbd::request(journal.new_id(), Op::read(sector, 1), self.recorder.pattern);
+            if self.send(&read).is_err() {
+                break;
+            }
+            let is_silent =
+                || self.stream.peek(&mut [0]).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock);
+            let is_stalled = (0..5).all(|_| {
+                sleep_ms(10);
+                is_silent()
+            });
+            if is_stalled {
+                return true;
+            }
+            let _ = io::copy(&mut &self.stream, &mut io::sink());
+        }
+        false
     }
 
     /// Returns the requests that were sent, the last perhaps only in part. All are recorded as unanswered.

@@ -1,5 +1,5 @@
 //! A guest that sends a node far more than it can take, preferably just as the disk stalls. It either
-//! deserts that queue and carries on through another connection, or floods several and waits for them all.
+//! deserts that queue and connects again, or stays for its answers while it tries to open more connections.
 
 use std::sync::Arc;
 use std::thread;
@@ -8,10 +8,10 @@ use fastrand::Rng;
 
 use super::deserter::Deserter;
 use super::lane::Lane;
-use super::session::{Session, Width};
+use super::session::Session;
 use super::urls::Url;
 use super::{Recorder, Whereabouts, sleep_ms};
-use crate::history::{DESERTION_GRACE, Event, Kind, Op, SECOND, Target, Volume};
+use crate::history::{Event, Kind, Micros, Op, SECOND, Target, Volume};
 use crate::sector::{BLOCK, MIB};
 
 /// The sizes of a queue's requests, in sectors, and the most of each.
@@ -19,6 +19,9 @@ const SHAPES: [(u32, u32); 6] =
     [(BLOCK, 5000), (BLOCK, 5000), (128, 400), (MIB, 32), (4 * MIB, 8), (32 * MIB, 3)];
 /// Few enough that a node takes them all at once, and so may run them ahead of the deserted queue.
 const RIVAL_REQUESTS: usize = 200;
+
+/// For how long it tries to connect again. No request of the deserted queue may take as long.
+const RECONNECTING_MAX: Micros = 40 * SECOND;
 
 struct Flood<'a> {
     recorder: &'a Arc<Recorder>,
@@ -34,7 +37,7 @@ pub fn run(lane: &Lane, mut rng: Rng) {
         let whereabouts = Whereabouts { disk: volume.name.clone(), gateway: node.name.clone() };
         recorder.guests.lock().unwrap().insert(lane.index, whereabouts);
         let target = Target::Volume(volume.id);
-        let Some((first, url)) = Session::open(recorder, node, target, &volume.name, Width::One, rng) else {
+        let Some((first, url)) = Session::open(recorder, node, target, &volume.name, rng) else {
             sleep_ms(100);
             continue;
         };
@@ -51,19 +54,20 @@ pub fn run(lane: &Lane, mut rng: Rng) {
 impl Flood<'_> {
     /// Returns the connection that took the deserter's place.
     fn desert(&self, first: Arc<Session>, rng: &mut Rng) -> Option<Arc<Session>> {
-        let Some(deserter) = Deserter::open(self.recorder, &self.url, rng) else {
-            return Some(first);
-        };
-        let (stalled, reconnects) = (self.await_stall(&first, rng), rng.u32(0..3) == 0);
-        if reconnects {
-            first.close();
-        }
+        first.close();
+        let deserter = Deserter::open(self.recorder, &self.url, rng)?;
+        let stalled = deserter.await_stall(self.volume.sectors - 1, rng);
         let sent = deserter.desert(&self.queue(rng));
         self.tally(if stalled { "desertions in a stall" } else { "desertions at other times" });
-        sleep_ms(DESERTION_GRACE / 1000 + if rng.u32(0..4) > 0 { 1 } else { rng.u64(1..1500) });
+        sleep_ms(if rng.u32(0..4) > 0 { 0 } else { rng.u64(1..1500) });
 
-        // A paused node doesn't greet.
-        let heir = if reconnects { (0..8).find_map(|_| self.connect(rng))? } else { first };
+        // It is refused until the node has come to the end of the queue, and a paused node doesn't greet.
+        let until = self.recorder.journal.now() + RECONNECTING_MAX;
+        let goes_on = |_: &u32| self.recorder.journal.now() < until && !self.recorder.stopping();
+        let heir = (0..).take_while(goes_on).find_map(|nth| {
+            sleep_ms(if nth > 0 { 100 } else { 0 });
+            self.connect(rng)
+        })?;
         let read_share = rng.choice([0, 0, 50, 100]).expect("there are some");
         for _ in 0..RIVAL_REQUESTS {
             let op = sent[rng.usize(..sent.len())];
@@ -75,21 +79,18 @@ impl Flood<'_> {
         Some(heir)
     }
 
-    /// Clients that are slow to be served must not be taken for deserters, nor have their writes reordered.
+    /// A client that is slow to be served must not be taken for a deserter, have its writes reordered, or be joined.
     fn crowd(&self, first: Arc<Session>, rng: &mut Rng) -> Arc<Session> {
-        let others: Vec<_> = (0..rng.u32(1..=3)).filter_map(|_| self.connect(rng)).collect();
         let stalled = self.await_stall(&first, rng);
+        let queue: Vec<_> = (0..rng.u32(2..=4)).flat_map(|_| self.queue(rng)).collect();
         thread::scope(|scope| {
-            for session in others.iter().chain([&first]) {
-                let queue = self.queue(rng);
-                scope.spawn(move || {
-                    queue.into_iter().for_each(|op| session.submit(op));
-                    self.finish(session);
-                });
-            }
+            scope.spawn(|| {
+                queue.into_iter().for_each(|op| first.submit(op));
+                self.finish(&first);
+            });
+            self.url.try_again(self.recorder, rng);
         });
         self.tally(if stalled { "live floods in a stall" } else { "live floods at other times" });
-        others.iter().for_each(|session| session.close());
         first
     }
 

@@ -9,7 +9,7 @@ use fastrand::Rng;
 
 use super::feed::{GIVE_UP_AFTER, Pace, feed};
 use super::lane::Lane;
-use super::session::{Session, Width};
+use super::session::Session;
 use super::urls::Url;
 use super::workload::Workload;
 use super::{Moment, Recorder, Whereabouts, sleep_ms};
@@ -76,8 +76,7 @@ impl Guest<'_, '_> {
         }
         let sectors = self.lane.sectors();
         let target = Target::Volume(volume.id);
-        let (session, url) =
-            Session::open(recorder, gateway, target, &volume.name, Width::UpToThree, &mut self.rng)?;
+        let (session, url) = Session::open(recorder, gateway, target, &volume.name, &mut self.rng)?;
         if self.urls.len() == URLS_KEPT {
             self.urls.pop_front();
         }

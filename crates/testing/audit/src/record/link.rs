@@ -21,7 +21,7 @@ pub enum Link {
 }
 
 impl Link {
-    /// Up to three connections.
+    /// Up to three connections, which only a snapshot takes.
     pub fn open(node: &Endpoint, export: &str, rng: &mut Rng) -> Result<Link, Admission> {
         let mut connections = vec![connect(node, export, rng)?];
         for _ in 0..rng.usize(0..3) {

@@ -11,7 +11,7 @@ use serde_json::Value as Json;
 
 use super::command::Verdict;
 use super::lane::Lane;
-use super::session::{Session, Width};
+use super::session::Session;
 use super::vm::{Role, Vm};
 use super::workload::Workload;
 use super::{Moment, Recorder, Whereabouts, sleep_ms};
@@ -222,7 +222,7 @@ impl Scheduler<'_, '_> {
                     Session::open_export(recorder, &node, target, Key::Part(vm.part.id), &vm.export, rng)
                 } else {
                     let node = if choice == 6 { node } else { vm.node.clone() };
-                    Session::open(recorder, node, target, &volume.name, Width::One, rng).map(|it| it.0)
+                    Session::open(recorder, node, target, &volume.name, rng).map(|it| it.0)
                 };
                 return session.iter().for_each(|session| session.close());
             }

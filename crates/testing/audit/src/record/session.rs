@@ -36,13 +36,6 @@ struct State {
     ending: Option<Ending>,
 }
 
-/// How many connections a session has.
-#[derive(Clone, Copy)]
-pub enum Width {
-    One,
-    UpToThree,
-}
-
 impl Session {
     /// Through a new URL of the disk or snapshot `name`. The time that it takes to get one counts.
     pub fn open(
@@ -50,21 +43,20 @@ impl Session {
         node: Endpoint,
         target: Target,
         name: &str,
-        width: Width,
         rng: &mut Rng,
     ) -> Option<(Arc<Session>, Url)> {
         let (id, mut export) = (recorder.journal.new_id(), String::new());
         let session = Session::begin(recorder, id, (&node, Front::Nbd), target, Key::Url(id), || {
             export = recorder.ask_for_url(&node, name)?;
-            match width {
-                Width::One => Link::open_single(&node, &export, rng),
-                Width::UpToThree => Link::open(&node, &export, rng),
+            match target {
+                Target::Volume(_) => Link::open_single(&node, &export, rng),
+                Target::Snapshot(_) => Link::open(&node, &export, rng),
             }
         })?;
         Some((session, Url { id, target, node, export }))
     }
 
-    /// With one more connection to a URL that has been used.
+    /// With another connection to a URL that has been used.
     pub fn reopen(recorder: &Arc<Recorder>, url: &Url, rng: &mut Rng) -> Option<Arc<Session>> {
         Session::open_export(recorder, &url.node, url.target, Key::Url(url.id), &url.export, rng)
     }

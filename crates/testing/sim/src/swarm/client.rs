@@ -62,8 +62,9 @@ pub struct Client {
     stage: Rc<Stage>,
     name: String,
     pub server: Server,
-    /// Each connection, and whether it has been told that it is fenced.
-    handles: Vec<(Rc<Handle>, Cell<bool>)>,
+    handle: Rc<Handle>,
+    /// It has been told so.
+    is_fenced: Cell<bool>,
     history: Rc<RefCell<History>>,
     /// The tick at which it began.
     pub era: Era,
@@ -93,7 +94,7 @@ impl Client {
         stage: &Rc<Stage>,
         name: &str,
         server: Server,
-        handles: Vec<Rc<Handle>>,
+        handle: Rc<Handle>,
         history: Rc<RefCell<History>>,
         vm: Option<VmTerms>,
     ) -> Rc<Self> {
@@ -102,7 +103,8 @@ impl Client {
             stage: stage.clone(),
             name: name.into(),
             server,
-            handles: handles.into_iter().map(|handle| (handle, Cell::new(false))).collect(),
+            handle,
+            is_fenced: Cell::new(false),
             history,
             era,
             vm,
@@ -134,7 +136,7 @@ impl Client {
 
     /// The parts of the area that are on the disk, as far as this client knows.
     pub fn windows(&self) -> Vec<Range<u64>> {
-        let size = self.handles.iter().map(|(handle, _)| handle.info().size).min().unwrap_or(0);
+        let size = self.handle.info().size;
         self.stage.plan.area.0.iter().map(|window| window.start..window.end.min(size / SECTOR)).collect()
     }
 
@@ -219,7 +221,7 @@ impl Client {
 
     async fn perform(&self, request: Request) -> bool {
         let (stage, name, rt) = (&self.stage, &self.name, self.stage.cluster.rt());
-        let (handle, fenced) = stage.random().pick(&self.handles);
+        let (handle, fenced) = (&self.handle, &self.is_fenced);
         let (stopwatch, issued) = (Stopwatch::start(stage, &self.server), stage.tick());
         self.active_at.set(rt.now());
         // A flush asks nobody, so it need only fail once its gateway knows.

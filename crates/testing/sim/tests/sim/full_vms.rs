@@ -2,7 +2,6 @@
 
 use std::pin::Pin;
 use std::rc::Rc;
-use std::time::Duration;
 
 use kelpie_env::Bounds;
 use kelpie_node::Node;
@@ -215,15 +214,29 @@ fn a_block_can_be_read_while_a_write_to_another_waits_for_room() {
     read_beside_a_refused_write(PIECE);
 }
 
-/// An unreserved disk whose first blocks are saved, with two connections at n0, on drives that are full from now on.
-async fn connect_twice(cluster: &Cluster) -> [Guest; 2] {
-    let guest = create(cluster, "disk", 0).await;
+/// Saves a disk's first blocks, and leaves the drives full from then on.
+async fn save_and_fill(cluster: &Cluster, guest: &Guest) {
     guest.write(0, block(1).repeat(PIECE as usize / BLOCK)).await.unwrap();
     cluster.sleep(QUIET).await;
     for drive in cluster.nodes().map(|node| cluster.machine(node).drive()) {
         drive.set_capacity(drive.used_space());
     }
-    [guest, cluster.server(0).open("disk").await.unwrap()]
+}
+
+/// A tool at n0, on full drives.
+async fn start_tool(cluster: &Cluster) -> Guest {
+    let guest = create(cluster, "disk", 0).await;
+    save_and_fill(cluster, &guest).await;
+    guest
+}
+
+/// A migration's source and destination, on full drives. Only so can a disk have two connections.
+async fn connect_twice(cluster: &Cluster) -> [Guest; 2] {
+    let source = create_reserved(cluster, "vm", 0).await;
+    let export = reserve(cluster, crate::reservations::migrate(1)).await.unwrap();
+    let destination = cluster.server(1).open(&export).await.unwrap();
+    save_and_fill(cluster, &source).await;
+    [source, destination]
 }
 
 /// Overwrites the first piece until the keepers refuse a write that is in the log, and which is then withheld.
@@ -245,7 +258,7 @@ async fn until_withheld<'a>(
 #[test]
 fn a_read_passes_a_withheld_write_of_its_own_connection_which_is_saved_once_there_is_room() {
     Cluster::simulate(1, layout(), async |cluster| {
-        let [guest, _] = connect_twice(&cluster).await;
+        let guest = start_tool(&cluster).await;
         let (write, saved) = until_withheld(&cluster, &guest).await;
         assert_eq!(cluster.rt().timeout(secs(1), read_number(&guest, 0)).await, Ok(saved));
         assert!(cluster.rt().timeout(secs(1), guest.extents(0, PIECE)).await.is_ok_and(|it| it.is_ok()));
@@ -281,30 +294,19 @@ fn a_write_that_waits_for_room_never_lands_after_another_connection_has_read_the
     }
 }
 
-/// Sends a write that finds no room, and a read of its first block on another connection. Gives how long that took.
-fn read_behind_a_strangers_write() -> Duration {
-    Cluster::simulate(1, layout(), async |cluster| {
-        let [writer, reader] = connect_twice(&cluster).await;
-        let (write, saved) = until_withheld(&cluster, &writer).await;
-        assert_eq!(write.await, Err(IoError::NoSpace));
-        let began = cluster.rt().now();
-        let read = async { (reader.read(0, BLOCK).await, cluster.rt().now() - began) };
-        let (written, (read, took)) = futures::join!(write_piece(&writer, 0), read);
-        assert_eq!((written, read.map(|bytes| bytes == block(saved))), (Err(IoError::NoSpace), Ok(true)));
-        took
-    })
-}
-
-#[test]
-fn a_read_does_not_fail_with_a_write_that_another_connection_sent_at_the_same_time() {
-    assert!(read_behind_a_strangers_write() < secs(30));
-}
-
 // Known issue: bug 230.
 #[test]
 #[should_panic(expected = "a read waited for another connection's write")]
 fn a_block_can_be_read_while_another_connections_write_to_it_waits_for_room() {
-    assert!(read_behind_a_strangers_write() < secs(5), "a read waited for another connection's write");
+    Cluster::simulate(1, layout(), async |cluster| {
+        let [writer, reader] = connect_twice(&cluster).await;
+        let (write, saved) = until_withheld(&cluster, &writer).await;
+        assert_eq!(write.await, Err(IoError::NoSpace));
+        let read = async { cluster.rt().timeout(secs(5), reader.read(0, BLOCK)).await };
+        let (written, read) = futures::join!(write_piece(&writer, 0), read);
+        assert_eq!(written, Err(IoError::NoSpace));
+        assert!(read.expect("a read waited for another connection's write") == Ok(block(saved)));
+    });
 }
 
 /// Write-back has no room, so the log can't be trimmed.
@@ -340,7 +342,7 @@ fn a_vm_that_keeps_flushing_on_full_drives_holds_up_no_command_or_restart() {
 #[test]
 fn a_write_that_failed_for_lack_of_room_never_lands_after_its_own_connection_has_read_the_older_block() {
     Cluster::simulate(1, layout(), async |cluster| {
-        let [guest, _] = connect_twice(&cluster).await;
+        let guest = start_tool(&cluster).await;
         // Or its own keeper would refuse at once.
         cluster.machine(0).drive().mend();
         for number in 2..1024 {

@@ -156,7 +156,8 @@ fn flood_one_url(gateway_threads: usize) {
         }
         let (server, mut flood) = (cluster.server(0), Vec::new());
         server.call(async |node| node.limit_url_connections(16)).await;
-        let export = server.url("a").await.unwrap();
+        snapshot(&cluster, "a", "s").await;
+        let export = server.url("a@s").await.unwrap();
         while let Ok(connection) = server.open(&export).await {
             flood.push(connection);
             assert!(flood.len() <= 8, "one URL has more than its share");

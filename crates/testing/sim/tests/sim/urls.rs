@@ -76,11 +76,7 @@ fn a_bare_name_opens_nothing() {
 fn a_url_outlasts_its_connections_commands_and_the_moves_of_its_log() {
     with_disk(async |cluster| {
         let (export, server) = (url(&cluster, 0, "disk").await, cluster.server(0));
-        let (one, two) = join(server.open(&export), server.open(&export)).await;
-        let (one, two) = (one.unwrap(), two.unwrap());
-        write_block(&one, 0, 1).await;
-        assert_eq!(read_number(&two, 0).await, 1);
-        drop((one, two));
+        write_block(&server.open(&export).await.unwrap(), 0, 1).await;
 
         for other in 1..5 {
             cluster.sleep(2 * QUIET).await;
@@ -92,6 +88,28 @@ fn a_url_outlasts_its_connections_commands_and_the_moves_of_its_log() {
             cluster.start(other);
             assert_eq!(read_number(&server.open(&export).await.unwrap(), 0).await, 1);
         }
+    });
+}
+
+/// Bug 2480. To the node, a connection that a proxy keeps open for a client that has gone looks just like this one.
+#[test]
+fn a_url_takes_one_connection_at_a_time() {
+    with_disk(async |cluster| {
+        let (export, server) = (url(&cluster, 0, "disk").await, cluster.server(0));
+        let in_use = Error::from(Refusal::InUse { node: "n0".into() });
+        let old = match join(server.open(&export), server.open(&export)).await {
+            (Ok(old), Err(error)) | (Err(error), Ok(old)) if error == in_use => old,
+            _ => panic!("wrong answer: two that came together weren't told apart"),
+        };
+        assert_eq!(refusal(&cluster, 0, &export).await, in_use);
+
+        // A client that reconnects may be quicker than the news of its going.
+        let leave = async {
+            write_block(&old, 0, 1).await;
+            drop(old);
+        };
+        let (new, ()) = join(server.open(&export), leave).await;
+        assert_eq!(read_number(&new.unwrap(), 0).await, 1);
     });
 }
 
@@ -201,6 +219,7 @@ fn a_snapshots_urls_are_shared_outlast_the_disks_changes_and_never_reach_a_later
         execute(&cluster, "disk", DiskCommand::Rollback { snapshot: "then".into() }).await;
         let vm = open_reserved(&cluster, "disk", 1).await;
         write_block(&vm, 0, 2).await;
+        // The first is opened beside its own connection.
         for export in &exports {
             assert_eq!(read_number(&cluster.server(0).open(export).await.unwrap(), 0).await, 1);
         }
@@ -338,14 +357,21 @@ fn tools_take_turns(seed: u64, tally: &mut Tally) {
                     continue;
                 }
                 let nth = tools.len() - 1 - random.below(tools.len().min(4) as u64) as usize;
-                match (tools[nth].connections.last().cloned(), random.below(3)) {
+                match (tools[nth].connections.last(), random.below(3)) {
                     (Some(_), 0) => tools[nth].connections.clear(),
-                    (Some(handle), 1) => {
+                    (Some(_), 1) => {
+                        let which = random.below(tools[nth].connections.len() as u64) as usize;
+                        let handle = tools[nth].connections[which].clone();
+                        let is_newest = which + 1 == tools[nth].connections.len();
                         let write = async move |_| handle.write(0, block(1).into()).await;
                         let is_written = tools[nth].server.call(write).await == Some(Ok(()));
                         assert!(
                             !(is_written && tools[nth].is_dead),
                             "wrong answer: replaced URL {nth} wrote"
+                        );
+                        assert!(
+                            is_newest || !is_written,
+                            "wrong answer: URL {nth} wrote by an older connection"
                         );
                     }
                     _ => connect(&mut tools, nth, tally).await,

@@ -226,7 +226,7 @@ impl Cluster {
         }
     }
 
-    /// Connections that are to share a disk need one of these between them.
+    /// For a client that is to connect again by the same URL.
     #[track_caller]
     pub fn export(&self, node: usize, name: &str) -> String {
         self.try_export(node, name).unwrap()

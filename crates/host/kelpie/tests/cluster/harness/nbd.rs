@@ -83,11 +83,23 @@ impl Client {
         length: usize,
         data: &[u8],
     ) -> Result<(), Failure> {
+        self.submit(command, offset, length, data).map(drop)
+    }
+
+    /// The same, and gives its cookie.
+    pub fn submit(
+        &mut self,
+        command: Command,
+        offset: usize,
+        length: usize,
+        data: &[u8],
+    ) -> Result<u64, Failure> {
         self.next_cookie += 1;
         self.in_flight.insert(self.next_cookie, if command == Command::Read { length } else { 0 });
         let (cookie, offset, length) = (self.next_cookie, offset as u64, length as u32);
         let header = Request { flags: 0, command, cookie, offset, length }.encode();
-        Ok(self.stream.write_all(&[&header, data].concat())?)
+        self.stream.write_all(&[&header, data].concat())?;
+        Ok(cookie)
     }
 
     /// The next reply, to whichever request.
@@ -99,6 +111,22 @@ impl Client {
             0 => Ok(self.take(length)?),
             errno => Err(Failure::Errno(errno)),
         }
+    }
+
+    /// What became of every request in flight, by its cookie.
+    pub fn receive_all(&mut self) -> HashMap<u64, Result<Vec<u8>, Failure>> {
+        let mut outcomes = HashMap::new();
+        while !self.in_flight.is_empty() {
+            let mut awaited = self.in_flight.clone();
+            let outcome = self.receive();
+            if outcome == Err(Failure::HungUp) {
+                outcomes.extend(self.in_flight.drain().map(|(cookie, _)| (cookie, Err(Failure::HungUp))));
+            } else {
+                awaited.retain(|cookie, _| !self.in_flight.contains_key(cookie));
+                outcomes.extend(awaited.into_keys().zip([outcome]));
+            }
+        }
+        outcomes
     }
 
     pub fn call(

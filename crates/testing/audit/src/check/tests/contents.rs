@@ -55,7 +55,7 @@ fn an_unanswered_write_is_settled_by_the_first_read_after_its_gateway_is_gone() 
     let (mut story, first) = attached();
     let value = story.request(first, op(Kind::Write, 0, 8), span(1, 2), Reply::Unanswered);
     // The next client has another URL, or else the same.
-    for (ending, node, settled) in [
+    for (ending, node, is_new_url) in [
         (Ending::ByServer, "n0", true),
         (Ending::ByClient, "n1", true),
         (Ending::ByClient, "n0", true),
@@ -63,12 +63,15 @@ fn an_unanswered_write_is_settled_by_the_first_read_after_its_gateway_is_gone() 
     ] {
         let mut story = story.clone();
         story.detach(first, 2, ending);
-        let second =
-            if settled { story.attach(node, 3) } else { story.try_again(first, node, 3, Admission::Granted) };
+        let second = if is_new_url {
+            story.attach(node, 3)
+        } else {
+            story.try_again(first, node, 3, Admission::Granted)
+        };
         story.clone().read(second, 4, 5, value).passes();
         story.read(second, 4, 5, Zero).passes();
         story.read(second, 6, 7, value);
-        assert_eq!(story.broken() == [Rule::Settled], settled);
+        story.breaks(Rule::Settled);
     }
 }
 

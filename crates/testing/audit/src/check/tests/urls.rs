@@ -66,6 +66,25 @@ fn a_second_url_is_refused_at_the_firsts_own_node_too() {
 }
 
 #[test]
+fn so_is_its_own_second_connection() {
+    let mut story = Story::new();
+    let first = story.know_faults().attach("n0", 0);
+    tried(&story, first, refused()).passes();
+    tried(&story, first, Admission::Granted).breaks(Rule::Exclusive);
+}
+
+#[test]
+fn it_may_be_kept_out_only_while_the_requests_that_it_left_may_run() {
+    let mut story = Story::new();
+    let first = story.know_faults().attach("n0", 0);
+    story.request(first, op(Kind::Write, 0, 8), span(0, 1), Reply::Unanswered);
+    story.detach(first, 1, Ending::Deserted);
+    tried(&story, first, refused()).passes();
+    story.try_again(first, "n0", 34, refused());
+    story.breaks(Rule::Takeover);
+}
+
+#[test]
 fn a_calm_cluster_gives_a_url() {
     let (mut story, _) = used();
     story.try_attach(Target::Volume(story.volume), "n1", span(9, 9), Admission::NoUrl("no".into()));

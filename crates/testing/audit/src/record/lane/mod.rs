@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use fastrand::Rng;
 
 use super::command::{Evidence, Verdict};
-use super::session::{Session, Width};
+use super::session::Session;
 use super::{Recorder, sleep_ms};
 use crate::history::{Event, Id, Snapshot, Target, Volume};
 
@@ -297,7 +297,7 @@ impl Lane {
 
     fn open(&self, export: Export, avoid: Option<&str>, rng: &mut Rng) -> Option<Arc<Session>> {
         let node = self.recorder.pick_gateway(rng, avoid);
-        Some(Session::open(&self.recorder, node, export.target, export.name, Width::UpToThree, rng)?.0)
+        Some(Session::open(&self.recorder, node, export.target, export.name, rng)?.0)
     }
 
     fn begin_volume(&self, name: String, base: Option<&Snapshot>) -> Id {

@@ -90,9 +90,9 @@ impl Tenant {
         let may_be_held_up =
             || weather.straggle > 0.0 && stage.cluster.rt().now() - began_at < weather.straggle_max;
         match self.connect(&server).await {
-            Ok(handles) => {
+            Ok(handle) => {
                 stage.work.borrow_mut().at_rest.takeovers += at_rest;
-                self.begin_era(server, handles).await;
+                self.begin_era(server, handle).await;
             }
             // A message may be held up for longer than an impatient client waits.
             Err(None) if may_be_held_up() => {}
@@ -111,15 +111,16 @@ impl Tenant {
         }
     }
 
-    /// Opens one connection or two. There is no error if the node died or took too long.
-    async fn connect(&self, server: &Server) -> Result<Vec<Rc<Handle>>, Option<Error>> {
-        let (name, connections) = (self.name.clone(), 1 + self.stage.random().below(2));
+    /// Opens a new URL, and half of the time reconnects at once. There is no error if the node died or took too long.
+    async fn connect(&self, server: &Server) -> Result<Rc<Handle>, Option<Error>> {
+        let (name, reconnects) = (self.name.clone(), self.stage.random().below(2) == 1);
         let opening = server.call(async move |node| {
-            let (export, mut handles) = (node.url(&name, None).await?.export, Vec::new());
-            for _ in 0..connections {
-                handles.push(Rc::new(crate::follow_to_its_thread(node.open(&export).await).await?));
+            let export = node.url(&name, None).await?.export;
+            let open = async || crate::follow_to_its_thread(node.open(&export).await).await;
+            if reconnects {
+                open().await?;
             }
-            Ok(handles)
+            open().await.map(Rc::new)
         });
         match self.stage.cluster.rt().timeout(self.commands.patience(), opening).await {
             Ok(Some(Err(Error::Refused(refusal)))) if !matches!(refusal, Refusal::InUse { .. }) => {
@@ -130,12 +131,12 @@ impl Tenant {
         }
     }
 
-    async fn begin_era(&mut self, server: Server, handles: Vec<Rc<Handle>>) {
+    async fn begin_era(&mut self, server: Server, handle: Rc<Handle>) {
         let (stage, size) = (self.stage.clone(), self.disk().size);
-        assert_eq!(handles[0].info().size, size, "wrong answer: the size of {}", self.name);
+        assert_eq!(handle.info().size, size, "wrong answer: the size of {}", self.name);
         self.supersede();
         let history = self.disk().history.clone();
-        let client = Client::new(&stage, &self.name, server, handles, history, None);
+        let client = Client::new(&stage, &self.name, server, handle, history, None);
         tracing::info!("{}: era {} begins", self.name, client.era);
         // On the same node this may be the same attachment, so the old era must be brought to an end.
         let is_same_node = self.departed.as_ref().is_some_and(|last| last.server.is(&client.server));

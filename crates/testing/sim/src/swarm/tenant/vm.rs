@@ -280,7 +280,7 @@ impl Tenant {
             watched_era,
         };
         let history = self.disk().history.clone();
-        Some(Client::new(&stage, &self.name, server, vec![handle], history, Some(terms)))
+        Some(Client::new(&stage, &self.name, server, handle, history, Some(terms)))
     }
 
     /// Begins an era on the first host. Requests that were under way are dropped, on either host.
