@@ -1,10 +1,6 @@
 # Bug 1782: an export that is imported with no flags becomes another disk
 
-Status: partly fixed.
-
-Harm: data.
-
-Known issue: If a guest's whole disk is exactly one container or archive, or begins with one and is exported under that format's suffix, and the export is piped or copied without extended attributes, `disk import` unpacks it. Import exports with `--format raw`.
+Status: fixed.
 
 ## How it showed
 
@@ -14,18 +10,30 @@ An outside test of other systems' users' mishaps had a guest write a tar archive
 
 The format was told from the first bytes alone, and whatever followed the container was ignored.
 
+## What 0.3.0 tried
+
+A container, archive or compressed stream had to account for the whole file, by its own tables, and `disk export` marked its files with an extended attribute. That [refused real containers](2053-used-containers-refused.md), and still unpacked a disk
+that was to its last sector one container, once a pipe or a copy had lost the attribute. The import then had the same bytes and the same command line as for that container, so no rule about bytes could do.
+
 ## Fix
 
-A container, archive or compressed stream must account for the whole file, by its own tables (`transfer/extent.rs`, `padding.rs`). Otherwise the file is refused as ambiguous, and `--format raw` or `--format packed` says which it is.
-`disk export` also gives a regular file an extended attribute, and such a file is never unpacked unasked. The attribute only ever causes a refusal, since it outlasts an overwrite in place.
+Bytes only ever refuse. Each layer that is taken off is named by `--format` or by a suffix (`transfer/layers.rs`), and must then look like what was named. `disk export` refuses any name that would be unpacked, also through a link or a redirected stdout.
+The attribute, the rule for padding and the sums of where containers end are gone.
 
-The cost is that some real containers now need `--format packed`: one on a larger block device, or a qcow2 image with freed clusters at its end.
-A name that ends in the container's suffix [spares most of those](2053-used-containers-refused.md). Refusing every container that is whole sectors would end the remainder, and with it nearly every plain import. That wasn't built.
+Three ways for a guest's bytes to decide were found while writing it, and each has a test:
 
-**What is left can't be told.** If a disk is, to its last sector, one whole container, and its export has lost the attribute, the import is given the same bytes and the same command line as for that container.
-So it is for a disk that only begins with one, in a file with that suffix, and a container with freed space at its end. Only refusing the real containers too would end either.
+- **An inner layer.** `export | gzip >disk.raw.gz` names only the gzip. So what comes out isn't unpacked again, and `--format packed` now covers one layer.
+- **A fixed VHD's footer,** which is the last sector of a raw disk too. It needs `vhd` like any other container.
+- **A fixed VHD's head,** which is its guest's. Its footer is looked at first.
+
+Somebody who renames an export to `.qcow2`, or keeps one that 0.3.0 wrote under such a name, has said that it is one. It is refused unless its guest wrote that very format.
+
+## Cost
+
+A container from a pipe, or under a name such as `.img`, needs `--format`.
 
 ## Tests
 
-`whole_images::a_disk_that_only_begins_with_an_archive_or_a_container_is_ambiguous` and `an_exported_file_is_never_unpacked_unasked` failed before the fix. `a_disk_that_is_exactly_a_container_survives_a_pipe` is expected to fail.
+In `whole_images`: `a_disk_that_is_exactly_a_container_comes_back_as_it_was_or_is_refused`, which was the expected failure, `nothing_is_unpacked_unless_the_flag_or_the_name_says_so`,
+`a_fixed_vhd_is_not_taken_for_the_container_that_its_guest_wrote` and `an_export_is_refused_a_name_that_an_import_would_unpack`.
 All the containers were made by QEMU 7.2. None from VMware, VirtualBox or Hyper-V was at hand.

@@ -1,10 +1,6 @@
 # Bug 2053: whole images that have been in use are refused as ambiguous
 
-Status: partly fixed.
-
-Harm: error.
-
-Known issue: `disk import` refuses a container with unused space at its end as ambiguous, unless the file has its format's suffix, such as `.qcow2`. Give `--format packed`.
+Status: fixed.
 
 ## How it showed
 
@@ -16,9 +12,11 @@ The fixes of bugs [1782](1782-export-imported-as-another-disk.md) and [1783](178
 
 ## Fix
 
-By its bytes such a file can't be told from a raw disk, so its name says which: `.qcow2` on a qcow2 image, and so on. An export's mark still comes first. A manifest's lines may have either form, and the checksum's length gives the algorithm.
-Under other names these still need `--format packed`, as do tar archives with long records. An xz file with padding between its streams must be unpacked first, since a zeroed stream looks the same.
+A container's format is now [always named](1782-export-imported-as-another-disk.md), by `--format` or a suffix, so what follows its end no longer matters. One that has been in use is imported exactly as a new one is.
+A manifest's lines may have either form, and the checksum's length gives the algorithm. An xz file with padding between its streams must be unpacked first, since a zeroed stream looks the same.
+
+The expected failure asked for an import under any name, with no flag. That is now refused for every container, on purpose, so it wasn't made to pass.
 
 ## Tests
 
-`whole_images::a_container_whose_name_says_so_may_go_on_after_its_end_unless_it_is_an_export`, which wasn't run without the fix. `a_container_whose_guest_has_trimmed_is_imported_under_any_name` is expected to fail.
+`whole_images::a_container_whose_guest_has_trimmed_is_imported_by_its_name_or_its_format`. Its compressed file was refused by 0.3.0.

@@ -97,8 +97,13 @@ pub enum Command {
     Import {
         file: PathBuf,
         name: String,
+        /// What it is, spelt as suffixes are: raw, qcow2, vmdk, vhdx, vhd, vdi, ova, qcow2.xz, raw.tar.gz and so on.
+        /// Give raw for what `disk export` wrote. `auto` goes by the file's own suffixes
         #[arg(long, default_value = "auto")]
         format: Reading,
+        /// The raw image's exact size; it is refused if it has another. A pipe needs this, unless it carries a container
+        #[arg(long)]
+        size: Option<Size>,
         #[command(flatten)]
         cache: Cache,
     },
@@ -175,8 +180,8 @@ impl Command {
             Self::Promote { name } => mirror::promote(client, &name, output).await,
             Self::Demote { name } => mirror::demote(client, &name, output).await,
             Self::Tree { name } => tree::run(client, name, output).await,
-            Self::Import { file, name, format, cache: _ } => {
-                import::run(client, &file, &name, format, output).await
+            Self::Import { file, name, format, size, cache: _ } => {
+                import::run(client, &file, &name, format, size.map(|size| size.0), output).await
             }
             Self::Export { name, file } => export::run(client, &name, &file, output).await,
             Self::Limit { name, change } => limit::run(client, &name, change, output).await,

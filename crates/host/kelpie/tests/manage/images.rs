@@ -59,27 +59,33 @@ impl Rig {
 fn images_are_converted_and_unpacked_from_files_and_pipes() {
     let rig = Rig::with_image();
     let convert = |format| format!("qemu-img convert -f raw -O {format} raw image");
-    for recipe in [
-        "cp raw image".into(),
-        convert("qcow2"),
-        convert("qcow2 -c -o compat=0.10"),
-        convert("vmdk"),
-        convert("vhdx"),
-        convert("vdi"),
-        convert("vpc -o force_size=on"),
-        convert("vpc -o force_size=on,subformat=fixed"),
-        "(head -c 1M raw | gzip -1; tail -c +1048577 raw | gzip -1) >image".into(),
-        "xz -0 <raw >image".into(),
-        "zstd <raw >image".into(),
-        "bzip2 -1 <raw >image".into(),
-        "tar --sparse -czf image raw".into(),
-        "tar --format=v7 -cf image raw".into(),
-        convert("qcow2") + "; xz -0 image; mv image.xz image",
-        convert("vmdk -o subformat=streamOptimized")
-            + "; mv image d.vmdk; echo '<?xml' >d.ovf; echo >d.mf; tar -cf image d.ovf d.vmdk d.mf",
+    for (recipe, suffix) in [
+        ("cp raw image".into(), "raw"),
+        (convert("qcow2"), "qcow2"),
+        (convert("qcow2 -c -o compat=0.10"), "qcow2"),
+        (convert("vmdk"), "vmdk"),
+        (convert("vhdx"), "vhdx"),
+        (convert("vdi"), "vdi"),
+        (convert("vpc -o force_size=on"), "vhd"),
+        (convert("vpc -o force_size=on,subformat=fixed"), "vhd"),
+        ("(head -c 1M raw | gzip -1; tail -c +1048577 raw | gzip -1) >image".into(), "gz"),
+        ("xz -0 <raw >image".into(), "raw.xz"),
+        ("zstd <raw >image".into(), "zst"),
+        ("bzip2 -1 <raw >image".into(), "bz2"),
+        ("tar --sparse -czf image raw".into(), "tar.gz"),
+        ("tar --format=v7 -cf image raw".into(), "tar"),
+        (convert("qcow2") + "; xz -0 image; mv image.xz image", "qcow2.xz"),
+        (
+            convert("vmdk -o subformat=streamOptimized")
+                + "; mv image d.vmdk; echo '<?xml' >d.ovf; echo >d.mf; tar -cf image d.ovf d.vmdk d.mf",
+            "ova",
+        ),
     ] {
-        rig.shell(0, &format!("rm -f image; {recipe}"));
-        for import in ["kelpie disk import image a", "cat image | kelpie disk import - a"] {
+        rig.shell(0, &format!("rm -f image image.*; {recipe}; ln image image.{suffix}"));
+        for import in [
+            format!("kelpie disk import image.{suffix} a"),
+            format!("cat image | kelpie disk import - a --format {suffix} --size $(stat -c %s raw)"),
+        ] {
             rig.shell(
                 0,
                 &format!("# {recipe}\n{import}; kelpie disk export a - | cmp - raw; kelpie disk delete a"),
@@ -105,7 +111,7 @@ fn a_vhd_keeps_the_sectors_beyond_its_geometry_whoever_made_it() {
             footer[64..68].copy_from_slice(&checksum.to_be_bytes());
         }
         fs::write(rig.path("image"), &image).unwrap();
-        rig.shell(0, "kelpie disk import image a; kelpie disk export a - | cmp - raw; kelpie disk delete a");
+        rig.shell(0, "kelpie disk import image a --format vhd; kelpie disk export a - | cmp - raw; kelpie disk delete a");
     }
 }
 
@@ -119,7 +125,7 @@ fn a_file_that_changes_while_it_is_imported_is_refused() {
             &format!(
                 r#"qemu-img convert -O qcow2 raw image; touch -d yesterday image; mkdir -p bin
                    printf '#!/bin/sh\n%s\nexec %s "$@"\n' '{change}' $(command -v qemu-img) >bin/qemu-img
-                   chmod +x bin/qemu-img; PATH=$PWD/bin:$PATH kelpie disk import image a"#
+                   chmod +x bin/qemu-img; PATH=$PWD/bin:$PATH kelpie disk import image a --format qcow2"#
             ),
         );
         assert!(said.contains("changed while it was read"), "{change}: {said}");
@@ -134,7 +140,7 @@ fn format_raw_takes_the_bytes_as_they_are() {
         "qemu-img convert -O qcow2 raw image; qemu-img convert -O vpc -o subformat=fixed raw fixed
          truncate -s %512 image
          kelpie disk import image a --format raw; kelpie disk export a - | cmp - image
-         kelpie disk import <(cat fixed) b --format raw; kelpie disk export b - | cmp - fixed",
+         kelpie disk import <(cat fixed) b --format raw --size $(stat -c %s fixed); kelpie disk export b - | cmp - fixed",
     );
 }
 
@@ -143,41 +149,43 @@ fn a_guests_bytes_inside_a_container_are_not_unpacked_again() {
     Rig::with_image().shell(
         0,
         "gzip <raw >inner; truncate -s %512 inner; qemu-img convert -f raw -O qcow2 inner image
-         kelpie disk import image a; kelpie disk export a - | cmp - inner",
+         kelpie disk import image a --format qcow2; kelpie disk export a - | cmp - inner",
     );
 }
 
 #[test]
 fn an_image_that_cannot_be_read_whole_is_refused_by_name_and_leaves_no_disk() {
     let rig = Rig::with_image();
-    for (recipe, words) in [
-        ("qemu-img convert -O qed raw image", "QED"),
-        ("qemu-img convert -O parallels raw image", "Parallels"),
-        (r"printf 'PK\3\4' | cat - raw >image", "zip"),
-        (r"printf '\4\42\115\30' | cat - raw | gzip >image", "lz4"),
-        ("xz -0 --format=lzma <raw >image", "lzma"),
-        ("echo '<!DOCTYPE html><title>404</title>' >image", "web page"),
+    for (recipe, format, words) in [
+        ("qemu-img convert -O qed raw image", "auto", "QED"),
+        ("qemu-img convert -O parallels raw image", "auto", "Parallels"),
+        (r"printf 'PK\3\4' | cat - raw >image", "auto", "zip"),
+        (r"printf '\4\42\115\30' | cat - raw | gzip >image", "gz", "lz4"),
+        ("xz -0 --format=lzma <raw >image", "auto", "lzma"),
+        ("echo '<!DOCTYPE html><title>404</title>' >image", "auto", "web page"),
         // These lack the first table, and all but one entry of the second.
-        ("qemu-img convert -O qcow2 raw image; truncate -s 192K image", "end is missing"),
+        ("qemu-img convert -O qcow2 raw image; truncate -s 192K image", "qcow2", "end is missing"),
         (
             "(head -c 1M /dev/zero; cat raw) >other; qemu-img convert -O qcow2 other image; truncate -s 262152 image",
+            "qcow2",
             "end is missing",
         ),
-        ("cp raw other; tar -cf image raw other", "several disks"),
-        ("ln -sf secret link; tar -cf image link", "no disk"),
-        ("tar -cf image raw; truncate -s 35M image", "end of file"),
-        ("gzip <raw >image; truncate -s -100 image", "can't read image"),
-        ("zstd <raw >image; truncate -s -100 image", "can't read image"),
-        ("xz -0 <raw >image; truncate -s -100 image", "can't read image"),
-        ("qemu-img convert -O qcow2 raw image; truncate -s 1M image", "qcow2"),
-        ("qemu-img convert -O vmdk raw image; truncate -s 1M image", "vmdk"),
-        ("qemu-img convert -O vdi raw image; truncate -s 9M image", "vdi"),
-        ("qemu-img convert -O vhdx raw image; truncate -s 20M image", "vhdx"),
-        ("qemu-img convert -O vpc raw image; truncate -s 9M image", "vhd"),
-        ("gzip <raw | gzip | gzip | gzip | gzip >image", "packed more than"),
-        ("gzip </dev/null >image", "multiple of 512"),
+        ("cp raw other; tar -cf image raw other", "tar", "several disks"),
+        ("ln -sf secret link; tar -cf image link", "tar", "no disk"),
+        ("tar -cf image raw; truncate -s 35M image", "tar", "end of file"),
+        ("gzip <raw >image; truncate -s -100 image", "gz", "can't read image"),
+        ("zstd <raw >image; truncate -s -100 image", "zst", "can't read image"),
+        ("xz -0 <raw >image; truncate -s -100 image", "xz", "can't read image"),
+        ("qemu-img convert -O qcow2 raw image; truncate -s 1M image", "qcow2", "qcow2"),
+        ("qemu-img convert -O vmdk raw image; truncate -s 1M image", "vmdk", "vmdk"),
+        ("qemu-img convert -O vdi raw image; truncate -s 9M image", "vdi", "vdi"),
+        ("qemu-img convert -O vhdx raw image; truncate -s 20M image", "vhdx", "vhdx"),
+        ("qemu-img convert -O vpc raw image; truncate -s 9M image", "vhd", "vhd"),
+        ("gzip <raw | gzip | gzip | gzip | gzip >image", "gz.gz.gz.gz.gz", "packed more than"),
+        ("gzip </dev/null >image", "gz", "multiple of 512"),
     ] {
-        let said = rig.shell(1, &format!("rm -f image; {recipe}; kelpie disk import image a"));
+        let said =
+            rig.shell(1, &format!("rm -f image; {recipe}; kelpie disk import image a --format {format}"));
         assert!(said.contains(words), "{recipe}: {said}");
         assert!(rig.node.state().disks.is_empty(), "{recipe}");
     }
@@ -199,8 +207,12 @@ fn an_image_never_has_another_file_opened() {
         format!(r"printf 'KDMV\1%23s\1' | tr ' ' '\0' >image; truncate -s 512 image; {descriptor} >>image"),
     ] {
         rig.shell(0, &format!("rm -f image private; cp raw private; {recipe}; rm private; mkfifo private"));
-        for import in ["kelpie disk import image a", "gzip <image >packed; kelpie disk import packed a"] {
-            let said = rig.shell(1, import);
+        for import in [
+            "kelpie disk import image a --format packed",
+            "gzip <image >packed; kelpie disk import packed a --format $f.gz",
+        ] {
+            let format = if recipe.contains("qcow2") { "qcow2" } else { "vmdk" };
+            let said = rig.shell(1, &import.replace("$f", format));
             assert!(said.contains("other files") || said.contains("QED"), "{recipe}: {said}");
         }
     }
@@ -308,7 +320,7 @@ fn a_device_is_not_touched_unless_the_whole_disk_fits_and_can_be_read() {
 #[test]
 fn the_other_end_of_a_pipe_may_pause_for_longer_than_a_transfer_may_be_idle() {
     let rig = Rig::with_disk();
-    let import = "(head -c 35M raw; sleep 125; tail -c +36700161 raw) | kelpie disk import - b
+    let import = "(head -c 35M raw; sleep 125; tail -c +36700161 raw) | kelpie disk import - b --size $(stat -c %s raw)
                   kelpie disk export b - | cmp - raw";
     let mut import = rig.script(import).spawn().unwrap();
     let mut export = rig.command("disk export a -").stdout(Stdio::piped()).spawn().unwrap();

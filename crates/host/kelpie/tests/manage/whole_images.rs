@@ -4,24 +4,24 @@ use std::fs;
 
 use crate::Rig;
 
-const FROM_FILE_AND_PIPE: [&str; 2] = ["kelpie disk import image a", "kelpie disk import <(cat image) a"];
-
 impl Rig {
     #[track_caller]
-    fn refuses(&self, recipe: &str, words: &str) {
+    fn refuses(&self, recipe: &str, format: &str, words: &str) {
         self.shell(0, &format!("rm -f image; {recipe}"));
-        for import in FROM_FILE_AND_PIPE {
-            let said = self.shell(1, &format!("# {recipe:?}\n{import}"));
+        for source in ["image", "<(cat image) --size $(stat -c %s image)"] {
+            // The size is right only for a raw one, and a packed one has a fault that comes first.
+            let said =
+                self.shell(1, &format!("# {recipe:?}\nkelpie disk import {source} a --format {format}"));
             assert!(said.contains(words), "{recipe}: {said}");
             assert!(self.node.state().disks.is_empty(), "{recipe}");
         }
     }
 
     #[track_caller]
-    fn imports_as(&self, flags: &str, expected: &str) {
-        for import in FROM_FILE_AND_PIPE {
+    fn imports_as(&self, format: &str, expected: &str) {
+        for source in ["image".into(), format!("<(cat image) --size $(stat -c %s {expected})")] {
             let compare = format!("kelpie disk export a - | cmp - {expected}; kelpie disk delete a");
-            self.shell(0, &format!("{import} {flags}; {compare}"));
+            self.shell(0, &format!("kelpie disk import {source} a --format {format}; {compare}"));
         }
     }
 
@@ -35,92 +35,130 @@ impl Rig {
 
 /// Bug 1782.
 #[test]
-fn a_disk_that_only_begins_with_an_archive_or_a_container_is_ambiguous() {
+fn nothing_is_unpacked_unless_the_flag_or_the_name_says_so() {
     let rig = Rig::with_small_image();
     let convert = |format| format!("qemu-img convert -f raw -O {format} raw image");
-    for recipe in [
-        "tar -cf image raw".into(),
-        "gzip <raw >image".into(),
-        "xz -0 <raw >image".into(),
-        "zstd <raw >image".into(),
-        "bzip2 -1 <raw >image".into(),
-        convert("qcow2"),
-        convert("qcow2 -c"),
-        convert("vmdk"),
-        convert("vmdk -o subformat=streamOptimized"),
-        convert("vhdx -o block_size=1M"),
-        convert("vdi"),
-        convert("vpc -o force_size=on"),
+    for (recipe, format) in [
+        ("tar -cf image raw".into(), "tar"),
+        ("gzip <raw >image".into(), "gzip"),
+        ("xz -0 <raw >image".into(), "xz"),
+        ("zstd <raw >image".into(), "zstd"),
+        ("bzip2 -1 <raw >image".into(), "bzip2"),
+        (convert("qcow2"), "qcow2"),
+        (convert("qcow2 -c"), "qcow2"),
+        (convert("vmdk"), "vmdk"),
+        (convert("vmdk -o subformat=streamOptimized"), "vmdk"),
+        (convert("vhdx -o block_size=1M"), "vhdx"),
+        (convert("vdi"), "vdi"),
+        (convert("vpc -o force_size=on"), "vhd"),
     ] {
-        rig.refuses(&format!("{recipe}; truncate -s 15M image; cat raw >>image"), "--format raw");
-        rig.refuses(&format!("{recipe}; truncate -s 16M image"), "--format packed");
-        rig.imports_as("--format raw", "image");
-        rig.imports_as("--format packed", "raw");
+        let advice = format!("`--format {format}`");
+        rig.refuses(&recipe, "auto", &advice);
+        rig.refuses(&format!("{recipe}; truncate -s 15M image; cat raw >>image"), "auto", "`--format raw`");
+        rig.refuses(&format!("{recipe}; truncate -s 16M image"), "auto", &advice);
+        rig.imports_as("raw", "image");
+        rig.imports_as(format, "raw");
+        rig.shell(0, "kelpie disk import image a --format packed; kelpie disk export a - | cmp - raw; kelpie disk delete a");
+    }
+    rig.refuses(&convert("vpc -o subformat=fixed,force_size=on"), "auto", "`--format vhd`");
+    rig.imports_as("raw", "image");
+    rig.imports_as("vhd", "raw");
+}
+
+/// Bug 1782.
+#[test]
+fn a_disk_that_is_exactly_a_container_comes_back_as_it_was_or_is_refused() {
+    let rig = Rig::with_small_image();
+    for format in ["qcow2", "vpc -o subformat=fixed,force_size=on"] {
+        rig.shell(
+            0,
+            &format!("qemu-img convert -O {format} raw inner; kelpie disk import inner a --format raw"),
+        );
+        for (import, way_out) in [
+            ("kelpie disk export a a.img; kelpie disk import a.img b", "raw"),
+            (
+                "kelpie disk export a - | cat >copy; cat copy | kelpie disk import - b --size $(stat -c %s inner)",
+                "raw",
+            ),
+            ("kelpie disk export a - | gzip >a.raw.gz; kelpie disk import a.raw.gz b", "raw.gzip"),
+            ("tar -cf - a.img | xz -0 >a.txz; kelpie disk import a.txz b", "raw.tar.xz"),
+        ] {
+            let said = rig.shell(0, &format!("status=0; {{ {import}; }} || status=$?; test $status != 0"));
+            assert!(said.contains(&format!("`--format {way_out}`")), "{import}: {said}");
+            rig.shell(
+                0,
+                &format!(
+                    "{import} --format {way_out}; kelpie disk export b - | cmp - inner; kelpie disk delete b"
+                ),
+            );
+        }
+        rig.run(0, "disk delete a");
+    }
+}
+
+/// Bug 1782. The footer is the maker's, and the header is the guest's.
+#[test]
+fn a_fixed_vhd_is_not_taken_for_the_container_that_its_guest_wrote() {
+    let rig = Rig::with_small_image();
+    for inner in ["vpc -o force_size=on", "qcow2"] {
+        rig.shell(0, &format!("qemu-img convert -O {inner} raw inner; truncate -s 4M inner"));
+        rig.shell(0, "qemu-img convert -f raw -O vpc -o subformat=fixed,force_size=on inner image");
+        rig.imports_as("vhd", "inner");
     }
 }
 
 /// Bug 1782.
 #[test]
-fn an_exported_file_is_never_unpacked_unasked() {
+fn an_export_is_refused_a_name_that_an_import_would_unpack() {
     let rig = Rig::with_small_image();
-    for format in ["qcow2", "vpc -o subformat=fixed,force_size=on"] {
-        rig.shell(
-            0,
-            &format!(
-                "qemu-img convert -O {format} raw inner; kelpie disk import inner a --format raw
-                 kelpie disk export a image; kelpie disk delete a"
-            ),
-        );
-        assert!(rig.run(1, "disk import image a").contains("`disk export` wrote"), "{format}");
-        rig.imports_as("--format raw", "inner");
-        rig.imports_as("--format packed", "raw");
+    rig.shell(0, "kelpie disk import raw a; echo precious >old.vmdk; ln -s old.vmdk link");
+    for target in ["a.qcow2", "a.VHD", "a.raw.gz", "a.ova", "old.vmdk", "link", "- >>old.vmdk"] {
+        let said = rig.shell(1, &format!("kelpie disk export a {target}"));
+        assert!(said.contains("an export is a raw image"), "{target}: {said}");
     }
+    rig.shell(
+        0,
+        "grep -qx precious old.vmdk; ! ls a.*; kelpie disk export a a.qcow2.img; cmp raw a.qcow2.img",
+    );
+}
+
+#[test]
+fn a_file_must_be_what_its_name_says() {
+    let rig = Rig::with_small_image();
+    rig.refuses("cp raw image", "qcow2", "looks like raw");
+    rig.refuses("cp raw image", "vhd", "no vhd footer");
+    rig.refuses("qemu-img convert -O vmdk raw image", "qcow2", "`--format vmdk`");
+    rig.refuses("echo Not Found >image", "qcow2", "web page");
 }
 
 /// Bug 2053.
 #[test]
-fn a_container_whose_name_says_so_may_go_on_after_its_end_unless_it_is_an_export() {
-    let said = Rig::with_small_image().shell(
-        1,
-        "qemu-img convert -O qcow2 raw used.qcow2; truncate -s 4M used.qcow2
-         kelpie disk import used.qcow2 a; kelpie disk export a - | cmp - raw
-         kelpie disk import used.qcow2 b --format raw; kelpie disk export b b.qcow2; kelpie disk import b.qcow2 c",
+fn a_container_whose_guest_has_trimmed_is_imported_by_its_name_or_its_format() {
+    let rig = Rig::with_small_image();
+    rig.shell(
+        0,
+        "qemu-img convert -O qcow2 raw image; qemu-io -f qcow2 -d unmap -c 'discard 512K 512K' image
+         head -c 512K raw >trimmed; truncate -s 1M trimmed; gzip <image >used.qcow2.gz
+         kelpie disk import used.qcow2.gz a; kelpie disk export a - | cmp - trimmed; kelpie disk delete a",
     );
-    assert!(said.contains("`disk export` wrote"), "{said}");
-}
-
-// Known issue: bug 2053.
-#[test]
-#[should_panic(expected = "--format packed")]
-fn a_container_whose_guest_has_trimmed_is_imported_under_any_name() {
-    let trim = "qemu-io -f qcow2 -d unmap -c 'discard 512K 512K' image";
-    Rig::with_small_image()
-        .shell(0, &format!("qemu-img convert -O qcow2 raw image; {trim}; kelpie disk import image a"));
+    rig.imports_as("qcow2", "trimmed");
 }
 
 /// Bug 2054.
 #[test]
 fn a_failed_download_in_an_archive_is_not_passed_over_for_another_file() {
-    Rig::with_small_image().refuses("echo Not Found >d.qcow2; tar -cf image d.qcow2 raw", "several disks");
+    Rig::with_small_image().refuses(
+        "echo Not Found >d.qcow2; tar -cf image d.qcow2 raw",
+        "tar",
+        "several disks",
+    );
 }
 
 /// Bug 2055.
 #[test]
 fn a_vhdx_needs_all_of_its_last_sector() {
     let recipe = "qemu-img convert -O vhdx -o block_size=1M raw image; truncate -s -300 image";
-    Rig::with_small_image().refuses(recipe, "end is missing");
-}
-
-// Known issue: bug 1782.
-#[test]
-#[should_panic(expected = "it came back as another disk")]
-fn a_disk_that_is_exactly_a_container_survives_a_pipe() {
-    Rig::with_small_image().shell(
-        0,
-        "qemu-img convert -O qcow2 raw inner; kelpie disk import inner a --format raw
-         kelpie disk export a - | kelpie disk import - b || exit 0
-         kelpie disk export b back; cmp -s back inner || { echo it came back as 'another disk' >&2; false; }",
-    );
+    Rig::with_small_image().refuses(recipe, "vhdx", "end is missing");
 }
 
 /// Bug 1748.
@@ -134,10 +172,10 @@ fn a_compressed_qcow2_needs_all_of_its_last_cluster() {
         whole.truncate(whole.iter().rposition(|&byte| byte != 0).unwrap() + 3);
         fs::write(rig.path("whole"), whole).unwrap();
         for cut in [20, 1000, 10_000, 30_000] {
-            rig.refuses(&format!("head -c -{cut} whole >image # {options}"), "end is missing");
+            rig.refuses(&format!("head -c -{cut} whole >image # {options}"), "qcow2", "end is missing");
         }
         rig.shell(0, "cp whole image");
-        rig.imports_as("", "raw");
+        rig.imports_as("qcow2", "raw");
     }
 }
 
@@ -146,10 +184,11 @@ fn a_compressed_qcow2_needs_all_of_its_last_cluster() {
 fn a_vhd_must_be_what_its_footer_says() {
     let rig = Rig::with_small_image();
     let vhd = |kind| format!("qemu-img convert -O vpc -o force_size=on,subformat={kind} raw whole");
-    rig.refuses(&(vhd("dynamic") + "; (head -c 512 /dev/zero; tail -c +513 whole) >image"), "footer");
-    rig.refuses(&(vhd("fixed") + "; tail -c +4097 whole >image"), "footer");
-    rig.imports_as("--format raw", "image");
-    rig.refuses(&(vhd("fixed") + "; tail -c +101 whole >image"), "footer");
+    rig.refuses(&(vhd("dynamic") + "; (head -c 512 /dev/zero; tail -c +513 whole) >image"), "vhd", "footer");
+    rig.refuses(&(vhd("fixed") + "; tail -c +4097 whole >image"), "vhd", "footer");
+    rig.refuses("tail -c +4097 whole >image", "auto", "footer");
+    rig.imports_as("raw", "image");
+    rig.refuses(&(vhd("fixed") + "; tail -c +101 whole >image"), "vhd", "footer");
 }
 
 /// Bug 1783.
@@ -161,13 +200,13 @@ fn an_ova_must_match_its_manifest() {
         let whole = format!("qemu-img convert -O vmdk raw d.vmdk; {digest}sum --tag d.vmdk >d.mf");
         let pack = format!("tar -cf image {order}");
         let damage = "dd if=/dev/zero of=d.vmdk bs=4K seek=100 count=1 conv=notrunc";
-        rig.refuses(&format!("{whole}; {damage}; {pack}"), "manifest");
-        rig.refuses(&format!("{whole}; {digest}sum --tag raw >>d.mf; {pack}"), "manifest");
+        rig.refuses(&format!("{whole}; {damage}; {pack}"), "ova", "manifest");
+        rig.refuses(&format!("{whole}; {digest}sum --tag raw >>d.mf; {pack}"), "ova", "manifest");
         rig.shell(0, &format!(r"{whole}; sed -i 's/ (/(/; s/ =/=/; s/$/\r/' d.mf; {pack}"));
-        rig.imports_as("", "raw");
+        rig.imports_as("ova", "raw");
         rig.shell(0, &format!("{digest}sum d.vmdk >d.mf; {pack}"));
-        rig.imports_as("", "raw");
-        rig.refuses(&format!("{damage}; {pack}"), "another checksum");
+        rig.imports_as("ova", "raw");
+        rig.refuses(&format!("{damage}; {pack}"), "ova", "another checksum");
     }
 }
 
@@ -183,10 +222,10 @@ fn text_is_not_taken_for_a_disk() {
         r#"{"message": "Accès refusé"}"#,
         "Not Found",
     ] {
-        rig.refuses(&format!("printf '{page}' >image"), "web page");
+        rig.refuses(&format!("printf '{page}' >image"), "auto", "web page");
     }
     rig.shell(0, "cp image padded; truncate -s 512 padded");
-    rig.imports_as("--format raw", "padded");
+    rig.shell(0, "kelpie disk import image a --format raw; kelpie disk export a - | cmp - padded");
 }
 
 /// Bug 2050.
@@ -208,12 +247,15 @@ fn a_raw_image_must_be_as_long_as_its_partition_table_says() {
     mbr[450..462].copy_from_slice(&[0x83, 0, 0, 0, 0, 1, 0, 0, 0, 7, 0, 0]);
     for whole in [mbr, small, large] {
         fs::write(rig.path("whole"), whole).unwrap();
-        rig.refuses("head -c -512 whole | gzip >image", "partition table");
-        rig.refuses("head -c -512 whole >image", "partition table");
-        assert!(rig.shell(1, "kelpie disk import <(cat image) a --format raw").contains("partition table"));
+        rig.refuses("head -c -512 whole | gzip >image", "gz", "partition table");
+        rig.refuses("head -c -512 whole >image", "auto", "partition table");
+        assert!(
+            rig.shell(1, "kelpie disk import <(cat image) a --format raw --size 1048064")
+                .contains("partition table")
+        );
         rig.shell(0, "kelpie disk import image a --format raw; kelpie disk export a - | cmp - image");
         rig.shell(0, "kelpie disk delete a; cp whole image");
-        rig.imports_as("", "whole");
+        rig.imports_as("auto", "whole");
     }
 }
 
@@ -222,11 +264,14 @@ fn a_raw_image_must_be_as_long_as_its_partition_table_says() {
 fn a_raw_image_must_be_as_long_as_its_superblock_says() {
     let rig = Rig::with_small_image();
     let check = || {
-        rig.refuses("head -c -512 whole >image", "superblock says 1048576");
-        assert!(rig.shell(1, "kelpie disk import <(cat image) a --format raw").contains("superblock"));
+        rig.refuses("head -c -512 whole >image", "auto", "superblock says 1048576");
+        assert!(
+            rig.shell(1, "kelpie disk import <(cat image) a --format raw --size 1048064")
+                .contains("superblock")
+        );
         rig.shell(0, "kelpie disk import image a --format raw; kelpie disk export a - | cmp - image");
         rig.shell(0, "kelpie disk delete a; cp whole image");
-        rig.imports_as("", "whole");
+        rig.imports_as("auto", "whole");
     };
     for kind in ["ext2", "ext4 -b 4096"] {
         rig.shell(0, &format!("rm -f whole; mke2fs -q -t {kind} whole 1M"));
@@ -264,18 +309,48 @@ fn a_zfs_device_must_be_as_long_as_its_label_says_unless_that_counts_others_too(
         fs::write(rig.path("whole"), whole).unwrap();
     };
     lay_out(b"");
-    rig.refuses("head -c -512 whole >image", "superblock says 5242880");
+    rig.refuses("head -c -512 whole >image", "auto", "superblock says 5242880");
     rig.shell(0, "kelpie disk import whole a");
     lay_out(b"\x07nparity");
-    rig.shell(0, "head -c 2M whole | kelpie disk import - b");
+    rig.shell(0, "head -c 2M whole | kelpie disk import - b --size 2M");
+}
+
+/// Bug 2050.
+#[test]
+fn a_raw_stream_with_no_partition_table_is_refused_if_its_writer_fails() {
+    let rig = Rig::with_small_image();
+    for (filter, format) in [("cat", "auto"), ("cat", "raw"), ("gzip", "gz"), ("zstd", "raw.zst")] {
+        let import =
+            |source, size| format!("kelpie disk import <({source} | {filter}) a --format {format} {size}");
+        for (source, size, words) in [
+            ("head -c 512K raw", "", "`--size`"),
+            ("head -c 512K raw", "--size 1M", "end is missing"),
+            ("cat /dev/zero", "--size 1M", "or more"),
+        ] {
+            let said = rig.shell(1, &import(source, size));
+            assert!(said.contains(words), "{source} | {filter}: {said}");
+            assert!(rig.node.state().disks.is_empty(), "half of the image became a disk");
+        }
+        rig.shell(
+            0,
+            &(import("cat raw", "--size 1M") + "; kelpie disk export a - | cmp - raw; kelpie disk delete a"),
+        );
+    }
+    assert!(
+        rig.shell(1, "head -c 512K raw >half; kelpie disk import half a --size 1M")
+            .contains("end is missing")
+    );
+    // What states its own length needs none, if a compressor's checks cover its way here.
+    rig.shell(0, "mke2fs -q -t ext2 whole 1M; gzip <whole | kelpie disk import - a --format gz");
+    assert!(rig.shell(1, "kelpie disk import <(cat whole) b").contains("`--size`"));
 }
 
 // Known issue: bug 2050.
 #[test]
 #[should_panic(expected = "half of the image became a disk")]
-fn a_raw_stream_with_no_partition_table_is_refused_if_its_writer_fails() {
+fn a_raw_file_with_no_partition_table_is_refused_if_it_was_cut_before() {
     let rig = Rig::with_small_image();
-    rig.shell(1, "(head -c 512K raw; false) | kelpie disk import - a");
+    rig.shell(0, "head -c 512K raw >half; kelpie disk import half a || true");
     let is_refused = rig.node.state().disks.is_empty();
     assert!(is_refused, "half of the image became a disk");
 }
@@ -289,7 +364,7 @@ fn a_change_that_leaves_no_trace_in_the_metadata_is_noticed() {
         r#"qemu-img convert -O qcow2 raw image; touch -d 2020-01-01 image; mkdir bin
            change='printf x | dd of=image bs=1 seek=400000 conv=notrunc; touch -d 2020-01-01 image'
            printf '#!/bin/sh\n%s\nexec %s "$@"\n' "$change" $(command -v qemu-img) >bin/qemu-img
-           chmod +x bin/qemu-img; PATH=$PWD/bin:$PATH kelpie disk import image a"#,
+           chmod +x bin/qemu-img; PATH=$PWD/bin:$PATH kelpie disk import image a --format qcow2"#,
     );
     assert!(said.contains("changed while it was read"), "{said}");
     assert!(rig.node.state().disks.is_empty());
@@ -309,9 +384,9 @@ fn ordinary_archives_of_one_image_are_imported() {
         "sha256sum raw >SUMS; echo 'Read me' >README; touch empty; tar -Scf image README raw SUMS empty",
     ] {
         rig.shell(0, &format!("rm -f image; {recipe}"));
-        rig.imports_as("", "raw");
+        rig.imports_as(if recipe.contains("-Sczf") { "tgz" } else { "tar" }, "raw");
     }
-    rig.refuses("tar --format=pax -Scf image raw; truncate -s 1M image", "end of file");
+    rig.refuses("tar --format=pax -Scf image raw; truncate -s 1M image", "tar", "end of file");
 }
 
 /// Bug 2052.

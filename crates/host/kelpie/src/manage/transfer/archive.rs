@@ -7,8 +7,6 @@ use aws_lc_rs::digest;
 
 use super::convert::{ImageError, read_up_to, scratch_file, spool};
 use super::format::{Format, HEAD_SIZE};
-use super::image::Reading;
-use super::padding::pass_padding;
 
 const BLOCK_SIZE: usize = size_of::<tar::Header>();
 /// The files of an OVA that aren't disks, besides its manifest.
@@ -21,8 +19,8 @@ const VOLUME_LABEL: u8 = b'V';
 /// Of a number in a sparse file's map, with its newline.
 const LINE_LENGTH_MAX: u64 = 21;
 
-/// No name in the archive is ever used as a path, and its links are passed over.
-pub fn only_disk_in(head: &[u8], mut stream: impl Read, reading: Reading) -> Result<File, ImageError> {
+/// Gives the disk with its name. No name in the archive is ever used as a path, and its links are passed over.
+pub fn only_disk_in(head: &[u8], mut stream: impl Read) -> Result<(String, File), ImageError> {
     // A label's header has no size, which the library requires.
     let first = head.get(..BLOCK_SIZE).map(tar::Header::from_byte_slice);
     if first.is_some_and(|header| header.entry_type().as_byte() == VOLUME_LABEL) {
@@ -54,10 +52,11 @@ pub fn only_disk_in(head: &[u8], mut stream: impl Read, reading: Reading) -> Res
         }
         names.push(name);
     }
-    pass_padding(archive.into_inner(), "tar", reading)?;
+    // An outer layer has its checksum at its end.
+    io::copy(&mut archive.into_inner(), &mut io::sink())?;
     let (name, disk) = disk.ok_or(ImageError::NotOneDisk("no disk"))?;
     check_manifest(&manifest, &names, &name, &disk)?;
-    Ok(disk)
+    Ok((name, disk))
 }
 
 /// A manifest names files without their folders, and may have been written where case doesn't count.

@@ -3,8 +3,6 @@
 use std::io::{self, BufRead, BufReader, Read};
 
 use super::format::Compression;
-use super::image::Reading;
-use super::padding::pass_padding;
 
 /// The most that `zstd --long` uses.
 const ZSTD_WINDOW_LOG_MAX: u32 = 31;
@@ -15,7 +13,6 @@ type Input = BufReader<Box<dyn Read + Send>>;
 /// to see what follows the last.
 pub struct Decompressor {
     compression: Compression,
-    reading: Reading,
     member: Option<Member>,
 }
 
@@ -60,9 +57,9 @@ impl Member {
 }
 
 impl Decompressor {
-    pub fn new(compression: Compression, stream: Box<dyn Read + Send>, reading: Reading) -> io::Result<Self> {
+    pub fn new(compression: Compression, stream: Box<dyn Read + Send>) -> io::Result<Self> {
         let input = BufReader::with_capacity(kelpie_http_api::CHUNK_SIZE, stream);
-        Ok(Self { compression, reading, member: Some(Member::begin(compression, input)?) })
+        Ok(Self { compression, member: Some(Member::begin(compression, input)?) })
     }
 }
 
@@ -82,14 +79,14 @@ impl Read for Decompressor {
             if rest.fill_buf()?.first().is_some_and(|&byte| byte != 0) {
                 self.member = Some(Member::begin(self.compression, rest)?);
             } else {
-                pass_padding(OnlyZeros(rest), name, self.reading).map_err(io::Error::other)?;
+                io::copy(&mut OnlyZeros(rest), &mut io::sink())?;
             }
         }
         Ok(0)
     }
 }
 
-/// Data after zeros may be the members that follow a zeroed one, so not even `--format packed` leaves it out.
+/// Data after zeros may be the members that follow a zeroed one, so it is never left out.
 struct OnlyZeros(Input);
 
 impl Read for OnlyZeros {

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -14,8 +14,8 @@ use serde_json::{Value, json};
 use super::archive::only_disk_in;
 use super::compressed::Decompressor;
 use super::format::{Container, Format, HEAD_SIZE};
-use super::image::Reading;
-use super::padding::pass_padding;
+use super::layers::{Layer, Layers};
+use super::raw::{has_footer, read_end};
 use super::{extent, nonzero_ranges};
 
 /// As in a compressed archive of a compressed container.
@@ -40,13 +40,21 @@ pub enum ImageError {
     #[error("it is a {0} image whose end is missing")]
     Truncated(Container),
     #[error(
-        "it begins as {0}, but doesn't end where that does, so it may be a raw disk whose guest wrote those bytes. If it is {0}, give `--format packed`. If it is a raw disk, such as an export, give `--format raw`"
+        "it looks like {format}, but a guest can write those bytes to a raw disk. If it is {format}, give `--format {format}{outer}`. If it is a raw disk, such as an export, give `--format raw{outer}`"
     )]
-    Ambiguous(&'static str),
+    Ambiguous { format: &'static str, outer: String },
     #[error(
-        "it looks like another format, but `disk export` wrote this file, and that writes raw disks. Give `--format raw`, or `--format packed` if it has been overwritten since"
+        "its name or `--format` says {said}, but it looks like {found}. Fetch it again, or if it is {found}, give `--format {found}{outer}`"
     )]
-    Exported,
+    NotAsSaid { said: &'static str, found: &'static str, outer: String },
+    #[error(
+        "a pipe ends in the same way whether or not its writer has failed, so give the raw image's exact size with `--size`. For an export, `kelpie disk show --json` or `kelpie snapshot list --json` has it"
+    )]
+    NoSize,
+    #[error("it has {length} bytes{}, and `--size` says {stated}", if length > stated { " or more" } else { ", so its end is missing" })]
+    WrongSize { length: u64, stated: u64 },
+    #[error("it has no vhd footer, so its end is missing. If it is a raw disk, give `--format raw`")]
+    NoFooter,
     #[error(
         "it is an ova archive whose manifest {0}. Fetch it again, or unpack it and import the disk by itself"
     )]
@@ -73,6 +81,17 @@ pub enum Source {
     /// A regular file or a block device, from its start.
     File(File),
     Stream(Box<dyn Read + Send>),
+}
+
+/// How far an image's raw bytes are known to be a disk.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Content {
+    /// They came out of a container, or are said to be raw.
+    Certain,
+    /// A footer follows them.
+    FixedVhd,
+    /// Nobody has said. With it are the suffixes of the layers around them.
+    Presumed(String),
 }
 
 /// Not /tmp, which is often in memory.
@@ -107,28 +126,53 @@ pub fn spool(mut stream: impl Read) -> Result<File, ImageError> {
 }
 
 impl Source {
-    /// Gives the raw bytes, and whether they came out of a container. Those are the guest's, whatever they look like.
-    pub fn unpack(mut self, reading: Reading) -> Result<(Self, bool), ImageError> {
+    /// Takes these layers off, and those that an archive's disk has by its name. Gives the raw bytes.
+    pub fn unpack(mut self, mut layers: Layers) -> Result<(Self, Content), ImageError> {
+        const VHD: Format = Format::Container(Container::Vhd);
+        let mut outer = String::new();
         for _ in 0..=LAYERS_MAX {
             let head;
             (head, self) = self.peek()?;
-            self = match Format::of(&head) {
-                Format::Raw => return Ok((self, false)),
-                Format::Text => {
+            let format = Format::of(&head);
+            let found = format.name();
+            self = match (layers.take_outermost(), format) {
+                (Some(Layer::Raw), _) => return Ok((self, Content::Certain)),
+                (None, Format::Raw) => return Ok((self, Content::Presumed(outer))),
+                // A fixed one begins with its guest's bytes.
+                (Some(Layer::Named(VHD)), _) if format != VHD => return Ok((self, Content::FixedVhd)),
+                (Some(Layer::Packed), Format::Raw) => return Ok((self, Content::FixedVhd)),
+                (_, Format::Text) => {
                     return Err(ImageError::Unsupported("text or a web page, such as a download's error"));
                 }
-                Format::Unsupported(what) => return Err(ImageError::Unsupported(what)),
-                Format::Compressed(compression) => {
-                    Self::Stream(Box::new(Decompressor::new(compression, self.into_stream(), reading)?))
+                (_, Format::Unsupported(what)) => return Err(ImageError::Unsupported(what)),
+                (None, _) => return Err(ImageError::Ambiguous { format: found, outer }),
+                (Some(Layer::Named(said)), _) if said != format => {
+                    return Err(ImageError::NotAsSaid { said: said.name(), found, outer });
                 }
-                Format::Tar => Self::File(only_disk_in(&head, self.into_stream(), reading)?),
-                Format::Container(container) if container.needs_other_files(&head) => {
-                    return Err(ImageError::NeedsOtherFiles(container));
+                (Some(_), Format::Raw) => unreachable!("no layer is named raw"),
+                (Some(_), Format::Compressed(compression)) => {
+                    Self::Stream(Box::new(Decompressor::new(compression, self.into_stream())?))
                 }
-                Format::Container(container) => {
-                    return Ok((Self::File(convert(container, &self.into_file()?, reading)?), true));
+                (Some(_), Format::Tar) => {
+                    let (name, disk) = only_disk_in(&head, self.into_stream())?;
+                    if layers.is_empty() {
+                        layers = Layers::of_name(Path::new(&name));
+                    }
+                    Self::File(disk)
+                }
+                (Some(_), Format::Container(container)) => {
+                    let file = self.into_file()?;
+                    let (length, tail) = read_end(&file)?;
+                    // The footer is the maker's, and what looks like a header may be the guest's.
+                    if format == VHD && matches!(has_footer(&tail, length), Ok(true)) {
+                        return Ok((Self::File(file), Content::FixedVhd));
+                    } else if container.needs_other_files(&head) {
+                        return Err(ImageError::NeedsOtherFiles(container));
+                    }
+                    return Ok((Self::File(convert(container, &file)?), Content::Certain));
                 }
             };
+            outer = format!(".{found}{outer}");
         }
         Err(ImageError::TooDeep)
     }
@@ -170,7 +214,7 @@ struct Mapping {
     offset: Option<u64>,
 }
 
-fn convert(container: Container, mut image: &File, reading: Reading) -> Result<File, ImageError> {
+fn convert(container: Container, mut image: &File) -> Result<File, ImageError> {
     let length = image.seek(io::SeekFrom::End(0))?;
     let qemu_img = |arguments: &[&str], output: Option<&File>, good_statuses: &[i32]| {
         let mut command = Command::new("qemu-img");
@@ -206,7 +250,7 @@ fn convert(container: Container, mut image: &File, reading: Reading) -> Result<F
         return Err(ImageError::NeedsOtherFiles(container));
     }
     // QEMU reads zeros beyond a file's end, so a download that was cut short would convert without an error.
-    let checked = qemu_img(&["check", "--output=json", source], None, &CHECK_FINDS_NO_DAMAGE)?;
+    qemu_img(&["check", "--output=json", source], None, &CHECK_FINDS_NO_DAMAGE)?;
     let map = qemu_img(&["map", "--output=json", source], None, &[0])?;
     let map: Vec<Mapping> = serde_json::from_slice(&map).map_err(io::Error::from)?;
     let ends = map.iter().filter(|it| it.data).filter_map(|it| Some(it.offset?.saturating_add(it.length)));
@@ -214,24 +258,16 @@ fn convert(container: Container, mut image: &File, reading: Reading) -> Result<F
     if data_end > length {
         return Err(ImageError::Truncated(container));
     }
-    let stated = |report: &Value, field: &str| {
-        report[field].as_u64().ok_or_else(|| io::Error::other(format!("qemu-img gives no {field} for it")))
+    let checked = match container {
+        Container::Qcow2 => extent::check_qcow2(image, length),
+        Container::Vmdk => extent::check_vmdk(image, length, data_end),
+        Container::Vhdx => extent::check_vhdx(image, length),
+        Container::Vdi | Container::Vhd => Ok(()),
     };
-    let end = match container {
-        Container::Qcow2 => extent::check_qcow2(image, length)
-            .and_then(|()| stated(&serde_json::from_slice(&checked)?, "image-end-offset")),
-        Container::Vmdk => extent::of_vmdk(image, length, data_end),
-        Container::Vhdx => extent::of_vhdx(image, length, stated(&info, "cluster-size")?),
-        Container::Vdi => extent::of_vdi(image),
-        Container::Vhd => extent::of_vhd(image, length, data_end),
-    };
-    let end = end.map_err(|error| match error.kind() {
+    checked.map_err(|error| match error.kind() {
         io::ErrorKind::UnexpectedEof => ImageError::Truncated(container),
         _ => error.into(),
     })?;
-    let mut rest = image;
-    rest.seek(io::SeekFrom::Start(end.min(length)))?;
-    pass_padding(rest, container.name(), reading)?;
     let raw = scratch_file()?;
     qemu_img(&["convert", "-O", "raw", source, "/dev/stdout"], Some(&raw), &[0])?;
     Ok(raw)

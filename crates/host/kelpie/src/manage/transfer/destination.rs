@@ -13,7 +13,7 @@ use tempfile::TempPath;
 use xattr::FileExt as _;
 
 use super::convert::scratch_folder;
-use super::{EXPORT_MARK, nonzero_ranges};
+use super::nonzero_ranges;
 use crate::units::Size;
 
 /// As in the kernel.
@@ -221,8 +221,6 @@ impl Replacement {
 
     /// Gives the whole, synced file its name.
     pub fn commit(&mut self, file: &File) -> io::Result<()> {
-        // Not every file system has attributes, and the copy is whole without it.
-        let _ = file.set_xattr(EXPORT_MARK, b"raw");
         let link = |path: &Path| {
             let nameless = format!("/proc/self/fd/{}", file.as_raw_fd());
             Ok(rustix::fs::linkat(CWD, nameless, CWD, path, AtFlags::SYMLINK_FOLLOW)?)

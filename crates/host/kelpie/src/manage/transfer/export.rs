@@ -11,6 +11,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 
 use super::destination::{Destination, Writer, is_stdout, overwrite_device};
+use super::layers::Layers;
 use super::{BATCH_SIZE, wait_for_file};
 use crate::error::{Context, Error, Result};
 use crate::output::{Output, bytes_bar, note};
@@ -18,6 +19,7 @@ use crate::signals::stop_request;
 use crate::units::Size;
 
 pub async fn run(client: &Client, export: &str, path: &Path, output: Output) -> Result {
+    check_name(path)?;
     let advice = format!("take a snapshot with `kelpie snapshot create {export}@NAME`, and export that");
     let busy = !export.contains('@') && client.disk(export).await?.attached_to.is_some();
     let (destination, file) = Destination::open(path).on("write", path)?;
@@ -40,6 +42,19 @@ pub async fn run(client: &Client, export: &str, path: &Path, output: Output) -> 
         Ok(())
     } else {
         output.done(format!("Exported {export} to {}, {size}.", path.display()))
+    }
+}
+
+/// An import goes by the suffix, and would unpack whatever a guest had made to match it.
+fn check_name(path: &Path) -> Result {
+    let target = if is_stdout(path) { Path::new("/proc/self/fd/1") } else { path }.canonicalize().ok();
+    match [path].into_iter().chain(target.as_deref()).find(|name| !Layers::of_name(name).is_empty()) {
+        None => Ok(()),
+        Some(name) => Err(Error::failed(format!(
+            "an export is a raw image, but the name {} says that it is packed. End the name in .img or .raw, and \
+             convert or compress it afterwards",
+            name.display()
+        ))),
     }
 }
 

@@ -1,18 +1,14 @@
-//! Where a container ends, by its own tables.
+//! Whether a container has all that its own tables name.
 //!
-//! QEMU reads zeros beyond a file's end, and ignores whatever follows a container's. So it converts a download that was
-//! cut short, or a raw disk that only begins with a container, without an error. It has accepted the headers that are
-//! read here, and so bounded their sizes.
+//! QEMU reads zeros beyond a file's end, so it converts a download that was cut short without an error. It has accepted
+//! the headers that are read here, and so bounded their sizes.
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 
 use bytes::Buf;
 use kelpie_node_api::SECTOR_SIZE;
-
-use super::format::VHD_SIGNATURE;
 
 /// Fails with `UnexpectedEof` if the file lacks any of them.
 fn read(image: &File, offset: u64, length: u64) -> io::Result<Vec<u8>> {
@@ -52,70 +48,39 @@ pub fn check_qcow2(image: &File, length: u64) -> io::Result<()> {
     Ok(())
 }
 
-/// The end of the last block.
-pub fn of_vdi(image: &File) -> io::Result<u64> {
-    let header = read(image, 0, SECTOR_SIZE)?;
-    let field = |offset: usize| u64::from((&header[offset..]).get_u32_le());
-    let (data_offset, block_size, allocated_blocks) = (field(344), field(376), field(388));
-    Ok(data_offset + allocated_blocks * block_size)
-}
-
-/// The end of its footer. `data_end` is that of the last bytes that the disk uses.
-pub fn of_vhd(image: &File, length: u64, data_end: u64) -> io::Result<u64> {
-    // The earliest makers left out the footer's last byte.
-    const FOOTER_SIZES: RangeInclusive<u64> = 511..=512;
-    for size in FOOTER_SIZES {
-        if read(image, length.saturating_sub(size), size)?.starts_with(VHD_SIGNATURE) {
-            return Ok(length);
-        }
-    }
-    Ok(data_end)
-}
-
-/// The end of the last grain, or of the footer. `data_end` is that of the last grain that isn't compressed.
-pub fn of_vmdk(image: &File, length: u64, data_end: u64) -> io::Result<u64> {
+/// Checks that no compressed grain is cut off. `data_end` is the end of the last that isn't compressed.
+pub fn check_vmdk(image: &File, length: u64, data_end: u64) -> io::Result<()> {
     const HAS_MARKERS: u32 = 1 << 17;
     const MARKER_SIZE: u64 = 12;
     let header = read(image, 0, SECTOR_SIZE)?;
-    let sectors_at = |offset: usize| (&header[offset..]).get_u64_le().saturating_mul(SECTOR_SIZE);
-    let (grain_size, mut end) = (sectors_at(20), sectors_at(64).max(data_end));
-    if (&header[8..]).get_u32_le() & HAS_MARKERS != 0 {
-        if read(image, length.saturating_sub(2 * SECTOR_SIZE), 4)? == header[..4] {
-            return Ok(length);
-        }
-        while end.saturating_add(MARKER_SIZE) <= length
-            && let size @ 1.. = (&read(image, end + 8, 4)?[..]).get_u32_le()
-        {
-            end += MARKER_SIZE + u64::from(size);
-            read(image, end - 1, 1)?;
-            end = end.next_multiple_of(SECTOR_SIZE);
-        }
+    let has_markers = (&header[8..]).get_u32_le() & HAS_MARKERS != 0;
+    // A footer comes after every grain.
+    if !has_markers || read(image, length.saturating_sub(2 * SECTOR_SIZE), 4)? == header[..4] {
+        return Ok(());
     }
-    // The disk may use only a part of its last grain, and QEMU makes room for a whole one before it compresses it.
-    Ok(end.saturating_add(grain_size))
+    let mut end = (&header[64..]).get_u64_le().saturating_mul(SECTOR_SIZE).max(data_end);
+    while end.saturating_add(MARKER_SIZE) <= length
+        && let size @ 1.. = (&read(image, end + 8, 4)?[..]).get_u32_le()
+    {
+        end += MARKER_SIZE + u64::from(size);
+        read(image, end - 1, 1)?;
+        end = end.next_multiple_of(SECTOR_SIZE);
+    }
+    Ok(())
 }
 
-/// The end of the last block, region or log.
-pub fn of_vhdx(image: &File, length: u64, block_size: u64) -> io::Result<u64> {
-    const HEADER_OFFSET: u64 = 64 << 10;
+/// Checks that it has its last sector, and its table of blocks.
+pub fn check_vhdx(image: &File, length: u64) -> io::Result<()> {
     const REGION_TABLE_OFFSET: u64 = 192 << 10;
     const BAT_GUID_START: &[u8] = b"\x66\x77\xc2\x2d\x23\xf6\x00\x42";
-    const OFFSET_MASK: u64 = !0xf_ffff;
+    let table = read(image, REGION_TABLE_OFFSET, 64 << 10)?;
+    let mut regions = table[16..].chunks_exact(32).take((&table[8..]).get_u32_le() as usize);
+    let end =
+        |region: &[u8]| (&region[16..]).get_u64_le().saturating_add((&region[24..]).get_u32_le().into());
+    let lacks_table = regions.any(|region| region.starts_with(BAT_GUID_START) && end(region) > length);
     // QEMU notices a missing block, but rounds the file up to a sector first.
-    if !length.is_multiple_of(SECTOR_SIZE) {
+    if lacks_table || !length.is_multiple_of(SECTOR_SIZE) {
         return Err(io::ErrorKind::UnexpectedEof.into());
     }
-    let header = read(image, HEADER_OFFSET, 80)?;
-    let mut end = (&header[72..]).get_u64_le().saturating_add((&header[68..]).get_u32_le().into());
-    let table = read(image, REGION_TABLE_OFFSET, 64 << 10)?;
-    for region in table[16..].chunks_exact(32).take((&table[8..]).get_u32_le() as usize) {
-        let (offset, length) = ((&region[16..]).get_u64_le(), u64::from((&region[24..]).get_u32_le()));
-        end = end.max(offset.saturating_add(length));
-        if region.starts_with(BAT_GUID_START) {
-            let blocks = read(image, offset, length)?;
-            end = blocks.chunks_exact(8).map(|mut it| it.get_u64_le() & OFFSET_MASK).fold(end, u64::max);
-        }
-    }
-    // QEMU leaves 4 MiB after the regions of an empty one.
-    Ok(end.saturating_add(block_size.max(4 << 20)))
+    Ok(())
 }

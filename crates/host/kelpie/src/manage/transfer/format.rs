@@ -1,4 +1,4 @@
-//! Telling an image's format from its first bytes.
+//! What an image's first bytes look like.
 
 use std::fmt;
 
@@ -85,6 +85,16 @@ impl Format {
             None if has_tar_checksum(head) => Self::Tar,
             None if is_text(head) => Self::Text,
             None => Self::Raw,
+        }
+    }
+
+    /// As `--format` spells it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Compressed(compression) => compression.name(),
+            Self::Tar => "tar",
+            Self::Container(container) => container.name(),
+            Self::Raw | Self::Text | Self::Unsupported(_) => "raw",
         }
     }
 }

@@ -11,23 +11,12 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use kelpie_http_api::{CHUNK_SIZE, Run};
 use kelpie_node_api::{DISK_SIZE_MAX, SECTOR_SIZE};
-use xattr::FileExt as _;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::convert::{ImageError, Source, read_up_to};
-use super::format::Format;
-use super::raw::{check_length, has_footer};
-use super::{BATCH_SIZE, EXPORT_MARK, nonzero_ranges};
-
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub enum Reading {
-    /// Convert qcow2, vmdk, vhdx, vhd and vdi, and unpack ova, tar, gzip, xz, zstd and bzip2. Refuse what may also be a raw disk
-    Auto,
-    /// Take the bytes as they are; use it for what `disk export` wrote, since a guest chooses those
-    Raw,
-    /// Convert or unpack it even if it may be a raw disk, and leave out whatever follows its end
-    Packed,
-}
+use super::convert::{Content, ImageError, Source, read_up_to};
+use super::layers::Reading;
+use super::raw::{check_length, footer_size, read_end, stated_length};
+use super::{BATCH_SIZE, nonzero_ranges};
 
 pub struct Image {
     reader: Reader,
@@ -104,7 +93,9 @@ enum Reader {
 /// What it says of its length can be checked only at its end.
 struct Stream {
     bytes: BufReader<Box<dyn Read + Send>>,
-    may_have_footer: bool,
+    content: Content,
+    /// What `--size` says.
+    size: Option<u64>,
     head: Vec<u8>,
     /// The last sector's worth that has been read.
     tail: Vec<u8>,
@@ -119,26 +110,6 @@ pub struct Batch {
     pub is_last: bool,
 }
 
-/// Its length, and its last sector's worth. Unlike metadata, this also works for block devices.
-fn read_end(mut file: &File) -> io::Result<(u64, Vec<u8>)> {
-    let length = file.seek(SeekFrom::End(0))?;
-    let start = length.saturating_sub(SECTOR_SIZE);
-    let mut tail = vec![0; (length - start) as usize];
-    file.read_exact_at(&mut tail, start).and_then(|()| file.rewind()).map(|()| (length, tail))
-}
-
-fn looks_raw(file: &File) -> io::Result<bool> {
-    let ((head, _), (length, tail)) = (Source::File(file.try_clone()?).peek()?, read_end(file)?);
-    Ok(Format::of(&head) == Format::Raw && matches!(has_footer(&tail, length), Ok(false)))
-}
-
-/// QEMU doesn't shorten a file when it frees the last clusters, so many that have been in use go on after their end.
-fn is_named_as_its_container(path: &Path, file: &File) -> io::Result<bool> {
-    let (head, _) = Source::File(file.try_clone()?).peek()?;
-    let Format::Container(container) = Format::of(&head) else { return Ok(false) };
-    Ok(path.extension().is_some_and(|suffix| suffix.eq_ignore_ascii_case(container.name())))
-}
-
 /// Moves `offset` on to the next chunk that isn't known to be a hole, and reads that.
 fn read_next_data(file: &File, offset: &mut u64, length: u64) -> io::Result<Vec<u8>> {
     let data = match rustix::fs::seek(file, rustix::fs::SeekFrom::Data(*offset)) {
@@ -151,6 +122,13 @@ fn read_next_data(file: &File, offset: &mut u64, length: u64) -> io::Result<Vec<
     file.read_exact_at(&mut chunk, *offset).map(|()| chunk)
 }
 
+fn check_size(length: u64, size: Option<u64>) -> Result<(), ImageError> {
+    match size {
+        Some(stated) if stated != length => Err(ImageError::WrongSize { length, stated }),
+        _ => Ok(()),
+    }
+}
+
 impl Stream {
     fn read_chunk(&mut self, offset: u64) -> Result<(Vec<u8>, bool), ImageError> {
         const SECTOR: usize = SECTOR_SIZE as usize;
@@ -159,17 +137,20 @@ impl Stream {
         self.tail.drain(..self.tail.len().saturating_sub(SECTOR));
         let is_last = self.bytes.fill_buf()?.is_empty();
         if is_last {
-            if self.may_have_footer && has_footer(&self.tail, offset + chunk.len() as u64)? {
-                chunk.truncate(chunk.len().checked_sub(SECTOR).ok_or(ImageError::WrongFooter)?);
-            }
+            let footer = footer_size(&self.content, &self.tail, offset + chunk.len() as u64)?;
+            chunk.truncate(chunk.len().checked_sub(footer as usize).ok_or(ImageError::WrongFooter)?);
             check_length(&self.head, offset + chunk.len() as u64)?;
+        }
+        let end = offset + chunk.len() as u64;
+        if is_last || self.size.is_some_and(|size| end > size) {
+            check_size(end, self.size)?;
         }
         Ok((chunk, is_last))
     }
 }
 
 impl Image {
-    pub fn open(path: &Path, mut reading: Reading) -> Result<Self, ImageError> {
+    pub fn open(path: &Path, reading: Reading, size: Option<u64>) -> Result<Self, ImageError> {
         let mut file = if path == Path::new("-") {
             io::stdin().as_fd().try_clone_to_owned()?.into()
         } else {
@@ -178,42 +159,42 @@ impl Image {
         let kind = file.metadata()?.file_type();
         let is_stored = kind.is_file() || kind.is_block_device();
         let is_seekable = is_stored && file.stream_position()? == 0;
-        let is_packed = is_seekable && reading != Reading::Raw && !looks_raw(&file)?;
-        if is_packed && reading == Reading::Auto {
-            if matches!(file.get_xattr(EXPORT_MARK), Ok(Some(_))) {
-                return Err(ImageError::Exported);
-            } else if is_named_as_its_container(path, &file)? {
-                reading = Reading::Packed;
-            }
-        }
+        let layers = reading.layers_of(path);
+        let is_packed = layers.are_packing();
         let original = is_stored.then(|| Original::of(&file, is_packed || !is_seekable)).transpose()?;
         let source = if is_seekable { Source::File(file) } else { Source::Stream(Box::new(file)) };
-        let unpacked = if reading == Reading::Raw { Ok((source, true)) } else { source.unpack(reading) };
+        let unpacked = source.unpack(layers);
         // A file that is still being written looks damaged, but that isn't the cause.
         original.iter().try_for_each(|it| it.check_unchanged(None))?;
-        let (source, is_verbatim) = unpacked?;
+        let (source, content) = unpacked?;
         let reader = match source.peek()? {
             (head, Source::Stream(bytes)) => {
-                let bytes = BufReader::new(bytes);
-                Reader::Stream(Stream { bytes, may_have_footer: !is_verbatim, head, tail: Vec::new() })
+                // A compressor ends its stream properly though its own input has failed, so that proves no length.
+                let shows_length =
+                    is_packed && (content == Content::FixedVhd || stated_length(&head).is_some());
+                if !is_stored && !shows_length && size.is_none() {
+                    return Err(ImageError::NoSize);
+                }
+                Reader::Stream(Stream { bytes: BufReader::new(bytes), content, size, head, tail: Vec::new() })
             }
             (head, Source::File(file)) => {
-                let (mut length, tail) = read_end(&file)?;
-                if !is_verbatim {
-                    length -= if has_footer(&tail, length)? { SECTOR_SIZE } else { 0 };
+                let (length, tail) = read_end(&file)?;
+                let length = length - footer_size(&content, &tail, length)?;
+                if content != Content::Certain {
                     check_length(&head, length)?;
                 }
+                check_size(length, size)?;
                 Reader::File { file, length }
             }
         };
         Ok(Self { reader, offset: 0, fingerprint: Fingerprint::default(), original })
     }
 
-    /// A stream's isn't known until its end.
+    /// A stream's isn't known until its end, unless it was given.
     pub fn length(&self) -> Option<u64> {
-        match self.reader {
-            Reader::File { length, .. } => Some(length),
-            Reader::Stream(_) => None,
+        match &self.reader {
+            Reader::File { length, .. } => Some(*length),
+            Reader::Stream(stream) => stream.size,
         }
     }
 

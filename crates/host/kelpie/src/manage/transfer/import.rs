@@ -11,7 +11,8 @@ use kelpie_http_api::{Client, Request};
 use kelpie_node_api::{DiskCommand, Refusal, SECTOR_SIZE, check_size};
 use tokio::task::spawn_blocking;
 
-use super::image::{Image, Reading};
+use super::image::Image;
+use super::layers::Reading;
 use super::wait_for_file;
 use crate::error::{Context, Error, Result};
 use crate::manage::disk::flatten;
@@ -24,15 +25,22 @@ const DRAFT_STEM_MAX: usize = 96;
 const DRAFT_ID_DIGITS: usize = 16;
 const DRAFT_SNAPSHOT: &str = "image";
 
-pub async fn run(client: &Client, path: &Path, name: &str, reading: Reading, output: Output) -> Result {
+pub async fn run(
+    client: &Client,
+    path: &Path,
+    name: &str,
+    reading: Reading,
+    size: Option<u64>,
+    output: Output,
+) -> Result {
     let ticket = client.ticket(name).await?;
     let prefix = draft_prefix(name, "importing");
     discard_old_drafts(client, &prefix, None).await;
     if ticket.disk.is_some() {
         return Err(Refusal::NameTaken.into());
     }
-    let image = Image::open(path, reading).on("import", path)?;
-    // A stream's draft grows as it is read.
+    let image = Image::open(path, reading, size).on("import", path)?;
+    // With no size given, a stream's draft grows as it is read.
     let size = image.length().unwrap_or(SECTOR_SIZE).next_multiple_of(SECTOR_SIZE);
     check_size(size).on("import", path)?;
 

@@ -9,22 +9,20 @@ mod extent;
 mod format;
 mod image;
 pub mod import;
-mod padding;
+mod layers;
 mod raw;
 
 use std::pin::pin;
 use std::time::Duration;
 
-pub use image::Reading;
 use kelpie_http_api::{Request, Session, nonzero_ranges};
+pub use layers::Reading;
 use tokio::task::JoinHandle;
 
 use crate::error::Result;
 
 /// Data passes between the file's thread and the node's connection in batches of about this much.
 const BATCH_SIZE: usize = 16 << 20;
-/// The extended attribute by which an import knows that a file is a raw disk, whatever its guest wrote.
-const EXPORT_MARK: &str = "user.kelpie.export";
 /// A node ends a transfer that has been idle for two minutes.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 

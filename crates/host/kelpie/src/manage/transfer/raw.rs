@@ -1,12 +1,36 @@
 //! What a raw image says of its own length: in a fixed VHD's footer, its partition table or its file system.
 
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+
 use bytes::Buf;
 use kelpie_node_api::SECTOR_SIZE;
 
-use super::convert::ImageError;
+use super::convert::{Content, ImageError};
 use super::format::VHD_SIGNATURE;
 
 const SECTOR: usize = SECTOR_SIZE as usize;
+
+/// Its length, and its last sector's worth. Unlike metadata, this also works for block devices.
+pub fn read_end(mut file: &File) -> io::Result<(u64, Vec<u8>)> {
+    let length = file.seek(SeekFrom::End(0))?;
+    let start = length.saturating_sub(SECTOR_SIZE);
+    let mut tail = vec![0; (length - start) as usize];
+    file.read_exact_at(&mut tail, start).and_then(|()| file.rewind()).map(|()| (length, tail))
+}
+
+/// How many bytes at the end of an image aren't its disk's.
+pub fn footer_size(content: &Content, tail: &[u8], length: u64) -> Result<u64, ImageError> {
+    match content {
+        Content::FixedVhd if has_footer(tail, length)? => Ok(SECTOR_SIZE),
+        Content::FixedVhd => Err(ImageError::NoFooter),
+        Content::Presumed(outer) if has_footer(tail, length)? => {
+            Err(ImageError::Ambiguous { format: "vhd", outer: outer.clone() })
+        }
+        Content::Presumed(_) | Content::Certain => Ok(0),
+    }
+}
 
 /// Whether an image of this `length`, which ends with `tail`, is a fixed VHD: a raw image with a sector added.
 pub fn has_footer(tail: &[u8], length: u64) -> Result<bool, ImageError> {
@@ -18,10 +42,15 @@ pub fn has_footer(tail: &[u8], length: u64) -> Result<bool, ImageError> {
     if kind == FIXED && size == length - SECTOR_SIZE { Ok(true) } else { Err(ImageError::WrongFooter) }
 }
 
-pub fn check_length(head: &[u8], length: u64) -> Result<(), ImageError> {
+/// With what says so.
+pub fn stated_length(head: &[u8]) -> Option<(u64, &'static str)> {
     // A disk that has been partitioned may keep the superblock of an earlier use.
     let by_table = partitioned_length(head).zip(Some("partition table"));
-    match by_table.or_else(|| formatted_length(head).zip(Some("superblock"))) {
+    by_table.or_else(|| formatted_length(head).zip(Some("superblock")))
+}
+
+pub fn check_length(head: &[u8], length: u64) -> Result<(), ImageError> {
+    match stated_length(head) {
         Some((stated, by)) if stated > length => Err(ImageError::ShorterThanStated { length, by, stated }),
         _ => Ok(()),
     }
