@@ -83,9 +83,17 @@ impl Repository {
 
     /// Gives up an increment that was seen to have no manifest, unless its backup has succeeded after all.
     pub(crate) async fn abandon(&self, id: Id) -> Result {
-        let is_first = self.put_new(&File::Outcome(id), Bytes::new()).await?;
-        if !is_first && self.outcome(id).await?.is_some() && self.exists(File::Increment(id)).await? {
-            return Ok(());
+        let file = File::Outcome(id);
+        if !self.put_new(&file, Bytes::new()).await? {
+            match self.try_read::<Backup>(file.clone()).await {
+                Ok(Some(_)) if self.exists(File::Increment(id)).await? => return Ok(()),
+                // S3 also refuses a write while a rival's is under way, and that may be the backup's success.
+                Ok(None) if self.is_unpruned(id).await? => {
+                    return Err(Error::Contended { file: self.url_of(&file) });
+                }
+                Ok(_) | Err(Error::Damaged { .. }) => {}
+                Err(error) => return Err(error),
+            }
         }
         self.write_tombstone(id).await
     }

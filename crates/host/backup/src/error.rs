@@ -37,6 +37,13 @@ pub enum Error {
          `kelpie snapshot delete {snapshot}`"
     )]
     StoreLooksNew { url: String, snapshot: String },
+    #[error(
+        "{url} ignores `If-None-Match`, so backups could take each other's names and a prune could delete what one \
+         needs. Use a store that honours it, or a directory. The backups that are there can still be restored"
+    )]
+    IgnoresConditions { url: String },
+    #[error("another write of {file} is under way; repeat the command")]
+    Contended { file: String },
     #[error("the store has not kept what was sent to it: {flaw}")]
     NotKept { flaw: String },
     #[error(

@@ -18,8 +18,9 @@ use crate::error::{Error, Result};
 
 /// For one request. A pack then needs about 0.25 Mbit/s.
 pub const S3_TIMEOUT: Duration = Duration::from_secs(300);
-/// No request is sent again later than this after its first try. So one that times out has two more.
-const S3_RETRY_TIMEOUT: Duration = S3_TIMEOUT.saturating_mul(3);
+/// The library sends no request again later than this after its first try. It asks for under five minutes, since it
+/// doesn't sign the request again.
+pub const S3_RETRY_TIMEOUT: Duration = Duration::from_secs(240);
 
 /// How to reach S3. It has no `Debug`, so that it can't end up in a log.
 #[derive(Default)]

@@ -8,22 +8,27 @@ use futures::{StreamExt, TryStreamExt, stream};
 use kelpie_node_api::check_name;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
+use tokio::time::Instant;
 
 use crate::error::{Error, Result};
 use crate::format::{Backup, Contents, File, Flaw, INCREMENTS, Id, Increment, MANIFESTS};
 use crate::history::History;
-use crate::location::{Location, S3Access};
+use crate::location::{Location, S3_RETRY_TIMEOUT, S3Access};
 use crate::window::Window;
 use crate::{SMALL_FILES_AT_ONCE, directory, on_worker};
 
 /// A larger file is another program's, and might not fit in memory.
 const MANIFEST_SIZE_MAX: u64 = 16 << 20;
+/// For a request that keeps running out of time.
+const SLOW_TRIES: usize = 3;
 
 /// The backups at one URL. Any number of commands may use it at once, from any hosts.
 pub struct Repository {
     pub(crate) location: Location,
     pub(crate) bytes_sent: Cell<u64>,
     window: Window,
+    /// The store has been seen to refuse a conditional write.
+    honours_conditions: Cell<bool>,
 }
 
 #[derive(Default)]
@@ -45,7 +50,12 @@ impl Repository {
     }
 
     pub(crate) fn at(location: Location) -> Self {
-        Self { location, bytes_sent: Cell::new(0), window: Window::new() }
+        Self {
+            location,
+            bytes_sent: Cell::new(0),
+            window: Window::new(),
+            honours_conditions: Cell::new(false),
+        }
     }
 
     pub async fn backup(&self, name: &str) -> Result<Backup> {
@@ -114,8 +124,8 @@ impl Repository {
     }
 
     pub(crate) async fn try_read<T: Contents>(&self, file: File) -> Result<Option<T>> {
-        let fetched = async { self.location.store.get(&path_of(&file)).await?.bytes().await };
-        let fetched = self.window.admit(&file, fetched).await;
+        let fetch = || async { self.location.store.get(&path_of(&file)).await?.bytes().await };
+        let fetched = self.window.admit(&file, again_if_slow(fetch)).await;
         let Some(bytes) = self.if_found("read", &file, fetched)? else { return Ok(None) };
         let url = self.url_of(&file);
         on_worker(move || file.unseal(&bytes)).await.map(Some).map_err(|flaw| match flaw {
@@ -125,7 +135,8 @@ impl Repository {
     }
 
     pub(crate) async fn exists(&self, file: File) -> Result<bool> {
-        let head = self.location.store.head(&path_of(&file)).await;
+        let path = path_of(&file);
+        let head = again_if_slow(|| self.location.store.head(&path)).await;
         Ok(self.if_found("look for", &file, head)?.is_some())
     }
 
@@ -137,6 +148,13 @@ impl Repository {
 
     /// Says whether the file was new. If not it is left as it is, and may be from an earlier try of this very call.
     pub(crate) async fn put_new(&self, file: &File, bytes: Bytes) -> Result<bool> {
+        if !self.honours_conditions.get() {
+            self.mark().await?;
+        }
+        self.put_on_condition(file, bytes).await
+    }
+
+    async fn put_on_condition(&self, file: &File, bytes: Bytes) -> Result<bool> {
         let path = path_of(file);
         match twice(|| self.location.store.put_opts(&path, bytes.clone().into(), PutMode::Create.into()))
             .await
@@ -148,12 +166,17 @@ impl Repository {
         Ok(true)
     }
 
-    /// Notes that backups are kept here.
+    /// Notes that backups are kept here, and tries the store's conditional writes on that note. They take the place of
+    /// every lock, and some stores accept the condition and ignore it.
     pub(crate) async fn mark(&self) -> Result {
         self.in_directory(directory::prepare).await?;
         if !self.exists(File::Marker).await? {
             self.put(File::Marker, Bytes::new()).await?;
         }
+        if self.put_on_condition(&File::Marker, Bytes::new()).await? {
+            return Err(Error::IgnoresConditions { url: self.location.url.clone() });
+        }
+        self.honours_conditions.set(true);
         Ok(())
     }
 
@@ -169,7 +192,8 @@ impl Repository {
 
     async fn put(&self, file: File, bytes: Bytes) -> Result<u64> {
         let (size, path) = (bytes.len() as u64, path_of(&file));
-        let outcome = self.window.admit(&file, self.location.store.put(&path, bytes.into())).await;
+        let put = || self.location.store.put(&path, bytes.clone().into());
+        let outcome = self.window.admit(&file, again_if_slow(put)).await;
         outcome.map_err(|source| self.failure("write", &file, source))?;
         self.bytes_sent.update(|sent| sent + size);
         Ok(size)
@@ -194,7 +218,9 @@ impl Repository {
             return Ok(files);
         }
         if let Some(bucket) = &self.location.bucket {
-            return bucket.list(folder).await.map_err(|source| self.failure("list", &folder, source));
+            return again_if_slow(|| bucket.list(folder))
+                .await
+                .map_err(|source| self.failure("list", &folder, source));
         }
         let found = self.location.store.list(Some(&folder.into()));
         let known = found.try_filter_map(async |it| Ok(File::parse(it.location.as_ref()).zip(Some(it.size))));
@@ -242,6 +268,18 @@ async fn twice<T, F: Future<Output = object_store::Result<T>>>(request: impl Fn(
         Err(object_store::Error::Generic { .. }) => request().await,
         outcome => outcome,
     }
+}
+
+/// The library repeats a request with its first signature, so it must give up before that expires. This signs anew.
+async fn again_if_slow<T, F: Future<Output = object_store::Result<T>>>(request: impl Fn() -> F) -> F::Output {
+    for _ in 1..SLOW_TRIES {
+        let began = Instant::now();
+        match request().await {
+            Err(object_store::Error::Generic { .. }) if began.elapsed() >= S3_RETRY_TIMEOUT => {}
+            outcome => return outcome,
+        }
+    }
+    request().await
 }
 
 fn path_of(file: &File) -> Path {

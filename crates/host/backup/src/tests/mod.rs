@@ -1,5 +1,6 @@
 //! Chains and prunes, on a store in memory. Whole commands are tested in `kelpie/tests/cluster/backups`.
 
+mod conditions;
 mod disk;
 mod memory;
 mod overlaps;

@@ -34,7 +34,7 @@ fn connect(store: &Arc<InMemory>, random: &mut Rng) -> Repository {
 }
 
 /// Resizes, writes and trims at random, and backs the result up.
-async fn back_up(
+pub async fn back_up(
     repository: &Repository,
     base: Option<&(Backup, Image)>,
     random: &mut Rng,

@@ -11,11 +11,12 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 
 use crate::Repository;
-use crate::location::Location;
+use crate::format::File;
+use crate::location::{Location, S3_TIMEOUT};
 
 /// Every request has taken effect this long after it was sent, or never does.
 pub const DELAY_MAX: Duration = Duration::from_secs(60);
@@ -29,6 +30,11 @@ pub struct Faults {
     /// The chance that a listing is empty, is cut short, or lacks files here and there.
     pub lie: f64,
     pub capacity: Option<u64>,
+    pub ignores_conditions: bool,
+    /// A conditional write of an outcome is refused as if another were under way, as by S3's 409.
+    pub has_rival: bool,
+    /// The chance that a request gets no answer until its time is up.
+    pub silence: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -62,6 +68,10 @@ impl Link {
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let mut random = self.random.lock().unwrap().fork();
+        if self.faults.silence > 0.0 && random.f64() < self.faults.silence {
+            tokio::time::sleep(S3_TIMEOUT).await;
+            return Err(failure("it timed out"));
+        }
         let fails = random.f64() < self.faults.failure;
         let is_slow = random.f64() < self.faults.stall || (fails && random.bool());
         let delay = if is_slow {
@@ -99,7 +109,12 @@ impl std::fmt::Display for Link {
 
 #[async_trait]
 impl ObjectStore for Link {
-    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, mut options: PutOptions) -> Result<PutResult> {
+        if self.faults.has_rival && matches!(File::parse(path.as_ref()), Some(File::Outcome(_))) {
+            return Err(Error::AlreadyExists { path: path.to_string(), source: "409".into() });
+        } else if self.faults.ignores_conditions {
+            options.mode = PutMode::Overwrite;
+        }
         let (files, path, capacity) = (self.files.clone(), path.clone(), self.faults.capacity);
         self.request(async move {
             if let (Some(capacity), size @ 1..) = (capacity, payload.content_length() as u64)

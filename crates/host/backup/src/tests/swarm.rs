@@ -66,8 +66,13 @@ impl World<'_> {
     async fn operate(&self, capacity: Option<u64>, mut random: Rng) {
         for _ in 0..COMMANDS {
             let mut sometimes = |chance| if random.u8(..3) == 0 { chance } else { 0.0 };
-            let faults =
-                Faults { failure: sometimes(0.03), stall: sometimes(0.05), lie: sometimes(0.7), capacity };
+            let faults = Faults {
+                failure: sometimes(0.03),
+                stall: sometimes(0.05),
+                lie: sometimes(0.7),
+                capacity,
+                ..Faults::default()
+            };
             let repository = connect(&self.files, faults, &mut random);
             let lifetime =
                 Duration::from_millis(if random.u8(..5) == 0 { random.u64(..600) } else { 1 << 30 });
