@@ -1,7 +1,8 @@
 //! The data folder on a real file system, with each engine.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::process::Command;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -76,6 +77,48 @@ fn an_uncached_read_shows_every_write_and_goes_to_the_drive_each_time() {
             assert!(last == [blocks(round, 1), blocks(0, 1)].concat());
         }
     });
+}
+
+/// Bug 3082. With `data=journal`, ext4 accepts `O_DIRECT` and uses the page cache.
+#[test]
+fn an_uncached_read_sees_rot_on_a_file_system_that_only_pretends_to_read_directly() {
+    struct Mounted<'a>(&'a Path);
+    impl Drop for Mounted<'_> {
+        fn drop(&mut self) {
+            let _ = Command::new("umount").arg("--lazy").arg(self.0).status();
+        }
+    }
+    for mode in ["ordered", "journal"] {
+        let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let shell = |line: &str| {
+            Command::new("sh").args(["-ec", line]).current_dir(&scratch).status().unwrap().success()
+        };
+        if !shell(&format!(
+            "mkdir mount; mkfs.ext4 -qb 4096 drive 32M; mount -o loop,data={mode} drive mount"
+        )) {
+            return eprintln!("SKIPPED: mounting a loop device needs root");
+        }
+        let path = scratch.path().join("mount");
+        let _mounted = Mounted(&path);
+        run(async |rt| {
+            let folder = DataFolder::open_with(rt, path.join("data"), Engine::Uring, Polling::On).unwrap();
+            let file = folder.open("a").await.unwrap();
+            file.write_synced(0, vec![blocks(0x42, 1)]).await.unwrap();
+            // This empties the journal.
+            assert!(shell("fsfreeze -f mount; fsfreeze -u mount"));
+            assert!(file.read(0, BLOCK).await.unwrap() == blocks(0x42, 1));
+
+            let drive = std::fs::File::options().write(true).open(scratch.path().join("drive")).unwrap();
+            let image = std::fs::read(scratch.path().join("drive")).unwrap();
+            for (nth, _) in image.chunks(BLOCK).enumerate().filter(|(_, block)| *block == blocks(0x42, 1)) {
+                drive.write_all_at(&blocks(0x99, 1), at(nth)).unwrap();
+            }
+            assert!(
+                file.read_uncached(0, BLOCK).await.unwrap() == blocks(0x99, 1),
+                "the page cache answered"
+            );
+        });
+    }
 }
 
 #[test]

@@ -52,7 +52,7 @@ pub enum Engine {
     /// Blocking calls on a pool of threads, through the page cache.
     Threads,
     /// io_uring and direct I/O, driven by the event loop. Gives way to threads where the kernel
-    /// forbids the one or the file system refuses the other.
+    /// forbids the one or the file system doesn't promise the other.
     #[default]
     Uring,
 }

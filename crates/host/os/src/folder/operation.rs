@@ -73,6 +73,8 @@ impl Operation {
     pub fn advance(self, result: i32) -> Option<Self> {
         let Self { file, step, trial, caller } = self;
         let result = usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result));
+        let synced =
+            |outcome| file.syncs.settle(outcome).and_then(|()| file.check_linked()).map(|()| Bytes::new());
         let outcome = match (step, result) {
             // The kernel cancels what it can start no thread for, before any of it is done.
             (step, Err(error))
@@ -80,15 +82,17 @@ impl Operation {
             {
                 return Some(Self { file, step, trial, caller });
             }
-            (Step::Sync, Err(error)) => Err(sync_error(error)),
+            (Step::Sync, Err(error)) => synced(Err(sync_error(error))),
             // That doesn't say whether the write or its sync had no space, and only the write may wait for some.
             (Step::Write(mut transfer, Syncing::ByFlag), Err(error)) if is_full(&error) => {
                 transfer.done = 0;
                 let step = Step::Write(transfer, Syncing::Afterwards);
                 return Some(Self { file, step, trial: None, caller });
             }
+            // The failure may be its sync's.
+            (Step::Write(_, Syncing::ByFlag), Err(error)) => synced(Err(file_error(error))),
             (_, Err(error)) => Err(file_error(error)),
-            (Step::Sync, Ok(_)) => file.check_linked().map(|()| Bytes::new()),
+            (Step::Sync, Ok(_)) => synced(Ok(())),
             (Step::Read(mut transfer), Ok(count)) => {
                 transfer.done += count;
                 let at_end_of_file = count == 0 || !count.is_multiple_of(ALIGNMENT);
@@ -111,7 +115,7 @@ impl Operation {
                 }
                 match syncing {
                     Syncing::None => Ok(Bytes::new()),
-                    Syncing::ByFlag => file.check_linked().map(|()| Bytes::new()),
+                    Syncing::ByFlag => synced(Ok(())),
                     Syncing::Afterwards => return Some(Self { file, step: Step::Sync, trial, caller }),
                 }
             }
@@ -137,19 +141,41 @@ impl Transfer {
 mod tests {
     use super::*;
 
-    /// What a write with `RWF_DSYNC` comes to, if the kernel gives these results in turn.
-    fn outcome(results: &[i32]) -> Result<Bytes, FileError> {
+    fn new_file() -> Arc<Stored> {
         let [file, lock] = [(); 2].map(|()| tempfile::tempfile().unwrap());
         let file = Arc::new(Stored::new(file, tempfile::tempfile, false, lock.into()).unwrap());
         // It has no name, which would fail its syncs.
         file.disown();
-        let step = Step::Write(Transfer::new(0, Aligned::new(ALIGNMENT)), Syncing::ByFlag);
+        file
+    }
+
+    fn flagged_write() -> Step {
+        Step::Write(Transfer::new(0, Aligned::new(ALIGNMENT)), Syncing::ByFlag)
+    }
+
+    /// What a write with `RWF_DSYNC` comes to, if the kernel gives these results in turn.
+    fn outcome(results: &[i32]) -> Result<Bytes, FileError> {
+        outcome_of(new_file(), flagged_write(), results)
+    }
+
+    fn outcome_of(file: Arc<Stored>, step: Step, results: &[i32]) -> Result<Bytes, FileError> {
         let (caller, mut outcome) = oneshot::channel();
         let (last, earlier) = results.split_last().unwrap();
         let first = Operation { file, step, trial: None, caller };
         let operation = earlier.iter().fold(first, |operation, &result| operation.advance(result).unwrap());
         assert!(operation.advance(*last).is_none());
         outcome.try_recv().unwrap()
+    }
+
+    /// Bug 3082.
+    #[test]
+    fn no_sync_succeeds_after_one_has_failed() {
+        for failing in [Step::Sync, flagged_write()] {
+            let file = new_file();
+            assert!(outcome_of(file.clone(), failing, &[-libc::EIO]).is_err());
+            assert!(outcome_of(file.clone(), Step::Sync, &[0]).is_err());
+            assert!(outcome_of(file, flagged_write(), &[ALIGNMENT as i32]).is_err());
+        }
     }
 
     #[test]

@@ -5,8 +5,8 @@ use std::io::{self, ErrorKind, IoSlice};
 use std::num::NonZeroU64;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Once};
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
@@ -27,6 +27,7 @@ const FOLIO_SIZE_MAX: u64 = 2 << 20;
 /// tmpfs takes and frees space page by page, and keeps the file's writes waiting meanwhile.
 const IN_MEMORY_ALLOCATION_STEP: u64 = 128 << 10;
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
+const XFS_MAGIC: FsWord = 0x5846_5342;
 const FUSE_MAGIC: FsWord = 0x6573_5546;
 
 pub struct Stored {
@@ -39,7 +40,7 @@ pub struct Stored {
     pub birth_time: Option<u64>,
     /// If it isn't direct, the same file opened for direct reads, unless its file system refuses those.
     bypass: Option<fs::File>,
-    syncs: Syncs,
+    pub syncs: Syncs,
     /// Whether this process has removed it, or is about to.
     is_disowned: AtomicBool,
     size: AtomicU64,
@@ -63,6 +64,25 @@ impl AsFd for Stored {
     }
 }
 
+/// Whether `O_DIRECT` is known to be more than accepted. ext4 with `data=journal`, and btrfs at times, take the flag and
+/// use the page cache. A scrub would then read that, and of two syncs at once only one would hear of a failed write.
+fn bypasses_cache(file: &fs::File, file_system: FsWord) -> bool {
+    // These say nothing, or only on newer kernels. But XFS and FUSE have no such fallback, and tmpfs no drive.
+    if [XFS_MAGIC, FUSE_MAGIC, TMPFS_MAGIC].contains(&file_system) {
+        return true;
+    }
+    let status = rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+    let is_direct =
+        status.is_ok_and(|it| it.stx_mask & StatxFlags::DIOALIGN.bits() != 0 && it.stx_dio_offset_align > 0);
+    if !is_direct {
+        static NOTICE: Once = Once::new();
+        NOTICE.call_once(|| {
+            tracing::info!("a file system doesn't promise direct I/O, so using threads for it")
+        });
+    }
+    is_direct
+}
+
 impl Stored {
     /// `reopen` gives a descriptor of the same file that shares no flags with the first.
     pub fn new(
@@ -72,7 +92,8 @@ impl Stored {
         folder_lock: Arc<fs::File>,
     ) -> io::Result<Self> {
         let make_direct = |file: &fs::File| rustix::fs::fcntl_setfl(file, OFlags::DIRECT).is_ok();
-        let direct = want_direct && make_direct(&file);
+        let file_system = rustix::fs::fstatfs(&file)?.f_type;
+        let direct = want_direct && bypasses_cache(&file, file_system) && make_direct(&file);
         let bypass = if direct { None } else { Some(reopen()?).filter(make_direct) };
         // Pages that an earlier process failed to sync are still cached, and pass for written.
         rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
@@ -80,7 +101,6 @@ impl Stored {
         rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         let metadata = file.metadata()?;
         let birth = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let file_system = rustix::fs::fstatfs(&file)?.f_type;
         Ok(Self {
             file,
             direct,

@@ -2,9 +2,10 @@
 //!
 //! Linux reports it once for each open file, to whichever sync looks first, even if the pages were another caller's.
 //! So syncs through the page cache take turns, and the first failure stands for all that follow.
+//! A direct write hears of its own failure, so the ring's syncs may overlap. Their first failure stands too.
 
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 use kelpie_env::FileError;
 
@@ -12,16 +13,24 @@ use super::sync_error;
 
 #[derive(Default)]
 pub struct Syncs {
-    failure: Mutex<Option<FileError>>,
+    turn: Mutex<()>,
+    failure: OnceLock<FileError>,
 }
 
 impl Syncs {
+    /// Blocks.
     pub fn run(&self, sync: impl FnOnce() -> io::Result<()>) -> Result<(), FileError> {
-        let mut failure = self.failure.lock().expect("nothing panics under this lock");
-        if failure.is_none() {
-            *failure = sync().err().map(sync_error);
+        let _turn = self.turn.lock().expect("nothing panics under this lock");
+        self.settle(Ok(()))?;
+        self.settle(sync().map_err(sync_error))
+    }
+
+    /// Takes what the kernel has said of a sync, and gives what it comes to.
+    pub fn settle(&self, outcome: Result<(), FileError>) -> Result<(), FileError> {
+        match outcome {
+            Ok(()) => self.failure.get().cloned().map_or(Ok(()), Err),
+            Err(error) => Err(self.failure.get_or_init(|| error).clone()),
         }
-        failure.clone().map_or(Ok(()), Err)
     }
 }
 
