@@ -1,10 +1,6 @@
 # Bug 2603: a block that is read from a cache after `accept-loss` later becomes an error
 
-Status: open.
-
-Harm: error.
-
-Known issue: After `accept-loss`, a guest that has stayed connected can read lost blocks from its node's cache, until they leave it. Go by `kelpie check`, and not by what reads.
+Status: fixed.
 
 ## How it showed
 
@@ -14,11 +10,19 @@ In an outside test of `accept-loss`. A guest stayed connected while three hosts 
 
 A disk whose log needs no salvage keeps its gateway's cache, which had the last copies. Nothing stores them again.
 
-## Why it stays
+## Fix
 
-Nothing was built. Emptying the cache would keep D25, but only by destroying the last copies, and giving a running guest its errors sooner. Storing them again needs a writer that can put a block back at an old version, for snapshots too, and there is none.
-No answer is wrong, and `check` names the blocks all along.
+Every node empties its caches when it is asked to salvage, which `accept-loss` waits for. That covers inodes' pages too, since a lost page hides all its blocks. So what reads once the command has returned is on a drive.
+A node of 0.3.0 doesn't do so, and must be restarted for the same effect.
+
+That destroys the last copies, and gives a running guest its errors sooner. So the preview and the runbook say to copy from within the guests first.
+
+Thought about only: storing the cached blocks again. As new writes they would change the disk's last writer, make its saved guest stale, and miss the snapshots. At their old versions they need a holder that takes a gateway's word for old data, and a cache has only a few of an object's blocks.
+
+## Cost
+
+Every guest's reads are cold for a while after `accept-loss`.
 
 ## Tests
 
-`salvage::last_copy::a_block_whose_last_copy_is_in_a_cache_outlasts_its_gateway` is expected to fail.
+`salvage::last_copy::a_block_whose_last_copy_is_in_a_cache_reads_the_same_after_its_gateway_restarts` was the expected failure. No test loses a cached page.

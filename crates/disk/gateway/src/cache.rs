@@ -116,10 +116,24 @@ impl Cache {
         self.blocks.stripe(key).blocks.remove(key);
     }
 
+    /// Forgets this shard's inodes, and every shard's blocks.
+    pub fn clear(&self) {
+        (0..self.blocks.stripes.len()).for_each(|index| self.blocks.lock(index).blocks.clear());
+        self.inodes.clear();
+    }
+
     /// Adds this shard's part.
     pub fn measure(&self, metrics: &mut NodeMetrics) {
         metrics.cached_bytes += self.inodes.weight();
         metrics.cache_hits += self.hits.get();
         metrics.cache_misses += self.misses.get();
+    }
+}
+
+impl crate::Gateway {
+    /// For when a loss has been accepted. Nothing stores a cached block or page again, so one that has no other copy
+    /// would be read until it was evicted, and only then turn out to be lost.
+    pub fn clear_caches(&self) {
+        self.cache.clear();
     }
 }

@@ -191,6 +191,13 @@ impl InodeCache {
         self.large.borrow_mut().remove(&id);
     }
 
+    pub fn clear(&self) {
+        self.snapshot_lists.borrow_mut().clear();
+        self.directories.borrow_mut().clear();
+        self.small.borrow_mut().clear();
+        self.large.borrow_mut().clear();
+    }
+
     pub fn weight(&self) -> u64 {
         self.directories.borrow().weight()
             + self.small.borrow().weight()

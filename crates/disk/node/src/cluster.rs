@@ -281,6 +281,7 @@ impl Node {
         if self.peers.view().number != salvage.epoch {
             return Salvaged::Unfinished;
         }
+        self.shards.each(|shard| shard.clear_caches()).await;
         // Accepting the loss made a new epoch, so what was found hopeless before is looked at again.
         let still_stranded = self.keeper.ask(async |there| {
             let look_again = |log| there.keeper.retire_if_left_out(&there.logs, log);

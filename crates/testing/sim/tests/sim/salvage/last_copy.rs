@@ -190,11 +190,14 @@ fn hosts_that_rejoin_keep_a_block_that_has_rotted_unread_on_a_survivor_whose_dri
     expect_the_good_copy_to_be_kept(Case { stalls: true, ..Case::default() });
 }
 
-// Known issue: bug 2603.
+/// Bug 2603.
 #[test]
-#[should_panic(expected = "a block that was read after `accept-loss` has become an error")]
-fn a_block_whose_last_copy_is_in_a_cache_outlasts_its_gateway() {
-    Cluster::simulate(1, Layout::of(12), async |cluster| {
+fn a_block_whose_last_copy_is_in_a_cache_reads_the_same_after_its_gateway_restarts() {
+    [1, 4].into_iter().for_each(lose_a_cached_block);
+}
+
+fn lose_a_cached_block(gateway_threads: usize) {
+    Cluster::simulate(1, Layout { gateway_threads, ..Layout::of(12) }, async |cluster| {
         let guest = create(&cluster, "disk", 0).await;
         let keepers = draw_log(&cluster, "disk", &guest, 0).await;
         let mut slot = 1;
