@@ -14,17 +14,18 @@ const LABEL_PART_LENGTH_MAX: usize = 128;
 
 pub type Labels = BTreeMap<String, String>;
 
-/// What a disk takes, counting one copy. A block that it inherits is counted for the ancestor that wrote it.
+/// What a disk takes, counting one copy. Each block is in one disk's own or snapshot bytes: its writer's, or once
+/// that can't read it, one clone's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DiskUsage {
-    /// What the disk has written, and can read now.
+    /// What it is billed for, and can read now.
     pub own_bytes: u64,
-    /// What it reads from its ancestors.
+    /// What it can read now, and another disk is billed for.
     pub shared_bytes: u64,
-    /// What it has written, and only its snapshots can read.
+    /// What it is billed for, and only its snapshots can read.
     pub snapshot_bytes: u64,
     pub snapshots: u64,
-    /// If not, `snapshot_bytes` was estimated from a sample.
+    /// If not, some figure was estimated from a sample.
     pub is_exact: bool,
     /// In seconds since 1970. Writes count once they have been written back, which takes up to 15 s.
     pub measured: u64,

@@ -1,14 +1,19 @@
 //! Measuring a disk from a committed checkpoint, on any node, without disturbing its writer.
 
-use kelpie_inode::{Comparer, Meta, Sampling, Undecided, snapshot_blocks};
+use kelpie_inode::{Comparer, Meta, Sampling, Undecided, orphaned_blocks, snapshot_blocks};
 use kelpie_node_api::DiskUsage;
+use kelpie_types::{BlockMask, DiskId};
 
 use crate::Gateway;
 use crate::image::BLOCK;
 
 impl Comparer for Gateway {
-    async fn count_changed(&self, Undecided { object, earlier, later, blocks }: &Undecided) -> usize {
-        blocks.len().saturating_sub(self.objects.unchanged(*object, *earlier, *later, blocks).await.len())
+    async fn unchanged(&self, Undecided { object, earlier, later, blocks }: &Undecided) -> BlockMask {
+        self.objects.unchanged(*object, *earlier, *later, blocks).await
+    }
+
+    async fn checkpoint(&self, disk: DiskId) -> Option<Meta> {
+        Some(self.committed_checkpoint(disk).await?.0)
     }
 
     fn random(&self) -> u64 {
@@ -17,17 +22,19 @@ impl Comparer for Gateway {
 }
 
 impl Gateway {
-    /// `None` if a page can't be read, as when a newer checkpoint has freed it.
+    /// `None` if a relative or a page can't be read, as when a newer checkpoint has freed that.
     pub async fn usage(&self, meta: &Meta, sampling: Sampling) -> Option<DiskUsage> {
         let allocation = meta.inode.allocation(self, meta.disk).await.ok()?;
         let (kept, is_exact) = snapshot_blocks(meta, self, sampling).await.ok()?;
+        let orphans = orphaned_blocks(meta, self, sampling).await?;
+        let shared = allocation.inherited.saturating_sub_unsigned(orphans.live).max(0);
         let bytes = |blocks: i64| (blocks.max(0) as u64).saturating_mul(BLOCK).min(meta.size);
         Some(DiskUsage {
-            own_bytes: bytes(allocation.mapped.saturating_sub(allocation.inherited)),
-            shared_bytes: bytes(allocation.inherited),
-            snapshot_bytes: kept.saturating_mul(BLOCK),
+            own_bytes: bytes(allocation.mapped.saturating_sub(shared)),
+            shared_bytes: bytes(shared),
+            snapshot_bytes: kept.saturating_add(orphans.in_snapshots).saturating_mul(BLOCK),
             snapshots: meta.visible_snapshots().count() as u64,
-            is_exact,
+            is_exact: is_exact && !orphans.is_estimate,
             measured: self.rt().unix_time(),
         })
     }

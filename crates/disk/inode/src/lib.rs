@@ -22,6 +22,7 @@ mod merging;
 mod meta;
 mod mirror;
 mod op;
+mod orphans;
 mod page;
 mod reservation;
 mod retired;
@@ -45,6 +46,7 @@ pub use layer::{Layer, Layers};
 pub use meta::{Attached, LostWrite, Meta, Snapshot, Verdict};
 pub use mirror::{Incoming, Mirror, MirrorChange};
 pub use op::{Action, Op, Step};
+pub use orphans::{Orphans, may_have_orphans, orphaned_blocks};
 pub use page::{BLOCKS_PER_PAGE, Page, SLOTS_PER_PAGE, blocks_of_page, page_of, slot_runs};
 pub use reservation::{
     Application, Fault, Guests, LastWrite, NamedRelay, Outage, Part, RelayChange, RelayRecord, Reservation,

@@ -19,7 +19,7 @@ use crate::inode::{distinct_pages, page_numbers_of};
 use crate::{Census, Inode, Meta, Pages, Proof, Snapshot, Suspect, Unreadable};
 
 /// 32 GiB of the disk, in 8,192 slots. Each clone's checkpoint is read once for so many.
-const PAGES_AT_ONCE: usize = 64;
+pub(crate) const PAGES_AT_ONCE: usize = 64;
 /// A busy clone's next checkpoint may free a page that is about to be read. And among thousands of clones, some
 /// call is bound to fail.
 const TRIES: usize = 3;

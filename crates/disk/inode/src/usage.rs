@@ -7,17 +7,19 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use kelpie_env::yield_now;
-use kelpie_types::{ObjectId, Slot};
+use kelpie_types::{BlockMask, DiskId, ObjectId, Slot};
 
 use crate::census::Versions;
 use crate::inode::{distinct_pages, page_numbers_of};
 use crate::{Inode, Meta, Pages, Undecided, Unreadable};
 
-const COMPARISONS_AT_ONCE: usize = 8;
+pub(crate) const COMPARISONS_AT_ONCE: usize = 8;
 
 pub trait Comparer: Pages {
-    /// How many of the blocks differ between the two versions.
-    async fn count_changed(&self, undecided: &Undecided) -> usize;
+    /// Those of the blocks that are the same at the two versions.
+    async fn unchanged(&self, undecided: &Undecided) -> BlockMask;
+    /// Any that is committed, of another disk.
+    async fn checkpoint(&self, disk: DiskId) -> Option<Meta>;
     fn random(&self) -> u64;
 }
 
@@ -53,7 +55,8 @@ pub async fn snapshot_blocks(
         let (certain, mut undecided) = count_in_page(meta, &inodes, number, source).await?;
         let scale = keep_sample(&mut undecided, (comparisons_left / (numbers.len() - nth)).max(1), source);
         comparisons_left = comparisons_left.saturating_sub(undecided.len());
-        let counts = stream::iter(&undecided).map(|it| source.count_changed(it));
+        let counts = stream::iter(&undecided)
+            .map(async |it| it.blocks.len().saturating_sub(source.unchanged(it).await.len()));
         let changed =
             counts.buffer_unordered(COMPARISONS_AT_ONCE).fold(0, async |sum, count| sum + count).await;
         total += certain as f64 + changed as f64 * scale.unwrap_or(1.0);
@@ -106,7 +109,7 @@ async fn count_in_page(
 }
 
 /// If there are more than `count`, keeps that many at random, and says how many each stands for.
-fn keep_sample<T>(all: &mut Vec<T>, count: usize, source: &impl Comparer) -> Option<f64> {
+pub(crate) fn keep_sample<T>(all: &mut Vec<T>, count: usize, source: &impl Comparer) -> Option<f64> {
     let before = Some(all.len()).filter(|&before| before > count)?;
     for nth in 0..count {
         all.swap(nth, nth + source.random() as usize % (before - nth));

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use kelpie_env::{Instant, Signal};
 use kelpie_epoch::State;
-use kelpie_inode::Sampling;
+use kelpie_inode::{Sampling, may_have_orphans};
 use kelpie_node_api::{DiskFilter, DiskSummary, DiskUsage, Error, UsageMode};
 use kelpie_peers::{Call, Handling, Kind, Peers};
 use kelpie_types::{Branch, DiskId, LogId, NodeId, Position};
@@ -38,7 +38,8 @@ pub(crate) struct Measurement {
     checkpoint: (Branch, Position),
 }
 
-/// Each disk comes with its last measurement, which stands if it has made no checkpoint since.
+/// Each disk comes with its last measurement, which stands if it has made no checkpoint since, and its relatives can't
+/// have left it anything.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct MeasureDisks {
     disks: Vec<(DiskId, Option<Measurement>)>,
@@ -176,7 +177,9 @@ impl Node {
             // This keeper may be behind the one that was asked last.
             let still_stands =
                 |last: &Measurement| last.checkpoint.0 == checkpoint.0 && last.checkpoint.1 >= through;
-            if let Some(mut last) = last.filter(still_stands) {
+            if let Some(mut last) = last.filter(still_stands)
+                && !may_have_orphans(&meta, &*self.gateway).await?
+            {
                 last.usage.measured = self.rt().unix_time();
                 return Some(last);
             }

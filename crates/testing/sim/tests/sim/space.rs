@@ -145,7 +145,7 @@ async fn expect_contents(cluster: &Cluster, family: &BTreeMap<String, Contents>)
 }
 
 #[test]
-fn a_random_family_keeps_exactly_what_can_be_read_and_is_billed_for_what_it_wrote() {
+fn a_random_family_keeps_exactly_what_can_be_read_and_is_billed_once_for_each_block() {
     for seed in 0..4 {
         Cluster::simulate(seed, Layout::of(5), async |cluster| {
             execute(&cluster, "d0", DiskCommand::Create { size: SIZE }).await;
@@ -165,16 +165,74 @@ fn a_random_family_keeps_exactly_what_can_be_read_and_is_billed_for_what_it_wrot
             expect_contents(&cluster, &family).await;
             cluster.sleep(2 * QUIET).await;
 
+            let reads = |disk: &str| {
+                let inodes = family.iter().filter(|(name, _)| name.split('@').next() == Some(disk));
+                BTreeSet::from_iter(inodes.flat_map(|(_, it)| it.values()))
+            };
+            let is_orphan = |write: &&(u64, String)| !reads(&write.1).contains(write);
+            let mut billed = 0;
             for (disk, usage) in usages(&cluster, UsageMode::Exact).await {
-                let inodes = family.iter().filter(|(name, _)| name.split('@').next() == Some(&disk));
-                let is_own = |write: &&(u64, String)| write.1 == disk;
-                let all = BTreeSet::from_iter(inodes.flat_map(|(_, it)| it.values()).filter(is_own)).len();
-                let own = family[&disk].values().filter(is_own).count();
-                let expected = [own, family[&disk].len() - own, all - own].map(|count| count as u64 * PIECE);
-                assert_eq!([usage.own_bytes, usage.shared_bytes, usage.snapshot_bytes], expected, "{disk}");
+                let (live, all) = (BTreeSet::from_iter(family[&disk].values()), reads(&disk));
+                // It pays for all that it wrote, and for no more of the rest than its writers have left behind.
+                for (writes, bytes) in [(&live, usage.own_bytes), (&(&all - &live), usage.snapshot_bytes)] {
+                    let written = writes.iter().filter(|write| write.1 == disk).count() as u64;
+                    let orphans = writes.iter().copied().filter(is_orphan).count() as u64;
+                    assert!(
+                        (written * PIECE..=(written + orphans) * PIECE).contains(&bytes),
+                        "{disk}: {usage:?}"
+                    );
+                }
+                assert_eq!(usage.own_bytes + usage.shared_bytes, live.len() as u64 * PIECE, "{disk}");
+                billed += usage.own_bytes + usage.snapshot_bytes;
             }
+            assert_eq!(billed, readable.len() as u64 * PIECE, "the bills don't add up to what is stored");
         });
     }
+}
+
+/// Bug 3083. The clones make no checkpoint between two bills, so their last figures mustn't be taken to stand.
+#[test]
+fn what_only_clones_keep_is_billed_to_exactly_one_of_them() {
+    Cluster::simulate(1, Layout::of(5), async |cluster| {
+        let bills = async || {
+            cluster.sleep(2 * QUIET).await;
+            let all = usages(&cluster, UsageMode::Exact).await.into_iter();
+            BTreeMap::from_iter(
+                all.map(|(name, it)| (name, [it.own_bytes, it.snapshot_bytes].map(|it| it / MIB))),
+            )
+        };
+        let sorted = |bills: BTreeMap<String, [u64; 2]>| {
+            let mut bills = Vec::from_iter(bills.into_values());
+            bills.sort_unstable();
+            bills
+        };
+        let base = create(&cluster, "base", 0).await;
+        fill_mebibytes(&cluster, &base, 3, 1).await;
+        snapshot(&cluster, "base", "s").await;
+        for name in ["a", "b"] {
+            clone(&cluster, name, "base", "s").await;
+        }
+        // In place, so only the holders know which blocks the two versions share.
+        fill_mebibytes(&cluster, &base, 1, 2).await;
+        drop(base);
+        assert_eq!(sorted(bills().await), [[0, 0], [0, 0], [3, 1]]);
+        execute(&cluster, "base", DiskCommand::DeleteSnapshot { snapshot: "s".into() }).await;
+        assert_eq!(sorted(bills().await), [[0, 0], [1, 0], [3, 0]]);
+        execute(&cluster, "base", DELETE).await;
+        let before = bills().await;
+        assert_eq!(sorted(before.clone()), [[0, 0], [3, 0]]);
+
+        let (first, second) = if before["a"] == [3, 0] { ("a", "b") } else { ("b", "a") };
+        snapshot(&cluster, first, "t").await;
+        clone(&cluster, "grandchild", first, "t").await;
+        open(&cluster, first).await.zero(0, 2 * MIB).await.unwrap();
+        open(&cluster, "grandchild").await.zero(0, MIB).await.unwrap();
+        let found = bills().await;
+        assert_eq!([first, "grandchild", second].map(|name| found[name]), [[1, 2], [0, 0], [0, 0]]);
+        execute(&cluster, first, DiskCommand::DeleteSnapshot { snapshot: "t".into() }).await;
+        let found = bills().await;
+        assert_eq!([first, "grandchild", second].map(|name| found[name]), [[1, 0], [1, 0], [1, 0]]);
+    });
 }
 
 #[test]
