@@ -242,7 +242,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [531](531-a-low-limit-fails-an-export.md) | `disk export` fails on a healthy cluster if the disk has a low limit | fixed |
 | [532](532-throttled-client-delays-a-stop.md) | one throttled client makes its node take 30 s to stop, while the other guests are already cut off | fixed |
 | [533](533-reconnecting-refills-the-burst.md) | reconnecting refills a disk's burst, so its caps don't hold | fixed |
-| [534](534-requests-over-32-mib.md) | an NBD read or write of over 32 MiB is refused | **partly fixed** |
+| [534](534-requests-over-32-mib.md) | an NBD read or write of over 32 MiB is refused | fixed |
 | [535](535-racing-deletes.md) | a delete that loses a race may exit 3 on a healthy cluster | fixed |
 | [540](540-fetch-passes-a-lifted-shadow.md) | a fetch that is under way while a host rejoins can bring back an overwritten block | fixed |
 | [550](550-unbound-guest-lacks-pages.md) | a guest that unbinds its driver during a migration, while its node is away, runs with stale memory | fixed |
@@ -447,7 +447,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [1769](1769-full-backup-never-resumes.md) | `create --full` says to repeat the command, and never resumes | fixed |
 | [1770](1770-error-page-imported.md) | a web server's error page is imported as a disk | fixed |
 | [1781](1781-backup-built-on-an-emptied-pack.md) | after one file of a store is emptied, the nightly job destroys every good backup | fixed |
-| [1782](1782-export-imported-as-another-disk.md) | an export that is imported with no flags becomes another disk | **partly fixed** |
+| [1782](1782-export-imported-as-another-disk.md) | an export that is imported with no flags becomes another disk | fixed |
 | [1783](1783-ova-manifest-ignored.md) | an OVA that fails its manifest's checksum is imported | fixed |
 | [1784](1784-stuck-log-hangs-guests.md) | a log that wasn't read stopped the node and its guests | fixed |
 | [1785](1785-ipv6-join-blames-the-network.md) | with the packaged `listen` and IPv6 addresses in `join`, a node blamed the network | fixed |
@@ -547,7 +547,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2050](2050-raw-image-cut-short.md) | a raw image that was cut short is imported as a smaller disk | **partly fixed** |
 | [2051](2051-ordinary-archives-refused.md) | ordinary archives of one image are refused | fixed |
 | [2052](2052-long-names-share-drafts.md) | an import or restore deletes the draft of another long name | fixed |
-| [2053](2053-used-containers-refused.md) | whole images that have been in use are refused as ambiguous | **partly fixed** |
+| [2053](2053-used-containers-refused.md) | whole images that have been in use are refused as ambiguous | fixed |
 | [2054](2054-archive-imports-its-other-file.md) | an archive whose disk is a failed download imports its other file | fixed |
 | [2055](2055-vhdx-cut-within-a-sector.md) | a VHDX that lacks part of its last sector is imported with wrong bytes | fixed |
 | [2056](2056-late-hosts-are-never-replaced.md) | hosts that answer seconds late stay up, so two more failures stop the cluster | fixed |
@@ -646,7 +646,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2454](2454-df-ignores-racks.md) | `df` ignores racks | fixed |
 | [2455](2455-drain-of-a-running-node-that-is-out.md) | `member drain` says to start a node that is running | fixed |
 | [2456](2456-up-stops-a-cluster-that-needs-a-command.md) | `kelpie up` stops a cluster that is waiting for a command | fixed |
-| [2480](2480-closed-write-through-a-proxy.md) | through a proxy, a dead tool's write can land on a later one | **open** |
+| [2480](2480-closed-write-through-a-proxy.md) | through a proxy, a dead tool's write can land on a later one | fixed |
 | [2481](2481-vhost-waits-without-its-node.md) | a vhost-user request waits without end while its node has no process | **open** |
 | [2482](2482-data-drive-ends-its-node.md) | the drive of `--data` takes its node with it | **open** |
 | [2483](2483-a-lying-member-can-crash-a-node.md) | a member's well-formed lie could crash a node | fixed |
@@ -680,7 +680,7 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [2600](2600-relabelled-host-hides-a-loss.md) | after a node joins another's host, a removal loses data without `--yes` | fixed |
 | [2601](2601-advice-to-overwrite-what-is-only-away.md) | `status` says to overwrite data that is on hosts which are merely off | fixed |
 | [2602](2602-emptied-founder-locks-old-members-out.md) | during the upgrade, an emptied founder keeps members of 0.2.0 from starting | fixed |
-| [2603](2603-last-copy-in-a-cache.md) | a block that is read from a cache after `accept-loss` later becomes an error | **open** |
+| [2603](2603-last-copy-in-a-cache.md) | a block that is read from a cache after `accept-loss` later becomes an error | fixed |
 | [2604](2604-known-rot-in-a-log-is-no-loss.md) | a removal needs no `--yes` though a third keeper has found its record rotten | fixed |
 | [2605](2605-relay-is-sought-late.md) | the only way round a broken link is found up to 8 s after it is back | fixed |
 | [2606](2606-a-stranded-log-stops-the-survey.md) | after a restore, one stranded log leaves other disks' blocks short of copies | fixed |
@@ -730,5 +730,9 @@ Each bug that isn't fixed is among the [known issues](../../README.md#known-issu
 | [3040](3040-suspended-pc-is-not-recognised.md) | a suspended PC that its relay didn't recognise was restored over newer data | fixed |
 | [3041](3041-private-dimm-by-descriptor.md) | a QEMU that was handed its socket had writes from private memory saved as other bytes | fixed |
 | [3042](3042-private-first-numa-node.md) | a relay in a container trusted a first NUMA node that wasn't shared | fixed |
+| [3080](3080-store-ignores-conditions.md) | on an S3 store that ignores `If-None-Match`, two backups take one name | fixed |
+| [3081](3081-s3-conflicts-and-old-signatures.md) | a prune gives up a backup that succeeds, and a slow S3 request is repeated with an old signature | fixed |
+| [3082](3082-direct-reads-from-the-page-cache.md) | on ext4 with `data=journal`, `check` exits 0 over a rotten copy | fixed |
+| [3083](3083-clone-is-billed-to-nobody.md) | data that only clones keep is in nobody's bill | fixed |
 
 <!-- End of the list. -->
